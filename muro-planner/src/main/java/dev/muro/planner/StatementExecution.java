@@ -155,6 +155,7 @@ final class StatementExecution {
     return Schedule.create(
             plan.getPhysicalPlan().root(),
             node.nodeId(),
+            node.topology()::getNodesOf,
             placement -> chooser.assignRanges(placement, Set.of()))
         .nodesByStage();
   }

@@ -3,6 +3,7 @@ package dev.muro.exec.distributed;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Futures;
 import dev.muro.common.NodeId;
+import dev.muro.common.SiteId;
 import dev.muro.exec.operator.MemoryAccount;
 import dev.muro.exec.operator.Operator;
 import dev.muro.exec.operator.OperatorFactory;
@@ -122,6 +123,7 @@ public final class DistributedExecution implements Operator, AutoCloseable {
         Schedule.create(
             definition.plan(),
             gateway,
+            site -> isLocal ? List.of(gateway) : listUsableNodes(site),
             placement ->
                 isLocal
                     ? Map.of(gateway, List.of(StorageKeys.ALL_SUFFIXES))
@@ -144,5 +146,12 @@ public final class DistributedExecution implements Operator, AutoCloseable {
     return root.createOperator(
         local.createTaskContext(
             Stage.ROOT_ID, CpuPermit.createUnlimited(), memory, cancellationCheck));
+  }
+
+  /** Returns the nodes of {@code site} that are not excluded, or else the gateway. */
+  private List<NodeId> listUsableNodes(SiteId site) {
+    List<NodeId> nodes = new ArrayList<>(service.getNode().topology().getNodesOf(site));
+    nodes.removeAll(excludedNodes);
+    return nodes.isEmpty() ? List.of(gateway) : nodes;
   }
 }

@@ -1,6 +1,7 @@
 package dev.muro.exec.distributed;
 
 import dev.muro.common.NodeId;
+import dev.muro.common.SiteId;
 import dev.muro.common.Span;
 import dev.muro.exec.plan.PlanNode;
 import dev.muro.exec.plan.Routing;
@@ -25,6 +26,7 @@ public record Schedule(
   public static Schedule create(
       PlanNode plan,
       NodeId gateway,
+      Function<SiteId, List<NodeId>> siteNodes,
       Function<StagePlacement.AtData, Map<NodeId, List<Span>>> rangeAssigner) {
     Schedule schedule = new Schedule(new TreeMap<>(), new TreeMap<>());
     schedule.nodesByStage.put(Stage.ROOT_ID, List.of(gateway));
@@ -33,6 +35,7 @@ public record Schedule(
       Set<NodeId> nodes =
           switch (stage.exchange().placement()) {
             case StagePlacement.AtGateway _ -> Set.of(gateway);
+            case StagePlacement.AtSite(var site) -> Set.copyOf(siteNodes.apply(site));
             case StagePlacement.AtInputs _ ->
                 Objects.requireNonNull(inputNodesByStage.get(stage.id()), "repartitioned input");
             case StagePlacement.AtData placement -> {

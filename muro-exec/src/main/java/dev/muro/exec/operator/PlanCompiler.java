@@ -87,6 +87,8 @@ public final class PlanCompiler {
       case PlanNode.Sort node -> compileSort(node);
       case PlanNode.Limit node -> compileLimit(node);
       case PlanNode.UnionAll node -> compileUnion(node);
+      case PlanNode.KeyFilterBuild node -> compileCounted(node.input());
+      case PlanNode.KeyFilterProbe node -> compileCounted(node.input());
       case PlanNode.Exchange node -> {
         nextNodeId += node.input().countNodes();
         yield context -> context.host().openExchange(nodeId);

@@ -23,6 +23,8 @@ public sealed interface PlanNode {
       case Limit node -> List.of(node.input());
       case UnionAll node -> node.inputs();
       case Exchange node -> List.of(node.input());
+      case KeyFilterBuild node -> List.of(node.input());
+      case KeyFilterProbe node -> List.of(node.input());
     };
   }
 
@@ -98,4 +100,22 @@ public sealed interface PlanNode {
 
   /** Runs {@code input} as a stage of its own, with one task on each node of {@code placement}. */
   record Exchange(PlanNode input, StagePlacement placement, Routing routing) implements PlanNode {}
+
+  /**
+   * Outputs its input, and collects its {@code keys} over all tasks of the stage into the filter
+   * {@code filterId}, which is unique in the plan.
+   */
+  record KeyFilterBuild(
+      PlanNode input,
+      int filterId,
+      List<Expression> keys,
+      KeyFilterKind kind,
+      long expectedKeyCount)
+      implements PlanNode {}
+
+  /**
+   * Waits for the filter {@code filterId}, and drops the rows whose {@code keys} are not in it. A
+   * join above it decides the matches, so it may pass any other row too.
+   */
+  record KeyFilterProbe(PlanNode input, int filterId, List<Expression> keys) implements PlanNode {}
 }

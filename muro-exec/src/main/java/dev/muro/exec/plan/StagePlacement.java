@@ -1,6 +1,7 @@
 package dev.muro.exec.plan;
 
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.SiteId;
 
 /** The nodes that run a stage. They are resolved at each execution, so a plan outlives a layout. */
 public sealed interface StagePlacement {
@@ -15,9 +16,17 @@ public sealed interface StagePlacement {
    * @param scannedRowCount estimated rows that the stage reads
    * @param outputBytes estimated bytes that the stage sends
    */
-  record AtData(TableDescriptor table, int cutDepth, long scannedRowCount, long outputBytes)
+  record AtData(
+      TableDescriptor table,
+      int cutDepth,
+      long scannedRowCount,
+      long outputBytes,
+      CopyPreference copies)
       implements StagePlacement {}
 
   /** The nodes of the stages that repartition their rows to this one. */
   record AtInputs() implements StagePlacement {}
+
+  /** The nodes of {@code site}, for a stage whose inputs are repartitioned. */
+  record AtSite(SiteId site) implements StagePlacement {}
 }

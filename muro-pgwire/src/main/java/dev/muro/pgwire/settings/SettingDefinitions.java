@@ -1,6 +1,7 @@
 package dev.muro.pgwire.settings;
 
 import dev.muro.common.MuroException;
+import dev.muro.types.QuerySettings;
 import dev.muro.types.SessionValues;
 import java.util.Collections;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The built-in configuration parameters. A value that Muro cannot honor fails with 0A000. */
@@ -48,6 +50,16 @@ final class SettingDefinitions {
           define("max_identifier_length", "63", null),
           define(SessionValues.DATABASE, "", null),
           define(Settings.MAX_STALENESS, "0", SettingValues::normalizeDuration),
+          defineChoice(QuerySettings.COPY, "leader", "nearest"),
+          define(QuerySettings.COST_WEIGHT, "0.5", SettingValues::normalizeFraction),
+          defineChoice(
+              QuerySettings.JOIN_METHOD, "colocated", "lookup", "broadcast", "repartition"),
+          defineChoice(QuerySettings.JOIN_ORDER, "written"),
+          define(QuerySettings.JOIN_SITE, QuerySettings.AUTO, (_, value) -> value),
+          defineChoice(QuerySettings.PARTIAL_AGGREGATION, "off", "on", "below_joins"),
+          defineChoice(QuerySettings.REDUCTION, "none", "exact", "bloom"),
+          define(QuerySettings.SKEW_SPLITTING, "on", SettingValues::normalizeBoolean),
+          define(QuerySettings.WORK_REASSIGNMENT, "on", SettingValues::normalizeBoolean),
           define(SessionValues.PROCESS_ID, "0", null),
           define(Settings.READ_TIMESTAMP, "", null),
           define("search_path", "\"$user\", public", SettingValues::normalizeSearchPath),
@@ -66,6 +78,14 @@ final class SettingDefinitions {
   private static SettingDefinition define(
       String name, String defaultValue, SettingDefinition.@Nullable Normalizer normalizer) {
     return new SettingDefinition(name, defaultValue, false, normalizer);
+  }
+
+  /** Defines a choice of the planner, which each of {@code alternatives} forces. */
+  private static SettingDefinition defineChoice(String name, String... alternatives) {
+    String[] choices =
+        Stream.concat(Stream.of(QuerySettings.AUTO), Stream.of(alternatives))
+            .toArray(String[]::new);
+    return define(name, QuerySettings.AUTO, permitOnly(choices));
   }
 
   private static SettingDefinition defineReported(

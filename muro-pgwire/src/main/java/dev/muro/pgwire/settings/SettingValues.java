@@ -19,6 +19,7 @@ import java.util.regex.Pattern;
 final class SettingValues {
   private static final Pattern DURATION =
       Pattern.compile("(\\d{1,12}(?:\\.\\d{0,9})?) *(ms|s|min|h|d)?");
+  private static final Pattern FRACTION = Pattern.compile("0|0?\\.\\d{1,9}|1(?:\\.0{1,9})?");
   private static final Pattern OFFSET_HOURS = Pattern.compile("[+-]?\\d{1,2}(?:\\.\\d{1,3})?");
 
   /** From the largest unit to the smallest. */
@@ -57,6 +58,14 @@ final class SettingValues {
         .map(unit -> millis / unit.getValue() + unit.getKey())
         .findFirst()
         .orElse("0");
+  }
+
+  /** Accepts a decimal number from 0 to 1. */
+  static String normalizeFraction(String name, String value) {
+    if (!FRACTION.matcher(value).matches()) {
+      throw createInvalidValueError(name, value);
+    }
+    return value;
   }
 
   static String normalizeBoolean(String name, String value) {

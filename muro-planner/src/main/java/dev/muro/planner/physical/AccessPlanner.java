@@ -4,6 +4,7 @@ import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.cost.Cost;
+import dev.muro.exec.plan.CopyPreference;
 import dev.muro.exec.plan.PlanNode;
 import dev.muro.exec.plan.RowLimit;
 import dev.muro.exec.plan.StagePlacement;
@@ -191,7 +192,8 @@ final class AccessPlanner {
         new Distribution(
             Distribution.Kind.RANGES,
             footprint,
-            new StagePlacement.AtData(descriptor, descriptor.suffixDepth(), (long) rowCount, 0),
+            new StagePlacement.AtData(
+                descriptor, descriptor.suffixDepth(), (long) rowCount, 0, CopyPreference.CHEAPEST),
             search.variables.hasRelative(table) ? Set.of(table.getKeyVariable()) : Set.of(),
             partitionKeys);
     List<Integer> outputs =

@@ -57,7 +57,8 @@ record Distribution(
       return this;
     }
     StagePlacement.AtData limited =
-        new StagePlacement.AtData(placement.table(), cutDepth, placement.scannedRowCount(), 0);
+        new StagePlacement.AtData(
+            placement.table(), cutDepth, placement.scannedRowCount(), 0, placement.copies());
     return new Distribution(kind, footprint, limited, orderedKeys, partitionKeys);
   }
 
@@ -71,7 +72,11 @@ record Distribution(
   StagePlacement toStagePlacement(double outputBytes) {
     if (placement != null) {
       return new StagePlacement.AtData(
-          placement.table(), placement.cutDepth(), placement.scannedRowCount(), (long) outputBytes);
+          placement.table(),
+          placement.cutDepth(),
+          placement.scannedRowCount(),
+          (long) outputBytes,
+          placement.copies());
     }
     return kind == Kind.HASHED ? new StagePlacement.AtInputs() : new StagePlacement.AtGateway();
   }
