@@ -1,6 +1,5 @@
 package dev.muro.catalog;
 
-import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import java.util.List;
 
@@ -35,8 +34,6 @@ public record IndexDescriptor(
 
   /** Returns all keys of this index. */
   public Span getSpan() {
-    return new Span(
-        StorageKeys.createKey(keySpaceId, Bytes.EMPTY),
-        StorageKeys.createKey(keySpaceId + 1, Bytes.EMPTY));
+    return StorageKeys.createSpan(keySpaceId);
   }
 }

@@ -33,6 +33,11 @@ public final class StorageKeys {
     return key.slice(KEY_SPACE_BYTES, key.length());
   }
 
+  /** Returns all keys of the key space {@code keySpaceId}. */
+  public static Span createSpan(int keySpaceId) {
+    return new Span(createKey(keySpaceId, Bytes.EMPTY), createKey(keySpaceId + 1, Bytes.EMPTY));
+  }
+
   /** Returns the keys of {@code suffixes} in the key space {@code keySpaceId}. */
   public static Span createSpan(int keySpaceId, Span suffixes) {
     return new Span(createKey(keySpaceId, suffixes.start()), createKey(keySpaceId, suffixes.end()));

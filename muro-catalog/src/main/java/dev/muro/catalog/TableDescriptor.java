@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A table.
  *
- * @param id the key space of its clustered index
+ * @param id the key space of its clustered index. That is column group 0, or in a sliced table a
+ *     key-only fragment whose rows have just the key columns and the slice column
  * @param parentKey the foreign key that derives its clustering path; null for a root table
  * @param suffixDepth the number of values in a row's suffix
  * @param indexes the complete indexes; the first is the clustered one
@@ -27,7 +28,8 @@ public record TableDescriptor(
     List<IndexDescriptor> indexes,
     List<IndexDescriptor> pendingIndexes,
     List<ForeignKey> foreignKeys,
-    List<CheckConstraint> checks) {
+    List<CheckConstraint> checks,
+    TableLayout layout) {
   public IndexDescriptor getClusteredIndex() {
     return indexes.getFirst();
   }
@@ -47,9 +49,46 @@ public record TableDescriptor(
         : Stream.concat(indexes.stream(), pendingIndexes.stream()).toList();
   }
 
-  /** Returns the keys of all stored indexes. */
+  /** Returns the key spaces of all parts and stored indexes. */
+  public List<Integer> listKeySpaces() {
+    return Stream.concat(
+            listStoredIndexes().stream().map(IndexDescriptor::keySpaceId),
+            layout.listKeySpaces().stream())
+        .distinct()
+        .toList();
+  }
+
+  /** Returns the keys of all parts and stored indexes. */
   public List<Span> listSpans() {
-    return listStoredIndexes().stream().map(IndexDescriptor::getSpan).toList();
+    return listKeySpaces().stream().map(StorageKeys::createSpan).toList();
+  }
+
+  /**
+   * Returns whether an online rewrite is in progress. A slice may then hold rows of another slice,
+   * which a reader must skip.
+   */
+  public boolean isBeingRewritten() {
+    return !pendingIndexes.isEmpty();
+  }
+
+  /** Returns whether a row's suffix is just its primary key. */
+  public boolean isKeyedByPrimaryKey() {
+    return parentKey == null && getClusteredIndex().columns().equals(primaryKey);
+  }
+
+  TableDescriptor withLayout(TableLayout newLayout) {
+    return new TableDescriptor(
+        id,
+        name,
+        columns,
+        primaryKey,
+        parentKey,
+        suffixDepth,
+        indexes,
+        pendingIndexes,
+        foreignKeys,
+        checks,
+        newLayout);
   }
 
   TableDescriptor withIndexes(List<IndexDescriptor> complete, List<IndexDescriptor> pending) {
@@ -63,7 +102,8 @@ public record TableDescriptor(
         complete,
         pending,
         foreignKeys,
-        checks);
+        checks,
+        layout);
   }
 
   TableDescriptor redirectForeignKeys(int oldTableId, int newTableId) {
@@ -82,7 +122,8 @@ public record TableDescriptor(
         indexes,
         pendingIndexes,
         foreignKeys.stream().map(redirect).toList(),
-        checks);
+        checks,
+        layout);
   }
 
   TableDescriptor withConstraints(List<ForeignKey> keys, List<CheckConstraint> newChecks) {
@@ -97,6 +138,7 @@ public record TableDescriptor(
         pendingIndexes,
         keys,
         // PostgreSQL evaluates checks in the order of their names.
-        newChecks.stream().sorted(Comparator.comparing(CheckConstraint::name)).toList());
+        newChecks.stream().sorted(Comparator.comparing(CheckConstraint::name)).toList(),
+        layout);
   }
 }

@@ -116,7 +116,11 @@ final class TableFactory {
               index.unique(),
               index.constraint()));
     }
-    return table.withIndexes(List.copyOf(indexes), List.of());
+    return table
+        .withIndexes(List.copyOf(indexes), List.of())
+        .withLayout(
+            TableLayout.createUnfragmented(
+                table.columns().size(), indexes.getFirst().keySpaceId()));
   }
 
   /** Returns a table without checks, and with only the indexes that its primary key needs. */
@@ -154,7 +158,8 @@ final class TableFactory {
             List.of(clustered),
             List.of(),
             foreignKeys,
-            List.of());
+            List.of(),
+            TableLayout.createUnfragmented(columns.size(), clustered.keySpaceId()));
     return enforcesPrimaryKey
         ? table
         : appendIndex(table, primaryKey.name(), primaryKey.columns(), Set.of(), true, true);

@@ -1,0 +1,53 @@
+package dev.muro.catalog;
+
+import dev.muro.common.Bytes;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A change of how one table is stored. Columns are indexes into the table's columns. */
+public sealed interface LayoutChange {
+  String tableName();
+
+  /**
+   * Sets the column groups and the slices. Suffixes and secondary indexes stay.
+   *
+   * <p>A part that only loses columns or rows keeps its key space, and is not copied. Of the groups
+   * that are cut from one, the last keeps it, so list the widest group last.
+   *
+   * @param columnGroups the groups after group 0, which has all other columns. Key columns and the
+   *     slice column stay in group 0, and columns that share a CHECK go to the first of their
+   *     groups
+   * @param sliceColumn a column, or {@link TableLayout#UNSLICED}
+   * @param sliceBounds the lower bounds of the slices after the first, in the key format
+   */
+  record Fragment(
+      String tableName, List<List<Integer>> columnGroups, int sliceColumn, List<Bytes> sliceBounds)
+      implements LayoutChange {
+    /** Returns the change that leaves {@code table} as it is. */
+    public static Fragment of(TableDescriptor table) {
+      TableLayout layout = table.layout();
+      return new Fragment(
+          table.name(),
+          layout.columnGroups().stream().skip(1).toList(),
+          layout.sliceColumn(),
+          layout.slices().stream().skip(1).map(TableLayout.Slice::lowerBound).toList());
+    }
+
+    public Fragment withColumnGroups(List<List<Integer>> groups) {
+      return new Fragment(tableName, groups, sliceColumn, sliceBounds);
+    }
+
+    public Fragment withSlices(int column, List<Bytes> bounds) {
+      return new Fragment(tableName, columnGroups, column, bounds);
+    }
+  }
+
+  /**
+   * Sets the clustering path, which copies the table, its descendants and all their indexes.
+   *
+   * @param parentKeyName the NOT NULL foreign key to a primary key that derives the path, or null
+   * @param leadingColumns without a parent, the NOT NULL columns that precede the primary key
+   */
+  record Recluster(String tableName, @Nullable String parentKeyName, List<Integer> leadingColumns)
+      implements LayoutChange {}
+}

@@ -1,0 +1,52 @@
+package dev.muro.catalog;
+
+import dev.muro.common.NodeId;
+import dev.muro.common.SqlState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The durable state of one online rewrite.
+ *
+ * @param id the catalog version that started it
+ * @param tableName the table that the change names; a new path also rewrites its descendants
+ * @param isAutomatic whether it is cancelled when a client's schema change needs its tables
+ * @param coordinator the node that started it; the system group's leader resumes it if that stops
+ * @param phaseVersion the catalog version at which it entered {@code phase}
+ * @param failure why it is being undone or was undone, or null
+ * @param copiedBytes the keys and values that the backfill wrote, known from the switch on
+ */
+public record RewriteJob(
+    long id,
+    String tableName,
+    String reason,
+    boolean isAutomatic,
+    NodeId coordinator,
+    Phase phase,
+    long phaseVersion,
+    @Nullable Failure failure,
+    long copiedBytes) {
+
+  /** The steps, in order. Transactions of two consecutive phases may run at the same time. */
+  public enum Phase {
+    /** The new key spaces are moved to the nodes of the rows that will fill them. */
+    PLACING,
+    /** Writers delete the new form of each row that they change. */
+    DELETE_ONLY,
+    /** Writers write both forms, and the backfill copies the other rows. */
+    BACKFILLING,
+    /** Readers use the new form. Writers still write both. */
+    SWITCHED,
+    /** Writers delete the unused form. From here on the rewrite can't be cancelled. */
+    RETIRED,
+    /** The unused key spaces are cleared. */
+    CLEARING,
+    FINISHED
+  }
+
+  /** The error that a statement which waits for the rewrite reports. */
+  public record Failure(SqlState sqlState, String message) {}
+
+  public boolean isFinished() {
+    return phase == Phase.FINISHED;
+  }
+}

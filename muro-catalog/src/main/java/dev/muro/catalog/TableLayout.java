@@ -1,0 +1,110 @@
+package dev.muro.catalog;
+
+import dev.muro.common.Bytes;
+import dev.muro.common.Span;
+import dev.muro.types.KeyCodec;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a table's rows are cut into column groups and slices. Each column group of each slice is a
+ * <em>part</em>: a key space of the table's family, keyed by row suffix.
+ *
+ * <p>A part's value is a whole row in the format of {@code RowCodec}, with every column at its own
+ * index. Only the columns of the part's group are valid in it, and columns that the stored row
+ * lacks are NULL. Group 0 has the key columns and the slice column, and an entry for every row of
+ * its slice. In another group, a row without an entry has only NULLs, and an entry without a row in
+ * group 0 is to be ignored.
+ *
+ * @param columnGroups disjoint, sorted lists of column indexes that cover all columns
+ * @param sliceColumn the column whose value selects a row's slice, or {@link #UNSLICED}
+ * @param slices in ascending order; an unsliced table has one
+ */
+public record TableLayout(List<List<Integer>> columnGroups, int sliceColumn, List<Slice> slices) {
+  public static final int UNSLICED = -1;
+
+  /**
+   * The rows whose slice column is at least {@code lowerBound} and below that of the next slice.
+   * NULL is above all values.
+   *
+   * @param lowerBound a value in the format of {@link KeyCodec}; empty for the first slice
+   * @param keySpaceIds the key space of each column group
+   */
+  public record Slice(Bytes lowerBound, List<Integer> keySpaceIds) {}
+
+  /** Returns the layout that stores whole rows of {@code columnCount} columns in one key space. */
+  static TableLayout createUnfragmented(int columnCount, int keySpaceId) {
+    return new TableLayout(
+        List.of(IntStream.range(0, columnCount).boxed().toList()),
+        UNSLICED,
+        List.of(new Slice(Bytes.EMPTY, List.of(keySpaceId))));
+  }
+
+  public boolean isSliced() {
+    return sliceColumn != UNSLICED;
+  }
+
+  /** Returns whether the rows lie in more than one key space. */
+  public boolean isFragmented() {
+    return isSliced() || columnGroups.size() > 1;
+  }
+
+  public int getKeySpaceId(int sliceIndex, int groupIndex) {
+    return slices.get(sliceIndex).keySpaceIds().get(groupIndex);
+  }
+
+  /** Returns the indexes of the column groups that a read of {@code columns} needs, 0 first. */
+  public List<Integer> listGroups(BitSet columns) {
+    List<Integer> groupIndexes = new ArrayList<>(columnGroups.size());
+    groupIndexes.add(0);
+    for (int groupIndex = 1; groupIndex < columnGroups.size(); groupIndex++) {
+      if (columnGroups.get(groupIndex).stream().anyMatch(columns::get)) {
+        groupIndexes.add(groupIndex);
+      }
+    }
+    return groupIndexes;
+  }
+
+  /** Returns the key spaces that a scan of {@code columns} in {@code range} reads. */
+  public List<Integer> listKeySpaces(BitSet columns, SliceRange range) {
+    List<Integer> groupIndexes = listGroups(columns);
+    List<Integer> keySpaceIds = new ArrayList<>();
+    for (int slice = range.start(); slice < Math.min(range.end(), slices.size()); slice++) {
+      for (int groupIndex : groupIndexes) {
+        keySpaceIds.add(getKeySpaceId(slice, groupIndex));
+      }
+    }
+    return keySpaceIds;
+  }
+
+  /** Returns the key spaces of all parts. */
+  public List<Integer> listKeySpaces() {
+    return slices.stream().flatMap(slice -> slice.keySpaceIds().stream()).toList();
+  }
+
+  /** Returns the index of the slice that holds {@code row}. */
+  public int findSlice(@Nullable Object[] row) {
+    return slices.size() == 1 ? 0 : findSlice(KeyCodec.encode(new Object[] {row[sliceColumn]}));
+  }
+
+  /** Returns the index of the slice of {@code encodedValue}, which is in the key format. */
+  public int findSlice(Bytes encodedValue) {
+    int sliceIndex = slices.size() - 1;
+    while (slices.get(sliceIndex).lowerBound().compareTo(encodedValue) > 0) {
+      sliceIndex--;
+    }
+    return sliceIndex;
+  }
+
+  /** Returns the values of the slice at {@code sliceIndex}, in the key format. */
+  public Span getSliceValues(int sliceIndex) {
+    return new Span(
+        slices.get(sliceIndex).lowerBound(),
+        sliceIndex + 1 < slices.size()
+            ? slices.get(sliceIndex + 1).lowerBound()
+            : StorageKeys.ALL_SUFFIXES.end());
+  }
+}
