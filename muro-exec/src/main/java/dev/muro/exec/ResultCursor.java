@@ -5,6 +5,7 @@ import dev.muro.exec.operator.RowBatch;
 import dev.muro.exec.operator.RowIterator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of one execution of a statement. One thread at a time may use it. */
@@ -13,6 +14,7 @@ public final class ResultCursor implements AutoCloseable {
   private final long affectedRowCount;
   private final Runnable release;
   private boolean isClosed;
+  private @Nullable CompletableFuture<Long> wideAreaBytes;
 
   /** Creates a cursor over {@code rows} that runs {@code release} once when it is closed. */
   public ResultCursor(Operator rows, long affectedRowCount, Runnable release) {
@@ -52,6 +54,15 @@ public final class ResultCursor implements AutoCloseable {
   /** Returns the rows that INSERT, UPDATE or DELETE wrote; 0 for another statement. */
   public long getAffectedRowCount() {
     return affectedRowCount;
+  }
+
+  /** Returns the bytes that a distributed query sent between sites, known soon after it ends. */
+  public @Nullable CompletableFuture<Long> getWideAreaBytes() {
+    return wideAreaBytes;
+  }
+
+  public void setWideAreaBytes(CompletableFuture<Long> wideAreaBytes) {
+    this.wideAreaBytes = wideAreaBytes;
   }
 
   /** Cancels the remaining work on all nodes and releases its memory. Idempotent. */

@@ -12,5 +12,7 @@ public enum Service {
   CATALOG,
   STATUS,
   RELAY,
-  SHIPPED_READ
+  SHIPPED_READ,
+  STATEMENTS,
+  STATISTICS
 }

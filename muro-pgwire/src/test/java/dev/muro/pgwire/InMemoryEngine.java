@@ -16,6 +16,7 @@ import dev.muro.sql.ast.FromItem;
 import dev.muro.sql.ast.Query;
 import dev.muro.sql.ast.SelectItem;
 import dev.muro.sql.ast.Statement;
+import dev.muro.sql.parser.SourceStatement;
 import dev.muro.types.SqlType;
 import dev.muro.types.expr.Evaluator;
 import dev.muro.types.expr.Expression;
@@ -57,7 +58,8 @@ final class InMemoryEngine implements Engine {
   final Semaphore rollbacks = new Semaphore(0);
 
   @Override
-  public PreparedStatement prepare(Statement statement, List<SqlType> declaredParameterTypes) {
+  public PreparedStatement prepare(SourceStatement source, List<SqlType> declaredParameterTypes) {
+    Statement statement = source.syntax();
     prepareCount.incrementAndGet();
     ScalarBinder binder = new ScalarBinder(declaredParameterTypes);
     if (statement instanceof Statement.Select(Query query)) {

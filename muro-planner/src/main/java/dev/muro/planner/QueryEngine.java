@@ -125,7 +125,10 @@ public final class QueryEngine implements AutoCloseable {
    *     operators run at the gateway. Such a plan also runs on a snapshot if it only reads
    */
   public StatementPlan plan(
-      BoundStatement statement, Catalog catalog, boolean inReadWriteTransaction) {
+      BoundStatement statement,
+      Catalog catalog,
+      boolean inReadWriteTransaction,
+      EvaluationContext evaluation) {
     BoundStatement.Action action = statement.action();
     StatementPlan.Output output = StatementPlan.Output.ROWS;
     if (action instanceof BoundStatement.Explain(var target, var analyze)) {
@@ -146,20 +149,22 @@ public final class QueryEngine implements AutoCloseable {
         };
     PlanningEnvironment environment = createEnvironment(catalog);
     boolean mayDistribute = !inReadWriteTransaction && !parts.needsLocks();
-    PhysicalPlan physical = PhysicalPlanner.plan(parts.source(), environment, mayDistribute);
+    PhysicalPlan physical =
+        PhysicalPlanner.plan(parts.source(), environment, mayDistribute, evaluation);
     // The statement's own action, since EXPLAIN must show and measure the ordinary execution.
     DeferredUpdate deferredUpdate =
         statement.action() instanceof BoundStatement.Update update
             ? UpdateDeferral.compileUpdate(catalog, update, physical.root())
             : null;
-    return new StatementPlan(environment, physical, parts.modifier(), deferredUpdate, output);
+    return new StatementPlan(
+        environment, physical, parts.modifier(), deferredUpdate, output, evaluation);
   }
 
   /**
    * Returns whether {@code plan} still suits the statistics and the layout. An outdated plan gives
    * the same rows. The caller checks the catalog version, which does affect them.
    */
-  public boolean isCurrent(StatementPlan plan) {
+  public boolean isCurrent(StatementPlan plan, EvaluationContext evaluation) {
     PhysicalPlan physical = plan.getPhysicalPlan();
     for (Map.Entry<Integer, Double> planned : physical.statistics().entrySet()) {
       double rowCount =
@@ -281,7 +286,8 @@ public final class QueryEngine implements AutoCloseable {
         cancellationCheck);
   }
 
-  private PlanningEnvironment createEnvironment(Catalog catalog) {
+  /** Returns what this node plans for now. */
+  public PlanningEnvironment createEnvironment(Catalog catalog) {
     return new PlanningEnvironment(
         catalog,
         statistics,

@@ -14,6 +14,7 @@ import dev.muro.planner.physical.PhysicalPlan;
 import dev.muro.planner.physical.PlanningEnvironment;
 import dev.muro.planner.shipping.ShippablePlan;
 import dev.muro.table.DeferredUpdate;
+import dev.muro.types.EvaluationContext;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -37,6 +38,7 @@ public final class StatementPlan {
   private final boolean isDistributed;
   private final boolean locksRows;
   private final long layoutVersion;
+  private final @Nullable EvaluationContext plannedEvaluation;
   private final List<Span> readSpans;
   private final @Nullable ShippablePlan shippablePlan;
 
@@ -45,7 +47,9 @@ public final class StatementPlan {
       PhysicalPlan physical,
       @Nullable RowModifier modifier,
       @Nullable DeferredUpdate deferredUpdate,
-      Output output) {
+      Output output,
+      EvaluationContext evaluation) {
+    this.plannedEvaluation = physical.isShort() ? null : evaluation;
     this.deferredUpdate = deferredUpdate;
     this.catalog = environment.catalog();
     this.physical = physical;
@@ -97,6 +101,16 @@ public final class StatementPlan {
   /** Returns all keys that a query may read, for which its snapshot must be fresh. */
   public List<Span> getReadSpans() {
     return readSpans;
+  }
+
+  /** Returns the parameters and settings that the plan was made for; null if it suits all. */
+  public @Nullable EvaluationContext getPlannedEvaluation() {
+    return plannedEvaluation;
+  }
+
+  /** Returns whether it only reads tables, and is not short. */
+  public boolean isAnalyticQuery() {
+    return output == Output.ROWS && needsFixedSnapshot() && !needsTransaction();
   }
 
   OperatorFactory getRoot() {

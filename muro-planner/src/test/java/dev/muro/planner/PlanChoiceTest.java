@@ -126,16 +126,20 @@ class PlanChoiceTest {
   @Test
   void readWriteTransactionsRunAtTheGateway() {
     BoundStatement statement = cluster.bind("SELECT sum(balance) FROM accounts");
-    assertThat(cluster.getGateway().plan(statement, cluster.getCatalog(), true).isDistributed())
+    assertThat(
+            cluster
+                .getGateway()
+                .plan(statement, cluster.getCatalog(), true, cluster.evaluation)
+                .isDistributed())
         .isFalse();
   }
 
   @Test
   void plansExpireWhenTablesGrow() {
     StatementPlan plan = cluster.plan("SELECT count(*) FROM products");
-    assertThat(cluster.getGateway().isCurrent(plan)).isTrue();
+    assertThat(cluster.getGateway().isCurrent(plan, cluster.evaluation)).isTrue();
     cluster.setRowCount("products", 1e6);
-    assertThat(cluster.getGateway().isCurrent(plan)).isFalse();
+    assertThat(cluster.getGateway().isCurrent(plan, cluster.evaluation)).isFalse();
   }
 
   @Test

@@ -82,6 +82,10 @@ final class TestCluster implements AutoCloseable {
       shippingHandlers = new ConcurrentHashMap<>();
   private final Map<Bytes, Bytes> gatewayHints = new ConcurrentHashMap<>();
   private volatile boolean learnsHints;
+
+  /** The settings of plans and executions. */
+  volatile EvaluationContext evaluation = EvaluationContext.EMPTY;
+
   private Catalog catalog = Catalog.EMPTY;
   private volatile Layout layout;
 
@@ -181,7 +185,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   StatementPlan plan(String sql) {
-    return getGateway().plan(bind(sql), catalog, false);
+    return getGateway().plan(bind(sql), catalog, false, evaluation);
   }
 
   /** Runs each statement of {@code script}; returns the rows that the last one affected. */
@@ -204,7 +208,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   ResultCursor open(StatementPlan plan, Runnable cancellationCheck, Object... parameters) {
-    EvaluationContext evaluation = EvaluationContext.EMPTY.withParameters(parameters);
+    EvaluationContext evaluation = this.evaluation.withParameters(parameters);
     return plan.needsTransaction()
         ? getGateway()
             .executeInTransaction(plan, store.begin(1, null), false, evaluation, cancellationCheck)

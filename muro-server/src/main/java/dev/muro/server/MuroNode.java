@@ -19,6 +19,7 @@ import dev.muro.net.netty.TlsFiles;
 import dev.muro.pgwire.PgServer;
 import dev.muro.pgwire.PgServerConfig;
 import dev.muro.planner.QueryEngine;
+import dev.muro.planner.workload.StatementRegistry;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.replica.GroupDirectory;
 import dev.muro.server.engine.EngineServices;
@@ -29,6 +30,7 @@ import dev.muro.server.schema.SchemaChanger;
 import dev.muro.server.schema.StatisticsCache;
 import dev.muro.server.status.HttpEndpoints;
 import dev.muro.server.status.RecoveryEndpoint;
+import dev.muro.server.status.StatementView;
 import dev.muro.server.status.SystemViews;
 import dev.muro.storage.rocks.RocksStore;
 import dev.muro.table.HintDirectory;
@@ -61,6 +63,8 @@ public final class MuroNode implements AutoCloseable {
   private final DataDirectory directory;
   private final FatalErrorHandler fatalErrors;
   private final ExecutorService background = Executors.newVirtualThreadPerTaskExecutor();
+
+  private final StatementRegistry statements = new StatementRegistry();
 
   /** What {@link #close} closes, the most recently opened first. */
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
@@ -188,7 +192,8 @@ public final class MuroNode implements AutoCloseable {
             catalog,
             new FragmentView(topology, groups, data.replicas().getAdmin()),
             data.moves(),
-            data.status());
+            data.status(),
+            new StatementView(environment, topology, transport, background, statements));
     QueryEngine queries =
         new QueryEngine(
             environment,
@@ -212,6 +217,7 @@ public final class MuroNode implements AutoCloseable {
             catalogStore,
             new SchemaChanger(data.client(), catalogStore, statistics::getWholeMebibytes),
             queries,
+            statements,
             hints,
             views.listViews()));
   }

@@ -5,6 +5,7 @@ import dev.muro.common.Codec;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.Arrays;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +65,16 @@ public final class EvaluationContext {
   /** Returns a copy whose parameter values are {@code newParameters}. */
   public EvaluationContext withParameters(@Nullable Object[] newParameters) {
     return new EvaluationContext(newParameters, transactionTime, statementTime, timeZone, settings);
+  }
+
+  /** Returns a copy without the session's settings. */
+  public EvaluationContext withoutSettings() {
+    return new EvaluationContext(parameters, transactionTime, statementTime, timeZone, Map.of());
+  }
+
+  /** Returns whether {@code other} has equal parameter values. */
+  public boolean hasSameParameters(EvaluationContext other) {
+    return Arrays.equals(parameters, other.parameters);
   }
 
   /** Returns the value of the parameter with the zero-based {@code index}. */

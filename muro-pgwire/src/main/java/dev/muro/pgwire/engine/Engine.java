@@ -1,6 +1,7 @@
 package dev.muro.pgwire.engine;
 
 import dev.muro.sql.ast.Statement;
+import dev.muro.sql.parser.SourceStatement;
 import dev.muro.types.SqlType;
 import java.util.List;
 
@@ -20,7 +21,7 @@ public interface Engine {
    * @param declaredParameterTypes the types that the client declared, with {@link SqlType#UNKNOWN}
    *     for those to infer; the statement may have more parameters than this list
    */
-  PreparedStatement prepare(Statement statement, List<SqlType> declaredParameterTypes);
+  PreparedStatement prepare(SourceStatement statement, List<SqlType> declaredParameterTypes);
 
   /** Begins a transaction. The session calls it just before the first statement executes. */
   EngineTransaction begin(TransactionOptions options);

@@ -1,6 +1,7 @@
 package dev.muro.pgwire.engine;
 
 import dev.muro.sql.ast.Statement;
+import dev.muro.sql.parser.SourceStatement;
 import dev.muro.types.SqlType;
 import java.util.List;
 import java.util.Optional;
@@ -21,7 +22,7 @@ public interface EngineTransaction {
    * current, so it is not shared. Returns empty if the transaction has changed no schema.
    */
   default Optional<PreparedStatement> prepareForOwnSchema(
-      Statement statement, List<SqlType> declaredParameterTypes) {
+      SourceStatement statement, List<SqlType> declaredParameterTypes) {
     return Optional.empty();
   }
 

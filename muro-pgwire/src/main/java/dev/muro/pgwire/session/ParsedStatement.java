@@ -3,6 +3,7 @@ package dev.muro.pgwire.session;
 import dev.muro.pgwire.engine.Engine;
 import dev.muro.pgwire.engine.PreparedStatement;
 import dev.muro.sql.ast.Statement;
+import dev.muro.sql.parser.SourceStatement;
 import dev.muro.types.SqlType;
 import java.util.List;
 import java.util.stream.Stream;
@@ -11,19 +12,23 @@ import java.util.stream.Stream;
 final class ParsedStatement {
   private static final int MAX_VARIANT_COUNT = 8;
 
-  private final Statement syntax;
+  private final SourceStatement source;
   private final Engine engine;
 
   /** Newest first. Concurrent updates may lose a variant, which is then prepared again. */
   private volatile List<Variant> variants = List.of();
 
-  ParsedStatement(Statement syntax, Engine engine) {
-    this.syntax = syntax;
+  ParsedStatement(SourceStatement source, Engine engine) {
+    this.source = source;
     this.engine = engine;
   }
 
   Statement getSyntax() {
-    return syntax;
+    return source.syntax();
+  }
+
+  SourceStatement getSource() {
+    return source;
   }
 
   /** Returns a current bound form. The statement must not be a session statement. */
@@ -33,7 +38,7 @@ final class ParsedStatement {
         return variant.prepared();
       }
     }
-    PreparedStatement prepared = engine.prepare(syntax, declaredTypes);
+    PreparedStatement prepared = engine.prepare(source, declaredTypes);
     variants =
         Stream.concat(
                 Stream.of(new Variant(declaredTypes, prepared)),

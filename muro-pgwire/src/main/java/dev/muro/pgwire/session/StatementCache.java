@@ -44,7 +44,7 @@ public final class StatementCache {
   }
 
   private List<ParsedStatement> parseUncached(String sql) {
-    return SqlParser.parse(sql).stream()
+    return SqlParser.parseWithText(sql).stream()
         .map(statement -> new ParsedStatement(statement, engine))
         .toList();
   }

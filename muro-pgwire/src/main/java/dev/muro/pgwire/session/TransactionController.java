@@ -85,7 +85,7 @@ final class TransactionController {
       ParsedStatement parsed, List<SqlType> declaredTypes) {
     return transaction == null
         ? Optional.empty()
-        : transaction.prepareForOwnSchema(parsed.getSyntax(), declaredTypes);
+        : transaction.prepareForOwnSchema(parsed.getSource(), declaredTypes);
   }
 
   boolean hasEngineTransaction() {

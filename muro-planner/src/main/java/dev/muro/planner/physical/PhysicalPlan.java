@@ -17,7 +17,8 @@ public record PhysicalPlan(
     PlanNode root,
     List<OperatorEstimate> operators,
     boolean isShort,
-    Map<Integer, Double> statistics) {
+    Map<Integer, Double> statistics,
+    List<TableAccess> accesses) {
   /**
    * What is expected of one plan node.
    *

@@ -41,12 +41,22 @@ abstract sealed class AbstractTransaction implements EngineTransaction
     return statement.rebind(schema);
   }
 
-  final StatementResult createResult(CompiledStatement statement, ResultCursor cursor) {
+  final StatementResult createResult(
+      CompiledStatement statement, long startedAtNanos, ResultCursor cursor) {
     return new StatementResult() {
+      private long rowCount;
+      private boolean isRecorded;
+
       @Override
       public @Nullable Object @Nullable [] fetchRow() {
         try {
-          return cursor.nextRow();
+          @Nullable Object[] row = cursor.nextRow();
+          if (row == null) {
+            recordExecution();
+          } else {
+            rowCount++;
+          }
+          return row;
         } catch (MuroException e) {
           throw translateError(e);
         }
@@ -60,6 +70,17 @@ abstract sealed class AbstractTransaction implements EngineTransaction
       @Override
       public void close() {
         cursor.close();
+        recordExecution();
+      }
+
+      private void recordExecution() {
+        if (!isRecorded) {
+          isRecorded = true;
+          statement.recordExecution(
+              System.nanoTime() - startedAtNanos,
+              Math.max(rowCount, cursor.getAffectedRowCount()),
+              cursor.getWideAreaBytes());
+        }
       }
     };
   }

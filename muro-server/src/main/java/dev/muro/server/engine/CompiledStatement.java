@@ -5,34 +5,39 @@ import dev.muro.pgwire.engine.PreparedStatement;
 import dev.muro.pgwire.engine.ResultColumn;
 import dev.muro.pgwire.engine.RetryTransactionException;
 import dev.muro.planner.StatementPlan;
+import dev.muro.planner.workload.StatementRegistry;
 import dev.muro.server.schema.StoredCatalog;
-import dev.muro.sql.ast.Statement;
 import dev.muro.sql.binder.Binder;
+import dev.muro.sql.parser.SourceStatement;
 import dev.muro.sql.plan.BoundStatement;
+import dev.muro.types.EvaluationContext;
 import dev.muro.types.SqlType;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A statement that is bound to one catalog version, with its cached plans. Thread-safe. */
 final class CompiledStatement implements PreparedStatement {
   private final EngineServices services;
-  private final Statement syntax;
+  private final SourceStatement source;
   private final StoredCatalog schema;
   private final BoundStatement bound;
   private final Optional<List<ResultColumn>> resultColumns;
   private volatile @Nullable StatementPlan snapshotPlan;
   private volatile @Nullable StatementPlan lockingPlan;
+  private volatile StatementRegistry.@Nullable Entry statistics;
 
   CompiledStatement(
       EngineServices services,
-      Statement syntax,
+      SourceStatement source,
       List<SqlType> declaredTypes,
       StoredCatalog schema) {
     this.services = services;
-    this.syntax = syntax;
+    this.source = source;
     this.schema = schema;
-    this.bound = Binder.bind(syntax, schema.catalog(), services.systemViews(), declaredTypes);
+    this.bound =
+        Binder.bind(source.syntax(), schema.catalog(), services.systemViews(), declaredTypes);
     List<ResultColumn> columns =
         bound.resultColumns().stream()
             .map(column -> new ResultColumn(column.name(), column.type()))
@@ -76,7 +81,7 @@ final class CompiledStatement implements PreparedStatement {
 
   /** Binds this statement to {@code otherSchema}, or fails as the binder does. */
   CompiledStatement bindTo(StoredCatalog otherSchema) {
-    return new CompiledStatement(services, syntax, bound.parameterTypes(), otherSchema);
+    return new CompiledStatement(services, source, bound.parameterTypes(), otherSchema);
   }
 
   StoredCatalog getSchema() {
@@ -105,11 +110,12 @@ final class CompiledStatement implements PreparedStatement {
     return rebound;
   }
 
-  /** Returns the plan, which is made again after the layout or the statistics have changed. */
-  StatementPlan getPlan(boolean inReadWriteTransaction) {
+  /** Returns the plan, which is made again after the layout, statistics or settings change. */
+  StatementPlan getPlan(boolean inReadWriteTransaction, EvaluationContext evaluation) {
     StatementPlan plan = inReadWriteTransaction ? lockingPlan : snapshotPlan;
-    if (plan == null || !services.queries().isCurrent(plan)) {
-      plan = services.queries().plan(bound, schema.catalog(), inReadWriteTransaction);
+    if (plan == null || !services.queries().isCurrent(plan, evaluation)) {
+      plan = services.queries().plan(bound, schema.catalog(), inReadWriteTransaction, evaluation);
+      getStatistics().recordPlan(source.text(), bound.parameterTypes(), plan);
       if (inReadWriteTransaction) {
         lockingPlan = plan;
       } else {
@@ -117,6 +123,21 @@ final class CompiledStatement implements PreparedStatement {
       }
     }
     return plan;
+  }
+
+  /** Counts an execution in {@code muro.statements}. */
+  void recordExecution(
+      long elapsedNanos, long rowCount, @Nullable CompletableFuture<Long> wideAreaBytes) {
+    getStatistics().recordExecution(elapsedNanos, rowCount, wideAreaBytes);
+  }
+
+  private StatementRegistry.Entry getStatistics() {
+    StatementRegistry.Entry entry = statistics;
+    if (entry == null || entry.isEvicted()) {
+      entry = services.statements().register(source.text(), entry);
+      statistics = entry;
+    }
+    return entry;
   }
 
   /** Returns the command tag. The session appends the row count of a query. */

@@ -1,6 +1,7 @@
 package dev.muro.server.engine;
 
 import dev.muro.planner.QueryEngine;
+import dev.muro.planner.workload.StatementRegistry;
 import dev.muro.replica.GroupDirectory;
 import dev.muro.server.schema.CatalogStore;
 import dev.muro.server.schema.SchemaChanger;
@@ -16,5 +17,6 @@ public record EngineServices(
     CatalogStore catalogStore,
     SchemaChanger schemaChanger,
     QueryEngine queries,
+    StatementRegistry statements,
     KeyHints hints,
     List<SystemView> systemViews) {}

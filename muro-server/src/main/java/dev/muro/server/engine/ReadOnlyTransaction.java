@@ -30,14 +30,14 @@ final class ReadOnlyTransaction extends AbstractTransaction {
   public StatementResult execute(PreparedStatement prepared, StatementContext context) {
     try {
       CompiledStatement statement = pinSchema(prepared);
-      return createResult(statement, openCursor(statement, context));
+      return createResult(statement, System.nanoTime(), openCursor(statement, context));
     } catch (MuroException e) {
       throw translateError(e);
     }
   }
 
   private ResultCursor openCursor(CompiledStatement statement, StatementContext context) {
-    StatementPlan plan = statement.getPlan(false);
+    StatementPlan plan = statement.getPlan(false, context.getEvaluationContext());
     Runnable cancellationCheck = context.getCancellation()::throwIfCancelled;
     if (plan.getReadSpans().isEmpty()
         || (options.singleStatement() && options.maxStaleness().isZero())) {

@@ -10,7 +10,7 @@ import dev.muro.pgwire.engine.StatementContext;
 import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.pgwire.engine.TransactionOptions;
 import dev.muro.server.schema.SchemaTransaction;
-import dev.muro.sql.ast.Statement;
+import dev.muro.sql.parser.SourceStatement;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.table.DeferredChecks;
 import dev.muro.table.TableWriter;
@@ -54,12 +54,14 @@ final class ReadWriteTransaction extends AbstractTransaction {
       }
       boolean deferChecks = options.mayDeferChecks() && !statement.isReadOnly();
       hasDeferredChecks |= deferChecks;
+      long startedAtNanos = System.nanoTime();
       return createResult(
           statement,
+          startedAtNanos,
           services
               .queries()
               .executeInTransaction(
-                  statement.getPlan(true),
+                  statement.getPlan(true, context.getEvaluationContext()),
                   beginStatement(statement, context),
                   deferChecks,
                   context.getEvaluationContext(),
@@ -98,7 +100,7 @@ final class ReadWriteTransaction extends AbstractTransaction {
 
   @Override
   public Optional<PreparedStatement> prepareForOwnSchema(
-      Statement statement, List<SqlType> declaredParameterTypes) {
+      SourceStatement statement, List<SqlType> declaredParameterTypes) {
     return Optional.ofNullable(schemaChanges)
         .map(
             changes ->

@@ -8,7 +8,7 @@ import dev.muro.pgwire.engine.EngineTransaction;
 import dev.muro.pgwire.engine.PreparedStatement;
 import dev.muro.pgwire.engine.TransactionOptions;
 import dev.muro.server.schema.StoredCatalog;
-import dev.muro.sql.ast.Statement;
+import dev.muro.sql.parser.SourceStatement;
 import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.types.SqlType;
 import java.util.List;
@@ -25,7 +25,8 @@ public final class SqlEngine implements Engine {
   }
 
   @Override
-  public PreparedStatement prepare(Statement statement, List<SqlType> declaredParameterTypes) {
+  public PreparedStatement prepare(
+      SourceStatement statement, List<SqlType> declaredParameterTypes) {
     StoredCatalog cached = services.catalogStore().getCache().getCurrent();
     try {
       return new CompiledStatement(services, statement, declaredParameterTypes, cached);

@@ -18,14 +18,16 @@ public final class SystemViews implements SystemViewSource {
       CatalogCache catalog,
       FragmentView fragments,
       MoveStore moves,
-      StatusService status) {
+      StatusService status,
+      StatementView statements) {
     NodeViews nodeViews = new NodeViews(topology, status);
     views =
         List.of(
             LayoutViews.defineFragments(fragments, catalog),
             LayoutViews.defineMoves(moves),
             nodeViews.defineNodes(),
-            nodeViews.defineLinks());
+            nodeViews.defineLinks(),
+            statements.defineStatements());
   }
 
   /** Returns the views' names and columns, for the binder. */

@@ -13,6 +13,7 @@ import dev.muro.net.RelayingTransport;
 import dev.muro.net.Transport;
 import dev.muro.pgwire.engine.Engine;
 import dev.muro.planner.QueryEngine;
+import dev.muro.planner.workload.StatementRegistry;
 import dev.muro.replica.GroupAdminException;
 import dev.muro.replica.GroupDirectory;
 import dev.muro.server.DataServices;
@@ -81,7 +82,16 @@ final class SqlNode {
     queries.close();
     SchemaChanger changer =
         new SchemaChanger(data.client(), store, statistics::getWholeMebibytes, BACKFILL_BATCH_ROWS);
-    services = new EngineServices(data.client(), groups, store, changer, queries, hints, List.of());
+    services =
+        new EngineServices(
+            data.client(),
+            groups,
+            store,
+            changer,
+            queries,
+            new StatementRegistry(),
+            hints,
+            List.of());
     scheduleRefresh(store::refreshCache);
     scheduleRefresh(statistics::refreshStatistics);
   }

@@ -69,7 +69,8 @@ final class SqlSession implements StatementContext {
     List<Object[]> rows = new ArrayList<>();
     try {
       for (String sql : statements) {
-        PreparedStatement prepared = engine.prepare(SqlParser.parse(sql).getFirst(), List.of());
+        PreparedStatement prepared =
+            engine.prepare(SqlParser.parseWithText(sql).getFirst(), List.of());
         catalog = catalog == null ? node.getCatalog() : catalog;
         try (StatementResult result = transaction.execute(prepared, this)) {
           for (Object[] row = result.fetchRow(); row != null; row = result.fetchRow()) {

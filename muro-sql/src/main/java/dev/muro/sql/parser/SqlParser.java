@@ -31,14 +31,20 @@ public final class SqlParser {
    *     syntax that Muro does not implement, and 54001 when a limit of size or nesting is reached
    */
   public static List<Statement> parse(String sql) {
+    return parseWithText(sql).stream().map(SourceStatement::syntax).toList();
+  }
+
+  /** Parses as {@link #parse} does, and keeps the text of each statement. */
+  public static List<SourceStatement> parseWithText(String sql) {
     return new SqlParser(sql).parseStatements();
   }
 
-  private List<Statement> parseStatements() {
-    List<Statement> statements = new ArrayList<>();
+  private List<SourceStatement> parseStatements() {
+    List<SourceStatement> statements = new ArrayList<>();
     while (tokens.peek().kind() != Kind.END) {
       if (!tokens.accept(";")) {
-        statements.add(parseStatement());
+        int start = tokens.getPosition();
+        statements.add(new SourceStatement(parseStatement(), tokens.getTextSince(start)));
         if (!tokens.isAtStatementEnd()) {
           throw tokens.createSyntaxError();
         }

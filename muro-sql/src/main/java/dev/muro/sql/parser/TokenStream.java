@@ -30,6 +30,15 @@ final class TokenStream {
     return tokens.get(Math.min(index + distance, tokens.size() - 1));
   }
 
+  int getPosition() {
+    return index;
+  }
+
+  /** Returns the text from the token at {@code startPosition} to the last consumed one. */
+  StatementText getTextSince(int startPosition) {
+    return StatementText.of(sql, tokens.subList(startPosition, Math.min(index, tokens.size())));
+  }
+
   Token next() {
     Token token = peek();
     index++;

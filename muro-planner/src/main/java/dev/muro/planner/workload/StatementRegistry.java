@@ -1,0 +1,151 @@
+package dev.muro.planner.workload;
+
+import dev.muro.common.Bytes;
+import dev.muro.cost.Cost;
+import dev.muro.planner.StatementPlan;
+import dev.muro.sql.parser.StatementText;
+import dev.muro.types.EvaluationContext;
+import dev.muro.types.SqlType;
+import java.nio.charset.StandardCharsets;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/** The statistics of the statements that one gateway has executed, by fingerprint. Thread-safe. */
+public final class StatementRegistry {
+  static final int MAX_ENTRY_COUNT = 1000;
+
+  /** Evicting many entries at once makes the sort rare. */
+  private static final int EVICTED_ENTRY_COUNT = MAX_ENTRY_COUNT / 10;
+
+  private static final int MAX_RECORDED_BYTES = 16 * 1024;
+
+  private final Map<String, Entry> entriesByText = new ConcurrentHashMap<>();
+
+  /**
+   * The counters of one fingerprint. A statement keeps its entry, so executions look nothing up.
+   */
+  public static final class Entry {
+    private final String normalizedText;
+    private final LongAdder executionCount = new LongAdder();
+    private final LongAdder rowCount = new LongAdder();
+    private final LongAdder elapsedNanos = new LongAdder();
+    private final LongAdder measuredCount = new LongAdder();
+    private final LongAdder wideAreaBytes = new LongAdder();
+    private volatile Cost predicted = Cost.ZERO;
+    private volatile @Nullable RecordedStatement analyticQuery;
+    private volatile boolean isEvicted;
+
+    private Entry(String normalizedText) {
+      this.normalizedText = normalizedText;
+    }
+
+    /** Returns whether the statement must {@link #register} again. */
+    public boolean isEvicted() {
+      return isEvicted;
+    }
+
+    /** Keeps the prediction of a new {@code plan}, and an analytic query's text and parameters. */
+    public void recordPlan(StatementText text, List<SqlType> parameterTypes, StatementPlan plan) {
+      predicted = plan.getPhysicalPlan().getCost();
+      EvaluationContext evaluation = plan.getPlannedEvaluation();
+      Bytes encoded =
+          plan.isAnalyticQuery() && evaluation != null
+              ? evaluation.withoutSettings().encode()
+              : null;
+      analyticQuery =
+          encoded != null && text.sql().length() + encoded.length() <= MAX_RECORDED_BYTES
+              ? new RecordedStatement(text.sql(), parameterTypes, encoded)
+              : null;
+    }
+
+    /** Counts one execution; {@code measuredBytes} is null unless it was distributed. */
+    public void recordExecution(
+        long nanos, long rows, @Nullable CompletableFuture<Long> measuredBytes) {
+      executionCount.increment();
+      elapsedNanos.add(nanos);
+      rowCount.add(rows);
+      if (measuredBytes != null) {
+        var _ =
+            measuredBytes.thenAccept(
+                bytes -> {
+                  wideAreaBytes.add(bytes);
+                  measuredCount.increment();
+                });
+      }
+    }
+
+    private StatementSummary summarize() {
+      return new StatementSummary(
+          computeFingerprint(normalizedText),
+          normalizedText,
+          executionCount.sum(),
+          rowCount.sum(),
+          elapsedNanos.sum(),
+          measuredCount.sum(),
+          wideAreaBytes.sum(),
+          predicted,
+          analyticQuery);
+    }
+  }
+
+  /** Returns the entry of {@code text}; a new one inherits the plan of {@code evicted}. */
+  public Entry register(StatementText text, @Nullable Entry evicted) {
+    Entry entry = entriesByText.get(text.normalized());
+    return entry != null ? entry : addEntry(text.normalized(), evicted);
+  }
+
+  /** Returns the {@code maxCount} executed fingerprints with the most elapsed time, most first. */
+  public List<StatementSummary> listSummaries(int maxCount) {
+    return sortByElapsedTime().reversed().stream()
+        .filter(entry -> entry.executionCount.sum() > 0)
+        .limit(maxCount)
+        .map(Entry::summarize)
+        .toList();
+  }
+
+  /** Returns the {@code maxCount} analytic queries with the most elapsed time, most first. */
+  public List<StatementSummary> listAnalyticQueries(int maxCount) {
+    return entriesByText.values().stream()
+        .filter(entry -> entry.analyticQuery != null)
+        .map(Entry::summarize)
+        .filter(summary -> summary.analyticQuery() != null && summary.executionCount() > 0)
+        .sorted(Comparator.comparingLong(StatementSummary::elapsedNanos).reversed())
+        .limit(maxCount)
+        .toList();
+  }
+
+  private synchronized Entry addEntry(String normalizedText, @Nullable Entry evicted) {
+    if (entriesByText.size() >= MAX_ENTRY_COUNT) {
+      for (Entry entry : sortByElapsedTime().subList(0, EVICTED_ENTRY_COUNT)) {
+        entry.isEvicted = true;
+        entriesByText.remove(entry.normalizedText);
+      }
+    }
+    Entry entry = new Entry(normalizedText);
+    if (evicted != null) {
+      entry.predicted = evicted.predicted;
+      entry.analyticQuery = evicted.analyticQuery;
+    }
+    return entriesByText.computeIfAbsent(normalizedText, _ -> entry);
+  }
+
+  private List<Entry> sortByElapsedTime() {
+    // The counters change during the sort, so it compares copies.
+    return entriesByText.values().stream()
+        .map(entry -> Map.entry(entry, entry.elapsedNanos.sum()))
+        .sorted(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private static long computeFingerprint(String normalizedText) {
+    return UUID.nameUUIDFromBytes(normalizedText.getBytes(StandardCharsets.UTF_8))
+        .getLeastSignificantBits();
+  }
+}

@@ -1,0 +1,55 @@
+package dev.muro.planner.workload;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.common.MuroException;
+import dev.muro.planner.physical.PhysicalPlan;
+import dev.muro.planner.physical.PhysicalPlanner;
+import dev.muro.planner.physical.PlanningEnvironment;
+import dev.muro.sql.binder.Binder;
+import dev.muro.sql.parser.SqlParser;
+import dev.muro.sql.plan.BoundStatement;
+import dev.muro.sql.plan.LogicalPlan;
+import dev.muro.types.EvaluationContext;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Plans one recorded query for hypothetical layouts with the planner that executions use. It does
+ * no I/O and reads no clock. Immutable.
+ */
+public final class WhatIfPlanner {
+  private final LogicalPlan query;
+  private final EvaluationContext evaluation;
+
+  private WhatIfPlanner(LogicalPlan query, EvaluationContext evaluation) {
+    this.query = query;
+    this.evaluation = evaluation;
+  }
+
+  /**
+   * Binds {@code statement} to {@code catalog}, which may be hypothetical too. Returns empty if it
+   * is not a valid query of that catalog's tables.
+   */
+  public static Optional<WhatIfPlanner> bind(RecordedStatement statement, Catalog catalog) {
+    try {
+      BoundStatement bound =
+          Binder.bind(
+              SqlParser.parse(statement.sql()).getFirst(),
+              catalog,
+              List.of(),
+              statement.parameterTypes());
+      return bound.action() instanceof BoundStatement.Query query
+          ? Optional.of(
+              new WhatIfPlanner(
+                  query.plan(), EvaluationContext.decode(statement.evaluationContext())))
+          : Optional.empty();
+    } catch (MuroException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** Returns the best plan in {@code environment}, whose catalog must be the bound one. */
+  public PhysicalPlan plan(PlanningEnvironment environment) {
+    return PhysicalPlanner.plan(query, environment, true, evaluation);
+  }
+}
