@@ -12,6 +12,7 @@
     <module>muro-common</module>
     <module>muro-net</module>
     <module>muro-simenv</module>
+    <module>muro-testpg</module>
     <module>muro-types</module>
     <module>muro-cost</module>
     <module>muro-storage</module>
@@ -86,6 +87,16 @@
         <version>42.7.13</version>
       </dependency>
       <dependency>
+        <groupId>org.apache.datasketches</groupId>
+        <artifactId>datasketches-java</artifactId>
+        <version>9.0.0</version>
+      </dependency>
+      <dependency>
+        <groupId>io.trino.tpch</groupId>
+        <artifactId>tpch</artifactId>
+        <version>1.4</version>
+      </dependency>
+      <dependency>
         <groupId>org.rocksdb</groupId>
         <artifactId>rocksdbjni</artifactId>
         <version>11.8.1</version>
@@ -114,6 +125,12 @@
         <groupId>dev.muro</groupId>
         <artifactId>muro-net</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.muro</groupId>
+        <artifactId>muro-testpg</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
       </dependency>
       <dependency>
         <groupId>dev.muro</groupId>

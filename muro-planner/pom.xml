@@ -19,5 +19,9 @@
       <groupId>dev.muro</groupId>
       <artifactId>muro-cost</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.apache.datasketches</groupId>
+      <artifactId>datasketches-java</artifactId>
+    </dependency>
   </dependencies>
 </project>

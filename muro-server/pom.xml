@@ -33,6 +33,15 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>dev.muro</groupId>
+      <artifactId>muro-testpg</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.trino.tpch</groupId>
+      <artifactId>tpch</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>io.micrometer</groupId>
       <artifactId>micrometer-registry-prometheus</artifactId>
     </dependency>
