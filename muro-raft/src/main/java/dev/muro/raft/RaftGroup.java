@@ -93,6 +93,12 @@ public interface RaftGroup {
   /** Stops calling the apply methods, and stops leading, while a snapshot is ingested. */
   void suspendApply();
 
+  /**
+   * Called inside {@link StateMachine#apply}, which has changed nothing: suspends like {@link
+   * #suspendApply()}, and leaves the current entry unapplied.
+   */
+  void postponeEntry();
+
   /** Ends {@link #suspendApply()} when the state machine's state is unchanged. */
   void resumeApply();
 

@@ -38,12 +38,30 @@ public interface GroupAdmin {
   CompletableFuture<SplitResult> split(GroupId groupId, long expectedGeneration, List<Span> spans);
 
   /**
+   * Moves all spans of {@code sourceId} to {@code targetId}, which keeps its leader and its read
+   * lease holders. Copies no data. Both must be user groups with the same voters, all of which must
+   * respond. The source's spans are unavailable for about four round trips. If the merge fails or
+   * its caller dies, the source resumes by itself.
+   *
+   * @return the group that owns the spans of both
+   */
+  CompletableFuture<GroupDescriptor> merge(GroupId targetId, GroupId sourceId);
+
+  /**
    * Makes {@code voters} the group's voters: adds learners, sends them snapshots, and promotes them
    * in one joint change. If the leader is not listed, the first listed node takes over. It runs for
-   * as long as the copy takes; cancelling the future aborts it and removes the learners.
+   * as long as the copy takes; if the future is cancelled or its node dies, a repeated call within
+   * 15 s continues the copy. After that the learners are removed.
    */
   CompletableFuture<ReplicaChangeResult> changeReplicas(
       GroupId groupId, long expectedGeneration, List<NodeId> voters);
+
+  /**
+   * Ends a running {@link #changeReplicas}, which then fails with {@code GENERATION_MISMATCH}, and
+   * removes the group's learners. They delete their data in the background. A change that has begun
+   * to promote its learners completes instead.
+   */
+  CompletableFuture<Void> cancelReplicaChange(GroupId groupId);
 
   /** Makes the voter {@code target} the leader. Fails if two leader changes do not achieve that. */
   CompletableFuture<Void> transferLeader(GroupId groupId, NodeId target);

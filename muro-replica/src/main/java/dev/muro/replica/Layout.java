@@ -24,6 +24,7 @@ public final class Layout {
   private final long version;
   private final List<GroupRoute> routes;
   private final Map<GroupId, GroupRoute> routesById = new LinkedHashMap<>();
+  private final Map<GroupId, GroupRoute> routesByMergedId = new LinkedHashMap<>();
   private final List<Segment> segments;
   private final Bytes[] segmentStarts;
 
@@ -34,6 +35,7 @@ public final class Layout {
     List<Segment> sorted = new ArrayList<>();
     for (GroupRoute route : this.routes) {
       routesById.put(route.getGroupId(), route);
+      route.descriptor().mergedGroups().forEach(merged -> routesByMergedId.put(merged, route));
       route.descriptor().spans().forEach(span -> sorted.add(new Segment(span, route)));
     }
     sorted.sort(Comparator.comparing(segment -> segment.span().start()));
@@ -58,6 +60,12 @@ public final class Layout {
 
   public @Nullable GroupRoute findGroup(GroupId groupId) {
     return routesById.get(groupId);
+  }
+
+  /** Returns the group {@code groupId}, or the one that it was merged into. */
+  public @Nullable GroupRoute findGroupOrSuccessor(GroupId groupId) {
+    GroupRoute route = routesById.get(groupId);
+    return route != null ? route : routesByMergedId.get(groupId);
   }
 
   /** Returns the group that owns {@code key}. */

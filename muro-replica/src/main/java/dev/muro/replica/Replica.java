@@ -18,12 +18,12 @@ public interface Replica {
   /** Returns the node's store, for reading. Writes go through the batches of the apply calls. */
   Store getStore();
 
-  /** Returns whether {@link #propose} accepts commands. */
+  /** Returns whether {@link #propose} accepts commands. A group that is frozen accepts none. */
   boolean isLeader();
 
   /**
-   * Returns whether this replica leads and no other can have been elected. It reads the monotonic
-   * clock, so call it after the read that it protects.
+   * Returns whether this replica accepts commands and no other can have been elected. It reads the
+   * monotonic clock, so call it after the read that it protects.
    */
   boolean hasLease();
 

@@ -1,6 +1,7 @@
 package dev.muro.replica;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.GroupId;
 import dev.muro.common.Span;
 import dev.muro.storage.WriteBatch;
 import java.util.List;
@@ -40,14 +41,17 @@ public interface ReplicaStateMachine {
   /** Follows each {@link #onLeadershipGained}, before any further entry is applied. */
   void onLeadershipLost();
 
-  /** Reports a split, or a change of voters or read lease holders, after its batch is written. */
+  /**
+   * Reports a split, a merge, or a change of voters or read lease holders, after its batch is
+   * written.
+   */
   void onDescriptorChanged(GroupDescriptor previous, GroupDescriptor current);
 
   /**
-   * Prepares the leader for a split of {@code movedSpans}. From this call until {@link
-   * #endSplitDrain}, it must admit no new work that would propose a write to these spans. Once the
-   * future completes, it must not serve reads of them either: the new group may commit writes
-   * before this replica has applied the split.
+   * Prepares the leader for a split or merge that takes {@code movedSpans} away. From this call
+   * until {@link #endSplitDrain}, it must admit no new work that would propose a write to these
+   * spans. Once the future completes, it must not serve reads of them either: the new group may
+   * commit writes before this replica has applied the split.
    *
    * @return a future that completes on the node loop when no prepared transaction or read lease
    *     covers these spans; the split is proposed in its continuation
@@ -62,6 +66,19 @@ public interface ReplicaStateMachine {
    * depend only on replicated state. {@link #onDescriptorChanged} follows.
    */
   void applySplit(GroupDescriptor newGroup, WriteBatch batch);
+
+  /**
+   * Returns a timestamp at or above every one that this group has served. Called on the leader of a
+   * merge's source, once all its spans are drained.
+   */
+  long getHandoffTimestamp();
+
+  /**
+   * Adds to {@code batch} what this group inherits from the frozen group {@code sourceId}, on every
+   * replica. The source's records stay where they are, and belong to this group from now on. {@link
+   * #onDescriptorChanged} follows.
+   */
+  void applyMerge(GroupId sourceId, long handoffTimestamp, WriteBatch batch);
 
   /**
    * Ends this state machine, before a snapshot replaces its state, the replica is removed or the

@@ -13,7 +13,9 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
-/** Splits and moves the bank's groups, and moves their leaders and read leases, at random. */
+/**
+ * Splits, merges and moves the bank's groups, and moves their leaders and read leases, at random.
+ */
 final class LayoutShuffler {
   private static final long MEAN_GAP_NANOS = 700_000_000;
 
@@ -61,8 +63,17 @@ final class LayoutShuffler {
     GroupDescriptor group = cluster.getLayout(node).locateKey(span.start()).descriptor();
     GroupAdmin admin = cluster.getAdmin(node);
     long generation = group.generation();
-    return switch (random.nextInt(4)) {
-      case 0 -> admin.split(group.groupId(), generation, List.of(span));
+    return switch (random.nextInt(8)) {
+      case 4, 5 ->
+          admin.merge(
+              MergePartners.pickTarget(cluster.getLayout(node), group, random), group.groupId());
+      case 6 -> {
+        admin.changeReplicas(group.groupId(), generation, pickVoters());
+        CompletableFuture<Void> delay = new CompletableFuture<>();
+        cluster.schedule(random.nextLong(MEAN_GAP_NANOS), () -> delay.complete(null));
+        yield delay.thenCompose(_ -> admin.cancelReplicaChange(group.groupId()));
+      }
+      case 0, 7 -> admin.split(group.groupId(), generation, List.of(span));
       case 1 -> admin.changeReplicas(group.groupId(), generation, pickVoters());
       case 2 -> admin.transferLeader(group.groupId(), pickElement(group.voters()));
       default ->

@@ -158,6 +158,7 @@ final class Follower implements RoleState {
             log.getTerm(),
             echoNanos,
             durableMatchIndex,
+            replica.isSuspended() ? 0 : replica.getAppliedIndex(),
             replica.isRecovering(),
             replica.getContext().getDiskSpace()));
   }

@@ -52,11 +52,17 @@ public sealed interface Message {
    *
    * @param echoNanos the latest {@code sendNanos} received from this leader
    * @param matchIndex the highest durable index known to match the leader's log
+   * @param appliedIndex the last applied index, or 0 while the sender is suspended
    * @param recovering whether the sender must not be counted in any quorum
    * @param diskSpace the space on the sender's disk
    */
   record Acknowledgement(
-      long term, long echoNanos, long matchIndex, boolean recovering, DiskSpace diskSpace)
+      long term,
+      long echoNanos,
+      long matchIndex,
+      long appliedIndex,
+      boolean recovering,
+      DiskSpace diskSpace)
       implements Message {}
 
   /**

@@ -365,6 +365,10 @@ public final class RaftReplica {
     return releasedTerm;
   }
 
+  boolean isSuspended() {
+    return suspended;
+  }
+
   boolean isCampaignRequested() {
     return campaignRequested;
   }

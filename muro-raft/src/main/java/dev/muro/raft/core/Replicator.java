@@ -51,8 +51,9 @@ final class Replicator {
   private long nextIndex;
   private long sentCommitIndex;
 
-  // These three come from the newest acknowledgement. A restart of the follower lowers matchIndex.
+  // These come from the newest acknowledgement. A restart of the follower lowers matchIndex.
   private long matchIndex;
+  private long appliedIndex;
   private long echoNanos = NO_ECHO;
   private boolean recovering = true;
 
@@ -91,6 +92,7 @@ final class Replicator {
     echoNanos = acknowledgement.echoNanos();
     roundTripNanos = Math.min(roundTripNanos, responseNanos - echoNanos);
     matchIndex = acknowledgement.matchIndex();
+    appliedIndex = acknowledgement.appliedIndex();
     recovering = acknowledgement.recovering();
     diskSpace = acknowledgement.diskSpace();
     retainIndex = Math.max(retainIndex, matchIndex);
@@ -315,10 +317,14 @@ final class Replicator {
 
   FollowerStatus getStatus(long caughtUpIndex) {
     long nowNanos = replica.getNowNanos();
-    boolean caughtUp = mode == Mode.PIPELINING && getCountableMatchIndex(nowNanos) >= caughtUpIndex;
+    boolean caughtUp =
+        mode == Mode.PIPELINING
+            && appliedIndex > 0
+            && getCountableMatchIndex(nowNanos) >= caughtUpIndex;
     return new FollowerStatus(
         node,
         matchIndex,
+        appliedIndex,
         nowNanos - responseNanos,
         recovering,
         mode == Mode.NEEDS_SNAPSHOT,

@@ -164,7 +164,9 @@ final class HostedGroup implements RaftGroup {
         }
       }
     }
-    if (!pendingProposals.isEmpty() && pendingProposals.getFirst().index() == entry.index()) {
+    if (!pendingProposals.isEmpty()
+        && pendingProposals.getFirst().index() == entry.index()
+        && getAppliedIndex() >= entry.index()) {
       pendingProposals.removeFirst().outcome().complete(ProposalOutcome.APPLIED);
     }
   }
@@ -306,6 +308,12 @@ final class HostedGroup implements RaftGroup {
   public void suspendApply() {
     suspended = true;
     replica.setSuspended(true);
+  }
+
+  @Override
+  public void postponeEntry() {
+    replica.setAppliedIndex(getAppliedIndex() - 1);
+    suspendApply();
   }
 
   @Override

@@ -119,6 +119,16 @@ public final class GossipDirectory implements GroupDirectory {
     return table.findNewest(groupId);
   }
 
+  /** Like {@link #findNewestRoute}, but follows merges. */
+  public @Nullable GroupRoute findNewestOrSuccessor(GroupId groupId) {
+    return table.findNewestOrSuccessor(groupId);
+  }
+
+  /** Returns whether {@code groupId} is known to have been merged into another group. */
+  public boolean isMerged(GroupId groupId) {
+    return table.isMerged(groupId);
+  }
+
   @Override
   public void mergeRoutes(List<GroupRoute> routes) {
     if (!table.merge(routes)) {

@@ -16,13 +16,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The newest known route of each group, and the layout derived from them. Merging is commutative
- * and idempotent: the higher generation wins, and separately the higher leader term.
+ * and idempotent: the higher generation wins, and separately the higher leader term. A group is
+ * dropped for good once another lists it as merged.
  *
  * <p>The newest routes overlap or leave a gap while only one half of a split is known. The layout
  * then keeps its previous spans, so that its readers never meet either case.
  */
 final class RouteTable {
   private final Map<GroupId, GroupRoute> newestRoutes = new LinkedHashMap<>();
+
+  /** For each group that no longer exists, a group that it was merged into. */
+  private final Map<GroupId, GroupId> successors = new LinkedHashMap<>();
+
   private final List<Span> keySpace;
   private Layout layout;
   private long digest;
@@ -40,10 +45,17 @@ final class RouteTable {
   boolean merge(List<GroupRoute> routes) {
     boolean changed = false;
     for (GroupRoute route : routes) {
+      if (isMerged(route.getGroupId())) {
+        continue;
+      }
       GroupRoute known = newestRoutes.get(route.getGroupId());
       GroupRoute merged = known == null ? route : selectNewest(known, route);
       if (!merged.equals(known)) {
         newestRoutes.put(route.getGroupId(), merged);
+        for (GroupId mergedId : merged.descriptor().mergedGroups()) {
+          successors.put(mergedId, merged.getGroupId());
+          newestRoutes.remove(mergedId);
+        }
         changed = true;
       }
     }
@@ -128,6 +140,15 @@ final class RouteTable {
 
   @Nullable GroupRoute findNewest(GroupId groupId) {
     return newestRoutes.get(groupId);
+  }
+
+  boolean isMerged(GroupId groupId) {
+    return successors.containsKey(groupId);
+  }
+
+  /** Returns the newest route of {@code groupId}, or of the group that it was merged into. */
+  @Nullable GroupRoute findNewestOrSuccessor(GroupId groupId) {
+    return newestRoutes.get(successors.getOrDefault(groupId, groupId));
   }
 
   List<GroupRoute> getNewestRoutes() {

@@ -7,6 +7,8 @@ import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.net.Rpc;
 import dev.muro.replica.GroupAdmin;
+import dev.muro.replica.GroupAdmin.ReplicaChangeResult;
+import dev.muro.replica.GroupAdmin.SplitResult;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupRoute;
 import dev.muro.replica.GroupStatus;
@@ -51,6 +53,19 @@ final class AdminClient implements GroupAdmin {
                 .call(request)
                 .thenApply(SplitDone.class::cast)
                 .thenApply(done -> new SplitResult(done.remainder(), done.newGroup())));
+  }
+
+  @Override
+  public CompletableFuture<GroupDescriptor> merge(GroupId targetId, GroupId sourceId) {
+    Request request = new AdminProtocol.Merge(sourceId, targetId);
+    return runOnLoop(
+        caller -> caller.call(request).thenApply(outcome -> ((Changed) outcome).descriptor()));
+  }
+
+  @Override
+  public CompletableFuture<Void> cancelReplicaChange(GroupId groupId) {
+    return runOnLoop(
+        caller -> caller.call(new AdminProtocol.CancelReplicaChange(groupId)).thenRun(() -> {}));
   }
 
   @Override

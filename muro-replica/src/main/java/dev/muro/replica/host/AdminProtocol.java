@@ -26,6 +26,21 @@ final class AdminProtocol {
   record ChangeReplicas(GroupId groupId, long expectedGeneration, List<NodeId> voters)
       implements Request {}
 
+  record CancelReplicaChange(GroupId groupId) implements Request {}
+
+  /** Asks the leader of the source {@code groupId} to merge it into {@code targetId}. */
+  record Merge(GroupId groupId, GroupId targetId) implements Request {}
+
+  /** Asks a voter to make its replicas of a merge's frozen {@code source} and target durable. */
+  record ConfirmFreeze(GroupId groupId, GroupDescriptor source) implements Request {}
+
+  /**
+   * Asks the target {@code groupId} to take {@code source} over if {@code confirmed}, or else never
+   * to.
+   */
+  record DecideMerge(GroupId groupId, GroupDescriptor source, boolean confirmed)
+      implements Request {}
+
   record TransferLeader(GroupId groupId, NodeId target) implements Request {}
 
   record SetReadLeaseHolders(GroupId groupId, long expectedGeneration, List<NodeId> holders)

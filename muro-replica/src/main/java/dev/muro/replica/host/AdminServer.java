@@ -7,13 +7,17 @@ import dev.muro.replica.GroupAdminException.Reason;
 import dev.muro.replica.GroupRoute;
 import dev.muro.replica.Layout;
 import dev.muro.replica.host.AdminProtocol.Bootstrap;
+import dev.muro.replica.host.AdminProtocol.CancelReplicaChange;
 import dev.muro.replica.host.AdminProtocol.ChangeReplicas;
 import dev.muro.replica.host.AdminProtocol.Changed;
 import dev.muro.replica.host.AdminProtocol.CheckMembership;
+import dev.muro.replica.host.AdminProtocol.ConfirmFreeze;
+import dev.muro.replica.host.AdminProtocol.DecideMerge;
 import dev.muro.replica.host.AdminProtocol.EstimateSizes;
 import dev.muro.replica.host.AdminProtocol.Failed;
 import dev.muro.replica.host.AdminProtocol.Keys;
 import dev.muro.replica.host.AdminProtocol.Membership;
+import dev.muro.replica.host.AdminProtocol.Merge;
 import dev.muro.replica.host.AdminProtocol.NotLeader;
 import dev.muro.replica.host.AdminProtocol.Outcome;
 import dev.muro.replica.host.AdminProtocol.Request;
@@ -38,6 +42,7 @@ final class AdminServer {
   private final ReplicaSet replicas;
   private final OperationRunner operations;
   private final SnapshotSender snapshotSender;
+  private final MergeParticipant merges;
 
   AdminServer(
       NodeContext context,
@@ -48,6 +53,7 @@ final class AdminServer {
     this.replicas = replicas;
     this.operations = operations;
     this.snapshotSender = snapshotSender;
+    merges = new MergeParticipant(context, replicas);
   }
 
   CompletableFuture<Response> handleRequest(NodeId source, Request request) {
@@ -68,6 +74,12 @@ final class AdminServer {
               replica ->
                   new ChangeReplicasOperation(
                       context, replica, change, () -> snapshotSender.getSentBytes(groupId)));
+      case CancelReplicaChange _ -> pollOperation(request, CancelReplicaChangeOperation::new);
+      case Merge merge ->
+          pollOperation(request, replica -> new MergeOperation(context, replica, merge.targetId()));
+      case ConfirmFreeze confirm -> merges.confirmFreeze(confirm.source());
+      case DecideMerge decision ->
+          runOnLeader(groupId, replica -> MergeParticipant.decideMerge(replica, decision));
       case TransferLeader transfer ->
           pollOperation(
               request, replica -> new TransferLeaderOperation(context, replica, transfer.target()));
@@ -97,7 +109,7 @@ final class AdminServer {
   private CompletableFuture<Outcome> runOnLeader(
       GroupId groupId, Function<HostedReplica, CompletableFuture<Outcome>> action) {
     HostedReplica replica = replicas.findActiveReplica(groupId);
-    if (replica == null || !replica.hasLease()) {
+    if (replica == null || !replica.hasRaftLease()) {
       return CompletableFuture.completedFuture(
           new NotLeader(replica == null ? null : replica.getLeaderHint()));
     }
@@ -147,9 +159,9 @@ final class AdminServer {
           .partitionSpan(span)
           .forEach(part -> routes.put(part.route().getGroupId(), part.route()));
     }
-    GroupRoute addressed = context.directory().findNewestRoute(request.groupId());
+    GroupRoute addressed = context.directory().findNewestOrSuccessor(request.groupId());
     if (addressed != null) {
-      routes.put(request.groupId(), addressed);
+      routes.put(addressed.getGroupId(), addressed);
     }
     return List.copyOf(routes.values());
   }
@@ -160,7 +172,8 @@ final class AdminServer {
       case EstimateSizes estimate -> estimate.spans();
       case SampleKeys sample -> List.of(sample.span());
       case Bootstrap _, ChangeReplicas _, CheckMembership _ -> List.of();
-      case SetReadLeaseHolders _, TransferLeader _ -> List.of();
+      case CancelReplicaChange _, SetReadLeaseHolders _, TransferLeader _ -> List.of();
+      case ConfirmFreeze _, DecideMerge _, Merge _ -> List.of();
     };
   }
 }

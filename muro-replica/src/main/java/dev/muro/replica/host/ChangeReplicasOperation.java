@@ -35,7 +35,7 @@ final class ChangeReplicasOperation implements GroupOperation {
 
   /**
    * An index at or above the entries that added the learners; 0 until they are all added. A former
-   * voter can look caught up without it, while it is deleting its replica.
+   * voter can look caught up without it, while it is deleting its replica or is stopped at a merge.
    */
   private long membershipIndex;
 
@@ -60,7 +60,7 @@ final class ChangeReplicasOperation implements GroupOperation {
     if (configuration.isJoint() || !configuration.equals(replica.getAppliedConfiguration())) {
       return null;
     }
-    if (descriptor.voters().size() == voters.size() && voters.containsAll(descriptor.voters())) {
+    if (descriptor.hasVoters(voters)) {
       return new Changed(descriptor, getCopiedBytes());
     }
     String violation = SiteRule.findViolation(context.topology(), voters);
@@ -107,7 +107,7 @@ final class ChangeReplicasOperation implements GroupOperation {
         continue;
       }
       caughtUpCount += follower.caughtUp() ? 1 : 0;
-      boolean promotable = follower.caughtUp() && follower.matchIndex() >= membershipIndex;
+      boolean promotable = follower.caughtUp() && follower.appliedIndex() >= membershipIndex;
       if (!configuration.isVoter(follower.node()) && !promotable) {
         learnersCaughtUp = false;
         if (follower.silenceNanos() > SILENCE_TIMEOUT_NANOS) {

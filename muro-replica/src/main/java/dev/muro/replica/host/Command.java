@@ -4,6 +4,7 @@ import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
+import dev.muro.replica.GroupDescriptor;
 import java.util.List;
 
 /** A log entry's content. A descriptor change is skipped unless its generation still matches. */
@@ -16,4 +17,16 @@ sealed interface Command {
       implements Command {}
 
   record SetReadLeaseHolders(long expectedGeneration, List<NodeId> holders) implements Command {}
+
+  /** Stops the source of a merge. */
+  record Freeze(long expectedGeneration, GroupDescriptor.Freeze freeze) implements Command {}
+
+  /** Resumes a source whose merge can no longer succeed. */
+  record Unfreeze(long expectedGeneration) implements Command {}
+
+  /** Takes over {@code source}, which every voter has durably frozen. */
+  record Merge(long expectedGeneration, GroupDescriptor source) implements Command {}
+
+  /** Changes only the generation, so that a pending merge or change of replicas fails. */
+  record AdvanceGeneration(long expectedGeneration) implements Command {}
 }

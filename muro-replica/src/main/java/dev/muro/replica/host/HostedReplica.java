@@ -42,6 +42,15 @@ final class HostedReplica implements Replica, StateMachine {
     void openChild(HostedReplica parent, long splitIndex, StoredReplica child);
 
     CompletableFuture<?> sendSnapshot(HostedReplica replica, NodeId destination);
+
+    /** Returns whether the local replica of {@code source} is at exactly that generation. */
+    boolean holdsReplica(GroupDescriptor source);
+
+    /** Closes the replica of {@code sourceId}, whose state a merge is taking over in this turn. */
+    void closeMergedReplica(GroupId sourceId);
+
+    /** Ends the merge of the frozen {@code leader}, which may have {@code inherited} the freeze. */
+    void finishMerge(HostedReplica leader, boolean inherited);
   }
 
   private static final Codec<Command> COMMAND_CODEC = Codec.of(Command.class);
@@ -61,6 +70,12 @@ final class HostedReplica implements Replica, StateMachine {
 
   /** Whether {@code stateMachine} has been told that it leads. */
   private boolean leading;
+
+  /** The index of a freeze that this replica proposed in its current leadership, or 0. */
+  private long freezeIndex;
+
+  /** The source of the merge at the next index, if this node does not have it. */
+  private @Nullable GroupDescriptor missingSource;
 
   /** Creates a replica from {@code stored}, which must be durable. */
   HostedReplica(NodeContext context, Host host, StoredReplica stored) {
@@ -95,6 +110,7 @@ final class HostedReplica implements Replica, StateMachine {
 
   /** Adopts the durably ingested {@code snapshot}. {@link #activate} must follow. */
   void installSnapshot(StoredReplica snapshot) {
+    missingSource = null;
     descriptor = snapshot.descriptor();
     appliedConfiguration = snapshot.metadata().configuration();
     writtenIndex = snapshot.metadata().index();
@@ -118,19 +134,81 @@ final class HostedReplica implements Replica, StateMachine {
         finishEntry(index, term, batch, descriptor);
       }
       case Command.Split split -> applySplit(index, term, split, batch);
-      case Command.SetReadLeaseHolders change -> {
-        boolean current = change.expectedGeneration() == descriptor.generation();
-        finishEntry(
-            index,
-            term,
-            batch,
-            current ? descriptor.withReadLeaseHolders(change.holders()) : descriptor);
-      }
+      case Command.SetReadLeaseHolders(long generation, List<NodeId> holders) ->
+          finishEntry(
+              index,
+              term,
+              batch,
+              isChangeable(generation) ? descriptor.withReadLeaseHolders(holders) : descriptor);
+      case Command.AdvanceGeneration(long generation) ->
+          finishEntry(
+              index,
+              term,
+              batch,
+              isChangeable(generation) ? descriptor.withFreeze(null) : descriptor);
+      case Command.Freeze freeze -> applyFreeze(index, term, freeze, batch);
+      case Command.Unfreeze(long generation) ->
+          finishEntry(
+              index,
+              term,
+              batch,
+              generation == descriptor.generation() ? descriptor.withFreeze(null) : descriptor);
+      case Command.Merge merge -> applyMerge(index, term, merge, batch);
+    }
+  }
+
+  private boolean isChangeable(long expectedGeneration) {
+    return expectedGeneration == descriptor.generation() && descriptor.freeze() == null;
+  }
+
+  /** A learner may lack the other group of a merge, so none may exist during one. */
+  private boolean hasOnlyVoters() {
+    return !appliedConfiguration.isJoint() && appliedConfiguration.learners().isEmpty();
+  }
+
+  private void applyFreeze(long index, long term, Command.Freeze command, WriteBatch batch) {
+    boolean valid = isChangeable(command.expectedGeneration()) && hasOnlyVoters();
+    finishEntry(index, term, batch, valid ? descriptor.withFreeze(command.freeze()) : descriptor);
+    if (valid && leading) {
+      host.finishMerge(this, /* inherited= */ false);
+    }
+  }
+
+  private void applyMerge(long index, long term, Command.Merge merge, WriteBatch batch) {
+    GroupDescriptor source = merge.source();
+    if (!isChangeable(merge.expectedGeneration())) {
+      finishEntry(index, term, batch, descriptor);
+    } else if (!hasOnlyVoters()) {
+      // The new generation tells the source that its merge has failed.
+      finishEntry(index, term, batch, descriptor.withFreeze(null));
+    } else if (host.holdsReplica(source)) {
+      host.closeMergedReplica(source.groupId());
+      batch.deleteRange(StoreKeys.getReplicaRange(source.groupId()));
+      long handoffTimestamp = Objects.requireNonNull(source.freeze()).handoffTimestamp();
+      getStateMachine().applyMerge(source.groupId(), handoffTimestamp, batch);
+      finishEntry(index, term, batch, descriptor.withMergedGroup(source));
+    } else {
+      // This disk was wiped or rolled back, or this node was no voter at the time.
+      missingSource = source;
+      getRaftGroup().postponeEntry();
+    }
+  }
+
+  /** Returns whether the next entry is a merge that only a snapshot can get this replica past. */
+  boolean isStoppedAtMerge() {
+    return missingSource != null;
+  }
+
+  /** Applies the postponed merge if the local replica of its source has caught up meanwhile. */
+  void retryPostponedMerge() {
+    if (missingSource != null && host.holdsReplica(missingSource)) {
+      missingSource = null;
+      getRaftGroup().resumeApply();
     }
   }
 
   private void applySplit(long index, long term, Command.Split split, WriteBatch batch) {
-    if (split.expectedGeneration() != descriptor.generation() || appliedConfiguration.isJoint()) {
+    if (!isChangeable(split.expectedGeneration()) || appliedConfiguration.isJoint()) {
       finishEntry(index, term, batch, descriptor);
       return;
     }
@@ -143,14 +221,15 @@ final class HostedReplica implements Replica, StateMachine {
             split.movedSpans(),
             remainder.voters(),
             remainder.readLeaseHolders());
-    getStateMachine().applySplit(child, batch);
-    StoredReplica storedChild = StoredReplica.createInitial(child);
-    if (child.voters().contains(context.self())) {
+    if (child.voters().contains(context.self()) && !context.directory().isMerged(child.groupId())) {
+      getStateMachine().applySplit(child, batch);
+      StoredReplica storedChild = StoredReplica.createInitial(child);
       storedChild.write(batch);
       host.openChild(this, index, storedChild);
     } else {
-      // A learner, or a former voter that is catching up, is no member of the new group.
-      StoredReplica.getStoreRanges(child.groupId(), child.spans()).forEach(batch::deleteRange);
+      // A learner, or a former voter that is catching up, is no member of the new group. If the
+      // group no longer exists, its records may already belong to another local replica.
+      StoredReplica.getStoreRanges(List.of(), child.spans()).forEach(batch::deleteRange);
     }
     finishEntry(index, term, batch, remainder, child);
   }
@@ -220,6 +299,9 @@ final class HostedReplica implements Replica, StateMachine {
       leading = true;
       stateMachine.onLeadershipGained(term);
       publishRoutes();
+      if (descriptor.freeze() != null) {
+        host.finishMerge(this, /* inherited= */ true);
+      }
     }
   }
 
@@ -227,6 +309,7 @@ final class HostedReplica implements Replica, StateMachine {
   public void onLeadershipLost() {
     if (leading) {
       leading = false;
+      freezeIndex = 0;
       getStateMachine().onLeadershipLost();
     }
   }
@@ -254,7 +337,27 @@ final class HostedReplica implements Replica, StateMachine {
 
   @Override
   public Proposal propose(Bytes command) {
-    return proposeCommand(new Command.Application(command));
+    return isFrozen()
+        ? new Proposal.Rejected(Proposal.Reason.NOT_LEADER)
+        : proposeCommand(new Command.Application(command));
+  }
+
+  /** Proposes {@code command}, and serves nothing from now on unless it turns out to be void. */
+  Proposal proposeFreeze(Command.Freeze command) {
+    Proposal proposal = proposeCommand(command);
+    if (proposal instanceof Proposal.Accepted accepted) {
+      freezeIndex = accepted.index();
+    }
+    return proposal;
+  }
+
+  boolean isFrozen() {
+    return descriptor.freeze() != null || writtenIndex < freezeIndex;
+  }
+
+  /** Like {@link #hasLease}, but also true for a frozen group. */
+  boolean hasRaftLease() {
+    return leading && getRaftGroup().hasLease();
   }
 
   Proposal proposeCommand(Command command) {
@@ -299,12 +402,12 @@ final class HostedReplica implements Replica, StateMachine {
 
   @Override
   public boolean isLeader() {
-    return leading && getRaftGroup().isLeader();
+    return leading && !isFrozen() && getRaftGroup().isLeader();
   }
 
   @Override
   public boolean hasLease() {
-    return leading && getRaftGroup().hasLease();
+    return !isFrozen() && hasRaftLease();
   }
 
   @Override

@@ -66,7 +66,7 @@ final class LeaderCall {
 
   /** Returns a successful outcome, or fails with {@link GroupAdminException}. */
   CompletableFuture<Outcome> start() {
-    GroupRoute route = context.directory().findNewestRoute(request.groupId());
+    GroupRoute route = context.directory().findNewestOrSuccessor(request.groupId());
     if (route == null) {
       fail(Reason.INVALID_REQUEST, "groupId " + request.groupId() + " is unknown");
     } else {
@@ -78,6 +78,8 @@ final class LeaderCall {
   private void send(NodeId destination) {
     if (isCancelled.getAsBoolean()) {
       fail(Reason.UNAVAILABLE, "the call was cancelled");
+    } else if (context.directory().isMerged(request.groupId())) {
+      finishForMergedGroup();
     } else if (isSupersededTransfer()) {
       fail(
           Reason.UNAVAILABLE,
@@ -95,6 +97,17 @@ final class LeaderCall {
                       retry(destination, null);
                     }
                   });
+    }
+  }
+
+  private void finishForMergedGroup() {
+    GroupRoute successor = context.directory().findNewestOrSuccessor(request.groupId());
+    if (request instanceof AdminProtocol.Merge merge
+        && successor != null
+        && successor.equals(context.directory().findNewestOrSuccessor(merge.targetId()))) {
+      result.complete(new Changed(successor.descriptor(), 0));
+    } else {
+      fail(Reason.GENERATION_MISMATCH, request.groupId() + " has been merged into another group");
     }
   }
 
@@ -138,7 +151,8 @@ final class LeaderCall {
   }
 
   private void retry(NodeId previous, @Nullable NodeId leaderHint) {
-    context.schedule(RETRY_DELAY_NANOS, () -> send(selectDestination(previous, leaderHint)));
+    long delayNanos = context.directory().isMerged(request.groupId()) ? 0 : RETRY_DELAY_NANOS;
+    context.schedule(delayNanos, () -> send(selectDestination(previous, leaderHint)));
   }
 
   private NodeId selectDestination(NodeId previous, @Nullable NodeId leaderHint) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
+import dev.muro.replica.GroupAdminException.Reason;
 import dev.muro.replica.host.AdminProtocol.Busy;
 import dev.muro.replica.host.AdminProtocol.Failed;
 import dev.muro.replica.host.AdminProtocol.NotLeader;
@@ -17,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Runs at most one {@link GroupOperation} per led group, for as long as a client polls it. */
 final class OperationRunner {
@@ -34,6 +34,12 @@ final class OperationRunner {
 
   private final NodeContext context;
   private final Map<GroupId, Execution> executions = new LinkedHashMap<>();
+
+  /**
+   * Executions that failed between two polls. The next poll must get that, or it would start over.
+   */
+  private final Map<Request, Failed> undeliveredFailures = new LinkedHashMap<>();
+
   private Map<GroupId, Long> unusedLearnerSinceNanos = new LinkedHashMap<>();
 
   OperationRunner(NodeContext context) {
@@ -43,11 +49,23 @@ final class OperationRunner {
   /** Starts the operation of {@code request} on the leader {@code replica}, or polls it. */
   CompletableFuture<Outcome> poll(
       HostedReplica replica, Request request, Supplier<GroupOperation> createOperation) {
+    Failed failure = undeliveredFailures.remove(request);
+    if (failure != null) {
+      return CompletableFuture.completedFuture(failure);
+    }
     Execution execution = executions.get(request.groupId());
     if (execution != null && execution.request.equals(request)) {
       return execution.awaitOutcome();
     }
-    if (execution != null && execution.undeliveredFailure == null) {
+    if (execution != null
+        && execution.request instanceof AdminProtocol.ChangeReplicas
+        && request instanceof AdminProtocol.CancelReplicaChange) {
+      // A change that is promoting its learners cannot be undone, so its caller awaits the result.
+      execution.finish(
+          replica.getRaftGroup().getConfiguration().learners().isEmpty()
+              ? new Busy()
+              : new Failed(Reason.GENERATION_MISMATCH, "the change of replicas was cancelled"));
+    } else if (execution != null || replica.isFrozen()) {
       return CompletableFuture.completedFuture(new Busy());
     }
     Execution started = new Execution(replica, request, createOperation.get());
@@ -86,8 +104,7 @@ final class OperationRunner {
     private final List<CompletableFuture<Outcome>> polls = new ArrayList<>();
     private long lastPollNanos;
 
-    /** A failure between two polls. The next poll must get it, or it would start over. */
-    private @Nullable Failed undeliveredFailure;
+    private boolean finished;
 
     Execution(HostedReplica replica, Request request, GroupOperation operation) {
       this.replica = replica;
@@ -97,10 +114,7 @@ final class OperationRunner {
     }
 
     CompletableFuture<Outcome> awaitOutcome() {
-      if (undeliveredFailure != null) {
-        executions.remove(request.groupId(), this);
-        return CompletableFuture.completedFuture(undeliveredFailure);
-      }
+
       lastPollNanos = context.getNowNanos();
       CompletableFuture<Outcome> poll = new CompletableFuture<>();
       polls.add(poll);
@@ -114,6 +128,9 @@ final class OperationRunner {
     }
 
     void step() {
+      if (finished) {
+        return;
+      }
       Outcome outcome;
       if (!replica.isActive() || !replica.isLeaderRole() || replica.getTerm() != term) {
         outcome = new NotLeader(replica.getLeaderHint());
@@ -130,14 +147,14 @@ final class OperationRunner {
       }
     }
 
-    private void finish(Outcome outcome) {
+    void finish(Outcome outcome) {
+      finished = true;
       operation.close();
-      if (polls.isEmpty() && outcome instanceof Failed failure) {
-        undeliveredFailure = failure;
-        context.schedule(ABANDON_TIMEOUT_NANOS, () -> executions.remove(request.groupId(), this));
-        return;
-      }
       executions.remove(request.groupId(), this);
+      if (polls.isEmpty() && outcome instanceof Failed failure) {
+        undeliveredFailures.put(request, failure);
+        context.schedule(ABANDON_TIMEOUT_NANOS, () -> undeliveredFailures.remove(request, failure));
+      }
       List.copyOf(polls).forEach(poll -> poll.complete(outcome));
     }
   }

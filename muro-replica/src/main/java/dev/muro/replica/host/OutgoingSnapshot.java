@@ -79,10 +79,7 @@ final class OutgoingSnapshot {
     transferId = context.environment().random().nextLong();
     startNanos = context.getNowNanos();
     GroupDescriptor descriptor = snapshot.descriptor();
-    export =
-        context
-            .store()
-            .openExport(StoredReplica.getStoreRanges(descriptor.groupId(), descriptor.spans()));
+    export = context.store().openExport(StoredReplica.getStoreRanges(descriptor));
   }
 
   /** Starts the transfer. The future completes normally when it has succeeded or failed. */

@@ -100,7 +100,8 @@ public final class ReplicaManager {
             Codec.of(SnapshotProtocol.Request.class),
             Codec.of(SnapshotProtocol.Response.class));
     SnapshotSender snapshotSender = new SnapshotSender(context, snapshotRpc);
-    replicas = new ReplicaSet(context, raft, snapshotSender);
+    replicas =
+        new ReplicaSet(context, raft, snapshotSender, new MergeCoordinator(context, adminRpc));
     snapshotReceiver = new SnapshotReceiver(context, replicas, snapshotSender);
     operations = new OperationRunner(context);
     leaderReport = new LeaderReport(context, replicas);
@@ -146,6 +147,7 @@ public final class ReplicaManager {
     snapshotReceiver.closeIdleTransfers();
     reconciler.removeSurplusReplicas();
     reconciler.solicitMissingReplicas();
+    reconciler.repairPostponedMerges();
     operations.removeUnusedLearners(leaderReport.getLeaders());
     leaderReport.refreshSizes();
     List<BlockedGroup> blockedGroups = getBlockedGroups();

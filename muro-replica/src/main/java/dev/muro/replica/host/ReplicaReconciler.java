@@ -64,6 +64,12 @@ final class ReplicaReconciler {
   void removeSurplusReplicas() {
     for (HostedReplica replica : replicas.getActiveReplicas()) {
       GroupId groupId = replica.getGroupId();
+      if (context.directory().isMerged(groupId)) {
+        if (!isAwaitedByTarget(replica.getDescriptor())) {
+          replicas.removeReplica(replica);
+        }
+        continue;
+      }
       if (isListedAsVoter(groupId) || !runningChecks.add(groupId)) {
         continue;
       }
@@ -83,6 +89,33 @@ final class ReplicaReconciler {
                       replicas.removeReplica(replica);
                     }
                   });
+    }
+  }
+
+  /** Returns whether a local replica has yet to apply the merge of {@code source}. */
+  private boolean isAwaitedByTarget(GroupDescriptor source) {
+    GroupDescriptor.Freeze freeze = source.freeze();
+    if (freeze == null || !replicas.isPresent(freeze.targetId())) {
+      return false;
+    }
+    HostedReplica target = replicas.findActiveReplica(freeze.targetId());
+    return target == null || target.getDescriptor().generation() <= freeze.targetGeneration();
+  }
+
+  /** Asks for a snapshot of each group whose replica is stopped at a merge. */
+  void repairPostponedMerges() {
+    for (HostedReplica replica : replicas.getActiveReplicas()) {
+      replica.retryPostponedMerge();
+      GroupRoute route = context.directory().findNewestRoute(replica.getGroupId());
+      if (replica.isStoppedAtMerge()
+          && route != null
+          && !receiver.isReceiving(route.getGroupId())) {
+        List<NodeId> voters = route.descriptor().voters();
+        snapshotRpc.send(
+            voters.get(context.environment().random().nextInt(voters.size())),
+            new SnapshotProtocol.Solicit(route.getGroupId(), replica.getAppliedIndex() + 1),
+            TrafficClass.BULK);
+      }
     }
   }
 
@@ -179,7 +212,7 @@ final class ReplicaReconciler {
     CompletableFuture<Response> response =
         snapshotRpc.call(
             candidates.getFirst(),
-            new SnapshotProtocol.Solicit(groupId),
+            new SnapshotProtocol.Solicit(groupId, 0),
             TrafficClass.BULK,
             SOLICIT_TIMEOUT_NANOS);
     var _ =

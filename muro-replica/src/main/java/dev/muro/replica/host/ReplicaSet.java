@@ -17,6 +17,7 @@ import dev.muro.storage.WriteBatch;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -41,17 +42,26 @@ final class ReplicaSet implements HostedReplica.Host {
   private final NodeContext context;
   private final MultiRaft raft;
   private final SnapshotSender snapshotSender;
+  private final MergeCoordinator mergeCoordinator;
   private final Map<GroupId, HostedReplica> replicas = new LinkedHashMap<>();
 
   /** The spans of each group that is being created, replaced or deleted. */
   private final Map<GroupId, List<Span>> reservations = new LinkedHashMap<>();
+
+  /** The applied index of each replica when its snapshot was last refused for an overlap. */
+  private final Map<GroupId, Long> overlapRefusalIndexes = new LinkedHashMap<>();
 
   private ReplicaStateMachine.Factory factory =
       _ -> {
         throw new IllegalStateException("openStoredReplicas has not been called");
       };
 
-  ReplicaSet(NodeContext context, MultiRaft raft, SnapshotSender snapshotSender) {
+  ReplicaSet(
+      NodeContext context,
+      MultiRaft raft,
+      SnapshotSender snapshotSender,
+      MergeCoordinator mergeCoordinator) {
+    this.mergeCoordinator = mergeCoordinator;
     this.context = context;
     this.raft = raft;
     this.snapshotSender = snapshotSender;
@@ -138,13 +148,49 @@ final class ReplicaSet implements HostedReplica.Host {
     return snapshotSender.send(replica, destination, replica::isLeaderRole);
   }
 
+  @Override
+  public boolean holdsReplica(GroupDescriptor source) {
+    HostedReplica replica = findActiveReplica(source.groupId());
+    return replica != null && replica.getDescriptor().generation() == source.generation();
+  }
+
+  @Override
+  public void closeMergedReplica(GroupId sourceId) {
+    LOG.info("{} merges its replica of {}", context.self(), sourceId);
+    closeReplica(sourceId, List.of(), context.flusher().flush());
+  }
+
+  @Override
+  public void finishMerge(HostedReplica leader, boolean inherited) {
+    mergeCoordinator.finishMerge(leader, inherited);
+  }
+
+  /** Stops a replica, and deletes its log once {@code storeDeletion} is durable. */
+  private void closeReplica(
+      GroupId groupId, List<Span> reservedSpans, CompletableFuture<?> storeDeletion) {
+    reservations.put(groupId, reservedSpans);
+    overlapRefusalIndexes.remove(groupId);
+    Objects.requireNonNull(replicas.remove(groupId)).suspend();
+    context
+        .background()
+        .continueOrHalt(
+            storeDeletion,
+            () -> {
+              raft.removeGroup(groupId);
+              reservations.remove(groupId);
+            });
+  }
+
   /** Returns why {@code snapshot} cannot be ingested now, or null if it can. */
   @Nullable String findSnapshotObstacle(StoredReplica snapshot) {
     GroupDescriptor descriptor = snapshot.descriptor();
     if (context.diskSpace().get() != DiskSpace.AVAILABLE) {
       return "the receiver's disk is full";
     }
-    if (reservations.containsKey(descriptor.groupId())) {
+    if (context.directory().isMerged(descriptor.groupId())) {
+      return "the group has been merged into another";
+    }
+    if (StoredReplica.listRecordOwners(descriptor).stream().anyMatch(reservations::containsKey)) {
       return "the group is being created, replaced or deleted";
     }
     HostedReplica existing = replicas.get(descriptor.groupId());
@@ -161,7 +207,27 @@ final class ReplicaSet implements HostedReplica.Host {
     }
     // The other replica has missed a split. It will catch up or be removed.
     GroupId conflict = findConflict(descriptor);
-    return conflict == null ? null : "its spans overlap the local replica of " + conflict;
+    if (conflict == null) {
+      return null;
+    }
+    if (existing != null) {
+      overlapRefusalIndexes.put(descriptor.groupId(), existing.getAppliedIndex());
+      removeIfDeadlocked(conflict);
+    }
+    return "its spans overlap the local replica of " + conflict;
+  }
+
+  /**
+   * Two groups that exchanged spans while this node was down can refuse each other's snapshots for
+   * ever. A replica that needs a snapshot holds no entry that a majority depends on, or else its
+   * disk already counts as lost.
+   */
+  private void removeIfDeadlocked(GroupId groupId) {
+    HostedReplica replica = findActiveReplica(groupId);
+    if (replica != null
+        && overlapRefusalIndexes.getOrDefault(groupId, 0L) == replica.getAppliedIndex()) {
+      removeReplica(replica);
+    }
   }
 
   /**
@@ -171,19 +237,38 @@ final class ReplicaSet implements HostedReplica.Host {
   CompletableFuture<?> ingestSnapshot(StoredReplica snapshot, RangeImport staged) {
     GroupId groupId = snapshot.descriptor().groupId();
     HostedReplica existing = replicas.get(groupId);
-    // Spans that were split off without this replica are deleted; their groups send snapshots too.
-    List<Span> clearedSpans =
-        SpanSets.union(
-            snapshot.descriptor().spans(),
-            existing == null ? List.of() : existing.getDescriptor().spans());
+    List<GroupId> owners = StoredReplica.listRecordOwners(snapshot.descriptor());
+    List<GroupId> replacedGroups = owners.stream().filter(replicas::containsKey).toList();
+    // Spans that were split off without this node are deleted; their groups send snapshots too.
+    List<Span> clearedSpans = snapshot.descriptor().spans();
+    for (GroupId replaced : replacedGroups) {
+      clearedSpans =
+          SpanSets.union(
+              clearedSpans, Objects.requireNonNull(replicas.get(replaced)).getDescriptor().spans());
+    }
     reservations.put(groupId, clearedSpans);
+    // From now on no split may create one of the merged groups here.
+    context
+        .directory()
+        .mergeRoutes(
+            List.of(
+                new GroupRoute(
+                    snapshot.descriptor(), snapshot.descriptor().voters().getFirst(), 0)));
+    List<Span> clearedRanges = StoredReplica.getStoreRanges(owners, clearedSpans);
+    CompletableFuture<Void> committed = new CompletableFuture<>();
+    for (GroupId replaced : replacedGroups) {
+      if (!replaced.equals(groupId)) {
+        closeReplica(replaced, List.of(), committed);
+      }
+    }
     if (existing != null) {
       existing.suspend();
     }
-    CompletableFuture<?> committed =
-        context
-            .background()
-            .run(() -> staged.commit(StoredReplica.getStoreRanges(groupId, clearedSpans)));
+    context
+        .background()
+        .continueOrHalt(
+            context.background().run(() -> staged.commit(clearedRanges)),
+            () -> committed.complete(null));
     context
         .background()
         .continueOrHalt(
@@ -205,31 +290,20 @@ final class ReplicaSet implements HostedReplica.Host {
   void removeReplica(HostedReplica replica) {
     GroupId groupId = replica.getGroupId();
     LOG.info("{} removes its replica of {}", context.self(), groupId);
-    List<Span> spans = replica.getDescriptor().spans();
-    reservations.put(groupId, spans);
-    replicas.remove(groupId);
-    replica.suspend();
+    closeReplica(groupId, replica.getDescriptor().spans(), context.flusher().flush());
     // The directory must durably say why the replica is gone; see findSnapshotObstacle.
     context.directory().writeCache();
     WriteBatch batch = context.store().createBatch();
-    StoredReplica.getStoreRanges(groupId, spans).forEach(batch::deleteRange);
+    StoredReplica.getStoreRanges(replica.getDescriptor()).forEach(batch::deleteRange);
     context.store().write(batch);
-    context
-        .background()
-        .continueOrHalt(
-            context.flusher().flush(),
-            () -> {
-              raft.removeGroup(groupId);
-              reservations.remove(groupId);
-            });
   }
 
-  /** Returns another local group whose spans overlap those of {@code descriptor}, or null. */
+  /** Returns a local group that overlaps {@code descriptor} and is no part of it, or null. */
   private @Nullable GroupId findConflict(GroupDescriptor descriptor) {
     Map<GroupId, List<Span>> spansByGroup = new LinkedHashMap<>();
     replicas.forEach((id, replica) -> spansByGroup.put(id, replica.getDescriptor().spans()));
     spansByGroup.putAll(reservations);
-    spansByGroup.remove(descriptor.groupId());
+    StoredReplica.listRecordOwners(descriptor).forEach(spansByGroup::remove);
     for (Map.Entry<GroupId, List<Span>> entry : spansByGroup.entrySet()) {
       if (!SpanSets.intersect(entry.getValue(), descriptor.spans()).isEmpty()) {
         return entry.getKey();

@@ -22,8 +22,13 @@ final class SnapshotProtocol {
 
   record Cancel(long transferId) implements Request {}
 
-  /** Asks a replica that has no leader to send a snapshot to the caller, a voter without one. */
-  record Solicit(GroupId groupId) implements Request {}
+  /**
+   * Asks any replica to send a snapshot to the caller.
+   *
+   * @param mergeIndex the index of a merge that the caller cannot apply; or 0 if the caller is a
+   *     voter without a replica, which the group's leader would serve if it had one
+   */
+  record Solicit(GroupId groupId, long mergeIndex) implements Request {}
 
   sealed interface Response {}
 

@@ -83,11 +83,14 @@ final class SnapshotReceiver {
 
   private Response handleSolicit(NodeId source, Solicit solicit) {
     HostedReplica replica = replicas.findActiveReplica(solicit.groupId());
-    if (replica == null || replica.getLeaderHint() != null) {
-      return new Refused("this node has no leaderless replica of " + solicit.groupId());
+    boolean postponedMerge = solicit.mergeIndex() > 0;
+    if (replica == null
+        || replica.getAppliedIndex() < solicit.mergeIndex()
+        || (!postponedMerge && replica.getLeaderHint() != null)) {
+      return new Refused("this node has no suitable replica of " + solicit.groupId());
     }
     // Applied state is committed, so any replica may send it.
-    var _ = sender.send(replica, source, () -> replica.getLeaderHint() == null);
+    var _ = sender.send(replica, source, () -> postponedMerge || replica.getLeaderHint() == null);
     return new Accepted();
   }
 

@@ -1,13 +1,10 @@
 package dev.muro.replica.host;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import dev.muro.common.GroupId;
 import dev.muro.common.Span;
 import dev.muro.raft.Proposal;
 import dev.muro.replica.GroupAdminException.Reason;
 import dev.muro.replica.GroupDescriptor;
-import dev.muro.replica.ReplicaStateMachine;
 import dev.muro.replica.SpanSets;
 import dev.muro.replica.host.AdminProtocol.Failed;
 import dev.muro.replica.host.AdminProtocol.Outcome;
@@ -17,8 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Drains the moved spans and proposes the split, in one term. */
 final class SplitOperation implements GroupOperation {
-  /** Writes to the moved spans wait meanwhile, so a drain that is stuck must end soon. */
-  private static final long DRAIN_TIMEOUT_NANOS = SECONDS.toNanos(3);
 
   /** Random identifiers need no coordination. They stay exact as JSON numbers. */
   private static final long MIN_GROUP_ID = 1L << 32;
@@ -29,35 +24,27 @@ final class SplitOperation implements GroupOperation {
   private final HostedReplica replica;
   private final long expectedGeneration;
   private final List<Span> spans;
-  private final long term;
-  private @Nullable ReplicaStateMachine drainingMachine;
-  private long drainStartNanos;
-  private boolean proposed;
-  private boolean closed;
+  private final SpanDrain drain;
 
   SplitOperation(NodeContext context, HostedReplica replica, AdminProtocol.Split request) {
     this.context = context;
     this.replica = replica;
     expectedGeneration = request.expectedGeneration();
     spans = SpanSets.normalize(request.spans());
-    term = replica.getTerm();
+    drain = new SpanDrain(context, replica);
   }
 
   @Override
   public @Nullable Outcome advance() {
-    if (proposed) {
-      return null;
-    }
-    if (drainingMachine != null) {
-      return context.getNowNanos() - drainStartNanos > DRAIN_TIMEOUT_NANOS
-          ? new Failed(Reason.UNAVAILABLE, "the drain of " + replica.getGroupId() + " timed out")
-          : null;
+    if (drain.isRunning()) {
+      return drain.checkTimeout();
     }
     Outcome outcome = checkRequest();
     if (outcome == null
         && replica.isLeader()
         && !replica.getRaftGroup().getConfiguration().isJoint()) {
-      startDrain();
+      long generation = replica.getDescriptor().generation();
+      drain.start(spans, () -> proposeSplit(generation));
     }
     return outcome;
   }
@@ -84,52 +71,19 @@ final class SplitOperation implements GroupOperation {
     return mismatch;
   }
 
-  private void startDrain() {
-    drainingMachine = replica.getStateMachine();
-    drainStartNanos = context.getNowNanos();
-    long generation = replica.getDescriptor().generation();
-    var _ = drainingMachine.drainForSplit(spans).thenRun(() -> proposeSplit(generation));
-  }
-
-  private void proposeSplit(long generation) {
-    if (closed || !replica.isLeader() || replica.getTerm() != term) {
-      return;
-    }
+  private Proposal proposeSplit(long generation) {
     GroupId newGroupId =
         new GroupId(context.environment().random().nextLong(MIN_GROUP_ID, MAX_GROUP_ID));
-    if (replica.proposeCommand(new Command.Split(generation, newGroupId, spans))
-        instanceof Proposal.Accepted accepted) {
-      proposed = true;
-      var _ =
-          accepted
-              .outcome()
-              .thenRun(
-                  () -> {
-                    proposed = false;
-                    endDrain();
-                  });
-    }
+    return replica.proposeCommand(new Command.Split(generation, newGroupId, spans));
   }
 
   @Override
   public void close() {
-    closed = true;
-    // While the split is in the log, no write to the moved spans may be appended behind it.
-    if (!proposed) {
-      endDrain();
-    }
-  }
-
-  private void endDrain() {
-    ReplicaStateMachine machine = drainingMachine;
-    drainingMachine = null;
-    if (machine != null && replica.isActive() && machine.equals(replica.getStateMachine())) {
-      machine.endSplitDrain();
-    }
+    drain.close();
   }
 
   @Override
   public boolean hasPendingProposal() {
-    return proposed;
+    return drain.hasPendingProposal();
   }
 }

@@ -14,7 +14,9 @@ import dev.muro.storage.StoreReader;
 import dev.muro.storage.WriteBatch;
 import dev.muro.storage.mvcc.Mvcc;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What the store says about a replica. It is written in the same batches as the replica's data, so
@@ -80,12 +82,24 @@ record StoredReplica(GroupDescriptor descriptor, SnapshotMetadata metadata) {
     batch.put(positionKey, CODEC.encode(position));
   }
 
-  /** Returns the store ranges that hold all state of {@code groupId} if it owns {@code spans}. */
-  static List<Span> getStoreRanges(GroupId groupId, List<Span> spans) {
+  /** Returns the store ranges that hold all state of {@code group}. */
+  static List<Span> getStoreRanges(GroupDescriptor group) {
+    return getStoreRanges(listRecordOwners(group), group.spans());
+  }
+
+  /** Returns the store ranges of the records of {@code groupIds} and the rows in {@code spans}. */
+  static List<Span> getStoreRanges(Collection<GroupId> groupIds, List<Span> spans) {
     List<Span> ranges = new ArrayList<>();
-    ranges.add(StoreKeys.getReplicaRange(groupId));
-    ranges.add(StoreKeys.getGroupRange(groupId));
+    for (GroupId groupId : groupIds) {
+      ranges.add(StoreKeys.getReplicaRange(groupId));
+      ranges.add(StoreKeys.getGroupRange(groupId));
+    }
     spans.forEach(span -> ranges.addAll(Mvcc.getStoreRanges(span)));
     return ranges;
+  }
+
+  /** Returns the groups under whose identifiers {@code group} has records. */
+  static List<GroupId> listRecordOwners(GroupDescriptor group) {
+    return Stream.concat(Stream.of(group.groupId()), group.mergedGroups().stream()).toList();
   }
 }

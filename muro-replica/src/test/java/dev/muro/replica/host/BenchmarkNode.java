@@ -5,6 +5,7 @@ import dev.muro.common.BytesReader;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Codec;
 import dev.muro.common.Environment;
+import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.net.Rpc;
@@ -102,6 +103,14 @@ record BenchmarkNode(
 
     @Override
     public void endSplitDrain() {}
+
+    @Override
+    public long getHandoffTimestamp() {
+      return 0;
+    }
+
+    @Override
+    public void applyMerge(GroupId sourceId, long handoffTimestamp, WriteBatch batch) {}
 
     @Override
     public void applySplit(GroupDescriptor newGroup, WriteBatch batch) {}

@@ -107,6 +107,23 @@ final class CounterStateMachine implements ReplicaStateMachine {
   }
 
   @Override
+  public long getHandoffTimestamp() {
+    assertThat(leading && draining).isTrue();
+    return 0;
+  }
+
+  @Override
+  public void applyMerge(GroupId sourceId, long handoffTimestamp, WriteBatch batch) {
+    Bytes clockKey = getClockKey(replica.getGroupId());
+    batch.put(
+        clockKey,
+        encodeCounter(
+            Math.max(
+                decodeCounter(batch.get(clockKey)),
+                decodeCounter(batch.get(getClockKey(sourceId))))));
+  }
+
+  @Override
   public void close() {
     assertThat(leading || closed).isFalse();
     closed = true;

@@ -4,10 +4,12 @@ import static dev.muro.replica.host.SimulatedCluster.REGION_COUNT;
 import static dev.muro.replica.host.SimulatedCluster.getRegion;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.replica.GroupDescriptor;
+import dev.muro.replica.GroupRoute;
 import dev.muro.simenv.SimulatedDisk;
 import dev.muro.simenv.SimulatedNode;
 import dev.muro.simenv.Simulation;
@@ -22,7 +24,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Random splits and moves among random faults. {@code -Dmuro.seedCount=N} runs more seeds. */
+/**
+ * Random splits, merges, moves and cancellations among random faults. {@code -Dmuro.seedCount=N}
+ * runs more seeds.
+ */
 final class RandomFaultTest {
   private static final int NODE_COUNT = 6;
   private static final int ROUND_COUNT = 3;
@@ -121,8 +126,10 @@ final class RandomFaultTest {
               .filter(group::containsSpan)
               .toList();
       calls.add(
-          switch (random.nextInt(8)) {
-            case 0, 1 -> admin.split(group.groupId(), group.generation(), spans);
+          switch (random.nextInt(14)) {
+            case 8, 9, 10, 11 -> admin.merge(drawMergePartner(manager, group), group.groupId());
+            case 12 -> admin.cancelReplicaChange(group.groupId());
+            case 0, 1, 13 -> admin.split(group.groupId(), group.generation(), spans);
             case 2 -> admin.transferLeader(group.groupId(), voter);
             case 3 ->
                 admin.setReadLeaseHolders(group.groupId(), group.generation(), List.of(voter));
@@ -132,6 +139,22 @@ final class RandomFaultTest {
                     GroupAdmin.ANY_GENERATION,
                     drawVoters(random.nextInt(5) == 0 ? 5 : 3));
           });
+    }
+
+    /**
+     * Returns another group with the voters of {@code group}, or else that group, which is refused.
+     */
+    private GroupId drawMergePartner(ReplicaManager manager, GroupDescriptor group) {
+      List<GroupId> partners =
+          manager.getDirectory().getLayout().getRoutes().stream()
+              .filter(
+                  route ->
+                      route.descriptor().hasVoters(group.voters())
+                          && route.descriptor().generation() > 0
+                          && !route.descriptor().equals(group))
+              .map(GroupRoute::getGroupId)
+              .toList();
+      return partners.isEmpty() ? group.groupId() : partners.get(random.nextInt(partners.size()));
     }
 
     private SimulatedNode drawNode() {

@@ -177,6 +177,12 @@ final class SimulatedCluster {
         .isBetween(acknowledgedCounts.getOrDefault(key, 0L), proposedCounts.getOrDefault(key, 0L));
   }
 
+  boolean isServed(Bytes key) {
+    return processes.values().stream()
+        .flatMap(process -> process.machines().values().stream())
+        .anyMatch(machine -> machine.isServing(key));
+  }
+
   long getAcknowledgedCount() {
     return acknowledgedCounts.values().stream().mapToLong(Long::longValue).sum();
   }
@@ -194,7 +200,7 @@ final class SimulatedCluster {
     Map<Bytes, Bytes> values = new TreeMap<>();
     for (GroupRoute route : getManager(1).getDirectory().getLayout().getRoutes()) {
       GroupDescriptor descriptor = route.descriptor();
-      List<Span> ranges = StoredReplica.getStoreRanges(descriptor.groupId(), descriptor.spans());
+      List<Span> ranges = StoredReplica.getStoreRanges(descriptor);
       Store leaderStore = processes.get(route.leader()).store();
       for (NodeId voter : descriptor.voters()) {
         assertThat(readRanges(processes.get(voter).store(), ranges))
@@ -257,10 +263,9 @@ final class SimulatedCluster {
   private static void checkNoLeftovers(Process process) {
     int ownedCount = 0;
     for (Replica replica : process.manager().getReplicas()) {
-      List<Span> spans = replica.getDescriptor().spans();
+
       ownedCount +=
-          readRanges(process.store(), StoredReplica.getStoreRanges(replica.getGroupId(), spans))
-              .size();
+          readRanges(process.store(), StoredReplica.getStoreRanges(replica.getDescriptor())).size();
     }
     Span replicatedSections = new Span(Bytes.of(2), Bytes.of(0xFF));
     assertThat(readRanges(process.store(), List.of(replicatedSections)).size())

@@ -11,6 +11,7 @@ import dev.muro.replica.GroupAdmin;
 import dev.muro.replica.GroupAdminException;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.Layout;
+import dev.muro.sim.MergePartners;
 import dev.muro.types.KeyCodec;
 import java.time.Duration;
 import java.util.List;
@@ -18,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Competes with the allocator by making layouts that it would not: it separates rows from their
- * children and local indexes, and splits and moves indexes that are being filled.
+ * children and local indexes, and splits, merges and moves indexes that are being filled.
  */
 final class RandomLayoutChanges {
   private static final int MAX_GROUP_COUNT = 16;
@@ -65,7 +66,16 @@ final class RandomLayoutChanges {
     GroupAdmin admin = node.getData().replicas().getAdmin();
     return switch (cluster
         .getRandom()
-        .nextInt(layout.getRoutes().size() < MAX_GROUP_COUNT ? 5 : 3)) {
+        .nextInt(layout.getRoutes().size() < MAX_GROUP_COUNT ? 9 : 6)) {
+      case 3, 4 ->
+          admin.merge(
+              MergePartners.pickTarget(layout, group, cluster.getRandom()), group.groupId());
+      case 5 -> {
+        admin.changeReplicas(group.groupId(), group.generation(), pickVoters());
+        yield admin
+            .estimateSizes(List.of(span))
+            .thenCompose(_ -> admin.cancelReplicaChange(group.groupId()));
+      }
       case 0 -> admin.changeReplicas(group.groupId(), group.generation(), pickVoters());
       case 1 -> admin.transferLeader(group.groupId(), cluster.pickElement(group.voters()));
       case 2 ->

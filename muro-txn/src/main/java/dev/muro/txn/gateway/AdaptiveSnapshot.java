@@ -11,10 +11,8 @@ import dev.muro.txn.protocol.SnapshotMode;
 import dev.muro.txn.routing.CallOptions;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -31,7 +29,7 @@ final class AdaptiveSnapshot extends Snapshot {
   private static final int UNSETTLED_RESTART_COUNT = 2;
 
   private final Map<GroupId, Integer> restartCounts = new HashMap<>(0);
-  private final Set<GroupId> settledGroups = new HashSet<>(0);
+  private final Map<GroupId, Long> settledGenerations = new HashMap<>(0);
   private volatile long timestamp;
 
   /** Whether the caller holds rows that were read at the current timestamp. */
@@ -89,17 +87,19 @@ final class AdaptiveSnapshot extends Snapshot {
               .withCancellation(AdaptiveSnapshot.this::isClosed);
       Request.SnapshotRead request =
           new Request.SnapshotRead(
-              group, schemaVersion, chooseMode(group), readTimestamp, 0, reads);
+              group, schemaVersion, chooseMode(route), readTimestamp, 0, reads);
       return gateway
           .callGroup(request, options)
           .thenApply(response -> handleResponse(group, reads.size(), response));
     }
 
-    private SnapshotMode chooseMode(GroupId group) {
+    private SnapshotMode chooseMode(GroupRoute route) {
+      GroupId group = route.getGroupId();
       if (readTimestamp == 0) {
         return SnapshotMode.PICK;
       }
-      if (settledGroups.contains(group)) {
+      if (settledGenerations.getOrDefault(group, Response.Uncertain.UNSETTLED)
+          == route.descriptor().generation()) {
         return SnapshotMode.EXACT;
       }
       return restartCounts.getOrDefault(group, 0) < UNSETTLED_RESTART_COUNT
@@ -117,9 +117,7 @@ final class AdaptiveSnapshot extends Snapshot {
           uncertain = true;
           timestamp = Math.max(timestamp, answer.freshTimestamp());
           restartCounts.merge(group, 1, Integer::sum);
-          if (answer.settled()) {
-            settledGroups.add(group);
-          }
+          settledGenerations.merge(group, answer.settledGeneration(), Math::max);
           // Placeholders: the round ends when every group has answered, and is then discarded.
           yield Collections.nCopies(readCount, ReadResult.EMPTY);
         }

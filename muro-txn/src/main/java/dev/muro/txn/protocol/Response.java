@@ -14,8 +14,15 @@ public sealed interface Response {
   /** The results of a snapshot read at {@code timestamp}. */
   record SnapshotRows(long timestamp, List<ReadResult> results) implements Response {}
 
-  /** The read met a version that may predate the snapshot; {@code freshTimestamp} includes it. */
-  record Uncertain(long freshTimestamp, boolean settled) implements Response {}
+  /**
+   * The read met a version that may predate the snapshot; {@code freshTimestamp} includes it.
+   *
+   * @param settledGeneration the generation of the group whose keys are all fresh at that
+   *     timestamp, or {@link #UNSETTLED}. A later generation may own the keys of a merged group too
+   */
+  record Uncertain(long freshTimestamp, long settledGeneration) implements Response {
+    public static final long UNSETTLED = -1;
+  }
 
   /** Answers {@code GetFreshTimestamp}. */
   record FreshTimestamp(long timestamp) implements Response {}

@@ -2,6 +2,7 @@ package dev.muro.txn.routing;
 
 import dev.muro.common.NodeId;
 import dev.muro.replica.GroupRoute;
+import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.Timeouts;
@@ -77,7 +78,7 @@ public final class GroupCaller {
 
   /** Sends {@code request} once to the last known leader and ignores the answer. */
   public void notifyLeader(Request.ToGroup request) {
-    GroupRoute route = node.getLayout().findGroup(request.group());
+    GroupRoute route = node.getLayout().findGroupOrSuccessor(request.group());
     if (route != null) {
       node.sendNotification(route.leader(), request);
     }
@@ -209,7 +210,7 @@ public final class GroupCaller {
         return preferredCopy;
       }
       preferredCopy = null;
-      GroupRoute route = node.getLayout().findGroup(request.group());
+      GroupRoute route = node.getLayout().findGroupOrSuccessor(request.group());
       if (route == null) {
         return null;
       }
@@ -284,7 +285,7 @@ public final class GroupCaller {
 
     /** Returns whether waiting is pointless until a partition ends or nodes return. */
     private boolean isMajorityUnreachable() {
-      GroupRoute route = node.getLayout().findGroup(request.group());
+      GroupRoute route = node.getLayout().findGroupOrSuccessor(request.group());
       if (route == null
           || node.getMonotonicNanos() - progressNanos < StallBudget.MIN_TIMEOUT_NANOS) {
         return false;
@@ -340,13 +341,21 @@ public final class GroupCaller {
     }
 
     private boolean hasLeaderChanged() {
-      GroupRoute route = node.getLayout().findGroup(request.group());
+      GroupRoute route = node.getLayout().findGroupOrSuccessor(request.group());
       return route != null && !route.leader().equals(knownLeader);
     }
 
     private boolean isRoutedHere() {
-      GroupRoute route = node.getLayout().findGroup(request.group());
-      return route == null || KeyOwnership.ownsAll(route.descriptor(), request.listRanges());
+      GroupRoute route = node.getLayout().findGroupOrSuccessor(request.group());
+      if (route == null) {
+        return true;
+      }
+      // A merged group's successor answers only its requests without keys, such as those about
+      // outcomes.
+      List<KeyRange> ranges = request.listRanges();
+      return route.getGroupId().equals(request.group())
+          ? KeyOwnership.ownsAll(route.descriptor(), ranges)
+          : ranges.isEmpty();
     }
   }
 }

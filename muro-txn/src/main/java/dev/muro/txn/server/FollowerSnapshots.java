@@ -82,7 +82,8 @@ final class FollowerSnapshots {
     long leaseBound = copy.getLeaseBound();
     call.sendReply(
         leaseBound > 0
-            ? new Response.Uncertain(pickTimestamp(leaseBound), true)
+            ? new Response.Uncertain(
+                pickTimestamp(leaseBound), group.replica().getDescriptor().generation())
             : group.createNotLeader());
   }
 

@@ -1,6 +1,7 @@
 package dev.muro.txn.server;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.GroupId;
 import dev.muro.common.Span;
 import dev.muro.raft.SnapshotMetadata;
 import dev.muro.replica.GroupDescriptor;
@@ -40,6 +41,20 @@ final class GroupServer implements ReplicaStateMachine {
 
   @Nullable Leader getLeader() {
     return leader;
+  }
+
+  /** Serves a request to a group that was merged into this one. */
+  void handleMergedRequest(Request.ToGroup request, Call call) {
+    switch (request) {
+      case Request.QueryOutcome query ->
+          call.sendReply(group.state().findMergedOutcome(query.group(), query.id()));
+      case Request.Forget _ -> handleRequest(request, call);
+      // The merged group resolved all its prepares before it was frozen.
+      case Request.Resolve _ -> call.sendReply(new Response.Done());
+      case Request.AwaitApplied _ ->
+          call.sendReply(new Response.Conflict("a write that it read may have been lost"));
+      default -> call.sendReply(group.createNotLeader());
+    }
   }
 
   void handleRequest(Request.ToGroup request, Call call) {
@@ -128,6 +143,20 @@ final class GroupServer implements ReplicaStateMachine {
     if (leader != null) {
       // This leader drained the moved spans, so its clock covers every read of them.
       group.handoffs().recordHandoff(newGroup.groupId(), SnapshotMetadata.INITIAL_TERM);
+    }
+  }
+
+  @Override
+  public long getHandoffTimestamp() {
+    return group.node().getClock().getTimestamp();
+  }
+
+  @Override
+  public void applyMerge(GroupId sourceId, long handoffTimestamp, WriteBatch batch) {
+    group.node().getClock().observeTimestamp(handoffTimestamp);
+    copy.raiseSamples(group.state().applyMerge(sourceId, handoffTimestamp, batch));
+    if (leader != null) {
+      leader.inheritSchemaFence();
     }
   }
 

@@ -118,7 +118,10 @@ final class LatestReader {
   boolean isUnchanged(ObservedRead read, LockHolder holder) {
     ReadStamp stamp = read.stamp();
     boolean sameTerm = stamp.group().equals(group.getGroupId()) && stamp.term() == term;
-    if (sameTerm && stamp.grantId() == holder.getGrantId()) {
+    // A lock does not protect a key that was split off, written and merged back since the read.
+    if (sameTerm
+        && stamp.grantId() == holder.getGrantId()
+        && stamp.timestamp() >= group.state().getMergeTimestamp()) {
       return true;
     }
     if (!sameTerm && stamp.dependencyIndex() != 0) {

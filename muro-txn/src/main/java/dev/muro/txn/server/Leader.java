@@ -130,6 +130,11 @@ final class Leader {
     return drainFuture;
   }
 
+  /** Enforces the fence of a group that was just merged into this one. */
+  void inheritSchemaFence() {
+    gate.raiseSchemaVersion(group.getLimits().minimumSchemaVersion());
+  }
+
   void endDrain() {
     drainFuture = null;
     gate.endDrain();

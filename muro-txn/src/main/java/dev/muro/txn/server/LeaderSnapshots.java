@@ -79,12 +79,16 @@ final class LeaderSnapshots {
 
   private void replyUncertain(SnapshotMode mode, Call call) {
     if (mode == SnapshotMode.CHECK_AND_SETTLE) {
+      long generation = group.replica().getDescriptor().generation();
       replyFreshTimestamp(
-          group.listOwnedRanges(), call, timestamp -> new Response.Uncertain(timestamp, true));
+          group.listOwnedRanges(),
+          call,
+          timestamp -> new Response.Uncertain(timestamp, generation));
     } else if (gate.isClosed()) {
       call.sendReply(group.createNotLeader());
     } else {
-      call.sendReply(new Response.Uncertain(advancer.pickReadTimestamp(), false));
+      call.sendReply(
+          new Response.Uncertain(advancer.pickReadTimestamp(), Response.Uncertain.UNSETTLED));
     }
   }
 

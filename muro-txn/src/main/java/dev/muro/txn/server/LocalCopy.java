@@ -101,6 +101,12 @@ final class LocalCopy {
     }
   }
 
+  /** Makes the samples cover a merged group, whose last commit was at {@code timestamp}. */
+  void raiseSamples(long timestamp) {
+    samples.replaceAll(
+        sample -> new FreshnessSample(sample.sentNanos(), Math.max(sample.timestamp(), timestamp)));
+  }
+
   long getClosedTimestamp() {
     return Math.max(closedTimestamp, group.getLimits().checkpoint().closedTimestamp());
   }
@@ -177,7 +183,7 @@ final class LocalCopy {
    */
   private List<FreshnessSample> listSamples() {
     StaleReadCheckpoint checkpoint = group.getLimits().checkpoint();
-    if (!samples.isEmpty() || checkpoint.equals(StaleReadCheckpoint.NONE)) {
+    if (!samples.isEmpty() || checkpoint.physicalNanos() == 0) {
       return samples;
     }
     long ageNanos =

@@ -68,7 +68,18 @@ public final class TxnServer implements ReplicaStateMachine.Factory {
       server.handleRequest(request, new Call(reply, node.getMonotonicNanos()));
       return;
     }
-    GroupRoute route = node.getLayout().findGroup(request.group());
+    GroupRoute route = node.getLayout().findGroupOrSuccessor(request.group());
+    GroupServer successor = route == null ? null : servers.get(route.getGroupId());
+    if (successor != null
+        && successor
+            .getContext()
+            .replica()
+            .getDescriptor()
+            .mergedGroups()
+            .contains(request.group())) {
+      successor.handleMergedRequest(request, new Call(reply, node.getMonotonicNanos()));
+      return;
+    }
     reply.accept(new Response.NotLeader(route == null ? List.of() : List.of(route)));
   }
 

@@ -3,7 +3,7 @@ package dev.muro.txn.state;
 /**
  * The scalar part of a group's replicated state. The numbers never decrease.
  *
- * @param lastCommitTimestamp the highest timestamp of an applied write
+ * @param lastCommitTimestamp the highest timestamp of an applied write or of a merge
  * @param ceiling no read is served above it, and every later leader writes above it. It is at least
  *     every applied commit and prepare timestamp
  * @param collectionThreshold reads below it are rejected, since their versions may be collected
@@ -41,6 +41,21 @@ public record GroupLimits(
         Math.max(minimumSchemaVersion, schemaVersion),
         readLeasesEnabled,
         checkpoint);
+  }
+
+  /**
+   * Returns the limits after a merge of {@code source}, which served nothing above {@code
+   * handoffTimestamp}.
+   */
+  GroupLimits inheritFrom(GroupLimits source, long handoffTimestamp) {
+    return new GroupLimits(
+        Math.max(lastCommitTimestamp, Math.max(source.lastCommitTimestamp, handoffTimestamp)),
+        Math.max(ceiling, Math.max(source.ceiling, handoffTimestamp)),
+        Math.max(collectionThreshold, source.collectionThreshold),
+        Math.max(outcomeHorizon, source.outcomeHorizon),
+        Math.max(minimumSchemaVersion, source.minimumSchemaVersion),
+        readLeasesEnabled,
+        checkpoint.raiseCompleteTimestamp(source.lastCommitTimestamp));
   }
 
   GroupLimits applyAdvance(Command.Advance advance) {

@@ -3,6 +3,7 @@ package dev.muro.txn.state;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
 import dev.muro.common.GroupId;
+import dev.muro.common.Invariants;
 import dev.muro.common.Span;
 import dev.muro.storage.Direction;
 import dev.muro.storage.StoreIterator;
@@ -36,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  * 3 commit id        the commit timestamp, until the outcome horizon passes
  * 4 commit id        a refusal, until the outcome horizon passes
  * 5 commit id        a {@link RetainedOutcome}, until every participant has resolved
+ * 6 group id         a {@link MergedGroup}, until the outcome horizon passes
  * </pre>
  */
 public final class GroupState {
@@ -53,16 +55,22 @@ public final class GroupState {
   /** The outcome of a committed multi-group transaction that a participant may still ask for. */
   public record RetainedOutcome(CommitId id, long timestamp, List<GroupId> participants) {}
 
+  /** A merged group that still has records, of commits that started up to {@code ceiling}. */
+  public record MergedGroup(GroupId groupId, long ceiling) {}
+
   private static final byte LIMITS = 1;
   private static final byte PREPARE = 2;
   private static final byte OUTCOME = 3;
   private static final byte REFUSAL = 4;
   private static final byte RETAINED_OUTCOME = 5;
+  private static final byte MERGED_GROUP = 6;
   private static final int COMMIT_KEY_LENGTH = 1 + 3 * Long.BYTES + Integer.BYTES;
 
   private static final Codec<GroupLimits> LIMITS_CODEC = Codec.of(GroupLimits.class);
   private static final Codec<CommitId> ID_CODEC = Codec.of(CommitId.class);
   private static final Codec<RetainedOutcome> RETAINED_CODEC = Codec.of(RetainedOutcome.class);
+
+  private static final Codec<MergedGroup> MERGED_CODEC = Codec.of(MergedGroup.class);
 
   private final GroupId groupId;
   private final StoreReader store;
@@ -71,7 +79,9 @@ public final class GroupState {
   private final Map<CommitId, RetainedOutcome> retainedOutcomes = new LinkedHashMap<>();
   private final Set<CommitId> refusals = new LinkedHashSet<>();
   private final WrittenKeys preparedKeys = new WrittenKeys();
+  private final List<MergedGroup> mergedGroups = new ArrayList<>();
   private GroupLimits limits;
+  private long mergeTimestamp;
 
   /** Loads the state of {@code groupId} from {@code store}. */
   public GroupState(GroupId groupId, StoreReader store, long nowNanos) {
@@ -84,6 +94,7 @@ public final class GroupState {
       Command.Prepare prepare = (Command.Prepare) COMMAND_CODEC.decode(value);
       addPrepare(new UnresolvedPrepare(prepare, 0, nowNanos));
     }
+    readSection(MERGED_GROUP).forEach(value -> mergedGroups.add(MERGED_CODEC.decode(value)));
     readSection(REFUSAL).forEach(value -> refusals.add(ID_CODEC.decode(value)));
     for (Bytes value : readSection(RETAINED_OUTCOME)) {
       RetainedOutcome outcome = RETAINED_CODEC.decode(value);
@@ -178,6 +189,71 @@ public final class GroupState {
     batch.put(encodeSectionKey(newGroupId, LIMITS), LIMITS_CODEC.encode(inherited));
   }
 
+  /**
+   * Takes over from the frozen group {@code sourceId}, which has no unresolved prepare or read
+   * lease. Its outcomes, of which there may be millions, stay under its own keys until they expire.
+   *
+   * @return the source's last commit timestamp
+   */
+  public long applyMerge(GroupId sourceId, long handoffTimestamp, WriteBatch batch) {
+    GroupState source = new GroupState(sourceId, store, 0);
+    Invariants.check(source.prepares.isEmpty(), "merged group %s has a prepare", sourceId);
+    source.retainedOutcomes.values().forEach(outcome -> retainOutcome(outcome, batch));
+    source.mergedGroups.add(new MergedGroup(sourceId, source.limits.ceiling()));
+    for (MergedGroup merged : source.mergedGroups) {
+      mergedGroups.add(merged);
+      batch.put(encodeMergedGroupKey(merged), MERGED_CODEC.encode(merged));
+    }
+    mergeTimestamp = Math.max(mergeTimestamp, handoffTimestamp);
+    limits = limits.inheritFrom(source.limits, handoffTimestamp);
+    batch.put(limitsKey, LIMITS_CODEC.encode(limits));
+    return source.limits.lastCommitTimestamp();
+  }
+
+  /** Returns a timestamp at or above all writes of the groups that this instance has merged. */
+  public long getMergeTimestamp() {
+    return mergeTimestamp;
+  }
+
+  /**
+   * Answers a question about {@code id} for the group {@code mergedId}, which appends nothing any
+   * more. A prepare of {@code id} in this group says nothing about that participant.
+   */
+  public Response findMergedOutcome(GroupId mergedId, CommitId id) {
+    RetainedOutcome retained = retainedOutcomes.get(id);
+    if (retained != null) {
+      return new Response.Committed(retained.timestamp());
+    }
+    Bytes timestamp = store.get(encodeCommitKey(mergedId, OUTCOME, id));
+    if (timestamp != null) {
+      return new Response.Committed(ByteBuffer.wrap(timestamp.unwrap()).getLong());
+    }
+    return id.startTimestamp() < limits.outcomeHorizon()
+        ? new Response.Expired()
+        : new Response.Refused();
+  }
+
+  private void retainOutcome(RetainedOutcome outcome, WriteBatch batch) {
+    retainedOutcomes.put(outcome.id(), outcome);
+    batch.put(encodeCommitKey(RETAINED_OUTCOME, outcome.id()), RETAINED_CODEC.encode(outcome));
+  }
+
+  private void expireMergedGroups(long horizon, WriteBatch batch) {
+    for (MergedGroup merged : List.copyOf(mergedGroups)) {
+      if (merged.ceiling() < horizon) {
+        mergedGroups.remove(merged);
+        batch.delete(encodeMergedGroupKey(merged));
+        batch.deleteRange(StoreKeys.getGroupRange(merged.groupId()));
+      }
+    }
+  }
+
+  private Bytes encodeMergedGroupKey(MergedGroup merged) {
+    ByteBuffer key =
+        ByteBuffer.allocate(1 + Long.BYTES).put(MERGED_GROUP).putLong(merged.groupId().value());
+    return StoreKeys.encodeGroupKey(groupId, Bytes.wrap(key.array()));
+  }
+
   private void addPrepare(UnresolvedPrepare prepare) {
     UnresolvedPrepare replaced = prepares.put(prepare.command().id(), prepare);
     preparedKeys.addWrites(prepare.command().writes());
@@ -211,10 +287,8 @@ public final class GroupState {
     batch.delete(encodeCommitKey(PREPARE, id));
     if (resolve.timestamp() != Request.Resolve.ABORTED) {
       applyWrites(id, resolve.timestamp(), prepare.command().writes(), batch);
-      RetainedOutcome outcome =
-          new RetainedOutcome(id, resolve.timestamp(), prepare.command().participants());
-      retainedOutcomes.put(id, outcome);
-      batch.put(encodeCommitKey(RETAINED_OUTCOME, id), RETAINED_CODEC.encode(outcome));
+      retainOutcome(
+          new RetainedOutcome(id, resolve.timestamp(), prepare.command().participants()), batch);
     }
   }
 
@@ -222,6 +296,7 @@ public final class GroupState {
     long horizon = advance.outcomeHorizon();
     if (horizon > limits.outcomeHorizon()) {
       batch.deleteRange(getRangeBelow(OUTCOME, horizon));
+      expireMergedGroups(horizon, batch);
       if (refusals.removeIf(id -> id.startTimestamp() < horizon)) {
         batch.deleteRange(getRangeBelow(REFUSAL, horizon));
       }
@@ -254,6 +329,10 @@ public final class GroupState {
   }
 
   private Bytes encodeCommitKey(byte section, CommitId id) {
+    return encodeCommitKey(groupId, section, id);
+  }
+
+  private static Bytes encodeCommitKey(GroupId groupId, byte section, CommitId id) {
     TransactionId transaction = id.transaction();
     ByteBuffer key =
         ByteBuffer.allocate(COMMIT_KEY_LENGTH)

@@ -14,6 +14,14 @@ public record StaleReadCheckpoint(
   public static final StaleReadCheckpoint NONE = new StaleReadCheckpoint(0, 0, 0);
 
   StaleReadCheckpoint chooseNewer(StaleReadCheckpoint other) {
-    return other.closedTimestamp > closedTimestamp ? other : this;
+    // The other may have been created before a merge that precedes it in the log.
+    return other.closedTimestamp > closedTimestamp
+        ? other.raiseCompleteTimestamp(completeTimestamp)
+        : this;
+  }
+
+  StaleReadCheckpoint raiseCompleteTimestamp(long timestamp) {
+    return new StaleReadCheckpoint(
+        closedTimestamp, Math.max(completeTimestamp, timestamp), physicalNanos);
   }
 }
