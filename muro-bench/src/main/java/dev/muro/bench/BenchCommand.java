@@ -5,7 +5,9 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import dev.muro.bench.cluster.ClusterFile;
 import dev.muro.bench.outage.FaultInjector;
 import dev.muro.bench.report.BenchReport;
+import dev.muro.bench.report.LatencyPlot;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.concurrent.Callable;
@@ -42,6 +44,9 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(names = "--json", paramLabel = "FILE", description = "Also write the report as JSON.")
   private @Nullable Path jsonPath;
 
+  @Option(names = "--plot", paramLabel = "FILE", description = "Also plot the latency as SVG.")
+  private @Nullable Path plotPath;
+
   @Mixin private BenchOptions options = new BenchOptions();
 
   @Option(
@@ -73,6 +78,9 @@ public final class BenchCommand implements Callable<Integer> {
             .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .writerWithDefaultPrettyPrinter()
             .writeValue(jsonPath.toFile(), report);
+      }
+      if (plotPath != null) {
+        Files.writeString(plotPath, LatencyPlot.renderSvg(report));
       }
       return report.computeExitCode();
     } catch (IllegalArgumentException e) {

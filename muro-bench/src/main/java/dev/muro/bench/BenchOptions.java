@@ -6,6 +6,8 @@ import dev.muro.bench.bank.Profile;
 import dev.muro.bench.cluster.ClusterFile;
 import dev.muro.bench.driver.LoadSchedule;
 import dev.muro.bench.driver.Scenario;
+import dev.muro.bench.driver.TrafficPlan;
+import dev.muro.bench.driver.TransferKeys;
 import dev.muro.bench.outage.FaultKind;
 import dev.muro.bench.outage.OutageRun;
 import java.time.Duration;
@@ -20,10 +22,10 @@ import picocli.CommandLine.Parameters;
  * profile's value.
  */
 public final class BenchOptions {
-  /** With fewer sites, the loss of one takes a majority. */
-  private static final int MIN_OUTAGE_SITE_COUNT = 3;
+  /** With fewer sites, the loss of one takes a majority, and spikes cannot alternate. */
+  private static final int MIN_SITE_COUNT = 3;
 
-  @Parameters(index = "0", paramLabel = "SCENARIO", description = "steady, payday or outage.")
+  @Parameters(index = "0", paramLabel = "SCENARIO", description = "${COMPLETION-CANDIDATES}.")
   public Scenario scenario = Scenario.PAYDAY;
 
   @Option(
@@ -49,6 +51,22 @@ public final class BenchOptions {
 
   @Option(names = "--rate", description = "Teller operations per second, over all sites.")
   public @Nullable Integer operationsPerSecond;
+
+  @Option(
+      names = "--update-rate",
+      description =
+          "Peak updates per second that reference and employer add. Default: ${DEFAULT-VALUE}.")
+  public int peakUpdateRate = 4_000;
+
+  @Option(
+      names = "--connections",
+      description = "Teller connections over all sites. Default: by the peak rate.")
+  public @Nullable Integer connectionCount;
+
+  @Option(
+      names = "--transfer-keys",
+      description = "local or global: where a transfer's key is unique. Default: local.")
+  public TransferKeys transferKeys = TransferKeys.LOCAL;
 
   @Option(names = "--customers", description = "Number of customers.")
   public @Nullable Integer customerCount;
@@ -89,6 +107,21 @@ public final class BenchOptions {
   @Option(names = "--no-audits", description = "Run no audits, only trial balances.")
   public boolean skipAudits;
 
+  @Option(
+      names = "--alternate-audits",
+      description = "Pause after each audit, and report tellers with and without audits.")
+  public boolean alternateAudits;
+
+  @Option(
+      names = "--audit-repeats",
+      description = "Executions of each audit in the audits scenario. Default: ${DEFAULT-VALUE}.")
+  public int auditRepeatCount = 3;
+
+  @Option(
+      names = "--shift-site",
+      description = "The site that takes over in shift. Default: the farthest regional one.")
+  public @Nullable String shiftSiteName;
+
   @Option(names = "--hot-site", description = "The site with the peak. Default: from the seed.")
   public @Nullable String hotSiteName;
 
@@ -105,6 +138,9 @@ public final class BenchOptions {
   void validateRanges() {
     requireAtLeast("--outage-seconds", Objects.requireNonNullElse(outageSeconds, 1), 1);
     requireAtLeast("--seconds", seconds, 1);
+    requireAtLeast("--update-rate", peakUpdateRate, 1);
+    requireAtLeast("--audit-repeats", auditRepeatCount, 1);
+    requireAtLeast("--connections", Objects.requireNonNullElse(connectionCount, 1), 1);
     requireAtLeast("--rate", getOperationsPerSecond(), 1);
     requireAtLeast("--load-connections", loadConnectionCount, 1);
     requireAtLeast("--min-warm-up-seconds", minWarmUpSeconds, 0);
@@ -122,21 +158,37 @@ public final class BenchOptions {
     return Objects.requireNonNullElse(operationsPerSecond, profile.operationsPerSecond);
   }
 
-  LoadSchedule createSchedule(ClusterFile cluster) {
+  TrafficPlan createTrafficPlan(ClusterFile cluster) {
     List<String> siteNames = cluster.sites().stream().map(ClusterFile.Site::name).toList();
-    if (scenario == Scenario.OUTAGE) {
-      requireAtLeast("the site count of outage", siteNames.size(), MIN_OUTAGE_SITE_COUNT);
+    if (scenario == Scenario.OUTAGE || scenario == Scenario.SHIFT || scenario == Scenario.SPIKES) {
+      requireAtLeast("the site count of " + scenario, siteNames.size(), MIN_SITE_COUNT);
     }
-    LoadSchedule schedule =
-        LoadSchedule.create(scenario, siteNames.size(), seed, Duration.ofSeconds(seconds));
-    if (hotSiteName == null) {
-      return schedule;
+    Duration duration = Duration.ofSeconds(seconds);
+    LoadSchedule schedule = LoadSchedule.create(scenario, siteNames.size(), seed, duration);
+    if (hotSiteName != null) {
+      schedule = schedule.withHotSite(findSiteIndex("--hot-site", hotSiteName, siteNames));
     }
-    if (!siteNames.contains(hotSiteName)) {
+    List<Integer> guestSites =
+        scenario == Scenario.SHIFT && shiftSiteName != null
+            ? List.of(findSiteIndex("--shift-site", shiftSiteName, siteNames))
+            : TrafficPlan.listDistantSites(cluster, schedule.hotSiteIndex());
+    return new TrafficPlan(
+        scenario,
+        schedule,
+        duration,
+        getOperationsPerSecond(),
+        peakUpdateRate,
+        guestSites,
+        transferKeys,
+        connectionCount);
+  }
+
+  private static int findSiteIndex(String option, String siteName, List<String> siteNames) {
+    if (!siteNames.contains(siteName)) {
       throw new IllegalArgumentException(
-          "--hot-site is %s but must be one of %s".formatted(hotSiteName, siteNames));
+          "%s is %s but must be one of %s".formatted(option, siteName, siteNames));
     }
-    return schedule.withHotSite(siteNames.indexOf(hotSiteName));
+    return siteNames.indexOf(siteName);
   }
 
   /** The fault begins a twelfth of the run into the peak. */

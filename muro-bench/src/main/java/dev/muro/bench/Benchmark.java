@@ -3,6 +3,7 @@ package dev.muro.bench;
 import dev.muro.bench.bank.Audit;
 import dev.muro.bench.bank.Bank;
 import dev.muro.bench.bank.BankLoader;
+import dev.muro.bench.bank.ScenarioTables;
 import dev.muro.bench.check.BankState;
 import dev.muro.bench.check.ClientHistory;
 import dev.muro.bench.check.HistoryChecker;
@@ -13,19 +14,27 @@ import dev.muro.bench.cluster.SiteRouting;
 import dev.muro.bench.driver.AuditRunner;
 import dev.muro.bench.driver.Completion;
 import dev.muro.bench.driver.FailureCounts;
+import dev.muro.bench.driver.HeadOffice;
+import dev.muro.bench.driver.InterestRunner;
 import dev.muro.bench.driver.LoadSchedule;
 import dev.muro.bench.driver.RunContext;
 import dev.muro.bench.driver.Scenario;
 import dev.muro.bench.driver.TellerDriver;
+import dev.muro.bench.driver.TrafficPlan;
+import dev.muro.bench.driver.TransferKeys;
 import dev.muro.bench.outage.FaultInjector;
+import dev.muro.bench.outage.OutageReport;
 import dev.muro.bench.outage.OutageRun;
+import dev.muro.bench.outage.OutageTimeline;
 import dev.muro.bench.report.BenchReport;
 import dev.muro.bench.report.ConvergenceDetector;
+import dev.muro.bench.report.LayoutMonitor;
 import dev.muro.bench.report.LinkCounters;
 import dev.muro.bench.report.ProcessMonitor;
 import dev.muro.bench.report.ProgressMeter;
 import dev.muro.bench.report.ReportPrinter;
 import dev.muro.bench.report.RunStatistics;
+import dev.muro.bench.report.ScenarioReport;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
@@ -35,6 +44,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +53,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Benchmark {
   private static final int PROGRESS_INTERVAL_SECONDS = 5;
-  private static final Duration TRIAL_BALANCE_INTERVAL = Duration.ofSeconds(5);
+  private static final int MONTH_END_AUDIT_COUNT = 4;
 
   /** Long enough for a whole cluster to restart before the final check. */
   private static final Duration STATE_READ_TIMEOUT = Duration.ofMinutes(3);
@@ -55,12 +65,14 @@ public final class Benchmark {
   private final Bank bank;
   private final RunContext context;
   private final LoadSchedule schedule;
+  private final TrafficPlan plan;
   private final ConvergenceDetector convergence;
   private final ProgressMeter progress = new ProgressMeter();
   private final ProcessMonitor processes = new ProcessMonitor();
   private final @Nullable FaultInjector faultInjector;
   private volatile @Nullable RunStatistics statistics;
   private volatile @Nullable OutageRun outage;
+  private volatile @Nullable OutageTimeline shiftTimeline;
 
   private Benchmark(
       Path clusterPath,
@@ -84,7 +96,8 @@ public final class Benchmark {
             new ClientHistory(),
             new Violations(),
             new FailureCounts());
-    schedule = options.createSchedule(cluster);
+    plan = options.createTrafficPlan(cluster);
+    schedule = plan.schedule();
     convergence = new ConvergenceDetector(siteCount);
   }
 
@@ -115,53 +128,165 @@ public final class Benchmark {
   private BenchReport runPhases() throws SQLException, InterruptedException {
     Double loadSeconds = loadBank();
     List<Audit> audits = options.skipAudits ? List.of() : Audit.createAll(bank);
+    createScenarioTables();
     BankState initialState = readState();
     initialState.checkConsistency(context.violations());
-    try (TellerDriver tellers =
+    try (HeadOffice headOffice =
+            new HeadOffice(
+                context,
+                audits,
+                options.scenario == Scenario.MONTH_END ? MONTH_END_AUDIT_COUNT : 1,
+                options.alternateAudits);
+        TellerDriver tellers =
             new TellerDriver(
                 context,
-                schedule,
-                options.getOperationsPerSecond(),
+                plan,
                 initialState.findMaxUpdateId(),
-                this::recordCompletion);
-        AuditRunner trialBalanceRunner =
-            new AuditRunner(
-                context, List.of(Audit.createTrialBalance(bank)), TRIAL_BALANCE_INTERVAL, 0);
-        AuditRunner auditRunner = new AuditRunner(context, audits, Duration.ZERO, 1)) {
+                completion -> recordCompletion(completion, headOffice))) {
       int connectionCount = tellers.start();
-      trialBalanceRunner.start();
-      auditRunner.start();
+      headOffice.start();
       BenchReport.WarmUp warmUp = warmUp();
-
-      LinkCounters linksAtStart = LinkCounters.read(cluster);
-      long startNanos = System.nanoTime();
-      RunStatistics runStatistics = new RunStatistics(cluster, schedule, startNanos);
-      statistics = runStatistics;
-      tellers.beginMeasurement(startNanos);
-      try (OutageRun _ = startOutage()) {
-        reportProgressUntilEnd(startNanos);
-      }
-      trialBalanceRunner.requestStop();
-      auditRunner.requestStop();
-      tellers.stop();
-      Map<String, Long> wideAreaBytes = LinkCounters.read(cluster).subtractEarlier(linksAtStart);
-
-      List<AuditRunner.Execution> executions =
-          new ArrayList<>(trialBalanceRunner.awaitExecutions());
-      executions.addAll(auditRunner.awaitExecutions());
+      Measurement measurement =
+          options.scenario == Scenario.AUDITS
+              ? measureAudits(tellers, headOffice, audits)
+              : measureTellers(tellers, headOffice);
       BenchReport.Check check = checkAnswers(initialState);
       return new BenchReport(
           describeSetup(connectionCount, loadSeconds),
           warmUp,
-          runStatistics.summarize(),
+          measurement.tellers(),
           outage == null ? null : outage.summarize(),
-          BenchReport.AuditTimes.summarize(executions, startNanos),
-          new BenchReport.Resources(
-              processes.summarize(Duration.ofSeconds(options.seconds)),
-              wideAreaBytes,
-              tellers.getDispatchLagP99Millis()),
+          measurement.scenario(),
+          measurement.layout(),
+          measurement.audits(),
+          measurement.resources(),
           context.failures().getEntries(),
           check);
+    }
+  }
+
+  private record Measurement(
+      BenchReport.Tellers tellers,
+      ScenarioReport scenario,
+      LayoutMonitor.@Nullable Report layout,
+      List<BenchReport.AuditTimes> audits,
+      BenchReport.Resources resources) {}
+
+  private Measurement measureTellers(TellerDriver tellers, HeadOffice headOffice)
+      throws InterruptedException {
+    LinkCounters linksAtStart = LinkCounters.read(cluster);
+    Duration cpuAtStart = ProcessMonitor.readOwnCpuTime();
+    long startNanos = System.nanoTime();
+    RunStatistics runStatistics = new RunStatistics(cluster, schedule, startNanos);
+    statistics = runStatistics;
+    if (options.scenario == Scenario.SHIFT) {
+      OutageTimeline timeline = new OutageTimeline(schedule.hotSiteIndex(), startNanos);
+      timeline.recordFault(startNanos + schedule.peakStartNanos());
+      shiftTimeline = timeline;
+    }
+    tellers.beginMeasurement(startNanos);
+    CompletableFuture<InterestRunner.Result> interestRun = startInterestRun(tellers);
+    LayoutMonitor.Report layout;
+    try (OutageRun _ = startOutage();
+        LayoutMonitor monitor = new LayoutMonitor(cluster, getLayoutInterval(), startNanos)) {
+      monitor.start();
+      reportProgressUntilEnd(startNanos);
+      headOffice.requestStop();
+      tellers.stopArrivals();
+      layout = monitor.stopAndSummarize();
+    }
+    double clientCores =
+        ProcessMonitor.readOwnCpuTime().minus(cpuAtStart).toNanos()
+            / (double) (System.nanoTime() - startNanos);
+    tellers.stop();
+    BenchReport.Resources resources =
+        new BenchReport.Resources(
+            processes.summarize(plan.duration()),
+            LinkCounters.read(cluster).subtractEarlier(linksAtStart),
+            tellers.getDispatchLagP99Millis(),
+            tellers.getSendLagP99Millis(),
+            clientCores);
+    BenchReport.Tellers latencies = runStatistics.summarize();
+    ScenarioReport scenario =
+        new ScenarioReport(
+            summarizeShift(layout),
+            options.scenario == Scenario.REFERENCE && layout != null
+                ? ScenarioReport.countRemoteCommitSteps(latencies.timeline(), layout)
+                : null,
+            interestRun == null ? null : interestRun.join());
+    return new Measurement(
+        latencies,
+        scenario,
+        layout,
+        BenchReport.AuditTimes.summarize(headOffice.awaitExecutions(), startNanos),
+        resources);
+  }
+
+  /** Stops all other traffic first, so that the links carry only the audit's bytes. */
+  private Measurement measureAudits(TellerDriver tellers, HeadOffice headOffice, List<Audit> audits)
+      throws InterruptedException {
+    headOffice.requestStop();
+    List<AuditRunner.Execution> executions = new ArrayList<>(headOffice.awaitExecutions());
+    tellers.stop();
+    List<Audit> allAudits = new ArrayList<>(audits);
+    allAudits.add(Audit.createTrialBalance(bank));
+    output.println("measure  each audit by itself");
+    long startNanos = System.nanoTime();
+    try (AuditRunner runner = new AuditRunner(context, allAudits, _ -> Duration.ZERO, 0)) {
+      executions.addAll(
+          runner.measureAudits(
+              options.auditRepeatCount, () -> LinkCounters.read(cluster).sumStatementBytes()));
+    }
+    return new Measurement(
+        new RunStatistics(cluster, schedule, startNanos).summarize(),
+        new ScenarioReport(null, null, null),
+        null,
+        BenchReport.AuditTimes.summarize(executions, startNanos),
+        new BenchReport.Resources(List.of(), Map.of(), 0, 0, 0));
+  }
+
+  /** The views are queries too, so only the scenarios about the layout read them often. */
+  private Duration getLayoutInterval() {
+    return switch (options.scenario) {
+      case SHIFT, SPIKES, REFERENCE -> Duration.ofSeconds(1);
+      case STEADY, PAYDAY, OUTAGE, MONTH_END, HOT_KEYS, EMPLOYER, AUDITS -> Duration.ofSeconds(30);
+    };
+  }
+
+  /** In {@code month-end}, the interest run begins after a third of the measurement. */
+  private @Nullable CompletableFuture<InterestRunner.Result> startInterestRun(
+      TellerDriver tellers) {
+    if (options.scenario != Scenario.MONTH_END) {
+      return null;
+    }
+    return CompletableFuture.supplyAsync(
+        () -> InterestRunner.postInterest(context, tellers::allocateUpdateId),
+        CompletableFuture.delayedExecutor(
+            plan.duration().toNanos() / 3, TimeUnit.NANOSECONDS, Thread::startVirtualThread));
+  }
+
+  private ScenarioReport.@Nullable Shift summarizeShift(LayoutMonitor.@Nullable Report layout) {
+    OutageTimeline timeline = shiftTimeline;
+    if (timeline == null) {
+      return null;
+    }
+    String site = cluster.sites().get(plan.guestSites().getFirst()).name();
+    OutageReport report = timeline.summarize(getHotSiteName(), site, "shift");
+    return report == null
+        ? null
+        : ScenarioReport.Shift.summarize(
+            site, report.loss(), schedule.peakStartNanos() / 1e9, schedule.siteCount(), layout);
+  }
+
+  private void createScenarioTables() throws SQLException {
+    try (FailoverConnection connection =
+        new FailoverConnection(cluster, 0, 0, STATE_READ_TIMEOUT)) {
+      if (options.scenario == Scenario.REFERENCE) {
+        ScenarioTables.createRates(connection);
+      }
+      if (options.transferKeys == TransferKeys.GLOBAL) {
+        ScenarioTables.createTransfers(connection);
+      }
     }
   }
 
@@ -182,7 +307,7 @@ public final class Benchmark {
         options.scenario,
         bank.getParameters(),
         cluster.listNodes().size(),
-        options.scenario != Scenario.STEADY ? getHotSiteName() : null,
+        options.scenario.hasHotSite() ? getHotSiteName() : null,
         options.getOperationsPerSecond(),
         options.seconds,
         connectionCount,
@@ -211,17 +336,33 @@ public final class Benchmark {
     try (FailoverConnection connection =
         new FailoverConnection(cluster, 0, 0, STATE_READ_TIMEOUT)) {
       return connection.callWithRetry(
-          STATE_READ_TIMEOUT, () -> BankState.read(bank, connection.getConnection()));
+          STATE_READ_TIMEOUT,
+          () -> {
+            BankState state = BankState.read(bank, connection.getConnection());
+            if (options.scenario == Scenario.REFERENCE) {
+              state.readRates(connection.getConnection());
+            }
+            if (options.transferKeys == TransferKeys.GLOBAL) {
+              state.readTransferKeys(connection.getConnection());
+            }
+            return state;
+          });
     }
   }
 
-  private void recordCompletion(Completion completion) {
+  private void recordCompletion(Completion completion, HeadOffice headOffice) {
     progress.add(completion);
     RunStatistics runStatistics = statistics;
     if (runStatistics == null) {
       convergence.add(completion);
     } else {
-      runStatistics.add(completion);
+      runStatistics.add(
+          completion,
+          options.alternateAudits ? headOffice.hasAuditedSince(completion.intendedNanos()) : null);
+    }
+    OutageTimeline timeline = shiftTimeline;
+    if (timeline != null) {
+      timeline.add(completion);
     }
     OutageRun outageRun = outage;
     if (outageRun != null) {
@@ -263,9 +404,9 @@ public final class Benchmark {
       printProgress(
           "measure",
           elapsedSeconds,
-          options.scenario != Scenario.STEADY
+          options.scenario == Scenario.PAYDAY || options.scenario == Scenario.OUTAGE
               ? "%2d%% at %s".formatted(hotPercent, getHotSiteName())
-              : "even load");
+              : options.scenario.toString());
     }
   }
 

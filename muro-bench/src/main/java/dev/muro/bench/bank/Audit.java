@@ -14,8 +14,10 @@ import java.util.stream.Collectors;
  * closed months only, so live transfers do not change their answers.
  *
  * @param expectedRows rows as {@link #formatRow} prints them, sorted
+ * @param shippingBytes what sending each table's filtered and projected rows to the head office
+ *     takes, at 8 bytes for a bigint, numeric or text and 4 for an int
  */
-public record Audit(String name, String sql, List<String> expectedRows) {
+public record Audit(String name, String sql, List<String> expectedRows, long shippingBytes) {
   private static final int HIGH_RISK_CUSTOMER_COUNT = 300;
 
   /** Prints a row so that numbers of equal value are equal, whatever their type and scale. */
@@ -34,7 +36,7 @@ public record Audit(String name, String sql, List<String> expectedRows) {
     long endMicros = Bank.getMicrosBeforeHistoryEnd(0);
     long lastMonthMicros = Bank.getMicrosBeforeHistoryEnd(1);
     long dormantSinceMicros =
-        Bank.getMicrosBeforeHistoryEnd(bank.getParameters().historyMonths() / 2);
+        (Bank.getMicrosBeforeHistoryEnd(bank.getParameters().historyMonths()) + endMicros) / 2;
     int minRiskScore =
         Bank.RISK_SCORE_LIMIT
             - Math.ceilDiv(
@@ -45,6 +47,10 @@ public record Audit(String name, String sql, List<String> expectedRows) {
     GroupTotals dormantAccounts = new GroupTotals();
     GroupTotals exposure = new GroupTotals();
     BitSet highRiskCounterparties = new BitSet();
+    long lastMonthRows = 0;
+    long recentRows = 0;
+    long customers = bank.getParameters().customerCount();
+    long accounts = bank.getParameters().accountCount();
     for (int account = 0; account < bank.getParameters().accountCount(); account++) {
       int customer = bank.getCustomerOfAccount(account);
       int region = bank.getRegionOfCustomer(customer);
@@ -53,10 +59,12 @@ public record Audit(String name, String sql, List<String> expectedRows) {
       for (LedgerRow row : bank.generateHistory(account)) {
         int counterparty = row.counterpartyIndex();
         dormant &= row.transferId() < dormantSinceMicros;
+        recentRows += row.transferId() < dormantSinceMicros ? 0 : 1;
         if (highRisk) {
           highRiskCounterparties.set(counterparty);
         }
         if (row.transferId() >= lastMonthMicros) {
+          lastMonthRows++;
           segmentTotals.add(region + "|" + bank.getSegment(customer), row.amountCents());
           flows.add(region + "|" + bank.getRegionOfAccount(counterparty), row.amountCents());
           exposure.add(
@@ -93,7 +101,8 @@ public record Audit(String name, String sql, List<String> expectedRows) {
             GROUP BY c.region_id, c.segment
             """
                 .formatted(lastMonth, end),
-            segmentTotals.formatRows()),
+            segmentTotals.formatRows(),
+            computeRemoteBytes(bank, 20 * customers + 16 * accounts + 16 * lastMonthRows)),
         new Audit(
             "region_flows",
             """
@@ -107,7 +116,8 @@ public record Audit(String name, String sql, List<String> expectedRows) {
             GROUP BY c.region_id, pc.region_id
             """
                 .formatted(lastMonth, end),
-            flows.formatRows()),
+            flows.formatRows(),
+            computeRemoteBytes(bank, 12 * customers + 16 * accounts + 24 * lastMonthRows)),
         new Audit(
             "high_risk_counterparties",
             """
@@ -122,7 +132,12 @@ public record Audit(String name, String sql, List<String> expectedRows) {
             GROUP BY h.account_id
             """
                 .formatted(end, minRiskScore, end),
-            counterpartyHistory.formatRows()),
+            counterpartyHistory.formatRows(),
+            computeRemoteBytes(
+                bank,
+                8 * HIGH_RISK_CUSTOMER_COUNT
+                    + 16 * accounts
+                    + 24 * bank.getParameters().historyRowCount())),
         new Audit(
             "dormant_accounts",
             """
@@ -134,7 +149,8 @@ public record Audit(String name, String sql, List<String> expectedRows) {
             GROUP BY a.product_id
             """
                 .formatted(Bank.formatTimestampConstant(dormantSinceMicros), end),
-            dormantAccounts.formatRows()),
+            dormantAccounts.formatRows(),
+            computeRemoteBytes(bank, 20 * accounts + 8 * recentRows)),
         new Audit(
             "skewed_exposure",
             """
@@ -145,7 +161,8 @@ public record Audit(String name, String sql, List<String> expectedRows) {
             GROUP BY pa.product_id
             """
                 .formatted(lastMonth, end),
-            exposure.formatRows()));
+            exposure.formatRows(),
+            computeRemoteBytes(bank, 20 * accounts + 16 * lastMonthRows)));
   }
 
   /** Returns the query whose answer is the same at every moment, while money moves. */
@@ -156,7 +173,13 @@ public record Audit(String name, String sql, List<String> expectedRows) {
         List.of(
             formatRow(
                 bank.getParameters().accountCount(),
-                Bank.toMoney(bank.computeTotalBalanceCents()))));
+                Bank.toMoney(bank.computeTotalBalanceCents()))),
+        computeRemoteBytes(bank, 8L * bank.getParameters().accountCount()));
+  }
+
+  /** Leaves out the head office's own region. */
+  private static long computeRemoteBytes(Bank bank, long totalBytes) {
+    return totalBytes - totalBytes / bank.getParameters().regionCount();
   }
 
   /** Returns whether {@code actualRows} are the expected rows, in any order. */

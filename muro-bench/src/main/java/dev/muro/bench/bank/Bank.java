@@ -17,6 +17,13 @@ public final class Bank {
   public static final int PRODUCT_COUNT = 20;
   public static final int EMPLOYERS_PER_REGION = 10;
   public static final int MERCHANTS_PER_REGION = 100;
+
+  /** The account that pays the interest, so that an interest run leaves the total unchanged. */
+  public static final int INTEREST_PAYER_INDEX = EMPLOYERS_PER_REGION - 1;
+
+  /** The SQL expression of {@link #computeInterestCents}. */
+  public static final String INTEREST_EXPRESSION = "round(greatest(balance, 0) * 0.0001, 2)";
+
   static final int RISK_SCORE_LIMIT = 100_000;
   static final List<String> SEGMENTS = List.of("retail", "student", "business", "premium", "farm");
 
@@ -94,6 +101,10 @@ public final class Bank {
 
   public static long toCents(BigDecimal money) {
     return money.movePointRight(2).longValueExact();
+  }
+
+  public static long computeInterestCents(long balanceCents) {
+    return (Math.max(0, balanceCents) + 5_000) / 10_000;
   }
 
   public BankParameters getParameters() {

@@ -67,7 +67,15 @@ public final class BankLoader {
           "CREATE INDEX ON transactions (account_id, posted_at)");
 
   private static final List<String> TABLES_IN_DROP_ORDER =
-      List.of("transactions", "accounts", "customers", "products", "regions", "bench_load");
+      List.of(
+          "rates",
+          "transfers",
+          "transactions",
+          "accounts",
+          "customers",
+          "products",
+          "regions",
+          "bench_load");
 
   private record LoadRecord(String parameters, boolean complete) {}
 

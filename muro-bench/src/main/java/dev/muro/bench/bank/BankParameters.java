@@ -23,9 +23,9 @@ public record BankParameters(
       throw new IllegalArgumentException(
           "accountCount %d is below customerCount %d".formatted(accountCount, customerCount));
     }
-    if (historyRowCount < 0 || historyMonths < 2 || historyMonths > 600) {
+    if (historyRowCount < 0 || historyMonths < 1 || historyMonths > 600) {
       throw new IllegalArgumentException(
-          "historyRowCount %d must be at least 0 and historyMonths %d must be in [2, 600]"
+          "historyRowCount %d must be at least 0 and historyMonths %d must be in [1, 600]"
               .formatted(historyRowCount, historyMonths));
     }
     if (documentBytes < 0 || documentBytes > MAX_DOCUMENT_BYTES) {

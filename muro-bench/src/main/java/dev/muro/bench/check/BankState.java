@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One snapshot of everything that tellers change: balances, addresses and rows after the history.
@@ -26,6 +27,12 @@ public final class BankState {
 
   /** The rows of live transfers, from all runs so far, by account index. */
   final Map<Integer, List<LedgerRow>> ledgerRows = new TreeMap<>();
+
+  /** The quotes of {@code rates} by index; empty unless {@link #readRates} was called. */
+  final Map<Integer, Long> quotes = new TreeMap<>();
+
+  /** The identifiers in {@code transfers}; null unless {@link #readTransferKeys} was called. */
+  @Nullable List<Long> keyedTransferIds;
 
   private final Bank bank;
   private final List<String> unexpectedRows = new ArrayList<>();
@@ -61,6 +68,28 @@ public final class BankState {
     connection.setAutoCommit(true);
     connection.setReadOnly(false);
     return state;
+  }
+
+  /** Adds the table {@code rates}, after all clients have stopped. */
+  public void readRates(Connection connection) throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery("SELECT rate_id, quote FROM rates")) {
+      while (rows.next()) {
+        quotes.put(rows.getInt(1), rows.getLong(2));
+      }
+    }
+  }
+
+  /** Adds the table {@code transfers}, after all clients have stopped. */
+  public void readTransferKeys(Connection connection) throws SQLException {
+    List<Long> transferIds = new ArrayList<>();
+    try (Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery("SELECT transfer_id FROM transfers")) {
+      while (rows.next()) {
+        transferIds.add(rows.getLong(1));
+      }
+    }
+    keyedTransferIds = transferIds;
   }
 
   private void readBalances(Statement statement) throws SQLException {

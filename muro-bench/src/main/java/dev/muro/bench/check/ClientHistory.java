@@ -4,7 +4,10 @@ import dev.muro.bench.bank.LedgerRow;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Everything that the clients of one run sent and received. Thread-safe.
@@ -13,30 +16,49 @@ import java.util.function.Consumer;
  * the client's garbage collection pauses, which would count as the database's latency.
  */
 public final class ClientHistory {
-  private static final int CHUNK_BYTES = 256 << 10;
+  private static final int CHUNK_BYTES = 64 << 10;
   private static final int HEADER_BYTES = 32;
   private static final int LEDGER_ROW_BYTES = 20;
   private static final byte BALANCE_TAG = 0;
   private static final byte ADDRESS_TAG = 1;
   private static final byte STATEMENT_TAG = 2;
 
-  private final List<Update> updates = new ArrayList<>();
-  private final List<ByteBuffer> readChunks = new ArrayList<>();
+  private static final byte RATE_TAG = 3;
 
-  public synchronized void addUpdate(Update update) {
+  /** Threads append to different stripes, so that a preempted one rarely delays another. */
+  private static final int STRIPE_COUNT = 256;
+
+  private final Queue<Update> updates = new ConcurrentLinkedQueue<>();
+  private final List<List<ByteBuffer>> stripes =
+      Stream.<List<ByteBuffer>>generate(ArrayList::new).limit(STRIPE_COUNT).toList();
+
+  public void addUpdate(Update update) {
     updates.add(update);
   }
 
-  public synchronized void addRead(Read read) {
+  public void addRead(Read read) {
+    List<ByteBuffer> readChunks =
+        stripes.get((int) (Thread.currentThread().threadId() % STRIPE_COUNT));
+    synchronized (readChunks) {
+      appendRead(readChunks, read);
+    }
+  }
+
+  private static void appendRead(List<ByteBuffer> readChunks, Read read) {
     switch (read) {
+      case Read.Rate rate ->
+          appendHeader(readChunks, RATE_TAG, rate.rateIndex(), read, rate.quote(), 0);
       case Read.Balance balance ->
-          appendHeader(BALANCE_TAG, balance.accountIndex(), read, balance.balanceCents(), 0);
+          appendHeader(
+              readChunks, BALANCE_TAG, balance.accountIndex(), read, balance.balanceCents(), 0);
       case Read.Address address ->
-          appendHeader(ADDRESS_TAG, address.customerIndex(), read, address.houseNumber(), 0);
+          appendHeader(
+              readChunks, ADDRESS_TAG, address.customerIndex(), read, address.houseNumber(), 0);
       case Read.Statement statement -> {
         int rowCount = statement.rows().size();
         ByteBuffer chunk =
             appendHeader(
+                readChunks,
                 STATEMENT_TAG,
                 statement.accountIndex(),
                 read,
@@ -52,7 +74,8 @@ public final class ClientHistory {
     }
   }
 
-  private ByteBuffer appendHeader(byte tag, int index, Read read, long value, int payloadBytes) {
+  private static ByteBuffer appendHeader(
+      List<ByteBuffer> readChunks, byte tag, int index, Read read, long value, int payloadBytes) {
     if (readChunks.isEmpty() || readChunks.getLast().remaining() < HEADER_BYTES + payloadBytes) {
       readChunks.add(ByteBuffer.allocateDirect(Math.max(CHUNK_BYTES, HEADER_BYTES + payloadBytes)));
     }
@@ -65,12 +88,13 @@ public final class ClientHistory {
         .putLong(value);
   }
 
-  synchronized List<Update> getUpdates() {
+  List<Update> getUpdates() {
     return List.copyOf(updates);
   }
 
-  synchronized void forEachRead(Consumer<Read> consumer) {
-    for (ByteBuffer written : readChunks) {
+  /** Call it after all clients have stopped. */
+  void forEachRead(Consumer<Read> consumer) {
+    for (ByteBuffer written : stripes.stream().flatMap(List::stream).toList()) {
       ByteBuffer chunk = written.duplicate().flip();
       while (chunk.hasRemaining()) {
         consumer.accept(decodeRead(chunk));
@@ -85,6 +109,7 @@ public final class ClientHistory {
     long value = chunk.getLong();
     return switch (tag) {
       case BALANCE_TAG -> new Read.Balance(index, value, interval);
+      case RATE_TAG -> new Read.Rate(index, value, interval);
       case ADDRESS_TAG -> new Read.Address(index, value, interval);
       default -> {
         List<LedgerRow> rows = new ArrayList<>();

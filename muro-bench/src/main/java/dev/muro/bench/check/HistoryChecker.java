@@ -2,6 +2,8 @@ package dev.muro.bench.check;
 
 import dev.muro.bench.bank.Bank;
 import dev.muro.bench.bank.LedgerRow;
+import dev.muro.bench.bank.ScenarioTables;
+import dev.muro.bench.check.AccountPostings.Posting;
 import dev.muro.bench.check.Violations.Promise;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -10,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongBinaryOperator;
 
 /**
  * Checks what clients sent and received against the states before and after the run.
@@ -25,18 +28,12 @@ public final class HistoryChecker {
    */
   private static final int MAX_SUBSET_SEARCH_SIZE = 16;
 
-  private static final Interval BEFORE_RUN = new Interval(Long.MIN_VALUE, Long.MIN_VALUE);
-  private static final Interval AFTER_RUN = new Interval(Long.MAX_VALUE, Long.MAX_VALUE);
-
   /** How much of the history the check covered. */
   public record Coverage(
       long readCount,
       long acknowledgedTransferCount,
       long refusedTransferCount,
       long unknownTransferCount) {}
-
-  /** A committed row, and the interval in which it became visible. */
-  private record Posting(LedgerRow row, Interval interval) {}
 
   private record AccountRow(int accountIndex, LedgerRow row) {}
 
@@ -45,7 +42,11 @@ public final class HistoryChecker {
   private final BankState finalState;
   private final Violations violations;
   private final Map<Integer, List<Posting>> postingsByAccount = new HashMap<>();
-  private final Map<Integer, List<Update.AddressChange>> changesByCustomer = new HashMap<>();
+  private final Map<Integer, AccountPostings> indexedPostings = new HashMap<>();
+  private final Map<Integer, RegisterHistory> addresses = new HashMap<>();
+  private final Map<Integer, RegisterHistory> rates = new HashMap<>();
+  private final List<Update.InterestRun> interestRuns = new ArrayList<>();
+  private final List<Long> appliedTransferIds = new ArrayList<>();
   private long readCount;
 
   public HistoryChecker(
@@ -63,9 +64,20 @@ public final class HistoryChecker {
       switch (update) {
         case Update.Transfer transfer -> transfers.add(transfer);
         case Update.AddressChange change ->
-            changesByCustomer
-                .computeIfAbsent(change.customerIndex(), _ -> new ArrayList<>())
-                .add(change);
+            getAddress(change.customerIndex())
+                .addWrite(
+                    change.houseNumber(),
+                    change.interval(),
+                    change.outcome(),
+                    change.hasUnknownAttempt());
+        case Update.RateChange change ->
+            getRate(change.rateIndex())
+                .addWrite(
+                    change.quote(),
+                    change.interval(),
+                    change.outcome(),
+                    change.hasUnknownAttempt());
+        case Update.InterestRun run -> interestRuns.add(run);
       }
     }
     finalState.checkConsistency(violations);
@@ -74,6 +86,10 @@ public final class HistoryChecker {
         .filter(transfer -> transfer.outcome() == Outcome.DECLINED)
         .forEach(this::checkDecline);
     checkFinalAddresses();
+    interestRuns.forEach(this::checkInterestAmounts);
+    checkTransferKeys();
+    finalState.quotes.forEach(
+        (index, quote) -> checkRate(Promise.P1, new Read.Rate(index, quote, Interval.AFTER_RUN)));
     history.forEachRead(this::checkRead);
     return new Coverage(
         readCount,
@@ -94,7 +110,7 @@ public final class HistoryChecker {
     initialState.ledgerRows.forEach(
         (account, rows) -> {
           for (LedgerRow row : rows) {
-            addPosting(new AccountRow(account, row), BEFORE_RUN);
+            addPosting(new AccountRow(account, row), Interval.BEFORE_RUN);
             if (!unmatchedRows.remove(new AccountRow(account, row))) {
               violations.add(
                   Promise.P1,
@@ -107,6 +123,7 @@ public final class HistoryChecker {
     for (Update.Transfer transfer : transfers) {
       checkTransfer(transfer, unmatchedRows);
     }
+    interestRuns.forEach(run -> matchInterestRows(run, unmatchedRows));
     for (AccountRow unmatched : unmatchedRows) {
       violations.add(
           Promise.P3,
@@ -145,6 +162,7 @@ public final class HistoryChecker {
       Interval interval = acknowledged ? transfer.interval() : transfer.interval().withoutEnd();
       addPosting(debit, interval);
       addPosting(credit, interval);
+      appliedTransferIds.add(transferId);
     }
   }
 
@@ -154,21 +172,93 @@ public final class HistoryChecker {
         .add(new Posting(accountRow.row(), interval));
   }
 
-  private List<Posting> getPostings(int accountIndex) {
-    return postingsByAccount.getOrDefault(accountIndex, List.of());
+  /** Valid once all postings are added. */
+  private AccountPostings getPostings(int accountIndex) {
+    return indexedPostings.computeIfAbsent(
+        accountIndex,
+        _ -> new AccountPostings(postingsByAccount.getOrDefault(accountIndex, List.of())));
+  }
+
+  private void checkTransferKeys() {
+    List<Long> keyedIds = finalState.keyedTransferIds;
+    if (keyedIds != null
+        && !keyedIds.stream()
+            .sorted()
+            .toList()
+            .equals(appliedTransferIds.stream().sorted().toList())) {
+      violations.add(
+          Promise.P2,
+          "the %d rows of the table transfers do not match the %d applied transfers",
+          keyedIds.size(),
+          appliedTransferIds.size());
+    }
+  }
+
+  private List<AccountRow> listInterestRows(Update.InterestRun run) {
+    List<AccountRow> interestRows = new ArrayList<>();
+    finalState.ledgerRows.forEach(
+        (account, rows) ->
+            rows.stream()
+                .filter(row -> row.transferId() == run.transferId())
+                .forEach(row -> interestRows.add(new AccountRow(account, row))));
+    return interestRows;
+  }
+
+  /** An interest run has a row in every account or in none, and its rows sum to zero. */
+  private void matchInterestRows(Update.InterestRun run, Set<AccountRow> unmatchedRows) {
+    List<AccountRow> rows = listInterestRows(run);
+    boolean acknowledged = run.outcome() == Outcome.ACKNOWLEDGED;
+    boolean applied = acknowledged || (run.outcome().mayBeApplied() && !rows.isEmpty());
+    long totalCents = rows.stream().mapToLong(row -> row.row().amountCents()).sum();
+    if (rows.size() != (applied ? bank.getParameters().accountCount() : 0) || totalCents != 0) {
+      violations.add(
+          Promise.P3,
+          "interest run %d was %s but has %d rows that sum to %s",
+          run.transferId(),
+          run.outcome(),
+          rows.size(),
+          Bank.toMoney(totalCents));
+    }
+    for (AccountRow row : rows) {
+      unmatchedRows.remove(row);
+      addPosting(row, acknowledged ? run.interval() : run.interval().withoutEnd());
+    }
+  }
+
+  /** Each amount must be the interest on a balance that the account can have had during the run. */
+  private void checkInterestAmounts(Update.InterestRun run) {
+    for (AccountRow interest : listInterestRows(run)) {
+      int account = interest.accountIndex();
+      long amountCents = interest.row().amountCents();
+      if (account != Bank.INTEREST_PAYER_INDEX
+          && (amountCents
+                  < Bank.computeInterestCents(findBalanceBound(account, run.interval(), Math::min))
+              || amountCents
+                  > Bank.computeInterestCents(
+                      findBalanceBound(account, run.interval(), Math::max)))) {
+        violations.add(
+            Promise.P2,
+            "account %d got interest %s, which matches none of its balances",
+            bank.getAccountId(account),
+            Bank.toMoney(amountCents));
+      }
+    }
+  }
+
+  /** Returns the lowest or highest balance in {@code interval}: {@code bound} is min or max. */
+  private long findBalanceBound(int account, Interval interval, LongBinaryOperator bound) {
+    AccountPostings postings = getPostings(account);
+    return bank.getInitialBalanceCents(account)
+        + postings.sumCentsBefore(interval)
+        + postings.listConcurrentRows(interval).stream()
+            .mapToLong(row -> bound.applyAsLong(0, row.amountCents()))
+            .sum();
   }
 
   /** A transfer may be declined only if the payer can have lacked the funds at some moment. */
   private void checkDecline(Update.Transfer transfer) {
     int payer = transfer.payerIndex();
-    long lowestCents = bank.getInitialBalanceCents(payer);
-    for (Posting posting : getPostings(payer)) {
-      if (posting.interval().endsBefore(transfer.interval())) {
-        lowestCents += posting.row().amountCents();
-      } else if (!transfer.interval().endsBefore(posting.interval())) {
-        lowestCents += Math.min(0, posting.row().amountCents());
-      }
-    }
+    long lowestCents = findBalanceBound(payer, transfer.interval(), Math::min);
     if (lowestCents + bank.getCreditLimitCents(payer) >= transfer.amountCents()) {
       violations.add(
           Promise.P2,
@@ -182,7 +272,7 @@ public final class HistoryChecker {
 
   private void checkFinalAddresses() {
     for (int customer = 0; customer < finalState.houseNumbers.length; customer++) {
-      if (!isAddressPossible(customer, finalState.houseNumbers[customer], AFTER_RUN)) {
+      if (!isAddressPossible(customer, finalState.houseNumbers[customer], Interval.AFTER_RUN)) {
         violations.add(
             Promise.P1,
             "customer %d ends with house number %d, which is not the last one acknowledged",
@@ -195,6 +285,7 @@ public final class HistoryChecker {
   private void checkRead(Read read) {
     readCount++;
     switch (read) {
+      case Read.Rate rate -> checkRate(Promise.P2, rate);
       case Read.Balance balance -> checkBalance(balance);
       case Read.Statement statement -> checkStatement(statement);
       case Read.Address address -> {
@@ -211,15 +302,11 @@ public final class HistoryChecker {
   }
 
   private void checkBalance(Read.Balance read) {
-    long acknowledgedCents = bank.getInitialBalanceCents(read.accountIndex());
-    List<Long> concurrentAmounts = new ArrayList<>();
-    for (Posting posting : getPostings(read.accountIndex())) {
-      if (posting.interval().endsBefore(read.interval())) {
-        acknowledgedCents += posting.row().amountCents();
-      } else if (!read.interval().endsBefore(posting.interval())) {
-        concurrentAmounts.add(posting.row().amountCents());
-      }
-    }
+    AccountPostings postings = getPostings(read.accountIndex());
+    long acknowledgedCents =
+        bank.getInitialBalanceCents(read.accountIndex()) + postings.sumCentsBefore(read.interval());
+    List<Long> concurrentAmounts =
+        postings.listConcurrentRows(read.interval()).stream().map(LedgerRow::amountCents).toList();
     if (!isSubsetSum(concurrentAmounts, read.balanceCents() - acknowledgedCents)) {
       violations.add(
           Promise.P2,
@@ -253,13 +340,11 @@ public final class HistoryChecker {
    */
   private void checkStatement(Read.Statement read) {
     List<LedgerRow> visibleRows = new ArrayList<>(bank.generateHistory(read.accountIndex()));
-    for (Posting posting : getPostings(read.accountIndex())) {
-      if (posting.interval().endsBefore(read.interval())
-          || (!read.interval().endsBefore(posting.interval())
-              && read.rows().contains(posting.row()))) {
-        visibleRows.add(posting.row());
-      }
-    }
+    AccountPostings postings = getPostings(read.accountIndex());
+    visibleRows.addAll(postings.listNewestRowsBefore(read.interval(), Read.Statement.ROW_LIMIT));
+    postings.listConcurrentRows(read.interval()).stream()
+        .filter(read.rows()::contains)
+        .forEach(visibleRows::add);
     visibleRows.sort(Comparator.comparingLong(LedgerRow::transferId).reversed());
     List<LedgerRow> expectedRows =
         visibleRows.subList(0, Math.min(Read.Statement.ROW_LIMIT, visibleRows.size()));
@@ -273,34 +358,29 @@ public final class HistoryChecker {
     }
   }
 
-  /**
-   * An address is possible if it was set before the read ended and not certainly replaced before it
-   * began.
-   */
   private boolean isAddressPossible(int customer, long houseNumber, Interval read) {
-    List<Update.AddressChange> changes = changesByCustomer.getOrDefault(customer, List.of());
-    if (houseNumber == initialState.houseNumbers[customer]) {
-      return !isReplaced(BEFORE_RUN, changes, read);
-    }
-    for (Update.AddressChange change : changes) {
-      if (change.houseNumber() == houseNumber) {
-        Interval write =
-            change.hasUnknownAttempt() ? change.interval().withoutEnd() : change.interval();
-        return change.outcome().mayBeApplied()
-            && !read.endsBefore(write)
-            && !isReplaced(write, changes, read);
-      }
-    }
-    return false;
+    RegisterHistory address = addresses.get(customer);
+    return address == null
+        ? houseNumber == initialState.houseNumbers[customer]
+        : address.isPossible(houseNumber, read);
   }
 
-  private static boolean isReplaced(
-      Interval write, List<Update.AddressChange> changes, Interval read) {
-    return changes.stream()
-        .anyMatch(
-            change ->
-                change.outcome() == Outcome.ACKNOWLEDGED
-                    && write.endsBefore(change.interval())
-                    && change.interval().endsBefore(read));
+  private void checkRate(Promise promise, Read.Rate read) {
+    if (!getRate(read.rateIndex()).isPossible(read.quote(), read.interval())) {
+      violations.add(
+          promise,
+          "rate %d was read with quote %d, which is stale or was never set",
+          read.rateIndex(),
+          read.quote());
+    }
+  }
+
+  private RegisterHistory getAddress(int customer) {
+    return addresses.computeIfAbsent(
+        customer, _ -> new RegisterHistory(initialState.houseNumbers[customer]));
+  }
+
+  private RegisterHistory getRate(int rateIndex) {
+    return rates.computeIfAbsent(rateIndex, _ -> new RegisterHistory(ScenarioTables.INITIAL_QUOTE));
   }
 }

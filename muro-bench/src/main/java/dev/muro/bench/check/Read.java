@@ -17,4 +17,6 @@ public sealed interface Read {
   record Statement(int accountIndex, List<LedgerRow> rows, Interval interval) implements Read {
     public static final int ROW_LIMIT = 10;
   }
+
+  record Rate(int rateIndex, long quote, Interval interval) implements Read {}
 }

@@ -24,4 +24,12 @@ public sealed interface Update {
       Outcome outcome,
       boolean hasUnknownAttempt)
       implements Update {}
+
+  /** Sets a row of {@code rates} to a quote that no other update uses. */
+  record RateChange(
+      int rateIndex, long quote, Interval interval, Outcome outcome, boolean hasUnknownAttempt)
+      implements Update {}
+
+  /** Adds one row to every account: its interest, or for the bank's own account the total. */
+  record InterestRun(long transferId, Interval interval, Outcome outcome) implements Update {}
 }

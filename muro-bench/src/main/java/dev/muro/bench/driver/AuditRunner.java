@@ -10,36 +10,79 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Runs audits at the head office in rotation, one at a time, and checks every answer. */
 public final class AuditRunner implements AutoCloseable {
   private static final Duration QUERY_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration FAILURE_DELAY = Duration.ofSeconds(1);
 
-  /** One execution of an audit. It is {@code answered} if it returned rows, right or wrong. */
+  /**
+   * One execution of an audit. It is {@code answered} if it returned rows, right or wrong.
+   *
+   * @param wideAreaBytes null unless nothing else ran meanwhile
+   */
   public record Execution(
-      String auditName, long startNanos, long durationNanos, boolean answered) {}
+      Audit audit,
+      long startNanos,
+      long durationNanos,
+      boolean answered,
+      @Nullable Long wideAreaBytes) {}
 
   private final RunContext context;
   private final List<Audit> audits;
-  private final Duration interval;
+  private final UnaryOperator<Duration> delayAfter;
+  private volatile boolean running;
+  private volatile long lastEndNanos = System.nanoTime();
   private final int connectionIndex;
   private final List<Execution> executions = new ArrayList<>();
   private final CountDownLatch stopRequested = new CountDownLatch(1);
   private final Thread thread =
       Thread.ofPlatform().name("bench-audit").daemon().unstarted(this::runAudits);
 
-  /** Audits start at least {@code interval} apart. */
+  /** {@code delayAfter} maps the time that an audit took to the delay before the next one. */
   public AuditRunner(
-      RunContext context, List<Audit> audits, Duration interval, int connectionIndex) {
+      RunContext context,
+      List<Audit> audits,
+      UnaryOperator<Duration> delayAfter,
+      int connectionIndex) {
     this.context = context;
     this.audits = audits;
-    this.interval = interval;
+    this.delayAfter = delayAfter;
     this.connectionIndex = connectionIndex;
   }
 
   public void start() {
     thread.start();
+  }
+
+  /** Returns whether an audit has run at any time since {@code nanos}. */
+  public boolean hasRunSince(long nanos) {
+    return running || lastEndNanos - nanos > 0;
+  }
+
+  /**
+   * Runs each audit {@code repeatCount} times on this thread, and reads the counter around each.
+   */
+  public List<Execution> measureAudits(int repeatCount, LongSupplier wideAreaBytes) {
+    try (FailoverConnection connection = createConnection()) {
+      for (int index = 0; index < repeatCount * audits.size(); index++) {
+        Audit audit = audits.get(index % audits.size());
+        long bytesBefore = wideAreaBytes.getAsLong();
+        long startNanos = System.nanoTime();
+        boolean answered = runAudit(connection, audit);
+        executions.add(
+            new Execution(
+                audit,
+                startNanos,
+                System.nanoTime() - startNanos,
+                answered,
+                wideAreaBytes.getAsLong() - bytesBefore));
+      }
+    }
+    return List.copyOf(executions);
   }
 
   /** Starts no further audit. */
@@ -58,16 +101,24 @@ public final class AuditRunner implements AutoCloseable {
     return List.copyOf(executions);
   }
 
+  private FailoverConnection createConnection() {
+    return context.routing().createConnection(context.cluster(), 0, connectionIndex, QUERY_TIMEOUT);
+  }
+
   private void runAudits() {
-    try (FailoverConnection connection =
-        context.routing().createConnection(context.cluster(), 0, connectionIndex, QUERY_TIMEOUT)) {
+    try (FailoverConnection connection = createConnection()) {
       for (int index = 0; index < audits.size(); index = (index + 1) % audits.size()) {
         Audit audit = audits.get(index);
         long startNanos = System.nanoTime();
+        running = true;
         boolean answered = runAudit(connection, audit);
-        long durationNanos = System.nanoTime() - startNanos;
-        executions.add(new Execution(audit.name(), startNanos, durationNanos, answered));
-        long delayNanos = answered ? interval.toNanos() - durationNanos : FAILURE_DELAY.toNanos();
+        lastEndNanos = System.nanoTime();
+        running = false;
+        long durationNanos = lastEndNanos - startNanos;
+        executions.add(new Execution(audit, startNanos, durationNanos, answered, null));
+        long delayNanos =
+            (answered ? delayAfter.apply(Duration.ofNanos(durationNanos)) : FAILURE_DELAY)
+                .toNanos();
         if (stopRequested.await(delayNanos, TimeUnit.NANOSECONDS)) {
           return;
         }

@@ -22,7 +22,10 @@ public record LoadSchedule(
     double evenShare = 1.0 / siteCount;
     long sixthNanos = duration.toNanos() / 6;
     return switch (scenario) {
-      case STEADY -> new LoadSchedule(siteCount, hotSiteIndex, evenShare, 0, 0);
+      case STEADY, REFERENCE, MONTH_END, HOT_KEYS, AUDITS ->
+          new LoadSchedule(siteCount, hotSiteIndex, evenShare, 0, 0);
+      case SHIFT, SPIKES, EMPLOYER ->
+          new LoadSchedule(siteCount, hotSiteIndex, evenShare, sixthNanos, sixthNanos);
       case PAYDAY, OUTAGE ->
           new LoadSchedule(
               siteCount,
@@ -51,10 +54,6 @@ public record LoadSchedule(
         + (peakShare - evenShare)
             * (elapsedNanos - rampStartNanos)
             / (peakStartNanos - rampStartNanos);
-  }
-
-  double getMaxShare(int siteIndex) {
-    return siteIndex == hotSiteIndex ? peakShare : 1.0 / siteCount;
   }
 
   int drawSite(long elapsedNanos, SplittableRandom random) {

@@ -15,4 +15,8 @@ sealed interface Operation {
       implements Operation {}
 
   record AddressChange(int customerIndex) implements Operation {}
+
+  record RateLookup(int rateIndex) implements Operation {}
+
+  record RateChange(int rateIndex) implements Operation {}
 }

@@ -10,23 +10,27 @@ public enum OperationClass {
   CROSS_TRANSFER_INTERACTIVE(Pool.UPDATES, 10),
   ADDRESS_CHANGE(Pool.UPDATES, 8),
   HOME_SALARY(Pool.SALARIES, 8),
-  CROSS_SALARY(Pool.SALARIES, 8);
+  CROSS_SALARY(Pool.SALARIES, 8),
+  PAYROLL(Pool.SALARIES, 25),
+  PAYROLL_INTERACTIVE(Pool.SALARIES, 25),
+  REFERENCE_READ(Pool.REFERENCE_READS, 2),
+  REFERENCE_UPDATE(Pool.REFERENCE_UPDATES, 8);
 
   /**
    * A site's connection pools. Waiting for a hot employer row can exhaust only the salaries' pool.
    */
   enum Pool {
-    READS(30.0 / 34, 0.025),
-    UPDATES(0.8 * 4 / 34, 0.25),
-    SALARIES(0.2 * 4 / 34, 0.25);
-
-    final double trafficShare;
+    READS(0.025),
+    UPDATES(0.25),
+    SALARIES(0.25),
+    REFERENCE_READS(0.1),
+    REFERENCE_UPDATES(0.15);
 
     /** The mean service time that the pool sustains without queueing: a few times the baseline. */
     final double serviceTimeBudgetSeconds;
 
-    Pool(double trafficShare, double serviceTimeBudgetSeconds) {
-      this.trafficShare = trafficShare;
+    Pool(double serviceTimeBudgetSeconds) {
+
       this.serviceTimeBudgetSeconds = serviceTimeBudgetSeconds;
     }
   }

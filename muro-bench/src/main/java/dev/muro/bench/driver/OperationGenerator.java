@@ -2,12 +2,14 @@ package dev.muro.bench.driver;
 
 import dev.muro.bench.bank.Bank;
 import dev.muro.bench.bank.Permutation;
+import dev.muro.bench.bank.ScenarioTables;
 import dev.muro.bench.bank.ZipfDistribution;
 import dev.muro.bench.cluster.ClusterFile;
 import dev.muro.bench.cluster.SiteRouting;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /** Draws the tellers' operations. Site i serves region i. Not thread-safe. */
 final class OperationGenerator {
@@ -27,8 +29,25 @@ final class OperationGenerator {
   /** An interactive transfer updates the remote account and inserts its row. */
   private static final int REMOTE_STATEMENT_COUNT = 2;
 
-  /** An operation with its class and its network baseline. */
-  record Draw(Operation operation, OperationClass operationClass, long baselineNanos) {}
+  /**
+   * An operation with its class and its network baseline.
+   *
+   * @param region the region whose traffic it is
+   * @param clientSite the site whose connections send it
+   */
+  record Draw(
+      Operation operation,
+      OperationClass operationClass,
+      long baselineNanos,
+      int region,
+      int clientSite) {}
+
+  /** A teller at {@code site} who serves a customer of {@code region}. */
+  private record Origin(int region, int site) {
+    Draw createDraw(Operation operation, OperationClass operationClass, long baselineNanos) {
+      return new Draw(operation, operationClass, baselineNanos, region, site);
+    }
+  }
 
   /** The permutation spreads the busy retail accounts over the region's key range. */
   private record Region(int firstAccount, ZipfDistribution retailRanks, Permutation retailByRank) {}
@@ -41,11 +60,24 @@ final class OperationGenerator {
       new ZipfDistribution(Bank.EMPLOYERS_PER_REGION, BUSINESS_ZIPF_EXPONENT);
   private final ZipfDistribution merchantRanks =
       new ZipfDistribution(Bank.MERCHANTS_PER_REGION, BUSINESS_ZIPF_EXPONENT);
+  private final ZipfDistribution hotKeyRanks;
+  private final Permutation accountByRank;
+  private final TransferKeys transferKeys;
+  private final int[] homeSites;
+
+  /** Both are by site, with a failed site replaced by its nearest one. */
   private final long[][] rttNanos;
+
   private final long[] commitNanos;
   private int failedSiteIndex = SiteRouting.NO_SITE;
 
-  OperationGenerator(Bank bank, ClusterFile cluster, SplittableRandom random) {
+  OperationGenerator(
+      Bank bank, ClusterFile cluster, TransferKeys transferKeys, SplittableRandom random) {
+    this.transferKeys = transferKeys;
+    homeSites = IntStream.range(0, cluster.sites().size()).toArray();
+    hotKeyRanks = new ZipfDistribution(bank.getParameters().accountCount(), BUSINESS_ZIPF_EXPONENT);
+    accountByRank =
+        new Permutation(bank.getParameters().accountCount(), bank.getParameters().seed() - 1);
     this.bank = bank;
     this.cluster = cluster;
     this.random = random;
@@ -76,6 +108,11 @@ final class OperationGenerator {
     }
   }
 
+  /** Makes {@code site} the home of {@code region}, for its tellers and in the baselines. */
+  void setHomeSite(int region, int site) {
+    homeSites[region] = site;
+  }
+
   private void computeBaselines() {
     for (int region = 0; region < regions.size(); region++) {
       int site = findServingSite(region);
@@ -90,13 +127,72 @@ final class OperationGenerator {
     return region == failedSiteIndex ? cluster.findNearestSite(region) : region;
   }
 
-  Draw drawOperation(int site) {
-    return random.nextDouble() < READ_SHARE ? drawRead(site) : drawUpdate(site);
+  Draw drawOperation(int region) {
+    return drawOperation(region, homeSites[region]);
   }
 
-  private Draw drawRead(int site) {
-    int region = random.nextDouble() < HOME_READ_SHARE ? site : drawOtherRegion(site);
-    int account = drawRetailAccount(region);
+  Draw drawOperation(int region, int clientSite) {
+    Origin origin = new Origin(region, clientSite);
+    if (random.nextDouble() >= READ_SHARE) {
+      return drawUpdate(origin);
+    }
+    return drawRead(
+        origin,
+        drawRetailAccount(
+            random.nextDouble() < HOME_READ_SHARE ? region : drawOtherRegion(region)));
+  }
+
+  /** The account decides the site: its own, but for the remote share of the reads. */
+  Draw drawHotKeyOperation() {
+    int account = drawHotAccount();
+    int region = bank.getRegionOfAccount(account);
+    if (random.nextDouble() < READ_SHARE) {
+      int site = random.nextDouble() < HOME_READ_SHARE ? region : drawOtherRegion(region);
+      return drawRead(new Origin(site, site), account);
+    }
+    Origin origin = new Origin(region, region);
+    if (random.nextInt(100) >= 95) {
+      return createAddressChange(origin, account);
+    }
+    int payee;
+    do {
+      payee = drawHotAccount();
+    } while (payee == account);
+    return createRetailTransfer(origin, account, payee);
+  }
+
+  /** The region's first employer pays a retail account of any region. */
+  Draw drawPayroll(int region) {
+    boolean interactive = random.nextDouble() < INTERACTIVE_SHARE;
+    return createTransfer(
+        new Origin(region, region),
+        new Operation.Transfer(
+            regions.get(region).firstAccount(),
+            drawRetailAccount(random.nextInt(regions.size())),
+            random.nextLong(100, 5_000),
+            interactive),
+        interactive ? OperationClass.PAYROLL_INTERACTIVE : OperationClass.PAYROLL);
+  }
+
+  Draw drawRateLookup() {
+    int site = random.nextInt(regions.size());
+    return new Origin(site, site)
+        .createDraw(
+            new Operation.RateLookup(random.nextInt(ScenarioTables.RATE_COUNT)),
+            OperationClass.REFERENCE_READ,
+            0);
+  }
+
+  Draw drawRateChange() {
+    return new Origin(0, 0)
+        .createDraw(
+            new Operation.RateChange(random.nextInt(ScenarioTables.RATE_COUNT)),
+            OperationClass.REFERENCE_UPDATE,
+            commitNanos[0]);
+  }
+
+  private Draw drawRead(Origin origin, int account) {
+    int region = bank.getRegionOfAccount(account);
     Operation operation =
         switch (random.nextInt(10)) {
           case 0 -> new Operation.BalanceByIban(account);
@@ -104,73 +200,118 @@ final class OperationGenerator {
           case 3 -> new Operation.CustomerOverview(bank.getCustomerOfAccount(account));
           default -> new Operation.BalanceById(account);
         };
-    return new Draw(
+    return origin.createDraw(
         operation,
-        region == site ? OperationClass.HOME_READ : OperationClass.REMOTE_READ,
-        rttNanos[site][region]);
+        isHome(origin, account) ? OperationClass.HOME_READ : OperationClass.REMOTE_READ,
+        getRttNanos(origin, region));
   }
 
-  private Draw drawUpdate(int site) {
+  private Draw drawUpdate(Origin origin) {
     int percentile = random.nextInt(100);
     if (percentile < 60) {
-      return drawRetailTransfer(site, site);
+      return drawRetailTransfer(origin, origin.region());
     }
     if (percentile < 75) {
-      return drawRetailTransfer(site, drawOtherRegion(site));
+      return drawRetailTransfer(origin, drawOtherRegion(origin.region()));
     }
-    if (percentile < 95) {
-      return drawSalary(site);
-    }
-    return new Draw(
-        new Operation.AddressChange(bank.getCustomerOfAccount(drawRetailAccount(site))),
-        OperationClass.ADDRESS_CHANGE,
-        commitNanos[site]);
+    return percentile < 95
+        ? drawSalary(origin)
+        : createAddressChange(origin, drawRetailAccount(origin.region()));
   }
 
-  private Draw drawRetailTransfer(int site, int payeeRegion) {
+  private Draw createAddressChange(Origin origin, int account) {
+    return origin.createDraw(
+        new Operation.AddressChange(bank.getCustomerOfAccount(account)),
+        OperationClass.ADDRESS_CHANGE,
+        getCommitNanos(origin, origin.region()));
+  }
+
+  private Draw drawRetailTransfer(Origin origin, int payeeRegion) {
     int payer;
     int payee;
     do {
-      payer = drawRetailAccount(site);
+      payer = drawRetailAccount(origin.region());
       payee =
           random.nextDouble() < MERCHANT_PAYEE_SHARE
               ? drawMerchant(payeeRegion)
               : drawRetailAccount(payeeRegion);
     } while (payer == payee);
+    return createRetailTransfer(origin, payer, payee);
+  }
+
+  private Draw createRetailTransfer(Origin origin, int payer, int payee) {
     long amountCents =
         random.nextDouble() < OVERDRAFT_SHARE ? OVERDRAFT_CENTS : random.nextLong(100, 5_000);
     boolean interactive = random.nextDouble() < INTERACTIVE_SHARE;
     OperationClass operationClass;
-    if (payeeRegion == site) {
+    if (isHome(origin, payee)) {
       operationClass =
           interactive ? OperationClass.HOME_TRANSFER_INTERACTIVE : OperationClass.HOME_TRANSFER;
     } else {
       operationClass =
           interactive ? OperationClass.CROSS_TRANSFER_INTERACTIVE : OperationClass.CROSS_TRANSFER;
     }
-    return new Draw(
-        new Operation.Transfer(payer, payee, amountCents, interactive),
-        operationClass,
-        getTransferBaselineNanos(site, payeeRegion, interactive));
+    return createTransfer(
+        origin, new Operation.Transfer(payer, payee, amountCents, interactive), operationClass);
   }
 
-  private Draw drawSalary(int site) {
-    int payeeRegion = random.nextDouble() < CROSS_SALARY_SHARE ? drawOtherRegion(site) : site;
-    int employer = regions.get(site).firstAccount() + employerRanks.getRank(random.nextDouble());
-    boolean interactive = random.nextDouble() < INTERACTIVE_SHARE;
-    return new Draw(
+  private Draw drawSalary(Origin origin) {
+    int region = origin.region();
+    int payee =
+        drawRetailAccount(
+            random.nextDouble() < CROSS_SALARY_SHARE ? drawOtherRegion(region) : region);
+    int employer = regions.get(region).firstAccount() + employerRanks.getRank(random.nextDouble());
+    return createTransfer(
+        origin,
         new Operation.Transfer(
             employer,
-            drawRetailAccount(payeeRegion),
+            payee,
             random.nextLong(100_000, 500_000),
-            interactive),
-        payeeRegion == site ? OperationClass.HOME_SALARY : OperationClass.CROSS_SALARY,
-        getTransferBaselineNanos(site, payeeRegion, interactive));
+            random.nextDouble() < INTERACTIVE_SHARE),
+        isHome(origin, payee) ? OperationClass.HOME_SALARY : OperationClass.CROSS_SALARY);
   }
 
-  private long getTransferBaselineNanos(int site, int payeeRegion, boolean interactive) {
-    return rttNanos[site][payeeRegion] * (interactive ? 1 + REMOTE_STATEMENT_COUNT : 1)
-        + commitNanos[payeeRegion];
+  private Draw createTransfer(
+      Origin origin, Operation.Transfer transfer, OperationClass operationClass) {
+    int payeeRegion = bank.getRegionOfAccount(transfer.payeeIndex());
+    long payerRttNanos = getRttNanos(origin, origin.region());
+    long baselineNanos = getCommitNanos(origin, payeeRegion);
+    if (payerRttNanos > 0) {
+      baselineNanos = Math.max(baselineNanos, getCommitNanos(origin, origin.region()));
+    }
+    if (transferKeys == TransferKeys.GLOBAL) {
+      baselineNanos = Math.max(baselineNanos, computeMeanRemoteCommitNanos(origin));
+    }
+    if (transfer.interactive()) {
+      baselineNanos += REMOTE_STATEMENT_COUNT * (payerRttNanos + getRttNanos(origin, payeeRegion));
+    }
+    return origin.createDraw(transfer, operationClass, baselineNanos);
+  }
+
+  /** The client cannot know which site owns a global key, so it assumes the mean. */
+  private long computeMeanRemoteCommitNanos(Origin origin) {
+    long totalNanos = 0;
+    for (int region = 0; region < regions.size(); region++) {
+      totalNanos += region == origin.region() ? 0 : getCommitNanos(origin, region);
+    }
+    return totalNanos / Math.max(1, regions.size() - 1);
+  }
+
+  private boolean isHome(Origin origin, int account) {
+    return bank.getRegionOfAccount(account) == origin.region()
+        && homeSites[origin.region()] == origin.site();
+  }
+
+  private long getRttNanos(Origin origin, int region) {
+    return rttNanos[origin.site()][homeSites[region]];
+  }
+
+  private long getCommitNanos(Origin origin, int region) {
+    return getRttNanos(origin, region) + commitNanos[homeSites[region]];
+  }
+
+  private int drawHotAccount() {
+    return accountByRank.apply(hotKeyRanks.getRank(random.nextDouble()));
   }
 
   private int drawOtherRegion(int site) {

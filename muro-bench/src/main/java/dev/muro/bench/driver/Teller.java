@@ -22,17 +22,23 @@ final class Teller {
   private final TellerStatements statements;
   private final LongSupplier updateIds;
 
-  Teller(RunContext context, FailoverConnection connection, LongSupplier updateIds) {
+  Teller(
+      RunContext context,
+      TransferKeys transferKeys,
+      FailoverConnection connection,
+      LongSupplier updateIds) {
     this.context = context;
     this.connection = connection;
-    this.statements = new TellerStatements(context, connection);
+    this.statements = new TellerStatements(context, transferKeys, connection);
     this.updateIds = updateIds;
   }
 
   /** Returns whether the operation got a definite answer. No attempt starts after the deadline. */
   boolean runOperation(Operation operation, long deadlineNanos) throws InterruptedException {
     boolean isUpdate =
-        operation instanceof Operation.Transfer || operation instanceof Operation.AddressChange;
+        operation instanceof Operation.Transfer
+            || operation instanceof Operation.AddressChange
+            || operation instanceof Operation.RateChange;
     long updateId = isUpdate ? updateIds.getAsLong() : 0;
     long startNanos = System.nanoTime();
     OutcomeTracker tracker = new OutcomeTracker(operation instanceof Operation.Transfer);
@@ -67,6 +73,8 @@ final class Teller {
       case Operation.BalanceByIban read -> statements.readBalanceByIban(read.accountIndex());
       case Operation.LastTransactions read -> statements.readLastTransactions(read.accountIndex());
       case Operation.CustomerOverview read -> statements.readCustomerOverview(read.customerIndex());
+      case Operation.RateLookup read -> statements.readRate(read.rateIndex());
+      case Operation.RateChange change -> statements.changeRate(change.rateIndex(), updateId);
       case Operation.Transfer transfer -> statements.sendTransfer(transfer, updateId);
       case Operation.AddressChange change ->
           statements.changeAddress(change.customerIndex(), updateId);
@@ -100,6 +108,16 @@ final class Teller {
           .addUpdate(
               new Update.AddressChange(
                   change.customerIndex(),
+                  updateId,
+                  interval,
+                  tracker.getOutcome(),
+                  tracker.hasUnknownAttempt()));
+    } else if (operation instanceof Operation.RateChange change) {
+      context
+          .history()
+          .addUpdate(
+              new Update.RateChange(
+                  change.rateIndex(),
                   updateId,
                   interval,
                   tracker.getOutcome(),

@@ -3,17 +3,17 @@ package dev.muro.bench.driver;
 import dev.muro.bench.bank.Bank;
 import dev.muro.bench.check.Violations.Promise;
 import dev.muro.bench.cluster.FailoverConnection;
-import dev.muro.bench.driver.OperationClass.Pool;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -38,20 +38,25 @@ public final class TellerDriver implements AutoCloseable {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration FAILBACK_INTERVAL = Duration.ofSeconds(1);
   private static final long IDLE_POLL_MILLIS = 500;
-  private static final int MIN_CONNECTIONS_PER_POOL = 6;
+  private static final long RECORD_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
 
   /** Authentication costs a node milliseconds of CPU, so the pools do not all connect at once. */
   private static final int MAX_CONCURRENT_CONNECTS = 16;
 
-  private record Request(
-      OperationGenerator.Draw draw, int siteIndex, long intendedNanos, long timeoutNanos) {}
+  private record Request(OperationGenerator.Draw draw, long intendedNanos, long timeoutNanos) {}
 
   private final RunContext context;
-  private final LoadSchedule schedule;
-  private final double operationsPerSecond;
+  private final TrafficPlan plan;
   private final Consumer<Completion> listener;
   private final AtomicLong lastUpdateId;
-  private final List<Map<Pool, BlockingQueue<Request>>> queuesBySite = new ArrayList<>();
+  private final Map<PoolSizes.Key, BlockingQueue<Request>> queues = new HashMap<>();
+
+  /** Tellers share no lock: a preempted holder would delay all of them. */
+  private final Queue<Completion> completions = new ConcurrentLinkedQueue<>();
+
+  private final Thread recorderThread = createThread("bench-recorder", this::recordCompletions);
+  private final Histogram sendLagMicros = new Histogram(2);
+  private volatile boolean recording = true;
   private final List<Thread> tellerThreads = new ArrayList<>();
   private final Thread dispatcherThread = createThread("bench-dispatcher", this::dispatchArrivals);
   private final Semaphore connectPermits = new Semaphore(MAX_CONCURRENT_CONNECTS);
@@ -66,17 +71,12 @@ public final class TellerDriver implements AutoCloseable {
    * Creates the driver without starting it.
    *
    * @param maxUpdateId the highest transfer identifier or house number that earlier runs used
-   * @param listener is called from many threads
+   * @param listener is called from one thread, up to 10 ms after each operation ends
    */
   public TellerDriver(
-      RunContext context,
-      LoadSchedule schedule,
-      double operationsPerSecond,
-      long maxUpdateId,
-      Consumer<Completion> listener) {
+      RunContext context, TrafficPlan plan, long maxUpdateId, Consumer<Completion> listener) {
     this.context = context;
-    this.schedule = schedule;
-    this.operationsPerSecond = operationsPerSecond;
+    this.plan = plan;
     this.listener = listener;
     this.lastUpdateId = new AtomicLong(Math.max(maxUpdateId, Bank.getMicrosBeforeHistoryEnd(0)));
   }
@@ -85,13 +85,9 @@ public final class TellerDriver implements AutoCloseable {
    * Opens the connections and starts the warm-up at even load. Returns the number of connections.
    */
   public int start() throws InterruptedException {
-    for (int site = 0; site < schedule.siteCount(); site++) {
-      Map<Pool, BlockingQueue<Request>> queues = new EnumMap<>(Pool.class);
-      for (Pool pool : Pool.values()) {
-        queues.put(pool, startPool(site, pool));
-      }
-      queuesBySite.add(queues);
-    }
+    PoolSizes.estimateSizes(context, plan)
+        .forEach((key, size) -> queues.put(key, startPool(key.site(), size)));
+    recorderThread.start();
     connectedTellers.acquire(tellerThreads.size());
     dispatcherThread.start();
     return tellerThreads.size();
@@ -103,15 +99,21 @@ public final class TellerDriver implements AutoCloseable {
     measuring = true;
   }
 
-  /** Stops the arrivals and waits until every operation has an outcome. */
-  public void stop() throws InterruptedException {
+  public void stopArrivals() {
     dispatching = false;
     LockSupport.unpark(dispatcherThread);
+  }
+
+  /** Stops the arrivals and waits until every operation has an outcome. */
+  public void stop() throws InterruptedException {
+    stopArrivals();
     dispatcherThread.join();
     serving = false;
     for (Thread thread : tellerThreads) {
       thread.join();
     }
+    recording = false;
+    recorderThread.join();
   }
 
   /**
@@ -121,21 +123,24 @@ public final class TellerDriver implements AutoCloseable {
     return dispatchLagMicros.getValueAtPercentile(99) / 1e3;
   }
 
+  /** Returns the same for the start of sending, which includes waiting for a connection. */
+  public double getSendLagP99Millis() {
+    return sendLagMicros.getValueAtPercentile(99) / 1e3;
+  }
+
   /** Abandons the operations that are still running. */
   @Override
   public void close() {
     dispatching = false;
     serving = false;
+    recording = false;
     tellerThreads.forEach(Thread::interrupt);
   }
 
-  private BlockingQueue<Request> startPool(int site, Pool pool) {
-    double peakRate = operationsPerSecond * schedule.getMaxShare(site) * pool.trafficShare;
-    int connectionCount =
-        MIN_CONNECTIONS_PER_POOL + (int) (peakRate * pool.serviceTimeBudgetSeconds);
+  private BlockingQueue<Request> startPool(int site, PoolSizes.Size size) {
     BlockingQueue<Request> queue =
-        new ArrayBlockingQueue<>(100 + (int) (peakRate * OPERATION_TIMEOUT.toSeconds()));
-    for (int index = 0; index < connectionCount; index++) {
+        new ArrayBlockingQueue<>(100 + (int) (size.peakRate() * OPERATION_TIMEOUT.toSeconds()));
+    for (int index = 0; index < size.connectionCount(); index++) {
       FailoverConnection connection =
           context.routing().createConnection(context.cluster(), site, index, SOCKET_TIMEOUT);
       Thread thread =
@@ -151,19 +156,18 @@ public final class TellerDriver implements AutoCloseable {
   }
 
   private void dispatchArrivals() {
-    SplittableRandom random = new SplittableRandom(context.bank().getParameters().seed());
-    OperationGenerator generator =
-        new OperationGenerator(context.bank(), context.cluster(), random.split());
+    SplittableRandom random = new SplittableRandom(~context.bank().getParameters().seed());
+    Workload workload = new Workload(context, plan);
     long intendedNanos = System.nanoTime();
+    long elapsedNanos = -1;
     while (dispatching) {
-      intendedNanos += (long) (random.nextExponential() * 1e9 / operationsPerSecond);
+      intendedNanos += (long) (random.nextExponential() * 1e9 / workload.getRate(elapsedNanos));
       boolean measured = measuring && intendedNanos - measurementStartNanos >= 0;
-      int site = schedule.drawSite(measured ? intendedNanos - measurementStartNanos : -1, random);
-      generator.setFailedSite(context.routing().getFailedSiteIndex());
+      elapsedNanos = measured ? intendedNanos - measurementStartNanos : -1;
+      OperationGenerator.Draw draw = workload.drawOperation(elapsedNanos);
       Request request =
           new Request(
-              generator.drawOperation(site),
-              site,
+              draw,
               intendedNanos,
               (measured ? OPERATION_TIMEOUT : WARM_UP_OPERATION_TIMEOUT).toNanos());
       while (dispatching && intendedNanos - System.nanoTime() > 0) {
@@ -172,11 +176,24 @@ public final class TellerDriver implements AutoCloseable {
       if (measured) {
         dispatchLagMicros.recordValue(Math.max(0, System.nanoTime() - intendedNanos) / 1_000);
       }
-      if (dispatching
-          && !Objects.requireNonNull(
-                  queuesBySite.get(site).get(request.draw().operationClass().pool))
-              .offer(request)) {
-        completeRequest(request, false);
+      BlockingQueue<Request> queue =
+          queues.get(new PoolSizes.Key(draw.clientSite(), draw.operationClass().pool));
+      if (dispatching && (queue == null || !queue.offer(request))) {
+        completeRequest(request, intendedNanos, false);
+      }
+    }
+  }
+
+  private void recordCompletions() {
+    boolean lastPass = false;
+    while (!lastPass) {
+      LockSupport.parkNanos(RECORD_INTERVAL_NANOS);
+      lastPass = !recording;
+      for (Completion completion; (completion = completions.poll()) != null; ) {
+        if (measuring && completion.intendedNanos() - measurementStartNanos >= 0) {
+          sendLagMicros.recordValue(completion.sendLagNanos() / 1_000);
+        }
+        listener.accept(completion);
       }
     }
   }
@@ -184,12 +201,12 @@ public final class TellerDriver implements AutoCloseable {
   private void runTeller(FailoverConnection connection, BlockingQueue<Request> queue) {
     try (connection) {
       connectTeller(connection);
-      Teller teller = new Teller(context, connection, this::allocateUpdateId);
+      Teller teller = new Teller(context, plan.transferKeys(), connection, this::allocateUpdateId);
       long nextFailbackNanos = System.nanoTime();
       while (serving || !queue.isEmpty()) {
         Request request = queue.poll(IDLE_POLL_MILLIS, TimeUnit.MILLISECONDS);
         if (request != null) {
-          completeRequest(request, runRequest(teller, request));
+          completeRequest(request, System.nanoTime(), runRequest(teller, request));
         }
         if (serving && System.nanoTime() - nextFailbackNanos > 0) {
           connection.returnToPreferredNode();
@@ -227,21 +244,22 @@ public final class TellerDriver implements AutoCloseable {
   }
 
   /** Returns a unique, increasing number near the wall time in microseconds. */
-  private long allocateUpdateId() {
+  public long allocateUpdateId() {
     return lastUpdateId.accumulateAndGet(
         System.currentTimeMillis() * 1_000, (last, now) -> Math.max(last + 1, now));
   }
 
-  private void completeRequest(Request request, boolean answered) {
+  private void completeRequest(Request request, long sendNanos, boolean answered) {
     long elapsedNanos = System.nanoTime() - request.intendedNanos();
     boolean missed = !answered || elapsedNanos > request.timeoutNanos();
-    listener.accept(
+    completions.add(
         new Completion(
             request.draw().operationClass(),
-            request.siteIndex(),
+            request.draw().region(),
             request.intendedNanos(),
             missed ? Math.max(elapsedNanos, request.timeoutNanos()) : elapsedNanos,
             request.draw().baselineNanos(),
+            Math.max(0, sendNanos - request.intendedNanos()),
             missed));
   }
 }

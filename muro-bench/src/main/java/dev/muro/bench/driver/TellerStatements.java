@@ -15,6 +15,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.SplittableRandom;
 
 /**
  * The tellers' SQL. Each method makes one attempt. What the generator fixes is checked at once;
@@ -53,6 +54,12 @@ final class TellerStatements {
           INSERT_LEDGER_ROW,
           INSERT_LEDGER_ROW,
           "COMMIT");
+  private static final String INSERT_TRANSFER_KEY =
+      "INSERT INTO transfers (transfer_key, transfer_id) VALUES (?, ?)";
+  private static final String WHOLE_TRANSFER_WITH_KEY =
+      WHOLE_TRANSFER.replace("COMMIT", INSERT_TRANSFER_KEY + "; COMMIT");
+  private static final String RATE_BY_ID = "SELECT quote FROM rates WHERE rate_id = ?";
+  private static final String CHANGE_RATE = "UPDATE rates SET quote = ? WHERE rate_id = ?";
   private static final int WRITES_PER_TRANSFER = 4;
 
   /** One account's side of a transfer. */
@@ -60,9 +67,11 @@ final class TellerStatements {
 
   private final RunContext context;
   private final Bank bank;
+  private final boolean hasGlobalKeys;
   private final FailoverConnection connection;
 
-  TellerStatements(RunContext context, FailoverConnection connection) {
+  TellerStatements(RunContext context, TransferKeys transferKeys, FailoverConnection connection) {
+    this.hasGlobalKeys = transferKeys == TransferKeys.GLOBAL;
     this.context = context;
     this.bank = context.bank();
     this.connection = connection;
@@ -167,6 +176,25 @@ final class TellerStatements {
     }
   }
 
+  void readRate(int rateIndex) throws SQLException {
+    PreparedStatement statement = connection.prepare(RATE_BY_ID);
+    statement.setInt(1, rateIndex);
+    long startNanos = System.nanoTime();
+    try (ResultSet rows = statement.executeQuery()) {
+      Interval interval = new Interval(startNanos, System.nanoTime());
+      context
+          .history()
+          .addRead(new Read.Rate(rateIndex, rows.next() ? rows.getLong(1) : -1, interval));
+    }
+  }
+
+  void changeRate(int rateIndex, long quote) throws SQLException {
+    PreparedStatement statement = connection.prepare(CHANGE_RATE);
+    statement.setLong(1, quote);
+    statement.setInt(2, rateIndex);
+    checkRowCount(quote, statement.executeUpdate(), 1);
+  }
+
   void changeAddress(int customer, long houseNumber) throws SQLException {
     PreparedStatement statement = connection.prepare(CHANGE_ADDRESS);
     statement.setString(1, Bank.formatAddress(houseNumber));
@@ -188,17 +216,21 @@ final class TellerStatements {
         transfer.interactive()
             ? sendEachStatement(legs, transferId)
             : sendAllStatements(legs, transferId);
-    checkRowCount(transferId, rowCount, WRITES_PER_TRANSFER);
+    checkRowCount(transferId, rowCount, WRITES_PER_TRANSFER + (hasGlobalKeys ? 1 : 0));
   }
 
   private int sendAllStatements(List<Leg> legs, long transferId) throws SQLException {
-    PreparedStatement statement = connection.prepare(WHOLE_TRANSFER);
+    PreparedStatement statement =
+        connection.prepare(hasGlobalKeys ? WHOLE_TRANSFER_WITH_KEY : WHOLE_TRANSFER);
     int parameterIndex = 1;
     for (Leg leg : legs) {
       parameterIndex = bindBalanceUpdate(statement, parameterIndex, leg);
     }
     for (Leg leg : legs) {
       parameterIndex = bindLedgerRow(statement, parameterIndex, leg, transferId);
+    }
+    if (hasGlobalKeys) {
+      bindTransferKey(statement, parameterIndex, transferId);
     }
     statement.execute();
     int rowCount = 0;
@@ -221,6 +253,11 @@ final class TellerStatements {
     for (Leg leg : legs) {
       PreparedStatement insert = connection.prepare(INSERT_LEDGER_ROW);
       bindLedgerRow(insert, 1, leg, transferId);
+      rowCount += insert.executeUpdate();
+    }
+    if (hasGlobalKeys) {
+      PreparedStatement insert = connection.prepare(INSERT_TRANSFER_KEY);
+      bindTransferKey(insert, 1, transferId);
       rowCount += insert.executeUpdate();
     }
     jdbc.commit();
@@ -249,6 +286,13 @@ final class TellerStatements {
     statement.setString(index++, "transfer");
     statement.setString(index++, bank.generateDocument(transferId + leg.accountId()));
     return index;
+  }
+
+  /** The key looks random, but a retry repeats it. */
+  private static void bindTransferKey(PreparedStatement statement, int firstIndex, long transferId)
+      throws SQLException {
+    statement.setLong(firstIndex, new SplittableRandom(transferId).nextLong());
+    statement.setLong(firstIndex + 1, transferId);
   }
 
   private void checkRowCount(long updateId, int actualRowCount, int expectedRowCount) {

@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Counts operations by their intended time, and derives the {@link OutageReport}. Thread-safe. */
-final class OutageTimeline {
+public final class OutageTimeline {
   private static final long BUCKET_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -30,13 +30,13 @@ final class OutageTimeline {
   private @Nullable Long returnNanos;
   private @Nullable Long failbackNanos;
 
-  OutageTimeline(int lostSiteIndex, long originNanos) {
+  public OutageTimeline(int lostSiteIndex, long originNanos) {
     this.lostSiteIndex = lostSiteIndex;
     this.originNanos = originNanos;
   }
 
   /** Of each kind of event, the first one after the fault counts. */
-  synchronized void recordFault(long nowNanos) {
+  public synchronized void recordFault(long nowNanos) {
     if (faultNanos == null) {
       faultNanos = nowNanos - originNanos;
     }
@@ -60,7 +60,7 @@ final class OutageTimeline {
     }
   }
 
-  synchronized void add(Completion completion) {
+  public synchronized void add(Completion completion) {
     long intendedNanos = completion.intendedNanos() - originNanos;
     if (intendedNanos < 0 || completion.operationClass().isSalary()) {
       return;
@@ -80,7 +80,7 @@ final class OutageTimeline {
   }
 
   /** Returns null if there was no fault. */
-  synchronized @Nullable OutageReport summarize(
+  public synchronized @Nullable OutageReport summarize(
       String lostSite, String substituteSite, String fault) {
     if (faultNanos == null || buckets.isEmpty()) {
       return null;

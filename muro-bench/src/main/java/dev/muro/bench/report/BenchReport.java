@@ -5,10 +5,12 @@ import dev.muro.bench.check.HistoryChecker;
 import dev.muro.bench.check.Violations;
 import dev.muro.bench.driver.AuditRunner;
 import dev.muro.bench.driver.FailureCounts;
+import dev.muro.bench.driver.InterestRunner;
 import dev.muro.bench.driver.Scenario;
 import dev.muro.bench.outage.OutageReport;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,8 @@ public record BenchReport(
     WarmUp warmUp,
     Tellers tellers,
     @Nullable OutageReport outage,
+    ScenarioReport scenario,
+    LayoutMonitor.@Nullable Report layout,
     List<AuditTimes> audits,
     Resources resources,
     List<FailureCounts.Entry> failures,
@@ -55,22 +59,35 @@ public record BenchReport(
       List<Latencies> classes,
       List<Latencies> hotSiteClassesAtPeak,
       List<Latencies> sites,
-      List<Latencies> windows) {
+      List<Latencies> windows,
+      List<Latencies> classesWithAudits,
+      List<Latencies> classesWithoutAudits,
+      List<Second> timeline) {
     public long countOperations() {
       return classes.stream().mapToLong(Latencies::count).sum();
     }
   }
 
-  /** The executions of one audit that ended after the warm-up. */
+  /** The operations intended in one second. The p99 values are less the baseline, by class. */
+  public record Second(
+      long second, long answerCount, long referenceUpdateCount, Map<String, Double> p99Ms) {}
+
+  /** The executions of one audit that ended after the warm-up. The bytes are a median. */
   public record AuditTimes(
-      String name, long answerCount, long failureCount, double medianSeconds, double maxSeconds) {
+      String name,
+      long answerCount,
+      long failureCount,
+      double medianSeconds,
+      double maxSeconds,
+      @Nullable Long wideAreaBytes,
+      long shippingBytes) {
     public static List<AuditTimes> summarize(
         List<AuditRunner.Execution> executions, long startNanos) {
       return executions.stream()
           .filter(execution -> execution.startNanos() + execution.durationNanos() - startNanos >= 0)
           .collect(
               Collectors.groupingBy(
-                  AuditRunner.Execution::auditName, TreeMap::new, Collectors.toList()))
+                  execution -> execution.audit().name(), TreeMap::new, Collectors.toList()))
           .entrySet()
           .stream()
           .map(entry -> summarizeAudit(entry.getKey(), entry.getValue()))
@@ -84,14 +101,23 @@ public record BenchReport(
               .mapToDouble(execution -> execution.durationNanos() / 1e9)
               .sorted()
               .toArray();
+      List<Long> bytes =
+          executions.stream()
+              .map(AuditRunner.Execution::wideAreaBytes)
+              .filter(Objects::nonNull)
+              .sorted()
+              .toList();
+      long shippingBytes = executions.getFirst().audit().shippingBytes();
       return seconds.length == 0
-          ? new AuditTimes(name, 0, executions.size(), 0, 0)
+          ? new AuditTimes(name, 0, executions.size(), 0, 0, null, shippingBytes)
           : new AuditTimes(
               name,
               seconds.length,
               executions.size() - seconds.length,
               seconds[seconds.length / 2],
-              seconds[seconds.length - 1]);
+              seconds[seconds.length - 1],
+              bytes.isEmpty() ? null : bytes.get(bytes.size() / 2),
+              shippingBytes);
     }
   }
 
@@ -100,7 +126,11 @@ public record BenchReport(
 
   /** {@code nodes} lists local processes only; {@code wideAreaBytes} is by traffic class. */
   public record Resources(
-      List<NodeUsage> nodes, Map<String, Long> wideAreaBytes, double clientDispatchLagP99Ms) {}
+      List<NodeUsage> nodes,
+      Map<String, Long> wideAreaBytes,
+      double clientDispatchLagP99Ms,
+      double clientSendLagP99Ms,
+      double clientCores) {}
 
   /**
    * {@code coverage} is null if the final state could not be read, so that the check is incomplete.
@@ -119,7 +149,12 @@ public record BenchReport(
     if (check.hasWrongAnswer()) {
       return EXIT_WRONG_ANSWER;
     }
-    boolean answered = tellers.total().missCount() < tellers.total().count();
+    boolean answered =
+        setup.scenario() == Scenario.AUDITS
+            ? audits.stream().allMatch(audit -> audit.failureCount() == 0)
+            : tellers.total().missCount() < tellers.total().count();
+    InterestRunner.Result interestRun = scenario.interestRun();
+    answered &= interestRun == null || interestRun.failure() == null;
     boolean complete =
         check.coverage() != null && failures.stream().noneMatch(FailureCounts.Entry::unexpected);
     boolean faultMissing = setup.scenario() == Scenario.OUTAGE && outage == null;

@@ -64,4 +64,10 @@ public final class LinkCounters {
         });
     return bytesByClass;
   }
+
+  /** Returns the bytes that statements caused: neither moves nor heartbeats. */
+  public long sumStatementBytes() {
+    Map<String, Long> bytesByClass = subtractEarlier(new LinkCounters());
+    return bytesByClass.getOrDefault("query", 0L) + bytesByClass.getOrDefault("foreground", 0L);
+  }
 }

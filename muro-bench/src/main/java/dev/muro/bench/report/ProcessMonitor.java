@@ -81,4 +81,9 @@ public final class ProcessMonitor {
       return 0;
     }
   }
+
+  /** Returns the CPU time that this process has used. */
+  public static Duration readOwnCpuTime() {
+    return readCpuTime(ProcessHandle.current().pid()).orElse(Duration.ZERO);
+  }
 }

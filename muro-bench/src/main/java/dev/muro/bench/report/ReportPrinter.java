@@ -3,6 +3,7 @@ package dev.muro.bench.report;
 import com.google.errorprone.annotations.FormatMethod;
 import dev.muro.bench.check.HistoryChecker;
 import dev.muro.bench.driver.FailureCounts;
+import dev.muro.bench.driver.InterestRunner;
 import dev.muro.bench.driver.OperationClass;
 import dev.muro.bench.driver.Scenario;
 import dev.muro.bench.outage.OutageReport;
@@ -13,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Prints a {@link BenchReport} for a terminal. */
@@ -30,7 +32,13 @@ public final class ReportPrinter {
 
   public void printReport() {
     printSetup();
-    printTellers();
+    if (report.tellers().countOperations() > 0) {
+      printTellers();
+    }
+    printScenario(report.scenario());
+    if (report.layout() != null) {
+      printLayout(report.layout());
+    }
     if (report.outage() != null) {
       printOutage(report.outage());
     }
@@ -79,9 +87,18 @@ public final class ReportPrinter {
       output.println();
       printClasses(report.setup().hotSite() + " at peak", tellers.hotSiteClassesAtPeak());
     }
+    if (!tellers.classesWithAudits().isEmpty()) {
+      output.println();
+      printClasses("While an audit ran", tellers.classesWithAudits());
+      printClasses("Between audits", tellers.classesWithoutAudits());
+    }
+    printLine(
+        "%nMean response time: %.2f ms",
+        tellers.classes().stream().mapToDouble(group -> group.raw().meanMs() * group.count()).sum()
+            / tellers.countOperations());
     double missPercent = 100.0 * tellers.total().missCount() / Math.max(1, tellers.total().count());
     printLine(
-        "%nMissed, salaries apart: %.4f%% (at most %.2f%% outside a fault).",
+        "Missed, salaries apart: %.4f%% (at most %.2f%% outside a fault).",
         missPercent, MAX_MISS_PERCENT);
   }
 
@@ -139,6 +156,57 @@ public final class ReportPrinter {
         summary.meanMs());
   }
 
+  private void printScenario(ScenarioReport scenario) {
+    ScenarioReport.Shift shift = scenario.shift();
+    if (shift != null) {
+      printLine(
+          "%nShift of %s to %s: home latency for reads %s, for transfers %s (target 60 s)",
+          String.valueOf(report.setup().hotSite()),
+          shift.site(),
+          formatDelay(shift.homeReadsSeconds()),
+          formatDelay(shift.homeTransfersSeconds()));
+      if (shift.regionShareMoved() != null) {
+        printLine(
+            "Copied by then: %.1f%% of a region's bytes (target 10%%)",
+            100 * shift.regionShareMoved());
+      }
+    }
+    if (scenario.remoteCommitSteps() != null) {
+      printLine("%nRemote commit steps for rates: %,d", scenario.remoteCommitSteps());
+    }
+    InterestRunner.Result interestRun = scenario.interestRun();
+    if (interestRun != null) {
+      printLine(
+          "%nInterest run: %.1f s, %d attempts, %s",
+          interestRun.seconds(),
+          interestRun.attemptCount(),
+          interestRun.failure() == null ? "committed" : "FAILED with " + interestRun.failure());
+    }
+  }
+
+  private void printLayout(LayoutMonitor.Report layout) {
+    printLine(
+        "%nMoves: %s; %,.1f MB copied; %d copies returned to a site that they had left",
+        layout.moveCountsByKind().isEmpty() ? "none" : layout.moveCountsByKind(),
+        layout.samples().getLast().bytesCopied() / 1e6,
+        layout.returningCopyCount());
+    String table = report.setup().scenario() == Scenario.REFERENCE ? "rates" : "accounts";
+    printLine(
+        "Copies of %s (with read leases) at each tenth of the run: %s",
+        table,
+        IntStream.rangeClosed(0, 10)
+            .mapToObj(
+                tenth -> ScenarioReport.findSample(layout, report.setup().seconds() * tenth / 10.0))
+            .map(
+                sample ->
+                    String.format(
+                        Locale.ROOT,
+                        "%.1f (%.1f)",
+                        sample.copiesByTable().getOrDefault(table, 0.0),
+                        sample.commitSitesByTable().getOrDefault(table, 0.0)))
+            .collect(Collectors.joining(" ")));
+  }
+
   private void printOutage(OutageReport outage) {
     OutageReport.Phase loss = outage.loss();
     printLine(
@@ -188,15 +256,20 @@ public final class ReportPrinter {
 
   private void printAudits() {
     printLine(
-        "%n%-28s %9s %6s | %9s %9s", "Head office", "answered", "failed", "median, s", "max, s");
+        "%n%-28s %9s %6s | %9s %9s | %12s %12s",
+        "Head office", "answered", "failed", "median, s", "max, s", "wide-area MB", "shipping MB");
     for (BenchReport.AuditTimes audit : report.audits()) {
       printLine(
-          "  %-26s %9d %6d | %9.2f %9.2f",
+          "  %-26s %9d %6d | %9.3f %9.3f | %12s %12.2f",
           audit.name(),
           audit.answerCount(),
           audit.failureCount(),
           audit.medianSeconds(),
-          audit.maxSeconds());
+          audit.maxSeconds(),
+          audit.wideAreaBytes() == null
+              ? "-"
+              : String.format(Locale.ROOT, "%.2f", audit.wideAreaBytes() / 1e6),
+          audit.shippingBytes() / 1e6);
     }
   }
 
@@ -237,8 +310,10 @@ public final class ReportPrinter {
               .collect(Collectors.joining(", ")));
     }
     printLine(
-        "The client's own dispatch lag, included in the latencies: p99 %.2f ms",
-        resources.clientDispatchLagP99Ms());
+        "The client: %.2f cores; p99 of its own lag, included in the latencies: timer %.2f ms, until sending %.2f ms",
+        resources.clientCores(),
+        resources.clientDispatchLagP99Ms(),
+        resources.clientSendLagP99Ms());
   }
 
   private void printFailures() {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The latencies of the measured operations. Salaries count only in their own classes. Thread-safe.
@@ -28,6 +29,11 @@ public final class RunStatistics {
   private final Map<Integer, LatencyGroup> bySite = new TreeMap<>();
   private final Map<Long, LatencyGroup> byWindow = new TreeMap<>();
 
+  private final Map<OperationClass, LatencyGroup> withAudits = new EnumMap<>(OperationClass.class);
+  private final Map<OperationClass, LatencyGroup> withoutAudits =
+      new EnumMap<>(OperationClass.class);
+  private final Timeline timeline = new Timeline();
+
   /** Operations intended before {@code startNanos} belong to the warm-up and are ignored. */
   public RunStatistics(ClusterFile cluster, LoadSchedule schedule, long startNanos) {
     this.cluster = cluster;
@@ -35,12 +41,17 @@ public final class RunStatistics {
     this.startNanos = startNanos;
   }
 
-  public synchronized void add(Completion completion) {
+  /** {@code duringAudit} is null unless the run compares the times with and without audits. */
+  public synchronized void add(Completion completion, @Nullable Boolean duringAudit) {
     long elapsedNanos = completion.intendedNanos() - startNanos;
     if (elapsedNanos < 0) {
       return;
     }
     addToGroup(byClass, completion.operationClass(), completion);
+    timeline.add(TimeUnit.NANOSECONDS.toSeconds(elapsedNanos), completion);
+    if (duringAudit != null) {
+      addToGroup(duringAudit ? withAudits : withoutAudits, completion.operationClass(), completion);
+    }
     if (schedule.peakStartNanos() > 0
         && elapsedNanos >= schedule.peakStartNanos()
         && completion.siteIndex() == schedule.hotSiteIndex()) {
@@ -68,7 +79,10 @@ public final class RunStatistics {
         summarizeGroups(byClass, className),
         summarizeGroups(byClassAtPeak, className),
         summarizeGroups(bySite, site -> cluster.sites().get(site).name()),
-        summarizeGroups(byWindow, second -> second + "-" + (second + WINDOW_SECONDS) + " s"));
+        summarizeGroups(byWindow, second -> second + "-" + (second + WINDOW_SECONDS) + " s"),
+        summarizeGroups(withAudits, className),
+        summarizeGroups(withoutAudits, className),
+        timeline.summarize());
   }
 
   private static <K> List<BenchReport.Latencies> summarizeGroups(

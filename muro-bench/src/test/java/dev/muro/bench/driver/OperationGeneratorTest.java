@@ -33,7 +33,10 @@ class OperationGeneratorTest {
     Bank bank = new Bank(new BankParameters(1, IdLayout.CLUSTERED, 3, 3_000, 7_500, 0, 24, 0));
     OperationGenerator generator =
         new OperationGenerator(
-            bank, new ClusterFile(sites, links, "", "", ""), new SplittableRandom(1));
+            bank,
+            new ClusterFile(sites, links, "", "", ""),
+            TransferKeys.LOCAL,
+            new SplittableRandom(1));
     return Stream.generate(() -> generator.drawOperation(0)).limit(340_000).toList();
   }
 

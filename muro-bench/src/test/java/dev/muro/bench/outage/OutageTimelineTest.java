@@ -74,6 +74,7 @@ class OutageTimelineTest {
               MILLISECONDS.toNanos(millis),
               MILLISECONDS.toNanos(latencyMillis.applyAsLong(millis)),
               0,
+              0,
               false));
     }
   }

@@ -11,11 +11,12 @@ class ConvergenceDetectorTest {
 
   /** Site 0 is always local; site 1 has the given latencies and a nearest site 20 ms away. */
   private boolean closeWindow(long readMillis, long transferMillis) {
-    detector.add(new Completion(OperationClass.HOME_READ, 0, 0, 1_000_000, 0, false));
-    detector.add(new Completion(OperationClass.HOME_READ, 1, 0, readMillis * 1_000_000, 0, false));
+    detector.add(new Completion(OperationClass.HOME_READ, 0, 0, 1_000_000, 0, 0, false));
+    detector.add(
+        new Completion(OperationClass.HOME_READ, 1, 0, readMillis * 1_000_000, 0, 0, false));
     detector.add(
         new Completion(
-            OperationClass.HOME_TRANSFER, 1, 0, transferMillis * 1_000_000, 20_000_000, false));
+            OperationClass.HOME_TRANSFER, 1, 0, transferMillis * 1_000_000, 20_000_000, 0, false));
     return detector.closeWindow();
   }
 

@@ -1,0 +1,37 @@
+package dev.muro.bench.driver;
+
+import dev.muro.bench.cluster.ClusterFile;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The traffic of one run.
+ *
+ * @param tellerRate the teller mix's operations per second, over all sites
+ * @param peakUpdateRate the updates per second that {@code reference} and {@code employer} add
+ * @param guestSites where the hot region is served in {@code shift} (the first) and {@code spikes}
+ * @param connectionCount the total over all pools, or null to size each pool by its peak rate
+ */
+public record TrafficPlan(
+    Scenario scenario,
+    LoadSchedule schedule,
+    Duration duration,
+    double tellerRate,
+    double peakUpdateRate,
+    List<Integer> guestSites,
+    TransferKeys transferKeys,
+    @Nullable Integer connectionCount) {
+  /** Orders the other sites so that those least likely to hold a copy of the region come first. */
+  public static List<Integer> listDistantSites(ClusterFile cluster, int region) {
+    // The head office comes last because its audits attract copies.
+    return IntStream.range(0, cluster.sites().size())
+        .filter(site -> site != region)
+        .boxed()
+        .sorted(
+            Comparator.comparingInt(site -> site == 0 ? 1 : -cluster.getRttMillis(region, site)))
+        .toList();
+  }
+}

@@ -1,0 +1,180 @@
+package dev.muro.bench.report;
+
+import dev.muro.bench.cluster.ClusterFile;
+import dev.muro.bench.cluster.FailoverConnection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Follows the layout through {@code muro.fragments} and {@code muro.moves}, if they exist. */
+public final class LayoutMonitor implements AutoCloseable {
+  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(5);
+
+  /**
+   * The layout at one time.
+   *
+   * @param bytesCopied by moves, since the first sample
+   * @param storedBytes the size of one copy of all fragments
+   * @param copiesByTable the mean number of sites with a copy, over the table's fragments
+   * @param commitSitesByTable the same for the sites with a copy or a read lease
+   */
+  public record Sample(
+      double seconds,
+      long bytesCopied,
+      long storedBytes,
+      Map<String, Double> copiesByTable,
+      Map<String, Double> commitSitesByTable) {}
+
+  /**
+   * {@code returningCopyCount} counts the copies of groups that came back to a site they had left.
+   */
+  public record Report(
+      Map<String, Long> moveCountsByKind, long returningCopyCount, List<Sample> samples) {}
+
+  private record Move(String kind, long bytesCopied) {}
+
+  private final FailoverConnection connection;
+  private final Duration interval;
+  private final CountDownLatch stopRequested = new CountDownLatch(1);
+  private final Thread thread =
+      Thread.ofPlatform().name("bench-layout").daemon().unstarted(this::sampleUntilStopped);
+  private final Map<String, Move> moves = new HashMap<>();
+  private final Map<String, Move> earlierMoves = new HashMap<>();
+  private final Map<String, Set<String>> sitesByGroup = new HashMap<>();
+  private final Set<List<String>> droppedCopies = new HashSet<>();
+  private final List<Sample> samples = new ArrayList<>();
+  private final long startNanos;
+  private long returningCopyCount;
+
+  public LayoutMonitor(ClusterFile cluster, Duration interval, long startNanos) {
+    this.connection = new FailoverConnection(cluster, 0, 0, QUERY_TIMEOUT);
+    this.interval = interval;
+    this.startNanos = startNanos;
+  }
+
+  public void start() {
+    thread.start();
+  }
+
+  /** Takes a last sample. Returns null if the database has no such views. */
+  public @Nullable Report stopAndSummarize() throws InterruptedException {
+    close();
+    thread.join();
+    Map<String, Long> counts = new TreeMap<>();
+    moves.forEach(
+        (id, move) -> {
+          if (!earlierMoves.containsKey(id)) {
+            counts.merge(move.kind(), 1L, Long::sum);
+          }
+        });
+    return samples.isEmpty() ? null : new Report(counts, returningCopyCount, List.copyOf(samples));
+  }
+
+  @Override
+  public void close() {
+    stopRequested.countDown();
+  }
+
+  private void sampleUntilStopped() {
+    try (connection) {
+      do {
+        takeSample();
+      } while (!stopRequested.await(interval.toNanos(), TimeUnit.NANOSECONDS));
+      takeSample();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void takeSample() {
+    try {
+      try (ResultSet rows =
+          connection.prepare("SELECT move_id, kind, bytes_copied FROM muro.moves").executeQuery()) {
+        while (rows.next()) {
+          moves.put(rows.getString(1), new Move(rows.getString(2), rows.getLong(3)));
+        }
+      }
+      if (samples.isEmpty()) {
+        earlierMoves.putAll(moves);
+      }
+      sampleFragments();
+    } catch (SQLException e) {
+      // The node is down, or the database is not Muro: the sample is left out.
+      connection.recover(e);
+    }
+  }
+
+  private void sampleFragments() throws SQLException {
+    Map<String, IntSummaryStatistics> copies = new TreeMap<>();
+    Map<String, IntSummaryStatistics> commitSites = new TreeMap<>();
+    long storedBytes = 0;
+    try (ResultSet rows =
+        connection
+            .prepare(
+                "SELECT table_name, group_id, replica_sites, read_lease_sites, size_bytes FROM muro.fragments")
+            .executeQuery()) {
+      while (rows.next()) {
+        Set<String> sites = parseSites(rows.getString(3));
+        trackCopies(rows.getString(2), sites);
+        Set<String> involvedSites = parseSites(rows.getString(4));
+        involvedSites.addAll(sites);
+        copies
+            .computeIfAbsent(rows.getString(1), _ -> new IntSummaryStatistics())
+            .accept(sites.size());
+        commitSites
+            .computeIfAbsent(rows.getString(1), _ -> new IntSummaryStatistics())
+            .accept(involvedSites.size());
+        storedBytes += rows.getLong(5);
+      }
+    }
+    samples.add(
+        new Sample(
+            (System.nanoTime() - startNanos) / 1e9,
+            sumBytes(moves) - sumBytes(earlierMoves),
+            storedBytes,
+            computeMeans(copies),
+            computeMeans(commitSites)));
+  }
+
+  private void trackCopies(String group, Set<String> sites) {
+    for (String site : sitesByGroup.getOrDefault(group, Set.of())) {
+      if (!sites.contains(site)) {
+        droppedCopies.add(List.of(group, site));
+      }
+    }
+    for (String site : sites) {
+      returningCopyCount += droppedCopies.remove(List.of(group, site)) ? 1 : 0;
+    }
+    sitesByGroup.put(group, sites);
+  }
+
+  private static Set<String> parseSites(@Nullable String list) {
+    return Stream.of(Objects.requireNonNullElse(list, "").split("[{}, ]+"))
+        .filter(site -> !site.isEmpty())
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  private static long sumBytes(Map<String, Move> movesById) {
+    return movesById.values().stream().mapToLong(Move::bytesCopied).sum();
+  }
+
+  private static Map<String, Double> computeMeans(Map<String, IntSummaryStatistics> counts) {
+    Map<String, Double> means = new TreeMap<>();
+    counts.forEach((table, statistics) -> means.put(table, statistics.getAverage()));
+    return means;
+  }
+}

@@ -1,0 +1,76 @@
+package dev.muro.bench.report;
+
+import dev.muro.bench.driver.InterestRunner;
+import dev.muro.bench.outage.OutageReport;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What only some scenarios measure. Each component is null in the others.
+ *
+ * @param remoteCommitSteps over all updates of {@code rates}, the sites besides the leader's that
+ *     held a copy or a read lease at the time
+ */
+public record ScenarioReport(
+    @Nullable Shift shift,
+    @Nullable Long remoteCommitSteps,
+    InterestRunner.@Nullable Result interestRun) {
+  /**
+   * The times from the shift to home latency, each null if it was not reached.
+   *
+   * @param regionShareMoved the bytes copied until then, or until the end, by the region's size
+   */
+  public record Shift(
+      String site,
+      @Nullable Double homeReadsSeconds,
+      @Nullable Double homeTransfersSeconds,
+      @Nullable Double regionShareMoved) {
+    /** Summarizes a shift to {@code site} that began {@code startSeconds} into the measurement. */
+    public static Shift summarize(
+        String site,
+        OutageReport.Phase phase,
+        double startSeconds,
+        int regionCount,
+        LayoutMonitor.@Nullable Report layout) {
+      Double reads = phase.homeReadsSeconds();
+      Double transfers = phase.homeTransfersSeconds();
+      Double share = null;
+      if (layout != null) {
+        double endSeconds =
+            startSeconds
+                + (reads == null || transfers == null
+                    ? phase.seconds()
+                    : Math.max(reads, transfers));
+        LayoutMonitor.Sample first = findSample(layout, startSeconds - 1);
+        share =
+            (double) (findSample(layout, endSeconds).bytesCopied() - first.bytesCopied())
+                * regionCount
+                / Math.max(1, first.storedBytes());
+      }
+      return new Shift(site, reads, transfers, share);
+    }
+  }
+
+  /** Weighs each second's updates of {@code rates} by the layout of that second. */
+  public static long countRemoteCommitSteps(
+      List<BenchReport.Second> timeline, LayoutMonitor.Report layout) {
+    return Math.round(
+        timeline.stream()
+            .mapToDouble(
+                second ->
+                    second.referenceUpdateCount()
+                        * (findSample(layout, (double) second.second())
+                                .commitSitesByTable()
+                                .getOrDefault("rates", 1.0)
+                            - 1))
+            .sum());
+  }
+
+  /** Returns the first sample from {@code seconds} on, or else the last one. */
+  static LayoutMonitor.Sample findSample(LayoutMonitor.Report layout, double seconds) {
+    return layout.samples().stream()
+        .filter(sample -> sample.seconds() >= seconds)
+        .findFirst()
+        .orElse(layout.samples().getLast());
+  }
+}
