@@ -67,7 +67,8 @@ final class SimulatedDatabase {
     ReplicaManager replicas =
         new ReplicaManager(environment, topology, transport, new MemoryStore(environment.disk()));
     TxnNode transactions =
-        new TxnNode(environment, topology, transport, allocator.getObserver(), (_, _) -> null);
+        new TxnNode(
+            environment, topology, transport, allocator.getObserver(), new DecliningTransformer());
     transactions.start(replicas.getDirectory());
     replicas.start(transactions.getStateMachineFactory());
     MoveStore moves = new KvMoveStore(transactions.getClient(), MOVE_KEY_PREFIX);

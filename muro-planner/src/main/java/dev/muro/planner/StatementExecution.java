@@ -90,8 +90,11 @@ final class StatementExecution {
   }
 
   ResultCursor runInTransaction(KvTransaction transaction, boolean deferChecks) {
-    DeferredUpdate update = deferChecks ? plan.getDeferredUpdate() : null;
-    if (update != null && update.bufferUpdate(transaction, node.hints(), evaluation)) {
+    DeferredUpdate update = plan.getDeferredUpdate();
+    if (update != null
+        && (deferChecks
+            ? update.bufferUpdate(transaction, node.hints(), evaluation)
+            : update.reserveUpdate(transaction, node.hints(), evaluation))) {
       return ResultCursor.ofRows(List.of(), 1, memory::close);
     }
     return run(

@@ -208,6 +208,21 @@ final class MemoryKvClient implements KvClient {
     }
 
     @Override
+    public boolean addDeltaAtCommit(Bytes key, Bytes delta) {
+      return false;
+    }
+
+    @Override
+    public CompletableFuture<Boolean> reserveDelta(Bytes key, Bytes delta) {
+      return CompletableFuture.completedFuture(false);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> lockPresence(List<Bytes> keys) {
+      return CompletableFuture.completedFuture(false);
+    }
+
+    @Override
     public CompletableFuture<Void> confirmReads() {
       return CompletableFuture.completedFuture(null);
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.muro.sim.FaultInjector.Fault;
 import dev.muro.sim.bank.BankHistory;
 import dev.muro.sim.bank.BankWorkload;
+import dev.muro.sim.bank.Transfer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -102,7 +103,9 @@ class BankSimulationTest {
     assertThat(fixture.bank.getHistory().getViolations()).isEmpty();
     // No lock or prepare may be left behind: every account must accept a transfer at once.
     for (int account = 0; account < BankWorkload.ACCOUNT_COUNT; account += 2) {
-      cluster.await(fixture.bank.runTransfer(BankFixture.HOME_LEADER, account, account + 1));
+      cluster.await(
+          fixture.bank.runTransfer(
+              BankFixture.HOME_LEADER, account, account + 1, 0, Transfer.Method.TRANSFORM));
     }
     fixture.bank.checkFinalState(BankFixture.HOME_NEIGHBOR);
     assertThat(fixture.bank.getHistory().countOutcomes(BankHistory.Outcome.ACKNOWLEDGED))

@@ -13,7 +13,7 @@ import dev.muro.net.Transport;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.replica.Layout;
 import dev.muro.replica.host.ReplicaManager;
-import dev.muro.sim.bank.Transfer;
+import dev.muro.sim.bank.AccountTransformer;
 import dev.muro.simenv.SimulatedNetwork;
 import dev.muro.simenv.Simulation;
 import dev.muro.storage.Store;
@@ -177,7 +177,7 @@ public final class KvCluster {
     Store store = new MemoryStore(environment.disk());
     ReplicaManager replicas = new ReplicaManager(environment, topology, transport, store);
     TxnNode transactions =
-        new TxnNode(environment, topology, transport, observer, Transfer::transformAccount);
+        new TxnNode(environment, topology, transport, observer, new AccountTransformer());
     environment
         .loop()
         .execute(

@@ -8,6 +8,7 @@ import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
+import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
@@ -210,17 +211,19 @@ public final class TableWriter {
   private List<Bytes> resolveReferences(
       TableDescriptor table, ForeignKey key, List<@Nullable Object[]> rows) {
     List<Bytes> predictedKeys = predictReferences(key, rows);
-    if (predictedKeys == null) {
+    if (predictedKeys != null && deferredChecks == DeferredChecks.ALL) {
+      predictedKeys.forEach(transaction::requirePresent);
+    } else if (predictedKeys == null || !Futures.await(transaction.lockPresence(predictedKeys))) {
+      // This share-locks the values of the referenced rows too, and so waits for their updates.
       return checker.resolveReferences(table, key, rows);
     }
-    predictedKeys.forEach(transaction::requirePresent);
     return predictedKeys.stream().map(StorageKeys::getSuffix).toList();
   }
 
-  /** Returns the probable keys of the referenced rows, or null unless all can be deferred. */
+  /** Returns the probable keys of the referenced rows, or null unless all are predicted. */
   private @Nullable List<Bytes> predictReferences(ForeignKey key, List<@Nullable Object[]> rows) {
     TableDescriptor target = catalog.getTable(key.referencedTableId());
-    if (deferredChecks != DeferredChecks.ALL
+    if (deferredChecks == DeferredChecks.UNIQUE_KEYS
         || !key.referencedColumns().equals(target.primaryKey())) {
       return null;
     }

@@ -74,6 +74,21 @@ final class MemoryTransaction implements KvTransaction {
   }
 
   @Override
+  public boolean addDeltaAtCommit(Bytes key, Bytes delta) {
+    return false;
+  }
+
+  @Override
+  public CompletableFuture<Boolean> reserveDelta(Bytes key, Bytes delta) {
+    return CompletableFuture.completedFuture(false);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> lockPresence(List<Bytes> keys) {
+    return CompletableFuture.completedFuture(false);
+  }
+
+  @Override
   public CompletableFuture<Void> confirmReads() {
     return CompletableFuture.completedFuture(null);
   }

@@ -43,7 +43,7 @@ public final class TxnNode {
     caller = new GroupCaller(node);
     CommitResolver resolver = new CommitResolver(caller);
     server = new TxnServer(node, resolver, transformer);
-    gateway = new Gateway(node, caller, resolver, observer);
+    gateway = new Gateway(node, caller, resolver, observer, transformer);
     wallClockSampler = new WallClockSampler(node);
   }
 

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** What the clients sent and received, checked against the promises P1 to P4. */
@@ -31,6 +32,10 @@ public final class BankHistory {
   private final Map<Version, Long> commitTimestamps = new HashMap<>();
   private final Map<Version, Long> balances = new HashMap<>();
   private final List<Read> reads = new ArrayList<>();
+  private final Map<Long, List<Integer>> accountsByTransfer = new HashMap<>();
+
+  /** Per account: the timestamps of its acknowledged transfers. */
+  private final Map<Integer, List<Long>> acknowledgedTimestamps = new HashMap<>();
 
   /** Per account: simulation time to the highest version acknowledged or read by then. */
   private final List<NavigableMap<Long, Long>> knownVersions = new ArrayList<>();
@@ -58,6 +63,20 @@ public final class BankHistory {
 
   void recordOutcome(long transferId, Outcome outcome) {
     outcomes.put(transferId, outcome);
+  }
+
+  void recordAccounts(long transferId, int from, int to) {
+    accountsByTransfer.put(transferId, List.of(from, to));
+  }
+
+  /** Records an acknowledgement. Without a read it gives only a lower bound on the versions. */
+  void recordCommit(long transferId, long timestamp, long nowNanos) {
+    for (int account : accountsByTransfer.get(transferId)) {
+      List<Long> timestamps =
+          acknowledgedTimestamps.computeIfAbsent(account, _ -> new ArrayList<>());
+      timestamps.add(timestamp);
+      raiseKnownVersion(account, timestamps.size(), nowNanos);
+    }
   }
 
   /** Records that the commit at {@code timestamp}, which wrote {@code state}, was acknowledged. */
@@ -131,6 +150,29 @@ public final class BankHistory {
           }
         });
     reads.forEach(this::checkTimestampOrder);
+    checkReadVersions(rowCounts.keySet());
+  }
+
+  /** A read at a timestamp sees exactly the transfers up to it, in whatever order they resolved. */
+  private void checkReadVersions(Set<Long> appliedTransfers) {
+    int[] unknownCounts = new int[accountCount];
+    for (long transferId : appliedTransfers) {
+      if (outcomes.get(transferId) == Outcome.UNKNOWN) {
+        accountsByTransfer.get(transferId).forEach(account -> unknownCounts[account]++);
+      }
+    }
+    for (Read read : reads) {
+      int account = read.version().account();
+      long limit = read.timestamp() - (read.wrote() ? 1 : 0);
+      long knownCount =
+          acknowledgedTimestamps.getOrDefault(account, List.of()).stream()
+              .filter(timestamp -> timestamp <= limit)
+              .count();
+      long excess = read.version().version() - knownCount;
+      if (excess < 0 || excess > unknownCounts[account]) {
+        addViolation(read + " differs from the " + knownCount + " transfers up to its timestamp");
+      }
+    }
   }
 
   /** Timestamps are the serial order, so a read must fall between its version and the next. */
@@ -148,6 +190,9 @@ public final class BankHistory {
   /** Records that a client saw {@code state}, which must therefore have been committed. */
   void recordBalance(int account, Account state) {
     Version version = new Version(account, state.version());
+    if (state.balance() < 0) {
+      addViolation(version + " is overdrawn: " + state.balance());
+    }
     Long other = balances.put(version, state.balance());
     if (other != null && other != state.balance()) {
       addViolation(version + " had the balances " + other + " and " + state.balance());
@@ -156,9 +201,13 @@ public final class BankHistory {
 
   private void recordState(int account, Account state, long nowNanos) {
     recordBalance(account, state);
+    raiseKnownVersion(account, state.version(), nowNanos);
+  }
+
+  private void raiseKnownVersion(int account, long version, long nowNanos) {
     NavigableMap<Long, Long> known = knownVersions.get(account);
-    if (state.version() > known.lastEntry().getValue()) {
-      known.put(nowNanos, state.version());
+    if (version > known.lastEntry().getValue()) {
+      known.put(nowNanos, version);
     }
   }
 }

@@ -11,6 +11,10 @@ import org.jspecify.annotations.Nullable;
 public final class BankKeys {
   /** An account's state. {@code version} counts its transfers. */
   public record Account(long balance, long version) {
+    Account addAmount(long amount) {
+      return new Account(balance + amount, version + 1);
+    }
+
     public Bytes encode() {
       return Bytes.wrap(ByteBuffer.allocate(16).putLong(balance).putLong(version).array());
     }

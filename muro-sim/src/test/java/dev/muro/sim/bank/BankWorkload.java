@@ -39,11 +39,15 @@ public final class BankWorkload {
   /** The accounts from here on are rarely written, so that read leases on them get granted. */
   public static final int FIRST_QUIET_ACCOUNT = 24;
 
+  /** One account in each of the first three groups, which mostly deltas change. */
+  private static final List<Integer> HOT_ACCOUNTS = List.of(0, 8, 16);
+
   private static final long VERSION = KvClient.ANY_SCHEMA_VERSION;
   private static final long MEAN_ARRIVAL_GAP_NANOS = 12_000_000;
   private static final Duration MAX_STALENESS = Duration.ofSeconds(6);
   private static final Set<SqlState> EXPECTED_FAILURES =
       Set.of(
+          SqlState.CHECK_VIOLATION,
           SqlState.SERIALIZATION_FAILURE,
           SqlState.STATEMENT_COMPLETION_UNKNOWN,
           SqlState.CANNOT_CONNECT_NOW);
@@ -88,20 +92,33 @@ public final class BankWorkload {
 
   /** Runs one attempt of a transfer of 1 at {@code node}. */
   public CompletableFuture<Long> runTransfer(NodeId node, int from, int to) {
-    return new Transfer(++lastTransferId, from, to, 1, -1, false, List.of())
+    return new Transfer(
+            ++lastTransferId, from, to, 1, -1, false, List.of(), Transfer.Method.TRANSFORM)
         .run(cluster.getClient(node).begin(VERSION, null), history, cluster::getNowNanos);
   }
 
   /** Runs one attempt of a transfer of 1 at {@code node} that reads neither account. */
   public CompletableFuture<Long> runDeferredTransfer(NodeId node, int from, int to) {
-    return new Transfer(++lastTransferId, from, to, 1, -1, false, List.of(from, to))
+    return new Transfer(
+            ++lastTransferId, from, to, 1, -1, false, List.of(from, to), Transfer.Method.TRANSFORM)
+        .run(cluster.getClient(node).begin(VERSION, null), history, cluster::getNowNanos);
+  }
+
+  /**
+   * Runs one attempt of a transfer at {@code node} that changes both accounts by {@code method}.
+   */
+  public CompletableFuture<Long> runTransfer(
+      NodeId node, int from, int to, long amount, Transfer.Method method) {
+    return new Transfer(++lastTransferId, from, to, amount, -1, false, List.of(from, to), method)
         .run(cluster.getClient(node).begin(VERSION, null), history, cluster::getNowNanos);
   }
 
   /** Runs a transfer of 1 at {@code node}, and retries it after each 40001. */
   public CompletableFuture<Long> runTransferWithRetries(
       NodeId node, int from, int to, boolean interactive) {
-    Transfer transfer = new Transfer(++lastTransferId, from, to, 1, -1, interactive, List.of());
+    Transfer transfer =
+        new Transfer(
+            ++lastTransferId, from, to, 1, -1, interactive, List.of(), Transfer.Method.TRANSFORM);
     return retryTransfer(cluster.getClient(node), transfer, null, Integer.MAX_VALUE);
   }
 
@@ -155,6 +172,9 @@ public final class BankWorkload {
   }
 
   private void startOperation(KvClient client) {
+    if (random.nextInt(4) == 0) {
+      countResult("hot transfer", retryTransfer(client, createHotTransfer(), null, 2));
+    }
     int draw = random.nextInt(100);
     if (draw < 18) {
       countResult("transfer", retryTransfer(client, createTransfer(), null, 2));
@@ -206,7 +226,29 @@ public final class BankWorkload {
         1 + random.nextInt(99),
         hasWitness ? witness : -1,
         random.nextBoolean(),
-        List.of(to, from).subList(0, Math.max(0, random.nextInt(4) - 1)));
+        List.of(to, from).subList(0, Math.max(0, random.nextInt(4) - 1)),
+        pickMethod());
+  }
+
+  /** Large amounts keep the hot accounts near zero, where escrow has to wait. */
+  private Transfer createHotTransfer() {
+    int hot = HOT_ACCOUNTS.get(random.nextInt(HOT_ACCOUNTS.size()));
+    int other =
+        random.nextBoolean() ? hot + 1 : (hot + 8 + 8 * random.nextInt(2)) % FIRST_QUIET_ACCOUNT;
+    List<Integer> accounts = random.nextBoolean() ? List.of(hot, other) : List.of(other, hot);
+    return new Transfer(
+        ++lastTransferId,
+        accounts.getFirst(),
+        accounts.getLast(),
+        1 + random.nextInt(random.nextInt(4) == 0 ? 900 : 60),
+        -1,
+        false,
+        accounts,
+        random.nextInt(3) == 0 ? Transfer.Method.RESERVED_DELTA : Transfer.Method.DELTA);
+  }
+
+  private Transfer.Method pickMethod() {
+    return Transfer.Method.values()[random.nextInt(Transfer.Method.values().length)];
   }
 
   private CompletableFuture<Long> retryTransfer(

@@ -8,6 +8,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sim.bank.BankHistory.Outcome;
 import dev.muro.sim.bank.BankKeys.Account;
+import dev.muro.txn.api.ConditionFailedException;
 import dev.muro.txn.api.KvReader;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadRequest;
@@ -20,11 +21,13 @@ import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
- * One transfer as the SQL layer runs it: two locked reads, two updates and two ledger rows.
+ * One transfer as the SQL layer runs it: two locked reads, two updates and two ledger rows. It
+ * fails with 23514 if it would overdraw its source.
  *
  * @param witness an account that is only read, which adds a read-only participant; -1 for none
  * @param interactive whether the accounts are read one at a time, which allows deadlocks
- * @param deferred the accounts that are not read, but changed by their leader during the commit
+ * @param deferred the accounts that are not read, but changed by their leader
+ * @param method how the {@code deferred} accounts are changed
  */
 public record Transfer(
     long id,
@@ -33,14 +36,16 @@ public record Transfer(
     long amount,
     int witness,
     boolean interactive,
-    List<Integer> deferred) {
-  /** Adds the encoded amount {@code operation} to the account {@code value}. */
-  public static Bytes transformAccount(Bytes value, Bytes operation) {
-    return addAmount(Account.decode(value), BankKeys.decodeAmount(operation)).encode();
-  }
-
-  private static Account addAmount(Account account, long amount) {
-    return new Account(account.balance() + amount, account.version() + 1);
+    List<Integer> deferred,
+    Method method) {
+  /** The ways to change an account without reading it first. */
+  public enum Method {
+    TRANSFORM,
+    DELTA,
+    /** A delta that is admitted before the commit. The witness is only checked for presence. */
+    RESERVED_DELTA,
+    /** The transaction then reads its own change. */
+    RESERVED_DELTA_AND_READ
   }
 
   private List<Integer> selectRead(Integer... accounts) {
@@ -59,26 +64,35 @@ public record Transfer(
                 .thenCompose(_ -> readAccounts(transaction::readForUpdate, selectRead(to), states))
             : readAccounts(transaction::readForUpdate, selectRead(from, to), states);
     return locked
-        .thenCompose(
-            _ -> readAccounts(transaction, witness < 0 ? List.of() : List.of(witness), states))
+        .thenCompose(_ -> readWitness(transaction, states))
+        .thenCompose(_ -> writeAccount(transaction, from, -amount, states))
+        .thenCompose(_ -> writeAccount(transaction, to, amount, states))
         .thenCompose(
             _ -> {
-              writeAccount(transaction, from, -amount, states);
-              writeAccount(transaction, to, amount, states);
               history.recordOutcome(id, Outcome.UNKNOWN);
+              history.recordAccounts(id, from, to);
               return transaction.commit();
             })
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    Futures.unwrap(failure) instanceof ConditionFailedException failed
+                            && failed.getKey().equals(BankKeys.encodeAccountKey(from))
+                        ? createOverdraft()
+                        : failure))
         .whenComplete(
             (timestamp, failure) -> {
               transaction.rollback();
               if (failure == null) {
                 long endNanos = nowNanos.getAsLong();
                 history.recordOutcome(id, Outcome.ACKNOWLEDGED);
-                selectRead(from, to)
-                    .forEach(
-                        account ->
-                            history.recordWrite(account, states.get(account), timestamp, endNanos));
-                if (witness >= 0) {
+                history.recordCommit(id, timestamp, endNanos);
+                for (int account : List.of(from, to)) {
+                  if (states.containsKey(account)) {
+                    history.recordWrite(account, states.get(account), timestamp, endNanos);
+                  }
+                }
+                if (states.containsKey(witness)) {
                   history.recordRead(witness, states.get(witness), timestamp, startNanos, endNanos);
                 }
               } else if (Futures.unwrap(failure) instanceof MuroException coded
@@ -104,17 +118,52 @@ public record Transfer(
             });
   }
 
-  private void writeAccount(
+  private CompletableFuture<Void> readWitness(
+      KvTransaction transaction, Map<Integer, Account> states) {
+    if (witness >= 0 && method == Method.RESERVED_DELTA) {
+      return transaction
+          .lockPresence(List.of(BankKeys.encodeAccountKey(witness)))
+          .thenAccept(present -> assertThat(present).isTrue());
+    }
+    return readAccounts(transaction, witness < 0 ? List.of() : List.of(witness), states);
+  }
+
+  private CompletableFuture<Void> writeAccount(
       KvTransaction transaction, int account, long delta, Map<Integer, Account> states) {
     Bytes key = BankKeys.encodeAccountKey(account);
+    Bytes encodedDelta = BankKeys.encodeAmount(delta);
     transaction.requirePresent(key);
-    if (deferred.contains(account)) {
-      assertThat(transaction.transformAtCommit(key, BankKeys.encodeAmount(delta))).isTrue();
-    } else {
-      Account after = addAmount(states.get(account), delta);
+    transaction.putIfAbsent(BankKeys.encodeLedgerKey(account, id), encodedDelta);
+    if (!deferred.contains(account)) {
+      Account after = states.get(account).addAmount(delta);
+      if (after.balance() < 0) {
+        throw createOverdraft();
+      }
       states.put(account, after);
       transaction.put(key, after.encode());
+    } else if (method == Method.TRANSFORM) {
+      assertThat(transaction.transformAtCommit(key, encodedDelta)).isTrue();
+    } else if (method == Method.DELTA) {
+      assertThat(transaction.addDeltaAtCommit(key, encodedDelta)).isTrue();
+    } else {
+      return transaction
+          .reserveDelta(key, encodedDelta)
+          .thenCompose(
+              reserved -> {
+                if (!reserved) {
+                  throw new ConditionFailedException(key);
+                }
+                return readAccounts(
+                    transaction,
+                    method == Method.RESERVED_DELTA ? List.of() : List.of(account),
+                    states);
+              });
     }
-    transaction.putIfAbsent(BankKeys.encodeLedgerKey(account, id), BankKeys.encodeAmount(delta));
+    return CompletableFuture.completedFuture(null);
+  }
+
+  private MuroException createOverdraft() {
+    return new MuroException(
+        SqlState.CHECK_VIOLATION, "transfer " + id + " would overdraw account " + from);
   }
 }

@@ -38,6 +38,14 @@ public final class Mvcc {
         resolveValue(reader, key, newest, timestamp), VersionCodec.decodeTimestamp(newest));
   }
 
+  /** Reads the newest version that {@code key} will have once {@code batch} is written. */
+  public static GetResult get(WriteBatch batch, Bytes key) {
+    Bytes newest = batch.get(VersionCodec.encodeNewestKey(key));
+    return newest == null
+        ? NEVER_WRITTEN
+        : new GetResult(VersionCodec.decodeValue(newest), VersionCodec.decodeTimestamp(newest));
+  }
+
   /**
    * Reads {@code span} at {@code timestamp}, inclusive. It stops after {@code maxRows} rows or
    * after the key that reaches {@code maxBytes}. Keys that are invisible at {@code timestamp} count

@@ -31,8 +31,8 @@ public interface KvTransaction extends KvReader {
   void putIfAbsent(Bytes key, Bytes value);
 
   /**
-   * Makes the commit share-lock {@code key} and fail with {@link ConditionFailedException} if it is
-   * absent. Makes no trip.
+   * Makes the commit fail with {@link ConditionFailedException} if {@code key} is absent. Its lock
+   * conflicts only with a deletion of the key. Makes no trip.
    *
    * @throws ConditionFailedException if this transaction has already deleted {@code key}
    */
@@ -47,14 +47,38 @@ public interface KvTransaction extends KvReader {
   /**
    * Makes the commit lock {@code key} and replace its value with what the leader's {@link
    * ValueTransformer} makes of it and {@code operation}. The commit fails with {@link
-   * ConditionFailedException} if the key is absent or the transformer declines. Makes no trip. The
-   * new value is unknown until then, so a later read or write of {@code key} in this transaction
-   * fails with that exception too.
+   * ConditionFailedException} if the key is absent or the transformer declines. Makes no trip.
+   *
+   * <p>A later read of {@code key} locks it exclusively and applies the operation at the gateway.
+   * That read fails with the same exception if the transformer declines. So does a write that such
+   * a read does not precede.
    *
    * @return false, with no effect, if this transaction has written {@code key} or has too many such
    *     operations
    */
   boolean transformAtCommit(Bytes key, Bytes operation);
+
+  /**
+   * Like {@link #transformAtCommit}, but {@code delta} does not wait for other transactions' deltas
+   * on {@code key} if the key's {@link Escrow} admits it.
+   */
+  boolean addDeltaAtCommit(Bytes key, Bytes delta);
+
+  /**
+   * Like {@link #addDeltaAtCommit}, but makes a trip to have {@code delta} admitted now. The commit
+   * or a later read can then decline it only if the reservation was lost or that read had to wait.
+   *
+   * @return false, with no effect, also if {@code key} is absent or the delta is declined
+   */
+  CompletableFuture<Boolean> reserveDelta(Bytes key, Bytes delta);
+
+  /**
+   * Like {@link #requirePresent}, but makes a trip to check and lock {@code keys} now, unless this
+   * transaction has done so or has written them.
+   *
+   * @return false, with no effect, if a key is absent
+   */
+  CompletableFuture<Boolean> lockPresence(List<Bytes> keys);
 
   /**
    * Completes once this transaction's reads are known to be one snapshot of replicated writes, or

@@ -3,12 +3,20 @@ package dev.muro.txn.api;
 import dev.muro.common.Bytes;
 import org.jspecify.annotations.Nullable;
 
-/** Gives the operations of {@link KvTransaction#transformAtCommit} their meaning. */
-@FunctionalInterface
+/**
+ * Gives operations and deltas their meaning. A delta is an operation whose effect commutes with
+ * that of every other delta. All methods run on the node loop, so they must be quick.
+ */
 public interface ValueTransformer {
-  /**
-   * Returns the value that replaces {@code value}, or null to fail the commit. It runs on the
-   * leader's node loop, so it must be quick. Only its result is logged.
-   */
+  /** Returns the result of the operation or delta {@code operation}, or null to decline it. */
   @Nullable Bytes transformValue(Bytes value, Bytes operation);
+
+  /** Applies {@code delta} without its conditions. Every replica must get the same result. */
+  Bytes applyDelta(Bytes value, Bytes delta);
+
+  /** Returns the part of {@code delta} that {@link #applyDelta} needs. */
+  Bytes stripConditions(Bytes delta);
+
+  /** Returns an escrow without pending deltas. */
+  Escrow createEscrow();
 }

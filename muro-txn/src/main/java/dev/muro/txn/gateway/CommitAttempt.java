@@ -10,6 +10,7 @@ import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.Write;
 import dev.muro.txn.routing.CallOptions;
 import dev.muro.txn.routing.KeyOwnership;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,6 +33,7 @@ final class CommitAttempt {
   private final List<GroupId> participants;
   private final CallOptions options;
   private final long readTimestamp;
+  private final Map<GroupId, Long> voteNanos = new HashMap<>(4);
   private long commitTimestamp;
   private int pendingCount;
   private @Nullable GroupId unknownGroup;
@@ -114,8 +116,10 @@ final class CommitAttempt {
       return;
     }
     switch (vote) {
-      case Response.Prepared(long timestamp) ->
-          commitTimestamp = Math.max(commitTimestamp, timestamp);
+      case Response.Prepared(long timestamp) -> {
+        commitTimestamp = Math.max(commitTimestamp, timestamp);
+        voteNanos.put(group, gateway.node().getMonotonicNanos());
+      }
       case Response.Committed(long timestamp) ->
           commitTimestamp = Math.max(commitTimestamp, timestamp);
       case Response.Unknown _ -> unknownGroup = group;
@@ -139,7 +143,10 @@ final class CommitAttempt {
 
   private void finishAttempt(long timestamp, GroupId group, Response outcome) {
     finished = true;
-    gateway.resolver().resolveCommit(id, timestamp, participants, () -> {});
+    long nowNanos = gateway.node().getMonotonicNanos();
+    Map<GroupId, Long> undecidedNanos = new HashMap<>(4);
+    voteNanos.forEach((voter, nanos) -> undecidedNanos.put(voter, nowNanos - nanos));
+    gateway.resolver().resolveCommit(id, timestamp, participants, undecidedNanos, () -> {});
     listener.accept(group, outcome);
   }
 }

@@ -6,6 +6,7 @@ import dev.muro.replica.SpanSets;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
+import dev.muro.txn.api.ValueTransformer;
 import dev.muro.txn.api.WorkloadObserver;
 import dev.muro.txn.api.WorkloadSample;
 import dev.muro.txn.protocol.Request;
@@ -29,16 +30,23 @@ public final class Gateway implements KvClient {
   private static final Duration MAX_STALENESS = Duration.ofDays(3650);
 
   private final GatewayContext context;
+  private final ValueTransformer transformer;
 
   /** Creates a gateway that reports sampled work to {@code observer}. */
   public Gateway(
-      NodeServices node, GroupCaller caller, CommitResolver resolver, WorkloadObserver observer) {
+      NodeServices node,
+      GroupCaller caller,
+      CommitResolver resolver,
+      WorkloadObserver observer,
+      ValueTransformer transformer) {
     this(
+        transformer,
         new GatewayContext(
             node, caller, resolver, new ActivityRegistry(node), observer, new StallBudget()));
   }
 
-  private Gateway(GatewayContext context) {
+  private Gateway(ValueTransformer transformer, GatewayContext context) {
+    this.transformer = transformer;
     this.context = context;
   }
 
@@ -56,7 +64,10 @@ public final class Gateway implements KvClient {
   @Override
   public KvTransaction begin(long schemaVersion, @Nullable KvTransaction previousAttempt) {
     return new Transaction(
-        context, schemaVersion, previousAttempt instanceof Transaction previous ? previous : null);
+        context,
+        transformer,
+        schemaVersion,
+        previousAttempt instanceof Transaction previous ? previous : null);
   }
 
   @Override
@@ -120,6 +131,7 @@ public final class Gateway implements KvClient {
   @Override
   public KvClient withoutSampling() {
     return new Gateway(
+        transformer,
         new GatewayContext(
             context.node(),
             context.caller(),

@@ -6,6 +6,7 @@ import dev.muro.common.GroupId;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
+import dev.muro.txn.api.ConditionFailedException;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
 import dev.muro.txn.protocol.CommitPart;
@@ -82,6 +83,35 @@ final class LockingSession {
 
   CompletableFuture<List<ReadResult>> read(List<ReadRequest> requests, boolean exclusive) {
     return enqueueRead(() -> startRead(requests, exclusive));
+  }
+
+  /** Locks {@code part} and reserves its deltas. Returns false if a condition or delta fails. */
+  CompletableFuture<Boolean> reservePart(CommitPart part) {
+    return enqueueRead(
+        () ->
+            tryLockPart(part, () -> ended)
+                .thenApply(
+                    reserved -> {
+                      if (getRecorder().isSampled()) {
+                        getRecorder()
+                            .recordRound(
+                                part.listRanges().stream()
+                                    .<ReadRequest>map(range -> new ReadRequest.Get(range.start()))
+                                    .toList(),
+                                List.of());
+                      }
+                      return reserved;
+                    }));
+  }
+
+  private CompletableFuture<Boolean> tryLockPart(CommitPart part, BooleanSupplier cancelled) {
+    return lockPart(part, cancelled)
+        .thenApply(_ -> true)
+        .exceptionallyCompose(
+            failure ->
+                Futures.unwrap(failure) instanceof ConditionFailedException
+                    ? CompletableFuture.completedFuture(false)
+                    : CompletableFuture.failedFuture(failure));
   }
 
   CompletableFuture<Void> confirmReads() {
@@ -314,9 +344,17 @@ final class LockingSession {
   /** Waits for the locks of {@code whole} without a prepare, which would block snapshot reads. */
   private void commitAfterLocking(
       CommitPart whole, int attemptCount, CompletableFuture<Long> result) {
-    List<Write> keys = whole.writes().stream().map(write -> new Write(write.key(), null)).toList();
+    List<Write> keys =
+        whole.writes().stream()
+            .map(
+                write ->
+                    write.delta() || write.value() == null
+                        ? write
+                        : new Write(write.key(), Bytes.EMPTY))
+            .toList();
+    // A failed condition is left to the commit, which reports it once it is durable.
     var _ =
-        lockPart(new CommitPart(keys, whole.conditions(), whole.reads()), () -> false)
+        tryLockPart(new CommitPart(keys, whole.conditions(), whole.reads()), () -> false)
             .whenComplete(
                 (_, failure) -> {
                   if (failure == null) {

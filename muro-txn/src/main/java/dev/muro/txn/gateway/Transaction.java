@@ -4,13 +4,17 @@ import dev.muro.common.Bytes;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
+import dev.muro.txn.api.ValueTransformer;
+import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.Condition;
 import dev.muro.txn.protocol.Write;
 import dev.muro.txn.routing.StallBudget;
 import dev.muro.txn.state.SortedWrites;
 import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** The caller's side of a read-write transaction: its buffer, merged into the results of reads. */
 final class Transaction implements KvTransaction {
   private final GatewayContext gateway;
+  private final ValueTransformer transformer;
   private final LockingSession session;
   private final WriteBuffer buffer = new WriteBuffer();
   private final AtomicBoolean ended = new AtomicBoolean();
@@ -25,7 +30,12 @@ final class Transaction implements KvTransaction {
   /** Whether the session was used, and so has state on the node loop. */
   private volatile boolean started;
 
-  Transaction(GatewayContext gateway, long schemaVersion, @Nullable Transaction previousAttempt) {
+  Transaction(
+      GatewayContext gateway,
+      ValueTransformer transformer,
+      long schemaVersion,
+      @Nullable Transaction previousAttempt) {
+    this.transformer = transformer;
     // The client does not see a replay, so its statement's deadline runs on.
     this.gateway =
         gateway.withBudget(
@@ -75,6 +85,58 @@ final class Transaction implements KvTransaction {
   }
 
   @Override
+  public boolean addDeltaAtCommit(Bytes key, Bytes delta) {
+    return buffer.addDelta(key, delta);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> reserveDelta(Bytes key, Bytes delta) {
+    if (!buffer.acceptsOperation(key)) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return reservePart(
+        new CommitPart(List.of(new Write(key, delta, true)), List.of(), List.of()),
+        () -> buffer.addDelta(key, delta));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> lockPresence(List<Bytes> keys) {
+    Set<Condition> unchecked = new LinkedHashSet<>();
+    for (Bytes key : keys) {
+      // A condition or operation that is left to the commit makes the transaction fail by itself.
+      Boolean known = buffer.findPresence(key);
+      if (known == null) {
+        unchecked.add(new Condition(key, true, null));
+      } else if (!known) {
+        return CompletableFuture.completedFuture(false);
+      }
+    }
+    return unchecked.isEmpty()
+        ? CompletableFuture.completedFuture(true)
+        : reservePart(
+            new CommitPart(List.of(), List.copyOf(unchecked), List.of()),
+            () -> unchecked.forEach(condition -> buffer.addCondition(condition.key(), true)));
+  }
+
+  private CompletableFuture<Boolean> reservePart(CommitPart part, Runnable onReserved) {
+    started = true;
+    if (ended.get()) {
+      return CompletableFuture.failedFuture(LockingSession.createCancellation());
+    }
+    return gateway.submit(
+        () ->
+            session
+                .reservePart(part)
+                .thenApply(
+                    reserved -> {
+                      if (reserved) {
+                        onReserved.run();
+                      }
+                      return reserved;
+                    }));
+  }
+
+  @Override
   public void setSchemaVersion(long version) {
     session.setSchemaVersion(version);
   }
@@ -110,6 +172,12 @@ final class Transaction implements KvTransaction {
       return CompletableFuture.failedFuture(LockingSession.createCancellation());
     }
     List<ReadRequest> all = List.copyOf(requests);
+    List<Bytes> transformedKeys = buffer.listTransformedKeys(all);
+    if (!transformedKeys.isEmpty()) {
+      return gateway.submit(
+          () ->
+              applyOperations(transformedKeys).thenCompose(_ -> readThroughBuffer(all, exclusive)));
+    }
     List<ReadRequest> remote = new ArrayList<>(all.size());
     List<List<Write>> overrides = new ArrayList<>(all.size());
     for (ReadRequest request : all) {
@@ -130,6 +198,18 @@ final class Transaction implements KvTransaction {
             session
                 .read(remote, exclusive)
                 .thenApply(results -> mergeResults(all, overrides, results)));
+  }
+
+  /** Makes ordinary writes of the operations on {@code keys}. Confined to the node loop. */
+  private CompletableFuture<Void> applyOperations(List<Bytes> keys) {
+    return session
+        .read(keys.stream().<ReadRequest>map(ReadRequest.Get::new).toList(), true)
+        .thenAccept(
+            results -> {
+              for (int i = 0; i < keys.size(); i++) {
+                buffer.applyOperation(keys.get(i), results.get(i).getValue(), transformer);
+              }
+            });
   }
 
   private static List<ReadResult> mergeResults(

@@ -1,25 +1,27 @@
 package dev.muro.txn.gateway;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.txn.api.ConditionFailedException;
 import dev.muro.txn.api.KvTransaction;
+import dev.muro.txn.api.ReadRequest;
+import dev.muro.txn.api.ValueTransformer;
 import dev.muro.txn.protocol.Condition;
+import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.Write;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** A transaction's writes and deferred conditions. Confined to the transaction's thread. */
+/**
+ * A transaction's writes and deferred conditions. Confined to the transaction's thread, and to the
+ * node loop while that thread awaits a result.
+ */
 final class WriteBuffer {
   /** Charged per key for its objects and framing, so that tiny writes are bounded too. */
   private static final int KEY_OVERHEAD_BYTES = 16;
@@ -30,16 +32,19 @@ final class WriteBuffer {
   private final NavigableMap<Bytes, Write> writes = new TreeMap<>();
   private final Map<Bytes, Condition> conditions = new LinkedHashMap<>();
 
-  /** The keys whose writes are placeholders for the results of their conditions' operations. */
-  private final NavigableSet<Bytes> transformedKeys = new TreeSet<>();
+  /** The operations and deltas, by key. The new values of these keys are unknown. */
+  private final NavigableMap<Bytes, Bytes> operations = new TreeMap<>();
 
   private long sizeBytes;
 
   void addWrite(Bytes key, @Nullable Bytes value) {
     requireKnownValue(key);
-    Write write = new Write(key, value);
+    putWrite(new Write(key, value));
+  }
+
+  private void putWrite(Write write) {
     chargeBytes(write.getSizeBytes() + KEY_OVERHEAD_BYTES);
-    Write replaced = writes.put(key, write);
+    Write replaced = writes.put(write.key(), write);
     if (replaced != null) {
       sizeBytes -= replaced.getSizeBytes() + KEY_OVERHEAD_BYTES;
     }
@@ -47,40 +52,83 @@ final class WriteBuffer {
 
   /** Checks {@code key} against the buffer, or defers the check if the buffer doesn't decide it. */
   void addCondition(Bytes key, boolean present) {
-    Write write = writes.get(key);
-    Condition earlier = conditions.get(key);
-    if (write == null && earlier == null) {
+    Boolean known = findPresence(key);
+    if (known == null) {
       chargeBytes(key.length());
       conditions.put(key, new Condition(key, present, null));
-      return;
-    }
-    boolean known = write != null ? write.value() != null : requireNonNull(earlier).present();
-    if (known != present) {
+    } else if (known != present) {
       throw new ConditionFailedException(key);
     }
   }
 
+  /** Returns whether {@code key} is present if the commit succeeds, or null if that is open. */
+  @Nullable Boolean findPresence(Bytes key) {
+    Write write = writes.get(key);
+    if (write != null) {
+      return write.value() != null;
+    }
+    Condition condition = conditions.get(key);
+    return condition == null ? null : condition.present();
+  }
+
+  boolean acceptsOperation(Bytes key) {
+    return !writes.containsKey(key) && operations.size() < MAX_TRANSFORMS;
+  }
+
+  boolean addDelta(Bytes key, Bytes delta) {
+    if (!acceptsOperation(key)) {
+      return false;
+    }
+    putWrite(new Write(key, delta, true));
+    operations.put(key, delta);
+    return true;
+  }
+
+  /** Returns the keys with an operation that any of {@code requests} would read. */
+  List<Bytes> listTransformedKeys(List<ReadRequest> requests) {
+    if (operations.isEmpty()) {
+      return List.of();
+    }
+    List<KeyRange> ranges = KeyRange.ofReads(requests);
+    return operations.keySet().stream()
+        .filter(key -> ranges.stream().anyMatch(range -> range.containsKey(key)))
+        .toList();
+  }
+
+  /** Replaces the operation on {@code key} with its result on the locked {@code value}. */
+  void applyOperation(Bytes key, @Nullable Bytes value, ValueTransformer transformer) {
+    Bytes operation = operations.get(key);
+    if (operation == null) {
+      return;
+    }
+    Bytes result = value == null ? null : transformer.transformValue(value, operation);
+    if (result == null) {
+      throw new ConditionFailedException(key);
+    }
+    operations.remove(key);
+    conditions.remove(key);
+    addWrite(key, result);
+  }
+
   boolean addTransform(Bytes key, Bytes operation) {
-    requireKnownValue(key);
-    if (writes.containsKey(key) || transformedKeys.size() == MAX_TRANSFORMS) {
+    if (!acceptsOperation(key)) {
       return false;
     }
     chargeBytes(key.length() + operation.length());
     addWrite(key, Bytes.EMPTY);
     // An earlier condition without a write requires presence, which this one includes.
     conditions.put(key, new Condition(key, true, operation));
-    transformedKeys.add(key);
+    operations.put(key, operation);
     return true;
   }
 
   @Nullable Write findWrite(Bytes key) {
-    requireKnownValue(key);
     return writes.get(key);
   }
 
   /** Returns a copy of the writes in {@code span}, sorted by key. */
   List<Write> listWrites(Span span) {
-    transformedKeys.subSet(span.start(), span.end()).forEach(this::requireKnownValue);
+
     return List.copyOf(writes.subMap(span.start(), span.end()).values());
   }
 
@@ -94,7 +142,7 @@ final class WriteBuffer {
   }
 
   private void requireKnownValue(Bytes key) {
-    if (transformedKeys.contains(key)) {
+    if (operations.containsKey(key)) {
       throw new ConditionFailedException(key);
     }
   }

@@ -3,6 +3,7 @@ package dev.muro.txn.lock;
 import dev.muro.common.Bytes;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -12,27 +13,43 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the holders whose locks conflict with a request. */
+/**
+ * Finds the holders whose locks conflict with a request. The cost does not depend on the number of
+ * compatible holders, of which a hot key has hundreds.
+ */
 final class LockIndex {
-  /** A held key lock. Locks on the same key are chained through {@code next}. */
+  /** A held key lock, in the list of the locks with the same key and mode. */
   private static final class KeyLock {
     final LockHolder holder;
-    final Bytes key;
-    boolean exclusive;
+    final LockedKey lockedKey;
+    final LockMode mode;
+    @Nullable KeyLock previous;
     @Nullable KeyLock next;
 
-    KeyLock(LockHolder holder, Lock lock, @Nullable KeyLock next) {
+    KeyLock(LockHolder holder, LockedKey lockedKey, LockMode mode) {
       this.holder = holder;
-      this.key = lock.range().start();
-      this.exclusive = lock.exclusive();
-      this.next = next;
+      this.lockedKey = lockedKey;
+      this.mode = mode;
     }
   }
 
-  /** One holder's span locks: all of them, and the exclusive ones. */
-  private record SpanLocks(DisjointSpans all, DisjointSpans exclusive) {}
+  private static final class LockedKey {
+    final Bytes key;
 
-  private final NavigableMap<Bytes, KeyLock> keyLocks = new TreeMap<>();
+    /** The newest lock of each mode, by its index in {@link LockMode#ALL}. */
+    final @Nullable KeyLock[] heads = new KeyLock[LockMode.ALL.size()];
+
+    int lockCount;
+
+    LockedKey(Bytes key) {
+      this.key = key;
+    }
+  }
+
+  /** One holder's span locks: all of them, and those in the mode {@code WRITE}. */
+  private record SpanLocks(DisjointSpans all, DisjointSpans written) {}
+
+  private final NavigableMap<Bytes, LockedKey> lockedKeys = new TreeMap<>();
   private final Map<LockHolder, List<KeyLock>> keyLocksByHolder = new HashMap<>();
   private final Map<LockHolder, SpanLocks> spanLocksByHolder = new LinkedHashMap<>();
 
@@ -42,33 +59,56 @@ final class LockIndex {
           spanLocksByHolder.computeIfAbsent(
               holder, _ -> new SpanLocks(new DisjointSpans(), new DisjointSpans()));
       spans.all().addSpan(lock.range().toSpan());
-      if (lock.exclusive()) {
-        spans.exclusive().addSpan(lock.range().toSpan());
+      if (lock.mode() == LockMode.WRITE) {
+        spans.written().addSpan(lock.range().toSpan());
       }
       return;
     }
-    KeyLock head = keyLocks.get(lock.range().start());
-    for (KeyLock held = head; held != null; held = held.next) {
-      if (held.holder.equals(holder)) {
-        held.exclusive |= lock.exclusive();
-        return;
-      }
+    LockedKey lockedKey = lockedKeys.computeIfAbsent(lock.range().start(), LockedKey::new);
+    int modeIndex = LockMode.ALL.indexOf(lock.mode());
+    KeyLock head = lockedKey.heads[modeIndex];
+    // A duplicate further down the list is harmless, and the limit on a read set bounds them.
+    if (head != null && head.holder.equals(holder)) {
+      return;
     }
-    KeyLock added = new KeyLock(holder, lock, head);
-    keyLocks.put(added.key, added);
+    KeyLock added = new KeyLock(holder, lockedKey, lock.mode());
+    added.next = head;
+    if (head != null) {
+      head.previous = added;
+    }
+    lockedKey.heads[modeIndex] = added;
+    lockedKey.lockCount++;
     keyLocksByHolder.computeIfAbsent(holder, _ -> new ArrayList<>()).add(added);
-  }
-
-  boolean hasLocks(LockHolder holder) {
-    return keyLocksByHolder.containsKey(holder) || spanLocksByHolder.containsKey(holder);
   }
 
   void removeLocks(LockHolder holder) {
     spanLocksByHolder.remove(holder);
     List<KeyLock> removed = keyLocksByHolder.remove(holder);
     if (removed != null) {
-      removed.forEach(lock -> keyLocks.computeIfPresent(lock.key, (_, head) -> unlink(head, lock)));
+      removed.forEach(this::unlinkLock);
     }
+  }
+
+  void removeKeyLock(LockHolder holder, Bytes key, LockMode mode) {
+    Iterator<KeyLock> held = keyLocksByHolder.getOrDefault(holder, List.of()).iterator();
+    while (held.hasNext()) {
+      KeyLock lock = held.next();
+      if (lock.mode == mode && lock.lockedKey.key.equals(key)) {
+        unlinkLock(lock);
+        held.remove();
+      }
+    }
+  }
+
+  /** Returns whether {@code holder} has a lock that conflicts with a lock in {@code other}. */
+  boolean blocksAny(LockHolder holder, LockIndex other) {
+    return spanLocksByHolder.containsKey(holder)
+        || keyLocksByHolder.getOrDefault(holder, List.of()).stream()
+            .anyMatch(
+                held ->
+                    !other
+                        .findConflicts(holder, List.of(Lock.ofKey(held.lockedKey.key, held.mode)))
+                        .isEmpty());
   }
 
   /** Returns the holders, other than {@code requester}, that conflict with any of {@code locks}. */
@@ -77,14 +117,13 @@ final class LockIndex {
     for (Lock lock : locks) {
       Bytes end = lock.range().end();
       if (end == null) {
-        collectConflicts(keyLocks.get(lock.range().start()), lock, conflicts);
+        collectConflicts(lockedKeys.get(lock.range().start()), lock.mode(), requester, conflicts);
       } else {
-        for (KeyLock head : keyLocks.subMap(lock.range().start(), end).values()) {
-          collectConflicts(head, lock, conflicts);
+        for (LockedKey lockedKey : lockedKeys.subMap(lock.range().start(), end).values()) {
+          collectConflicts(lockedKey, lock.mode(), requester, conflicts);
         }
       }
     }
-    conflicts.remove(requester);
     spanLocksByHolder.forEach(
         (holder, spans) -> {
           if (!holder.equals(requester)
@@ -96,26 +135,39 @@ final class LockIndex {
   }
 
   private static boolean conflicts(SpanLocks spans, Lock lock) {
-    return (lock.exclusive() ? spans.all() : spans.exclusive()).overlaps(lock.range());
+    return lock.mode().conflictsWith(LockMode.WRITE)
+        && (lock.mode() == LockMode.SHARED ? spans.written() : spans.all()).overlaps(lock.range());
   }
 
-  private static @Nullable KeyLock unlink(KeyLock head, KeyLock removed) {
-    if (head.equals(removed)) {
-      return head.next;
+  private void unlinkLock(KeyLock lock) {
+    if (lock.previous == null) {
+      lock.lockedKey.heads[LockMode.ALL.indexOf(lock.mode)] = lock.next;
+    } else {
+      lock.previous.next = lock.next;
     }
-    for (KeyLock held = head; held != null; held = held.next) {
-      if (removed.equals(held.next)) {
-        held.next = removed.next;
-      }
+    if (lock.next != null) {
+      lock.next.previous = lock.previous;
     }
-    return head;
+    if (--lock.lockedKey.lockCount == 0) {
+      lockedKeys.remove(lock.lockedKey.key);
+    }
   }
 
   private static void collectConflicts(
-      @Nullable KeyLock head, Lock lock, Set<LockHolder> conflicts) {
-    for (KeyLock held = head; held != null; held = held.next) {
-      if (held.exclusive || lock.exclusive()) {
-        conflicts.add(held.holder);
+      @Nullable LockedKey lockedKey,
+      LockMode mode,
+      LockHolder requester,
+      Set<LockHolder> conflicts) {
+    if (lockedKey == null) {
+      return;
+    }
+    for (KeyLock head : lockedKey.heads) {
+      if (head != null && mode.conflictsWith(head.mode)) {
+        for (KeyLock held = head; held != null; held = held.next) {
+          if (!held.holder.equals(requester)) {
+            conflicts.add(held.holder);
+          }
+        }
       }
     }
   }

@@ -2,6 +2,7 @@ package dev.muro.txn.lock;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.muro.common.Bytes;
 import dev.muro.txn.protocol.Contender;
 import dev.muro.txn.protocol.TransactionId;
 import java.util.Comparator;
@@ -28,6 +29,7 @@ public final class LockTable {
       Comparator.comparing(LockHolder::getContender).thenComparingLong(LockHolder::getGrantId);
 
   private final Consumer<LockHolder> preparedWoundListener;
+  private final Consumer<LockHolder> releaseListener;
   private final Map<TransactionId, LockHolder> holders = new LinkedHashMap<>();
   private final LockIndex heldLocks = new LockIndex();
   private final NavigableSet<LockHolder> waiting = new TreeSet<>(OLDEST_FIRST);
@@ -42,9 +44,16 @@ public final class LockTable {
   private long lastGrantId;
   private boolean evaluating;
 
-  /** Creates a table that reports prepared holders which an older request would wound. */
-  public LockTable(Consumer<LockHolder> preparedWoundListener) {
+  /**
+   * Creates an empty table.
+   *
+   * @param preparedWoundListener gets the prepared holders that an older request would wound
+   * @param releaseListener gets each released holder, before its locks pass on
+   */
+  public LockTable(
+      Consumer<LockHolder> preparedWoundListener, Consumer<LockHolder> releaseListener) {
     this.preparedWoundListener = preparedWoundListener;
+    this.releaseListener = releaseListener;
   }
 
   /** Returns the holder of {@code contender}, creating it if necessary. */
@@ -82,6 +91,15 @@ public final class LockTable {
     locks.forEach(lock -> heldLocks.addLock(holder, lock));
   }
 
+  /**
+   * Drops the delta lock of {@code holder} on {@code key}. Two holders that kept theirs while they
+   * ask for the value would deadlock. Waiting requests are evaluated with the holder's next one.
+   */
+  public void dropDeltaLock(LockHolder holder, Bytes key) {
+    heldLocks.removeKeyLock(holder, key, LockMode.DELTA);
+    wakeDependents(holder);
+  }
+
   /** Protects {@code holder} from being wounded. */
   public void markPrepared(LockHolder holder) {
     holder.prepared = true;
@@ -113,6 +131,7 @@ public final class LockTable {
     }
     holders.remove(holder.getContender().id());
     heldLocks.removeLocks(holder);
+    releaseListener.accept(holder);
     LockRequest displaced = stopWaiting(holder);
     wakeDependents(holder);
     if (displaced != null) {
@@ -208,8 +227,7 @@ public final class LockTable {
 
   private @Nullable LockHolder findReservationConflict(LockHolder holder, LockRequest request) {
     LockHolder oldest = waiting.getFirst();
-    // A holder that has locks may be what the oldest request waits for, so it must be able to end.
-    if (oldest.equals(holder) || heldLocks.hasLocks(holder)) {
+    if (oldest.equals(holder)) {
       return null;
     }
     if (!oldest.equals(reservationOwner)) {
@@ -217,6 +235,10 @@ public final class LockTable {
       reservationOwner = oldest;
       requireNonNull(oldest.request).locks().forEach(lock -> reservedLocks.addLock(oldest, lock));
     }
-    return reservedLocks.findConflicts(holder, request.locks()).isEmpty() ? null : oldest;
+    // A holder for which the oldest request waits must be able to end.
+    return reservedLocks.findConflicts(holder, request.locks()).isEmpty()
+            || heldLocks.blocksAny(holder, reservedLocks)
+        ? null
+        : oldest;
   }
 }

@@ -90,8 +90,13 @@ public sealed interface Request {
   /** Asks for the state of a commit. A group that has no record of it refuses it durably. */
   record QueryOutcome(GroupId group, CommitId id) implements ToGroup {}
 
-  /** Commits a prepare at {@code timestamp}, or aborts it if that is {@link #ABORTED}. */
-  record Resolve(GroupId group, CommitId id, long timestamp) implements ToGroup {
+  /**
+   * Commits a prepare at {@code timestamp}, or aborts it if that is {@link #ABORTED}.
+   *
+   * @param undecidedNanos how long the gateway had this group's vote before it decided, or 0
+   */
+  record Resolve(GroupId group, CommitId id, long timestamp, long undecidedNanos)
+      implements ToGroup {
     public static final long ABORTED = 0;
   }
 
@@ -147,8 +152,10 @@ public sealed interface Request {
   record HandOverClock(GroupId group, long term) implements Request {}
 
   /**
-   * Locks {@code part} and validates its reads, without committing. The locks stay with {@code
-   * contender}, and later writes to the ranges that were read are above {@code readTimestamp}.
+   * Locks {@code part}, validates its reads, checks the keys that must be present and reserves its
+   * deltas, without committing. The locks stay with {@code contender}, and later writes to the
+   * ranges that were read are above {@code readTimestamp}. {@code ConditionFailed} takes no locks,
+   * and may depend on an unreplicated write.
    */
   record LockPart(
       GroupId group, long schemaVersion, Contender contender, long readTimestamp, CommitPart part)

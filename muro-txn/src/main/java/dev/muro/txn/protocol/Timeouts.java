@@ -40,4 +40,9 @@ public final class Timeouts {
   public static long addDriftMargin(long nanos) {
     return nanos + nanos / 10;
   }
+
+  /** Shortens {@code nanos} by the same margin. */
+  public static long subtractDriftMargin(long nanos) {
+    return nanos - nanos / 10;
+  }
 }

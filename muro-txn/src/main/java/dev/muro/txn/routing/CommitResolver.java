@@ -6,6 +6,7 @@ import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** Finishes multi-group commits. Any number of nodes may do so for the same commit at once. */
 public final class CommitResolver {
@@ -23,10 +24,20 @@ public final class CommitResolver {
    */
   public void resolveCommit(
       CommitId id, long timestamp, List<GroupId> participants, Runnable onFinished) {
+    resolveCommit(id, timestamp, participants, Map.of(), onFinished);
+  }
+
+  /** As above, with the {@code undecidedNanos} of each participant's {@code Resolve}. */
+  public void resolveCommit(
+      CommitId id,
+      long timestamp,
+      List<GroupId> participants,
+      Map<GroupId, Long> undecidedNanos,
+      Runnable onFinished) {
     List<Response> answers = new ArrayList<>(participants.size());
     for (GroupId group : participants) {
       caller.callGroup(
-          new Request.Resolve(group, id, timestamp),
+          new Request.Resolve(group, id, timestamp, undecidedNanos.getOrDefault(group, 0L)),
           CallOptions.DEFAULT,
           answer -> {
             answers.add(answer);

@@ -13,6 +13,7 @@ import dev.muro.txn.routing.NodeServices;
 import dev.muro.txn.state.GroupLimits;
 import dev.muro.txn.state.GroupState;
 import dev.muro.txn.state.SortedWrites;
+import dev.muro.txn.state.UnresolvedPrepare;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,14 +39,14 @@ record GroupContext(
   }
 
   /** Returns the applied prepares with a timestamp up to {@code timestamp} that write there. */
-  List<GroupState.UnresolvedPrepare> findPrepares(List<KeyRange> ranges, long timestamp) {
-    List<GroupState.UnresolvedPrepare> found = new ArrayList<>(0);
+  List<UnresolvedPrepare> findPrepares(List<KeyRange> ranges, long timestamp) {
+    List<UnresolvedPrepare> found = new ArrayList<>(0);
     if (!state.mayHavePreparedWrite(ranges)) {
       return found;
     }
-    for (GroupState.UnresolvedPrepare prepare : state.getPrepares()) {
-      if (prepare.command().timestamp() <= timestamp
-          && SortedWrites.overlapsAny(prepare.command().writes(), ranges)) {
+    for (UnresolvedPrepare prepare : state.getPrepares()) {
+      if (prepare.getCommand().timestamp() <= timestamp
+          && SortedWrites.overlapsAny(prepare.getCommand().writes(), ranges)) {
         found.add(prepare);
       }
     }
@@ -55,9 +56,9 @@ record GroupContext(
   /** Returns the lowest timestamp of an applied prepare that writes, or Long.MAX_VALUE. */
   long findLowestPrepareTimestamp() {
     long lowest = Long.MAX_VALUE;
-    for (GroupState.UnresolvedPrepare prepare : state.getPrepares()) {
-      if (!prepare.command().writes().isEmpty()) {
-        lowest = Math.min(lowest, prepare.command().timestamp());
+    for (UnresolvedPrepare prepare : state.getPrepares()) {
+      if (!prepare.getCommand().writes().isEmpty()) {
+        lowest = Math.min(lowest, prepare.getCommand().timestamp());
       }
     }
     return lowest;

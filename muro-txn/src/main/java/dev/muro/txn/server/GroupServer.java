@@ -156,7 +156,7 @@ final class GroupServer implements ReplicaStateMachine {
     group.node().getClock().observeTimestamp(handoffTimestamp);
     copy.raiseSamples(group.state().applyMerge(sourceId, handoffTimestamp, batch));
     if (leader != null) {
-      leader.inheritSchemaFence();
+      leader.completeMerge();
     }
   }
 

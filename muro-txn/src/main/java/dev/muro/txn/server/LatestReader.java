@@ -87,7 +87,7 @@ final class LatestReader {
   @Nullable Condition applyConditions(CommitPart part, List<Write> writes) {
     long transformedBytes = 0;
     for (Condition condition : part.conditions()) {
-      Bytes value = readValue(condition.key());
+      Bytes value = log.readLatestValue(condition.key());
       if ((value != null) != condition.present()) {
         return condition;
       }
@@ -105,13 +105,6 @@ final class LatestReader {
       }
     }
     return null;
-  }
-
-  private @Nullable Bytes readValue(Bytes key) {
-    LeaderLog.Overlay overlay = log.findOverlay(KeyRange.ofKey(key));
-    return overlay.writes().isEmpty()
-        ? Mvcc.get(group.replica().getStore(), key, Mvcc.MAX_TIMESTAMP).value()
-        : overlay.writes().getFirst().value();
   }
 
   /** Returns whether {@code read} would return the same now, whether or not its locks survived. */

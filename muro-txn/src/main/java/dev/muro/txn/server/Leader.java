@@ -3,7 +3,6 @@ package dev.muro.txn.server;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.txn.api.KvClient;
-import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.SnapshotMode;
@@ -130,8 +129,10 @@ final class Leader {
     return drainFuture;
   }
 
-  /** Enforces the fence of a group that was just merged into this one. */
-  void inheritSchemaFence() {
+  /** Takes over the keys and the fence of a group that was just merged into this one. */
+  void completeMerge() {
+    // A key may have been split off, written and merged back since its delta was admitted.
+    prepares.dropUnpreparedDeltas();
     gate.raiseSchemaVersion(group.getLimits().minimumSchemaVersion());
   }
 
@@ -166,11 +167,7 @@ final class Leader {
   private boolean isDrainComplete() {
     boolean complete = leases.revokeLeases() && gate.coversEarlierReads();
     for (Command.Prepare prepare : prepares.listOpenPrepares()) {
-      boolean moving =
-          gate.overlapsDrain(prepare.readRanges())
-              || gate.overlapsDrain(
-                  prepare.writes().stream().map(write -> KeyRange.ofKey(write.key())).toList());
-      if (moving) {
+      if (gate.overlapsDrain(PartLocks.listRanges(PartLocks.ofPrepare(prepare).listLocks()))) {
         // Its other participant may be waiting for a split of its own that waits for this one.
         prepares.woundPrepare(prepare.id().transaction());
         complete = false;

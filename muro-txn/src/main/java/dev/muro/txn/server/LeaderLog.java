@@ -2,7 +2,9 @@ package dev.muro.txn.server;
 
 import dev.muro.common.Bytes;
 import dev.muro.raft.Proposal;
+import dev.muro.storage.mvcc.Mvcc;
 import dev.muro.txn.protocol.KeyRange;
+import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.Write;
 import dev.muro.txn.state.Command;
@@ -10,6 +12,7 @@ import dev.muro.txn.state.GroupState;
 import dev.muro.txn.state.SortedWrites;
 import dev.muro.txn.state.WrittenKeys;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -59,15 +62,20 @@ final class LeaderLog {
   private final WrittenKeys writtenKeys = new WrittenKeys();
   private long unappliedBytes;
   private long lastIndex;
+  private long highestVisibleTimestamp;
 
   LeaderLog(GroupContext group) {
     this.group = group;
   }
 
-  /** Appends a commit and answers {@code call} when it is applied. Returns false if rejected. */
-  boolean appendCommit(Command.Commit commit, Call call) {
+  /**
+   * Appends a commit and answers {@code call} when it is applied. Returns false if rejected.
+   *
+   * @param results the writes of {@code commit}, with the new values in place of deltas
+   */
+  boolean appendCommit(Command.Commit commit, List<Write> results, Call call) {
     Response reply = new Response.Committed(commit.timestamp());
-    return append(commit, commit.timestamp(), commit.writes(), call, reply);
+    return append(commit, commit.timestamp(), results, call, reply);
   }
 
   /** Appends a prepare and answers {@code call} when it is applied. Returns false if rejected. */
@@ -76,9 +84,41 @@ final class LeaderLog {
     return append(prepare, prepare.timestamp(), prepare.writes(), call, reply);
   }
 
-  /** Appends the outcome of a prepare, whose {@code committedWrites} become visible at once. */
-  boolean appendResolve(Command.Resolve resolve, List<Write> committedWrites) {
-    return append(resolve, resolve.timestamp(), committedWrites, null, null);
+  /**
+   * Appends the outcome of the prepare that has {@code writes}. The results become visible at once.
+   * An abort has results too: it may let queued deltas into the store, which lacks them until then.
+   */
+  boolean appendResolve(Command.Resolve resolve, List<Write> writes) {
+    boolean committed = resolve.timestamp() != Request.Resolve.ABORTED;
+    long timestamp = resolve.timestamp();
+    List<Write> results = new ArrayList<>(writes.size());
+    for (Write write : writes) {
+      Bytes value = write.delta() ? readLatestValue(write.key()) : null;
+      if (value != null) {
+        // The value may include deltas with higher timestamps.
+        timestamp =
+            Math.max(
+                timestamp,
+                Math.max(highestVisibleTimestamp, group.getLimits().lastCommitTimestamp()));
+        results.add(
+            new Write(
+                write.key(),
+                committed ? group.transformer().applyDelta(value, write.getDelta()) : value));
+      } else if (committed && !write.delta()) {
+        results.add(write);
+      }
+    }
+    return append(resolve, timestamp, results, null, null);
+  }
+
+  /** Returns the value of {@code key} after every commit whose outcome is in the log. */
+  @Nullable Bytes readLatestValue(Bytes key) {
+    Overlay overlay = findOverlay(KeyRange.ofKey(key));
+    if (!overlay.writes().isEmpty()) {
+      return overlay.writes().getFirst().value();
+    }
+    Bytes stored = Mvcc.get(group.replica().getStore(), key, Mvcc.MAX_TIMESTAMP).value();
+    return stored == null ? null : group.state().getDeltaQueues().applyQueued(key, stored);
   }
 
   /** Appends a command that writes no versions. Returns false if it was rejected. */
@@ -100,6 +140,9 @@ final class LeaderLog {
     unappliedBytes += encoded.length();
     writtenKeys.addWrites(writes);
     boolean prepare = command instanceof Command.Prepare;
+    if (!prepare) {
+      highestVisibleTimestamp = Math.max(highestVisibleTimestamp, timestamp);
+    }
     boolean unacknowledged = prepare || command instanceof Command.Commit;
     entries.addLast(
         new Entry(

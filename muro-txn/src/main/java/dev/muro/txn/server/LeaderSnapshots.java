@@ -6,8 +6,10 @@ import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.SnapshotMode;
 import dev.muro.txn.protocol.Timeouts;
-import dev.muro.txn.state.GroupState;
+import dev.muro.txn.state.UnresolvedPrepare;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 
 /** Serves lock-free reads at a leader, and the timestamps that let other copies serve them. */
@@ -33,26 +35,36 @@ final class LeaderSnapshots {
     if (!gate.admitRead(ranges, request.schemaVersion(), call, retry)) {
       return;
     }
-    Runnable readAtTimestamp =
-        () -> {
-          long timestamp =
-              mode == SnapshotMode.PICK ? advancer.pickReadTimestamp() : request.timestamp();
-          awaitClosed(
-              ranges,
-              timestamp,
-              call,
-              () -> {
-                if (gate.admitRead(ranges, request.schemaVersion(), call, retry)) {
-                  executor.executeReads(
-                      request, mode, timestamp, call, () -> replyUncertain(mode, call));
-                }
-              });
-        };
+    LongConsumer readAtTimestamp =
+        timestamp ->
+            awaitClosed(
+                ranges,
+                timestamp,
+                call,
+                () -> {
+                  if (gate.admitRead(ranges, request.schemaVersion(), call, retry)) {
+                    executor.executeReads(
+                        request, mode, timestamp, call, () -> replyUncertain(mode, call));
+                  }
+                });
     if (mode == SnapshotMode.EXACT) {
-      readAtTimestamp.run();
-    } else {
-      awaitPresentPrepares(ranges, call, readAtTimestamp);
+      readAtTimestamp.accept(request.timestamp());
+      return;
     }
+    long arrivalTimestamp = advancer.pickReadTimestamp();
+    awaitPresentPrepares(
+        ranges,
+        call,
+        resolvedTimestamp -> {
+          if (mode == SnapshotMode.PICK) {
+            readAtTimestamp.accept(Math.max(arrivalTimestamp, resolvedTimestamp));
+          } else if (resolvedTimestamp > request.timestamp()) {
+            // The store does not show this commit while a later prepare keeps its delta queued.
+            replyUncertain(mode, call);
+          } else {
+            readAtTimestamp.accept(request.timestamp());
+          }
+        });
   }
 
   /** Answers with a timestamp at or above every acknowledged write to {@code ranges}. */
@@ -61,8 +73,12 @@ final class LeaderSnapshots {
     if (!gate.admitRead(ranges, KvClient.ANY_SCHEMA_VERSION, call, retry)) {
       return;
     }
+    long arrivalTimestamp = advancer.pickReadTimestamp();
     awaitPresentPrepares(
-        ranges, call, () -> call.sendReply(reply.apply(advancer.pickReadTimestamp())));
+        ranges,
+        call,
+        resolvedTimestamp ->
+            call.sendReply(reply.apply(Math.max(arrivalTimestamp, resolvedTimestamp))));
   }
 
   /** Answers a follower with the index at which it has every write up to {@code timestamp}. */
@@ -95,24 +111,27 @@ final class LeaderSnapshots {
   /**
    * Waits for the applied prepares that write to {@code ranges} now. Their clients may have been
    * answered; those of later or unapplied prepares can't have been when the request arrived.
+   *
+   * @param next gets the highest timestamp of those that may have been decided by then, or 0. On a
+   *     hot key a read at any higher timestamp would have to wait for a second round of prepares
    */
-  private void awaitPresentPrepares(List<KeyRange> ranges, Call call, Runnable next) {
-    List<GroupState.UnresolvedPrepare> present = group.findPrepares(ranges, Long.MAX_VALUE);
-    if (present.isEmpty()) {
-      next.run();
-      return;
-    }
-    group
-        .waitList()
-        .waitUntil(
-            call,
-            () -> {
-              present.removeIf(
-                  prepare -> group.state().findPrepare(prepare.command().id()) == null);
-              return present.isEmpty();
-            },
-            () -> isAnyStuck(present),
-            next);
+  private void awaitPresentPrepares(List<KeyRange> ranges, Call call, LongConsumer next) {
+    List<UnresolvedPrepare> present = group.findPrepares(ranges, Long.MAX_VALUE);
+    long arrivalNanos = group.node().getMonotonicNanos();
+    awaitResolved(
+        present,
+        call,
+        () -> {
+          long highest = 0;
+          for (UnresolvedPrepare prepare : present) {
+            if (prepare.mayHaveBeenDecidedAt(arrivalNanos)
+                && group.state().findOutcome(prepare.getCommand().id())
+                    instanceof Response.Committed(long timestamp)) {
+              highest = Math.max(highest, timestamp);
+            }
+          }
+          next.accept(highest);
+        });
   }
 
   /** Waits until no write at or below {@code timestamp} can still appear in {@code ranges}. */
@@ -124,19 +143,45 @@ final class LeaderSnapshots {
             call,
             () ->
                 group.getLimits().ceiling() >= timestamp
-                    && !log.hasUnacknowledgedWrite(ranges, timestamp)
-                    && group.findPrepares(ranges, timestamp).isEmpty(),
+                    && !log.hasUnacknowledgedWrite(ranges, timestamp),
+            // The request for the ceiling is lost if the log rejected it.
+            () ->
+                group.getLimits().ceiling() < timestamp
+                    || isAnyStuck(group.findPrepares(ranges, timestamp)),
+            () -> awaitResolved(group.findPrepares(ranges, timestamp), call, next));
+  }
+
+  private void awaitResolved(List<UnresolvedPrepare> prepares, Call call, Runnable next) {
+    if (prepares.isEmpty()) {
+      next.run();
+      return;
+    }
+    // The condition runs after every applied batch, so it looks at one unresolved prepare only.
+    List<UnresolvedPrepare> remaining = new ArrayList<>(prepares);
+    group
+        .waitList()
+        .waitUntil(
+            call,
             () -> {
-              // The request for the ceiling is lost if the log rejected it.
-              return group.getLimits().ceiling() < timestamp
-                  || isAnyStuck(group.findPrepares(ranges, timestamp));
+              while (!remaining.isEmpty() && isResolved(remaining.getLast())) {
+                remaining.removeLast();
+              }
+              return remaining.isEmpty();
+            },
+            () -> {
+              remaining.removeIf(this::isResolved);
+              return isAnyStuck(remaining);
             },
             next);
   }
 
-  private boolean isAnyStuck(List<GroupState.UnresolvedPrepare> prepares) {
+  private boolean isResolved(UnresolvedPrepare prepare) {
+    return group.state().findPrepare(prepare.getCommand().id()) == null;
+  }
+
+  private boolean isAnyStuck(List<UnresolvedPrepare> prepares) {
     long nowNanos = group.node().getMonotonicNanos();
     return prepares.stream()
-        .anyMatch(prepare -> nowNanos - prepare.appliedNanos() > Timeouts.STUCK_PREPARE_NANOS);
+        .anyMatch(prepare -> nowNanos - prepare.getAppliedNanos() > Timeouts.STUCK_PREPARE_NANOS);
   }
 }

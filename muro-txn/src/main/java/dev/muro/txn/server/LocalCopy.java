@@ -89,7 +89,7 @@ final class LocalCopy {
     if (pending == null
         || appliedIndex < pending.index()
         || group.state().getPrepares().stream()
-            .anyMatch(prepare -> prepare.index() <= pending.index())) {
+            .anyMatch(prepare -> prepare.getIndex() <= pending.index())) {
       return;
     }
     pendingSample = null;

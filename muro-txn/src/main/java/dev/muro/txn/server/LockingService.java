@@ -1,9 +1,11 @@
 package dev.muro.txn.server;
 
+import dev.muro.common.Bytes;
 import dev.muro.common.DiskSpace;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.txn.lock.Lock;
 import dev.muro.txn.lock.LockHolder;
+import dev.muro.txn.lock.LockMode;
 import dev.muro.txn.lock.LockRequest;
 import dev.muro.txn.lock.LockTable;
 import dev.muro.txn.protocol.CommitPart;
@@ -22,6 +24,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the requests of read-write transactions at a leader: locked reads and commits. */
 final class LockingService {
@@ -39,6 +43,7 @@ final class LockingService {
   private final LimitAdvancer advancer;
   private final LockTable locks;
   private final LatestReader reader;
+  private final DeltaReservations reservations;
 
   LockingService(
       GroupContext group,
@@ -55,30 +60,64 @@ final class LockingService {
     this.leases = leases;
     this.advancer = advancer;
     locks = prepares.getLocks();
+    reservations = prepares.getReservations();
     reader = new LatestReader(group, log, group.replica().getTerm());
   }
 
   void readLocked(Request.LockedRead request, Call call) {
     List<KeyRange> ranges = request.listRanges();
     List<Lock> requested = new ArrayList<>(ranges.size());
-    ranges.forEach(range -> requested.add(new Lock(range, request.exclusive())));
+    LockMode mode = request.exclusive() ? LockMode.WRITE : LockMode.SHARED;
+    ranges.forEach(range -> requested.add(new Lock(range, mode)));
     acquireLocks(
         request.contender(),
         request.schemaVersion(),
         requested,
         call,
-        holder -> call.sendReply(reader.readRows(request.reads(), holder)));
+        holder -> dropDeltas(holder, ranges),
+        holder -> {
+          locks.holdLocks(holder, requested);
+          call.sendReply(reader.readRows(request.reads(), holder));
+        });
+  }
+
+  /** The gateway replaces a delta with an ordinary write when its transaction reads the key. */
+  private void dropDeltas(LockHolder holder, List<KeyRange> ranges) {
+    for (Write delta : List.copyOf(reservations.listReserved(holder))) {
+      if (ranges.contains(KeyRange.ofKey(delta.key()))) {
+        reservations.releaseDelta(holder, delta);
+        locks.dropDeltaLock(holder, delta.key());
+      }
+    }
   }
 
   void lockPart(Request.LockPart request, Call call) {
+    lockPart(request, List.of(), call);
+  }
+
+  private void lockPart(Request.LockPart request, List<Lock> escalated, Call call) {
     CommitPart part = request.part();
+    List<Lock> needed = PartLocks.ofPart(part).listLocks();
     acquireLocks(
         request.contender(),
         request.schemaVersion(),
-        PrepareTracker.listLocks(part.writes(), part.listReadRanges()),
+        concatenate(needed, escalated),
         call,
+        _ -> {},
         holder -> {
-          if (validateReads(part, holder, call)) {
+          if (!validateReads(part, holder, call)) {
+            return;
+          }
+          Bytes failedKey = findAbsentKey(part);
+          failedKey = failedKey == null ? admitDeltas(part, holder, null) : failedKey;
+          Lock stronger = failedKey == null ? null : findStrongerLock(part, failedKey, escalated);
+          if (stronger != null) {
+            lockPart(request, concatenate(escalated, List.of(stronger)), call);
+          } else if (failedKey != null) {
+            call.sendReply(new Response.ConditionFailed(failedKey));
+          } else {
+            locks.holdLocks(holder, needed);
+            reservations.reserveDeltas(holder, part.writes());
             advancer.requestCeiling(request.readTimestamp());
             group
                 .waitList()
@@ -90,15 +129,70 @@ final class LockingService {
         });
   }
 
-  /** Runs {@code onLocked} once {@code contender} holds the locks, or else answers {@code call}. */
+  private @Nullable Bytes findAbsentKey(CommitPart part) {
+    for (Condition condition : part.conditions()) {
+      if (condition.present() && log.readLatestValue(condition.key()) == null) {
+        return condition.key();
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns the key of the first delta of {@code part} that can't be admitted now, or null.
+   *
+   * @param results if not null, a copy of the writes, whose deltas are replaced with the new values
+   */
+  private @Nullable Bytes admitDeltas(
+      CommitPart part, LockHolder holder, @Nullable List<Write> results) {
+    for (int index = 0; index < part.writes().size(); index++) {
+      Write write = part.writes().get(index);
+      boolean reserved = write.delta() && reservations.isReserved(holder, write);
+      if (!write.delta() || (reserved && results == null)) {
+        continue;
+      }
+      Bytes value = log.readLatestValue(write.key());
+      if (value == null || !(reserved || reservations.admitsDelta(write, value))) {
+        return write.key();
+      }
+      if (results != null) {
+        results.set(
+            index, new Write(write.key(), group.transformer().applyDelta(value, write.getDelta())));
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns the lock under which the failure of {@code key} would be certain, or null if it is. A
+   * delta lock admits other pending deltas, and a presence lock a pending insert. The stronger lock
+   * waits for their outcomes, and the lock table keeps later requests from overtaking it.
+   */
+  private @Nullable Lock findStrongerLock(CommitPart part, Bytes key, List<Lock> escalated) {
+    List<Write> written = SortedWrites.selectRange(part.writes(), KeyRange.ofKey(key));
+    boolean certain =
+        !written.isEmpty() && !(written.getFirst().delta() && reservations.hasPendingDeltas(key));
+    Lock stronger = Lock.ofKey(key, written.isEmpty() ? LockMode.SHARED : LockMode.WRITE);
+    return certain || escalated.contains(stronger) ? null : stronger;
+  }
+
+  private static List<Lock> concatenate(List<Lock> first, List<Lock> second) {
+    return second.isEmpty() ? first : Stream.concat(first.stream(), second.stream()).toList();
+  }
+
+  /**
+   * Runs {@code onAvailable} once nothing conflicts with the locks, or else answers {@code call}.
+   */
   private void acquireLocks(
       Contender contender,
       long schemaVersion,
       List<Lock> requested,
       Call call,
-      Consumer<LockHolder> onLocked) {
-    List<KeyRange> ranges = requested.stream().map(Lock::range).toList();
-    Runnable retry = () -> acquireLocks(contender, schemaVersion, requested, call, onLocked);
+      Consumer<LockHolder> beforeRequest,
+      Consumer<LockHolder> onAvailable) {
+    List<KeyRange> ranges = PartLocks.listRanges(requested);
+    Runnable retry =
+        () -> acquireLocks(contender, schemaVersion, requested, call, beforeRequest, onAvailable);
     if (!gate.admitRead(ranges, schemaVersion, call, retry)) {
       return;
     }
@@ -107,6 +201,7 @@ final class LockingService {
       call.sendReply(new Response.Conflict("the request arrived after its transaction's prepare"));
       return;
     }
+    beforeRequest.accept(holder);
     awaitLocks(
         holder,
         requested,
@@ -114,19 +209,19 @@ final class LockingService {
         call,
         () -> {
           if (gate.admitRead(ranges, schemaVersion, call, retry)) {
-            locks.holdLocks(holder, requested);
-            onLocked.accept(holder);
+            onAvailable.accept(holder);
           }
         });
   }
 
   void commit(Request.Commit request, Call call) {
-    CommitPart part = request.part();
-    List<KeyRange> readRanges = part.listReadRanges();
-    readRanges.removeIf(
-        range -> range.end() == null && !SortedWrites.selectRange(part.writes(), range).isEmpty());
-    List<Lock> requested = PrepareTracker.listLocks(part.writes(), readRanges);
-    List<KeyRange> ranges = requested.stream().map(Lock::range).toList();
+    commit(request, List.of(), call);
+  }
+
+  private void commit(Request.Commit request, List<Lock> escalated, Call call) {
+    PartLocks partLocks = PartLocks.ofPart(request.part());
+    List<Lock> requested = concatenate(partLocks.listLocks(), escalated);
+    List<KeyRange> ranges = PartLocks.listRanges(requested);
     if (!admitCommit(request, ranges, call)) {
       return;
     }
@@ -139,7 +234,7 @@ final class LockingService {
         call,
         () -> {
           if (admitCommit(request, ranges, call)) {
-            commitUnderLocks(request, readRanges, holder, call);
+            commitUnderLocks(request, partLocks, escalated, holder, call);
           }
         });
   }
@@ -184,16 +279,27 @@ final class LockingService {
   }
 
   private void commitUnderLocks(
-      Request.Commit request, List<KeyRange> readRanges, LockHolder holder, Call call) {
+      Request.Commit request,
+      PartLocks partLocks,
+      List<Lock> escalated,
+      LockHolder holder,
+      Call call) {
     CommitPart part = request.part();
     if (!validateReads(part, holder, call)) {
       return;
     }
     List<Write> writes = new ArrayList<>(part.writes());
     Condition failed = reader.applyConditions(part, writes);
-    if (failed != null) {
-      replyWithoutEntry(
-          new Response.ConditionFailed(failed.key()), log.getLastIndex(), 0, holder, call);
+    List<Write> results = request.participants().isEmpty() ? new ArrayList<>(writes) : null;
+    Bytes failedKey = failed == null ? admitDeltas(part, holder, results) : failed.key();
+    if (failedKey != null) {
+      Lock stronger = findStrongerLock(part, failedKey, escalated);
+      if (stronger == null) {
+        replyWithoutEntry(
+            new Response.ConditionFailed(failedKey), log.getLastIndex(), 0, holder, call);
+      } else {
+        commit(request, concatenate(escalated, List.of(stronger)), call);
+      }
       return;
     }
     if (!request.appendsEntry()) {
@@ -212,8 +318,14 @@ final class LockingService {
       return;
     }
     long timestamp = node.getClock().nextTimestamp();
-    if (request.participants().isEmpty()) {
-      if (log.appendCommit(new Command.Commit(request.id(), timestamp, writes), call)) {
+    if (results != null) {
+      writes.replaceAll(
+          write ->
+              write.delta()
+                  ? new Write(
+                      write.key(), group.transformer().stripConditions(write.getDelta()), true)
+                  : write);
+      if (log.appendCommit(new Command.Commit(request.id(), timestamp, writes), results, call)) {
         locks.releaseHolder(holder);
         return;
       }
@@ -226,7 +338,8 @@ final class LockingService {
               request.schemaVersion(),
               request.participants(),
               writes,
-              readRanges);
+              partLocks.readRanges(),
+              partLocks.presentKeys());
       if (log.appendPrepare(prepare, call)) {
         prepares.openPrepare(prepare);
         return;

@@ -4,20 +4,18 @@ import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.NodeId;
 import dev.muro.net.TrafficClass;
-import dev.muro.txn.lock.Lock;
 import dev.muro.txn.lock.LockHolder;
 import dev.muro.txn.lock.LockTable;
 import dev.muro.txn.protocol.CommitId;
 import dev.muro.txn.protocol.Contender;
-import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.protocol.TransactionId;
-import dev.muro.txn.protocol.Write;
 import dev.muro.txn.routing.NodeServices;
 import dev.muro.txn.state.Command;
 import dev.muro.txn.state.GroupState;
+import dev.muro.txn.state.UnresolvedPrepare;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -56,6 +54,9 @@ final class PrepareTracker {
     boolean wounded;
     boolean recovering;
 
+    /** Whether anyone but its gateway may have learned this vote, and so decided the commit. */
+    boolean queried;
+
     OpenPrepare(Command.Prepare command, long openedNanos) {
       this.command = command;
       this.openedNanos = openedNanos;
@@ -66,7 +67,8 @@ final class PrepareTracker {
   private final NodeServices node;
   private final LeaderGate gate;
   private final LeaderLog log;
-  private final LockTable locks = new LockTable(this::woundHolder);
+  private final DeltaReservations reservations;
+  private final LockTable locks;
   private final Map<TransactionId, OpenPrepare> openPrepares = new LinkedHashMap<>();
 
   /** The refusals that are appended but whose question has not been answered yet. */
@@ -81,11 +83,13 @@ final class PrepareTracker {
     this.node = group.node();
     this.gate = gate;
     this.log = log;
+    reservations = new DeltaReservations(group);
+    locks = new LockTable(this::woundHolder, reservations::releaseDeltas);
     lastRetainedSweepNanos = node.getMonotonicNanos();
-    for (GroupState.UnresolvedPrepare prepare : group.state().getPrepares()) {
-      openPrepare(prepare.command(), prepare.appliedNanos());
+    for (UnresolvedPrepare prepare : group.state().getPrepares()) {
+      openPrepare(prepare.getCommand(), prepare.getAppliedNanos()).queried = true;
       // One that has outlasted an election has probably lost its gateway with the old leader.
-      woundPrepare(prepare.command().id().transaction());
+      woundPrepare(prepare.getCommand().id().transaction());
     }
   }
 
@@ -93,12 +97,8 @@ final class PrepareTracker {
     return locks;
   }
 
-  /** Returns the locks that protect {@code writes} and {@code readRanges}. */
-  static List<Lock> listLocks(List<Write> writes, List<KeyRange> readRanges) {
-    List<Lock> result = new ArrayList<>(writes.size() + readRanges.size());
-    writes.forEach(write -> result.add(new Lock(KeyRange.ofKey(write.key()), true)));
-    readRanges.forEach(range -> result.add(new Lock(range, false)));
-    return result;
+  DeltaReservations getReservations() {
+    return reservations;
   }
 
   /** Takes the locks of {@code prepare}, which is in the log. */
@@ -106,13 +106,16 @@ final class PrepareTracker {
     openPrepare(prepare, node.getMonotonicNanos());
   }
 
-  private void openPrepare(Command.Prepare prepare, long openedNanos) {
+  private OpenPrepare openPrepare(Command.Prepare prepare, long openedNanos) {
     long nowNanos = node.getMonotonicNanos();
     TransactionId id = prepare.id().transaction();
     LockHolder holder = locks.openHolder(new Contender(id, prepare.priority()), nowNanos);
-    locks.holdLocks(holder, listLocks(prepare.writes(), prepare.readRanges()));
+    locks.holdLocks(holder, PartLocks.ofPrepare(prepare).listLocks());
+    reservations.reserveDeltas(holder, prepare.writes());
     locks.markPrepared(holder);
-    openPrepares.put(id, new OpenPrepare(prepare, openedNanos));
+    OpenPrepare opened = new OpenPrepare(prepare, openedNanos);
+    openPrepares.put(id, opened);
+    return opened;
   }
 
   /** Returns the prepares whose outcome is not yet appended. */
@@ -132,6 +135,10 @@ final class PrepareTracker {
   }
 
   void queryOutcome(CommitId id, Call call) {
+    OpenPrepare prepare = openPrepares.get(id.transaction());
+    if (prepare != null) {
+      prepare.queried = true;
+    }
     Response outcome = group.state().findOutcome(id);
     // An expired identifier may still have an unapplied commit, so only the log can say Expired.
     if (outcome != null && !(outcome instanceof Response.Expired)) {
@@ -163,15 +170,19 @@ final class PrepareTracker {
     TransactionId transaction = request.id().transaction();
     OpenPrepare prepare = openPrepares.get(transaction);
     if (prepare != null) {
-      boolean committed = request.timestamp() != Request.Resolve.ABORTED;
+
       node.getClock().observeTimestamp(request.timestamp());
       if (!log.appendResolve(
-          new Command.Resolve(request.id(), request.timestamp()),
-          committed ? prepare.command.writes() : List.of())) {
+          new Command.Resolve(request.id(), request.timestamp()), prepare.command.writes())) {
         call.sendReply(group.createNotLeader());
         return;
       }
       openPrepares.remove(transaction);
+      UnresolvedPrepare applied = group.state().findPrepare(request.id());
+      if (applied != null && !prepare.queried) {
+        // The vote left after the prepare was applied.
+        applied.setUndecidedNanos(Timeouts.subtractDriftMargin(request.undecidedNanos()));
+      }
     }
     LockHolder holder = locks.findHolder(transaction);
     if (holder != null) {
@@ -183,6 +194,13 @@ final class PrepareTracker {
             call,
             () -> group.state().findPrepare(request.id()) == null,
             () -> call.sendReply(new Response.Done()));
+  }
+
+  /** Makes the commits of unprepared holders ask for the admission of their deltas again. */
+  void dropUnpreparedDeltas() {
+    locks.listHolders().stream()
+        .filter(holder -> !holder.isPrepared())
+        .forEach(reservations::releaseDeltas);
   }
 
   void releaseUnprepared(TransactionId transaction) {

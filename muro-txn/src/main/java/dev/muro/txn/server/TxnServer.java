@@ -44,7 +44,8 @@ public final class TxnServer implements ReplicaStateMachine.Factory {
   @Override
   public ReplicaStateMachine create(Replica replica) {
     GroupId groupId = replica.getGroupId();
-    GroupState state = new GroupState(groupId, replica.getStore(), node.getMonotonicNanos());
+    GroupState state =
+        new GroupState(groupId, replica.getStore(), transformer, node.getMonotonicNanos());
     GroupServer server =
         new GroupServer(
             new GroupContext(

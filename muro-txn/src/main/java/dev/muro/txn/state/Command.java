@@ -1,5 +1,6 @@
 package dev.muro.txn.state;
 
+import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
 import dev.muro.common.Span;
 import dev.muro.txn.protocol.CommitId;
@@ -18,6 +19,7 @@ public sealed interface Command {
    *
    * @param writes sorted by key
    * @param readRanges the ranges that stay share-locked until the outcome is appended
+   * @param presentKeys the keys that may not be deleted until then
    */
   record Prepare(
       CommitId id,
@@ -26,7 +28,8 @@ public sealed interface Command {
       long schemaVersion,
       List<GroupId> participants,
       List<Write> writes,
-      List<KeyRange> readRanges)
+      List<KeyRange> readRanges,
+      List<Bytes> presentKeys)
       implements Command {}
 
   /** Commits a prepare at {@code timestamp}, or aborts it if that is {@code Resolve.ABORTED}. */

@@ -11,6 +11,7 @@ import dev.muro.storage.StoreKeys;
 import dev.muro.storage.StoreReader;
 import dev.muro.storage.WriteBatch;
 import dev.muro.storage.mvcc.Mvcc;
+import dev.muro.txn.api.ValueTransformer;
 import dev.muro.txn.protocol.CommitId;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.Request;
@@ -38,19 +39,12 @@ import org.jspecify.annotations.Nullable;
  * 4 commit id        a refusal, until the outcome horizon passes
  * 5 commit id        a {@link RetainedOutcome}, until every participant has resolved
  * 6 group id         a {@link MergedGroup}, until the outcome horizon passes
+ * 7 sequence         a committed delta, until {@link DeltaQueues} has made it a version
  * </pre>
  */
 public final class GroupState {
   /** The encoding of log entries. */
   public static final Codec<Command> COMMAND_CODEC = Codec.of(Command.class);
-
-  /**
-   * A prepare that is applied and unresolved.
-   *
-   * @param index its log index, or 0 if it was loaded from the store
-   * @param appliedNanos when this replica applied or loaded it, on the monotonic clock
-   */
-  public record UnresolvedPrepare(Command.Prepare command, long index, long appliedNanos) {}
 
   /** The outcome of a committed multi-group transaction that a participant may still ask for. */
   public record RetainedOutcome(CommitId id, long timestamp, List<GroupId> participants) {}
@@ -64,6 +58,7 @@ public final class GroupState {
   private static final byte REFUSAL = 4;
   private static final byte RETAINED_OUTCOME = 5;
   private static final byte MERGED_GROUP = 6;
+  private static final byte QUEUED_DELTA = 7;
   private static final int COMMIT_KEY_LENGTH = 1 + 3 * Long.BYTES + Integer.BYTES;
 
   private static final Codec<GroupLimits> LIMITS_CODEC = Codec.of(GroupLimits.class);
@@ -74,19 +69,24 @@ public final class GroupState {
 
   private final GroupId groupId;
   private final StoreReader store;
+  private final ValueTransformer transformer;
   private final Bytes limitsKey;
   private final Map<CommitId, UnresolvedPrepare> prepares = new LinkedHashMap<>();
   private final Map<CommitId, RetainedOutcome> retainedOutcomes = new LinkedHashMap<>();
   private final Set<CommitId> refusals = new LinkedHashSet<>();
   private final WrittenKeys preparedKeys = new WrittenKeys();
   private final List<MergedGroup> mergedGroups = new ArrayList<>();
+  private final DeltaQueues deltaQueues;
   private GroupLimits limits;
   private long mergeTimestamp;
 
   /** Loads the state of {@code groupId} from {@code store}. */
-  public GroupState(GroupId groupId, StoreReader store, long nowNanos) {
+  public GroupState(
+      GroupId groupId, StoreReader store, ValueTransformer transformer, long nowNanos) {
+    deltaQueues = new DeltaQueues(transformer, sequence -> encodeDeltaKey(groupId, sequence));
     this.groupId = groupId;
     this.store = store;
+    this.transformer = transformer;
     limitsKey = encodeSectionKey(groupId, LIMITS);
     Bytes storedLimits = store.get(limitsKey);
     limits = storedLimits == null ? GroupLimits.INITIAL : LIMITS_CODEC.decode(storedLimits);
@@ -95,6 +95,8 @@ public final class GroupState {
       addPrepare(new UnresolvedPrepare(prepare, 0, nowNanos));
     }
     readSection(MERGED_GROUP).forEach(value -> mergedGroups.add(MERGED_CODEC.decode(value)));
+    readSection(QUEUED_DELTA)
+        .forEach(value -> deltaQueues.loadDelta(DeltaQueues.CODEC.decode(value)));
     readSection(REFUSAL).forEach(value -> refusals.add(ID_CODEC.decode(value)));
     for (Bytes value : readSection(RETAINED_OUTCOME)) {
       RetainedOutcome outcome = RETAINED_CODEC.decode(value);
@@ -104,6 +106,10 @@ public final class GroupState {
 
   public GroupLimits getLimits() {
     return limits;
+  }
+
+  public DeltaQueues getDeltaQueues() {
+    return deltaQueues;
   }
 
   /** Returns the unresolved prepares, as a view. */
@@ -138,7 +144,7 @@ public final class GroupState {
   private @Nullable Response findOutcome(CommitId id, Function<Bytes, @Nullable Bytes> reader) {
     UnresolvedPrepare prepare = prepares.get(id);
     if (prepare != null) {
-      return new Response.Prepared(prepare.command().timestamp());
+      return new Response.Prepared(prepare.getCommand().timestamp());
     }
     RetainedOutcome retained = retainedOutcomes.get(id);
     if (retained != null) {
@@ -157,8 +163,14 @@ public final class GroupState {
   /** Applies the log entry {@code encoded} by adding its effects to {@code batch}. */
   public void applyCommand(long index, Bytes encoded, WriteBatch batch, long nowNanos) {
     switch (COMMAND_CODEC.decode(encoded)) {
-      case Command.Commit commit ->
-          applyWrites(commit.id(), commit.timestamp(), commit.writes(), batch);
+      case Command.Commit commit -> {
+        applyWrites(commit.id(), commit.timestamp(), commit.writes(), batch);
+        for (Write write : commit.writes()) {
+          if (write.delta()) {
+            deltaQueues.commitDelta(write, commit.timestamp(), batch);
+          }
+        }
+      }
       case Command.Prepare prepare -> {
         addPrepare(new UnresolvedPrepare(prepare, index, nowNanos));
         batch.put(encodeCommitKey(PREPARE, prepare.id()), encoded);
@@ -196,7 +208,7 @@ public final class GroupState {
    * @return the source's last commit timestamp
    */
   public long applyMerge(GroupId sourceId, long handoffTimestamp, WriteBatch batch) {
-    GroupState source = new GroupState(sourceId, store, 0);
+    GroupState source = new GroupState(sourceId, store, transformer, 0);
     Invariants.check(source.prepares.isEmpty(), "merged group %s has a prepare", sourceId);
     source.retainedOutcomes.values().forEach(outcome -> retainOutcome(outcome, batch));
     source.mergedGroups.add(new MergedGroup(sourceId, source.limits.ceiling()));
@@ -255,11 +267,10 @@ public final class GroupState {
   }
 
   private void addPrepare(UnresolvedPrepare prepare) {
-    UnresolvedPrepare replaced = prepares.put(prepare.command().id(), prepare);
-    preparedKeys.addWrites(prepare.command().writes());
-    if (replaced != null) {
-      preparedKeys.removeWrites(replaced.command().writes());
-    }
+    UnresolvedPrepare replaced = prepares.put(prepare.getCommand().id(), prepare);
+    Invariants.check(replaced == null, "the log holds a prepare twice");
+    preparedKeys.addWrites(prepare.getCommand().writes());
+    deltaQueues.addPrepare(prepare.getCommand());
   }
 
   private void applyWrites(CommitId id, long timestamp, List<Write> writes, WriteBatch batch) {
@@ -267,7 +278,7 @@ public final class GroupState {
       Bytes value = write.value();
       if (value == null) {
         Mvcc.delete(batch, write.key(), timestamp);
-      } else {
+      } else if (!write.delta()) {
         Mvcc.put(batch, write.key(), timestamp, value);
       }
     }
@@ -283,12 +294,13 @@ public final class GroupState {
     if (prepare == null) {
       return;
     }
-    preparedKeys.removeWrites(prepare.command().writes());
+    preparedKeys.removeWrites(prepare.getCommand().writes());
     batch.delete(encodeCommitKey(PREPARE, id));
+    deltaQueues.resolvePrepare(prepare.getCommand(), resolve.timestamp(), batch);
     if (resolve.timestamp() != Request.Resolve.ABORTED) {
-      applyWrites(id, resolve.timestamp(), prepare.command().writes(), batch);
+      applyWrites(id, resolve.timestamp(), prepare.getCommand().writes(), batch);
       retainOutcome(
-          new RetainedOutcome(id, resolve.timestamp(), prepare.command().participants()), batch);
+          new RetainedOutcome(id, resolve.timestamp(), prepare.getCommand().participants()), batch);
     }
   }
 
@@ -342,6 +354,11 @@ public final class GroupState {
             .putLong(transaction.incarnation())
             .putLong(transaction.sequence());
     return StoreKeys.encodeGroupKey(groupId, Bytes.wrap(key.array()));
+  }
+
+  private static Bytes encodeDeltaKey(GroupId groupId, long sequence) {
+    byte[] key = ByteBuffer.allocate(1 + Long.BYTES).put(QUEUED_DELTA).putLong(sequence).array();
+    return StoreKeys.encodeGroupKey(groupId, Bytes.wrap(key));
   }
 
   private static Bytes encodeSectionKey(GroupId groupId, byte section) {

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LockTableTest {
   private final List<String> events = new ArrayList<>();
   private final LockTable table =
-      new LockTable(holder -> events.add("recover " + holder.getContender().priority()));
+      new LockTable(holder -> events.add("recover " + holder.getContender().priority()), _ -> {});
 
   @Test
   void grantsWaitersOldestFirst() {
@@ -75,7 +75,7 @@ class LockTableTest {
 
   @Test
   void spanLockBlocksInsertsInsideItOnly() {
-    acquire(1, new Lock(new KeyRange(toBytes("b"), toBytes("d")), false));
+    acquire(1, new Lock(new KeyRange(toBytes("b"), toBytes("d")), LockMode.SHARED));
 
     acquire(2, lockKey("c", true));
     acquire(3, lockKey("d", true));
@@ -95,6 +95,31 @@ class LockTableTest {
     assertThat(events).containsExactly("granted 1", "granted 2", "granted 3");
   }
 
+  @Test
+  void presenceLockConflictsOnlyWithADeletion() {
+    LockHolder delta = acquire(1, Lock.ofKey(toBytes("a"), LockMode.DELTA));
+    acquire(2, Lock.ofKey(toBytes("a"), LockMode.PRESENCE));
+    table.releaseHolder(delta);
+    table.releaseHolder(acquire(3, lockKey("a", true)));
+    acquire(4, Lock.ofKey(toBytes("a"), LockMode.DELETE));
+
+    assertThat(events).containsExactly("granted 1", "granted 2", "granted 3");
+  }
+
+  @Test
+  void deltasShareAKeyButDoNotOvertakeAReader() {
+    Lock delta = Lock.ofKey(toBytes("a"), LockMode.DELTA);
+    LockHolder first = acquire(1, delta);
+    LockHolder second = acquire(2, delta);
+    acquire(4, lockKey("b", true));
+    acquire(3, lockKey("a", false));
+    acquire(4, delta);
+    table.releaseHolder(first);
+    table.releaseHolder(second);
+
+    assertThat(events).containsExactly("granted 1", "granted 2", "granted 4", "granted 3");
+  }
+
   private LockHolder acquire(int priority, Lock lock) {
     Contender contender = new Contender(new TransactionId(new NodeId(1), 0, priority), priority);
     LockHolder holder = table.openHolder(contender, 0);
@@ -110,7 +135,7 @@ class LockTableTest {
   }
 
   private static Lock lockKey(String key, boolean exclusive) {
-    return new Lock(KeyRange.ofKey(toBytes(key)), exclusive);
+    return Lock.ofKey(toBytes(key), exclusive ? LockMode.WRITE : LockMode.SHARED);
   }
 
   private static Bytes toBytes(String key) {

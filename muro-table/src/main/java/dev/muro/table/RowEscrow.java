@@ -1,0 +1,156 @@
+package dev.muro.table;
+
+import dev.muro.common.Bytes;
+import dev.muro.txn.api.Escrow;
+import dev.muro.types.RowCodec;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The pending deltas of one row. Whichever of them commit, each column lies between its committed
+ * value plus all decrements and that value plus all increments. These intervals form a box, and a
+ * condition that is convex in each of its columns holds in the whole box if it does at the corners.
+ *
+ * <p>Constraints are tested for the new delta only: the states without it were tested when the last
+ * of their deltas was admitted. A pending delta's filter is tested again, because the new delta may
+ * commit before it.
+ */
+final class RowEscrow implements Escrow {
+  /** A box has two to the power of this many corners. */
+  private static final int MAX_COLUMN_COUNT = 4;
+
+  /** The sums of the pending negative and positive amounts of one column. */
+  private record Interval(BigDecimal low, BigDecimal high, int deltaCount) {
+    static final Interval ZERO = new Interval(BigDecimal.ZERO, BigDecimal.ZERO, 0);
+
+    /** Adds {@code amount} if {@code countChange} is 1, and takes it back if that is -1. */
+    Interval changeBy(BigDecimal amount, int countChange) {
+      BigDecimal change = countChange > 0 ? amount : amount.negate();
+      return amount.signum() < 0
+          ? new Interval(low.add(change), high, deltaCount + countChange)
+          : new Interval(low, high.add(change), deltaCount + countChange);
+    }
+  }
+
+  private record FilteredDelta(RowOperation operation, int count) {}
+
+  private final Function<Bytes, RowOperation> decoder;
+  private final Map<Integer, Interval> intervals = new TreeMap<>();
+
+  /** The pending deltas whose filters read the row. */
+  private final Map<Bytes, FilteredDelta> filteredDeltas = new LinkedHashMap<>();
+
+  RowEscrow(Function<Bytes, RowOperation> decoder) {
+    this.decoder = decoder;
+  }
+
+  @Override
+  public boolean admitsDelta(Bytes value, Bytes delta) {
+    RowOperation added = decoder.apply(delta);
+    BitSet pendingColumns = new BitSet();
+    intervals.keySet().forEach(pendingColumns::set);
+    if (intervals.size() > MAX_COLUMN_COUNT
+        || added.program().getNonConvexColumns().intersects(pendingColumns)) {
+      return false;
+    }
+    BitSet projection = (BitSet) added.program().getReadColumns().clone();
+    projection.or(pendingColumns);
+    List<RowOperation> affected = listAffectedFilters(added);
+    for (RowOperation pending : affected) {
+      if (pending.program().getNonConvexColumns().intersects(pendingColumns)) {
+        return false;
+      }
+      projection.or(pending.program().getFilterColumns());
+    }
+    @Nullable Object[] committedRow = new Object[projection.length()];
+    RowCodec.decodeInto(value, projection, committedRow);
+    for (int corner = 0; corner < 1 << intervals.size(); corner++) {
+      @Nullable Object[] oldRow = createCornerRow(committedRow, corner);
+      @Nullable Object[] newRow =
+          oldRow == null ? null : added.program().updateRow(oldRow, added.arguments());
+      if (newRow == null) {
+        return false;
+      }
+      for (RowOperation pending : affected) {
+        if (!pending.program().matchesRow(newRow, pending.arguments())) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public void addDelta(Bytes delta) {
+    changePending(delta, 1);
+  }
+
+  @Override
+  public void removeDelta(Bytes delta) {
+    changePending(delta, -1);
+  }
+
+  private void changePending(Bytes delta, int countChange) {
+    RowOperation operation = decoder.apply(delta);
+    for (Increments.Entry entry : operation.increments().entries()) {
+      intervals.compute(
+          entry.columnIndex(),
+          (_, previous) -> {
+            Interval changed =
+                (previous == null ? Interval.ZERO : previous)
+                    .changeBy(Increments.toDecimal(entry.amount()), countChange);
+            return changed.deltaCount() == 0 ? null : changed;
+          });
+    }
+    if (!operation.program().getFilterColumns().isEmpty()) {
+      filteredDeltas.compute(
+          delta,
+          (_, previous) -> {
+            int count = countChange + (previous == null ? 0 : previous.count());
+            return count == 0 ? null : new FilteredDelta(operation, count);
+          });
+    }
+  }
+
+  /** Returns the pending deltas whose filters read a column that {@code added} changes. */
+  private List<RowOperation> listAffectedFilters(RowOperation added) {
+    List<RowOperation> affected = new ArrayList<>(0);
+    for (FilteredDelta pending : filteredDeltas.values()) {
+      for (Increments.Entry entry : added.increments().entries()) {
+        if (pending.operation().program().getFilterColumns().get(entry.columnIndex())) {
+          affected.add(pending.operation());
+          break;
+        }
+      }
+    }
+    return affected;
+  }
+
+  /** Each bit of {@code corner} selects one end of an interval. Returns null on an overflow. */
+  private @Nullable Object @Nullable [] createCornerRow(
+      @Nullable Object[] committedRow, int corner) {
+    @Nullable Object[] row = committedRow.clone();
+    int bit = 0;
+    for (Map.Entry<Integer, Interval> entry : intervals.entrySet()) {
+      Object committed = row[entry.getKey()];
+      BigDecimal offset =
+          (corner >> bit++ & 1) == 0 ? entry.getValue().low() : entry.getValue().high();
+      if (committed != null) {
+        BigDecimal sum = Increments.toDecimal(committed).add(offset);
+        try {
+          row[entry.getKey()] = committed instanceof Long ? (Object) sum.longValueExact() : sum;
+        } catch (ArithmeticException _) {
+          return null;
+        }
+      }
+    }
+    return row;
+  }
+}

@@ -1,0 +1,19 @@
+package dev.muro.txn.api;
+
+import dev.muro.common.Bytes;
+
+/** The pending deltas of one key: admitted, and neither committed nor aborted yet. */
+public interface Escrow {
+  /**
+   * Returns true only if the conditions of {@code delta} and of the pending deltas hold for every
+   * subset and order in which they may commit. Without pending deltas the answer must be exact.
+   *
+   * @param value includes every committed delta
+   */
+  boolean admitsDelta(Bytes value, Bytes delta);
+
+  void addDelta(Bytes delta);
+
+  /** Removes {@code delta}, which was added before. */
+  void removeDelta(Bytes delta);
+}

@@ -1,0 +1,68 @@
+package dev.muro.txn.server;
+
+import dev.muro.common.Bytes;
+import dev.muro.txn.lock.Lock;
+import dev.muro.txn.lock.LockMode;
+import dev.muro.txn.protocol.CommitPart;
+import dev.muro.txn.protocol.Condition;
+import dev.muro.txn.protocol.KeyRange;
+import dev.muro.txn.protocol.ObservedRead;
+import dev.muro.txn.protocol.Write;
+import dev.muro.txn.state.Command;
+import dev.muro.txn.state.SortedWrites;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The locks of one group's part of a transaction.
+ *
+ * @param readRanges without the keys whose write locks cover them
+ * @param presentKeys the keys that must exist and are not written
+ */
+record PartLocks(List<Write> writes, List<KeyRange> readRanges, List<Bytes> presentKeys) {
+  static PartLocks ofPart(CommitPart part) {
+    PartLocks locks = new PartLocks(part.writes(), new ArrayList<>(0), new ArrayList<>(0));
+    for (Condition condition : part.conditions()) {
+      KeyRange range = KeyRange.ofKey(condition.key());
+      if (!SortedWrites.selectRange(part.writes(), range).isEmpty()) {
+        continue;
+      }
+      if (condition.present()) {
+        locks.presentKeys.add(condition.key());
+      } else {
+        locks.readRanges.add(range);
+      }
+    }
+    for (ObservedRead read : part.reads()) {
+      List<Write> written =
+          read.range().end() == null
+              ? SortedWrites.selectRange(part.writes(), read.range())
+              : List.of();
+      if (written.isEmpty() || written.getFirst().delta()) {
+        locks.readRanges.add(read.range());
+      }
+    }
+    return locks;
+  }
+
+  static PartLocks ofPrepare(Command.Prepare prepare) {
+    return new PartLocks(prepare.writes(), prepare.readRanges(), prepare.presentKeys());
+  }
+
+  List<Lock> listLocks() {
+    List<Lock> locks = new ArrayList<>(writes.size() + readRanges.size() + presentKeys.size());
+    for (Write write : writes) {
+      LockMode mode = write.value() == null ? LockMode.DELETE : LockMode.WRITE;
+      locks.add(Lock.ofKey(write.key(), write.delta() ? LockMode.DELTA : mode));
+    }
+    readRanges.forEach(range -> locks.add(new Lock(range, LockMode.SHARED)));
+    presentKeys.forEach(key -> locks.add(Lock.ofKey(key, LockMode.PRESENCE)));
+    return locks;
+  }
+
+  static List<KeyRange> listRanges(List<Lock> locks) {
+    List<KeyRange> ranges = new ArrayList<>(locks.size());
+    locks.forEach(lock -> ranges.add(lock.range()));
+    return ranges;
+  }
+}

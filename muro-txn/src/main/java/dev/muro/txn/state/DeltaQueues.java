@@ -1,0 +1,138 @@
+package dev.muro.txn.state;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.muro.common.Bytes;
+import dev.muro.common.Codec;
+import dev.muro.common.Invariants;
+import dev.muro.storage.WriteBatch;
+import dev.muro.storage.mvcc.GetResult;
+import dev.muro.storage.mvcc.Mvcc;
+import dev.muro.txn.api.ValueTransformer;
+import dev.muro.txn.protocol.Request;
+import dev.muro.txn.protocol.Write;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.PriorityQueue;
+import java.util.TreeSet;
+import java.util.function.LongFunction;
+
+/**
+ * Writes committed deltas to the store as whole versions, in timestamp order. Deltas commit out of
+ * that order, so one is queued while its key has an unresolved prepare at or below its timestamp.
+ * No snapshot at that timestamp can read the key meanwhile, since it waits for the same prepare.
+ */
+public final class DeltaQueues {
+  /** A committed delta that is not in the store's versions. {@code sequence} names its record. */
+  record QueuedDelta(long timestamp, long sequence, Bytes key, Bytes delta) {}
+
+  static final Codec<QueuedDelta> CODEC = Codec.of(QueuedDelta.class);
+
+  /** Exists while the key has an unresolved prepare with a delta. */
+  private static final class KeyQueue {
+    final NavigableSet<Long> prepareTimestamps = new TreeSet<>();
+    final PriorityQueue<QueuedDelta> deltas =
+        new PriorityQueue<>(
+            Comparator.comparingLong(QueuedDelta::timestamp)
+                .thenComparingLong(QueuedDelta::sequence));
+  }
+
+  private final ValueTransformer transformer;
+  private final LongFunction<Bytes> recordKeyEncoder;
+  private final Map<Bytes, KeyQueue> queues = new HashMap<>();
+  private long lastSequence;
+
+  DeltaQueues(ValueTransformer transformer, LongFunction<Bytes> recordKeyEncoder) {
+    this.transformer = transformer;
+    this.recordKeyEncoder = recordKeyEncoder;
+  }
+
+  /** Returns the number of committed deltas that the versions of {@code key} lack. */
+  public int countQueued(Bytes key) {
+    KeyQueue queue = queues.get(key);
+    return queue == null ? 0 : queue.deltas.size();
+  }
+
+  /** Returns {@code storedValue}, the newest version of {@code key}, with its queued deltas. */
+  public Bytes applyQueued(Bytes key, Bytes storedValue) {
+    KeyQueue queue = queues.get(key);
+    Bytes value = storedValue;
+    if (queue != null) {
+      for (QueuedDelta queued : queue.deltas) {
+        value = transformer.applyDelta(value, queued.delta());
+      }
+    }
+    return value;
+  }
+
+  void addPrepare(Command.Prepare prepare) {
+    for (Write write : prepare.writes()) {
+      if (write.delta()) {
+        queues
+            .computeIfAbsent(write.key(), _ -> new KeyQueue())
+            .prepareTimestamps
+            .add(prepare.timestamp());
+      }
+    }
+  }
+
+  /** Adds a record that was read from the store, after the prepares. */
+  void loadDelta(QueuedDelta queued) {
+    requireNonNull(queues.get(queued.key()), "a queued delta has no prepare").deltas.add(queued);
+    lastSequence = Math.max(lastSequence, queued.sequence());
+  }
+
+  /** Commits {@code write} in a transaction that has no prepare. */
+  void commitDelta(Write write, long timestamp, WriteBatch batch) {
+    KeyQueue queue = queues.get(write.key());
+    if (queue == null) {
+      writeVersion(write.key(), timestamp, write.getDelta(), batch);
+    } else {
+      enqueueDelta(queue, write, timestamp, batch);
+    }
+  }
+
+  /** Commits the deltas of {@code prepare} at {@code timestamp}, unless that is an abort. */
+  void resolvePrepare(Command.Prepare prepare, long timestamp, WriteBatch batch) {
+    for (Write write : prepare.writes()) {
+      if (!write.delta()) {
+        continue;
+      }
+      KeyQueue queue = requireNonNull(queues.get(write.key()));
+      queue.prepareTimestamps.remove(prepare.timestamp());
+      if (timestamp != Request.Resolve.ABORTED) {
+        enqueueDelta(queue, write, timestamp, batch);
+      }
+      long blockedFrom =
+          queue.prepareTimestamps.isEmpty() ? Long.MAX_VALUE : queue.prepareTimestamps.first();
+      while (!queue.deltas.isEmpty() && queue.deltas.element().timestamp() < blockedFrom) {
+        QueuedDelta queued = queue.deltas.remove();
+        batch.delete(recordKeyEncoder.apply(queued.sequence()));
+        writeVersion(queued.key(), queued.timestamp(), queued.delta(), batch);
+      }
+      if (queue.prepareTimestamps.isEmpty()) {
+        queues.remove(write.key());
+      }
+    }
+  }
+
+  private void enqueueDelta(KeyQueue queue, Write write, long timestamp, WriteBatch batch) {
+    QueuedDelta queued =
+        new QueuedDelta(
+            timestamp, ++lastSequence, write.key(), transformer.stripConditions(write.getDelta()));
+    queue.deltas.add(queued);
+    batch.put(recordKeyEncoder.apply(queued.sequence()), CODEC.encode(queued));
+  }
+
+  private void writeVersion(Bytes key, long timestamp, Bytes delta, WriteBatch batch) {
+    GetResult newest = Mvcc.get(batch, key);
+    Invariants.check(newest.newestTimestamp() <= timestamp, "a delta is below a stored version");
+    Bytes value = newest.value();
+    // The key is absent only if its span was cleared, as when its table is dropped.
+    if (value != null) {
+      Mvcc.put(batch, key, timestamp, transformer.applyDelta(value, delta));
+    }
+  }
+}
