@@ -3,7 +3,6 @@ package dev.muro.bench;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import dev.muro.bench.cluster.ClusterFile;
-import dev.muro.bench.outage.FaultInjector;
 import dev.muro.bench.report.BenchReport;
 import dev.muro.bench.report.LatencyPlot;
 import java.io.IOException;
@@ -55,24 +54,24 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Show this help.")
   boolean helpRequested;
 
-  private final Function<Path, @Nullable FaultInjector> localFaults;
+  private final Function<Path, LocalAccess> localAccess;
 
-  /** Creates the command with {@code localFaults}, which maps {@code --dir} to its injector. */
-  public BenchCommand(Function<Path, @Nullable FaultInjector> localFaults) {
-    this.localFaults = localFaults;
+  /** Creates the command with {@code localAccess}, which is applied to {@code --dir}. */
+  public BenchCommand(Function<Path, LocalAccess> localAccess) {
+    this.localAccess = localAccess;
   }
 
   /** Runs the command by itself, for example against PostgreSQL. */
   public static void main(String[] arguments) {
-    System.exit(new CommandLine(new BenchCommand(_ -> null)).execute(arguments));
+    System.exit(new CommandLine(new BenchCommand(_ -> LocalAccess.NONE)).execute(arguments));
   }
 
   @Override
   public Integer call() throws InterruptedException {
     try {
-      FaultInjector injector =
-          clusterDirectory == null ? null : localFaults.apply(clusterDirectory);
-      BenchReport report = Benchmark.run(resolveClusterPath(), options, injector, System.out);
+      LocalAccess access =
+          clusterDirectory == null ? LocalAccess.NONE : localAccess.apply(clusterDirectory);
+      BenchReport report = Benchmark.run(resolveClusterPath(), options, access, System.out);
       if (jsonPath != null) {
         new ObjectMapper()
             .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)

@@ -21,7 +21,7 @@ import picocli.CommandLine.Parameters;
  * The settings of a run. Picocli fills the fields; a Java caller assigns them. Null means the
  * profile's value.
  */
-public final class BenchOptions {
+public final class BenchOptions implements Cloneable {
   /** With fewer sites, the loss of one takes a majority, and spikes cannot alternate. */
   private static final int MIN_SITE_COUNT = 3;
 
@@ -135,6 +135,15 @@ public final class BenchOptions {
       description = "How long the hot site stays lost. Default: a third of --seconds.")
   public @Nullable Integer outageSeconds;
 
+  @Override
+  public BenchOptions clone() {
+    try {
+      return (BenchOptions) super.clone();
+    } catch (CloneNotSupportedException e) {
+      throw new AssertionError(e);
+    }
+  }
+
   void validateRanges() {
     requireAtLeast("--outage-seconds", Objects.requireNonNullElse(outageSeconds, 1), 1);
     requireAtLeast("--seconds", seconds, 1);
@@ -154,7 +163,7 @@ public final class BenchOptions {
     }
   }
 
-  int getOperationsPerSecond() {
+  public int getOperationsPerSecond() {
     return Objects.requireNonNullElse(operationsPerSecond, profile.operationsPerSecond);
   }
 
@@ -201,7 +210,7 @@ public final class BenchOptions {
         outageSeconds == null ? run.dividedBy(3) : Duration.ofSeconds(outageSeconds));
   }
 
-  BankParameters createBankParameters(int siteCount) {
+  public BankParameters createBankParameters(int siteCount) {
     return new BankParameters(
         seed,
         idLayout,

@@ -22,12 +22,12 @@ import dev.muro.bench.driver.Scenario;
 import dev.muro.bench.driver.TellerDriver;
 import dev.muro.bench.driver.TrafficPlan;
 import dev.muro.bench.driver.TransferKeys;
-import dev.muro.bench.outage.FaultInjector;
 import dev.muro.bench.outage.OutageReport;
 import dev.muro.bench.outage.OutageRun;
 import dev.muro.bench.outage.OutageTimeline;
 import dev.muro.bench.report.BenchReport;
 import dev.muro.bench.report.ConvergenceDetector;
+import dev.muro.bench.report.EmulatorProbe;
 import dev.muro.bench.report.LayoutMonitor;
 import dev.muro.bench.report.LinkCounters;
 import dev.muro.bench.report.ProcessMonitor;
@@ -69,18 +69,15 @@ public final class Benchmark {
   private final ConvergenceDetector convergence;
   private final ProgressMeter progress = new ProgressMeter();
   private final ProcessMonitor processes = new ProcessMonitor();
-  private final @Nullable FaultInjector faultInjector;
+  private final LocalAccess localAccess;
   private volatile @Nullable RunStatistics statistics;
   private volatile @Nullable OutageRun outage;
   private volatile @Nullable OutageTimeline shiftTimeline;
 
   private Benchmark(
-      Path clusterPath,
-      BenchOptions options,
-      @Nullable FaultInjector faultInjector,
-      PrintStream output)
+      Path clusterPath, BenchOptions options, LocalAccess localAccess, PrintStream output)
       throws IOException {
-    this.faultInjector = faultInjector;
+    this.localAccess = localAccess;
     options.validateRanges();
     this.clusterPath = clusterPath;
     this.options = options;
@@ -110,19 +107,22 @@ public final class Benchmark {
    */
   public static BenchReport run(Path clusterPath, BenchOptions options, PrintStream output)
       throws IOException, SQLException, InterruptedException {
-    return run(clusterPath, options, null, output);
+    return run(clusterPath, options, LocalAccess.NONE, output);
   }
 
-  /** The same, with a {@code faultInjector} for the outage scenario. */
+  /** The same, with {@code localAccess} for the outage scenario and the emulator's figures. */
   public static BenchReport run(
-      Path clusterPath,
-      BenchOptions options,
-      @Nullable FaultInjector faultInjector,
-      PrintStream output)
+      Path clusterPath, BenchOptions options, LocalAccess localAccess, PrintStream output)
       throws IOException, SQLException, InterruptedException {
-    BenchReport report = new Benchmark(clusterPath, options, faultInjector, output).runPhases();
+    BenchReport report = new Benchmark(clusterPath, options, localAccess, output).runPhases();
     new ReportPrinter(report, output).printReport();
     return report;
+  }
+
+  /** Only loads the bank, unless it is already there. */
+  public static void loadData(Path clusterPath, BenchOptions options, PrintStream output)
+      throws IOException, SQLException, InterruptedException {
+    new Benchmark(clusterPath, options, LocalAccess.NONE, output).loadBank();
   }
 
   private BenchReport runPhases() throws SQLException, InterruptedException {
@@ -175,6 +175,7 @@ public final class Benchmark {
   private Measurement measureTellers(TellerDriver tellers, HeadOffice headOffice)
       throws InterruptedException {
     LinkCounters linksAtStart = LinkCounters.read(cluster);
+    localAccess.emulator().takeUsage();
     Duration cpuAtStart = ProcessMonitor.readOwnCpuTime();
     long startNanos = System.nanoTime();
     RunStatistics runStatistics = new RunStatistics(cluster, schedule, startNanos);
@@ -198,6 +199,7 @@ public final class Benchmark {
     double clientCores =
         ProcessMonitor.readOwnCpuTime().minus(cpuAtStart).toNanos()
             / (double) (System.nanoTime() - startNanos);
+    EmulatorProbe.Usage emulator = localAccess.emulator().takeUsage();
     tellers.stop();
     BenchReport.Resources resources =
         new BenchReport.Resources(
@@ -205,7 +207,8 @@ public final class Benchmark {
             LinkCounters.read(cluster).subtractEarlier(linksAtStart),
             tellers.getDispatchLagP99Millis(),
             tellers.getSendLagP99Millis(),
-            clientCores);
+            clientCores,
+            emulator);
     BenchReport.Tellers latencies = runStatistics.summarize();
     ScenarioReport scenario =
         new ScenarioReport(
@@ -242,7 +245,7 @@ public final class Benchmark {
         new ScenarioReport(null, null, null),
         null,
         BenchReport.AuditTimes.summarize(executions, startNanos),
-        new BenchReport.Resources(List.of(), Map.of(), 0, 0, 0));
+        new BenchReport.Resources(List.of(), Map.of(), 0, 0, 0, null));
   }
 
   /** The views are queries too, so only the scenarios about the layout read them often. */
@@ -296,7 +299,8 @@ public final class Benchmark {
       return null;
     }
     OutageRun run =
-        new OutageRun(context, options.createOutagePlan(schedule), faultInjector, output);
+        new OutageRun(
+            context, options.createOutagePlan(schedule), localAccess.faultInjector(), output);
     outage = run;
     run.start();
     return run;

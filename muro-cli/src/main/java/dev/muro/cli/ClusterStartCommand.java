@@ -1,8 +1,10 @@
 package dev.muro.cli;
 
+import dev.muro.bench.bank.Profile;
 import dev.muro.cli.cluster.ClusterDescription;
 import dev.muro.cli.cluster.ClusterDirectory;
 import dev.muro.cli.cluster.ClusterInitializer;
+import dev.muro.cli.cluster.CorePinning;
 import dev.muro.cli.cluster.JsonFiles;
 import dev.muro.cli.cluster.LocalCluster;
 import dev.muro.cli.cluster.PortLayout;
@@ -11,6 +13,7 @@ import dev.muro.cli.topology.Topology;
 import dev.muro.cli.topology.TopologyFile;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -26,16 +29,25 @@ import picocli.CommandLine.Option;
       "On an existing directory, restart that cluster."
     })
 final class ClusterStartCommand implements Callable<Integer> {
-  private static final int DEFAULT_SITE_COUNT = 5;
 
   @Mixin HelpOption help = new HelpOption();
 
   @Mixin DirectoryOption directoryOption = new DirectoryOption();
 
-  @Option(names = "--sites", paramLabel = "N", description = "Number of sites. Default: 5.")
+  @Option(
+      names = "--profile",
+      description = "The benchmark profile whose sites and nodes are the defaults. Default: demo.")
+  Profile profile = Profile.DEMO;
+
+  @Option(
+      names = "--pin",
+      description = "Pin each node to a core of its own, as the profile pinned does.")
+  boolean pinsNodes;
+
+  @Option(names = "--sites", paramLabel = "N", description = "Default: the profile's.")
   @Nullable Integer siteCount;
 
-  @Option(names = "--nodes-per-site", paramLabel = "K", description = "Default: 1.")
+  @Option(names = "--nodes-per-site", paramLabel = "K", description = "Default: the profile's.")
   @Nullable Integer nodesPerSite;
 
   @Option(
@@ -61,10 +73,18 @@ final class ClusterStartCommand implements Callable<Integer> {
     ClusterDirectory directory = directoryOption.getDirectory();
     if (directory.isInitialized()) {
       requireSameOptions(directory.readDescription());
+      requireSame("--pin", !pinsNodes || CorePinning.isPinned(directory));
     } else {
-      Topology topology = generateTopology(DEFAULT_SITE_COUNT, 1);
+      Topology topology = generateTopology(profile.siteCount, profile.nodesPerSite);
+      List<Integer> cores =
+          pinsNodes || profile == Profile.PINNED
+              ? CorePinning.requireCores(topology.countNodes())
+              : List.of();
       PortLayout ports = PortLayout.choose(basePort, topology);
       ClusterInitializer.initializeDirectory(directory, topology, ports);
+      if (!cores.isEmpty()) {
+        CorePinning.assignCores(directory, cores);
+      }
     }
     LocalCluster cluster = LocalCluster.open(directory);
     cluster.start(true);

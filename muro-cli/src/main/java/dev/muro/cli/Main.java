@@ -1,7 +1,7 @@
 package dev.muro.cli;
 
 import dev.muro.bench.BenchCommand;
-import dev.muro.cli.cluster.LocalOutageInjector;
+import dev.muro.cli.cluster.LocalCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
@@ -20,6 +20,7 @@ import picocli.CommandLine.ParseResult;
       DemoCommand.class,
       ClusterCommand.class,
       BenchCommand.class,
+      CompareCommand.class,
       CheckCommand.class,
       NodeCommand.class,
       RecoverCommand.class,
@@ -46,7 +47,7 @@ public final class Main {
   /** The benchmark knows no local processes, so it gets their faults from here. */
   private static <T> T createCommand(Class<T> type) throws Exception {
     return type == BenchCommand.class
-        ? type.cast(new BenchCommand(LocalOutageInjector::new))
+        ? type.cast(new BenchCommand(LocalCluster::prepareBenchmark))
         : CommandLine.defaultFactory().create(type);
   }
 

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.net.Socket;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The control port's messages. A connection carries one JSON request and one JSON response. */
 final class ControlProtocol {
@@ -18,6 +19,8 @@ final class ControlProtocol {
     PARTITION,
     /** Cuts the direction from the first of {@code sites} to the second. */
     CUT,
+    /** Reports the delay error since the previous such command. */
+    TAKE_DELAY_ERROR,
     /** Restores every link. */
     HEAL
   }
@@ -25,7 +28,7 @@ final class ControlProtocol {
   record Request(String token, Command command, List<String> sites) {}
 
   /** {@code error} is empty on success; {@code links} is the state after the command. */
-  record Response(String error, List<LinkStatus> links) {}
+  record Response(String error, List<LinkStatus> links, @Nullable DelayError delayError) {}
 
   private ControlProtocol() {}
 

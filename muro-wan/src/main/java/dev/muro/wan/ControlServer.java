@@ -11,6 +11,7 @@ import java.net.Socket;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,8 +23,11 @@ final class ControlServer implements AutoCloseable {
   private final ServerSocket serverSocket;
   private final byte[] token;
   private final LinkTable links;
+  private final Supplier<DelayError> delayErrors;
 
-  ControlServer(int port, String token, LinkTable links) throws IOException {
+  ControlServer(int port, String token, LinkTable links, Supplier<DelayError> delayErrors)
+      throws IOException {
+    this.delayErrors = delayErrors;
     this.serverSocket = new ServerSocket(port, BACKLOG, InetAddress.getLoopbackAddress());
     this.token = token.getBytes(UTF_8);
     this.links = links;
@@ -55,17 +59,21 @@ final class ControlServer implements AutoCloseable {
 
   private Response executeRequest(Request request) {
     if (!MessageDigest.isEqual(token, request.token().getBytes(UTF_8))) {
-      return new Response("control_token does not match", List.of());
+      return new Response("control_token does not match", List.of(), null);
     }
     List<String> sites = request.sites();
     switch (request.command()) {
       case STATUS -> {}
+      case TAKE_DELAY_ERROR -> {
+        return new Response("", List.of(), delayErrors.get());
+      }
       case PARTITION ->
           cutLinks(link -> sites.contains(link.getFrom()) != sites.contains(link.getTo()));
       case CUT -> cutLinks(link -> sites.equals(List.of(link.getFrom(), link.getTo())));
       case HEAL -> links.getLinks().forEach(link -> link.setCut(false));
     }
-    return new Response("", links.getLinks().stream().map(ControlServer::describeLink).toList());
+    return new Response(
+        "", links.getLinks().stream().map(ControlServer::describeLink).toList(), null);
   }
 
   private void cutLinks(Predicate<DirectedLink> selector) {

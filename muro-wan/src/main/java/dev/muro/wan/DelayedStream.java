@@ -20,12 +20,6 @@ final class DelayedStream {
   /** How often a stream on a cut link checks whether the link has healed. */
   static final long HEAL_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  /** Each timer moves the estimate of timer lateness by this step, so it tracks the median. */
-  private static final long LATENESS_STEP_NANOS = TimeUnit.MICROSECONDS.toNanos(15);
-
-  /** Lateness beyond this is overload, which must show as delay rather than be compensated. */
-  private static final long MAX_LATENESS_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
-
   private record Chunk(ByteBuf bytes, long deliverAtNanos) {}
 
   private final Channel source;
@@ -33,16 +27,15 @@ final class DelayedStream {
   private final DirectedLink link;
   private final Queue<Chunk> chunks = new ArrayDeque<>();
 
-  /** How late timers typically fire, as an idle core wakes. Deliveries are set early by as much. */
-  private long timerLatenessNanos;
-
-  private long timerDeadlineNanos;
+  private final DeliveryTimer timer;
+  private long dueNanos;
   private boolean deliveryScheduled;
   private boolean waitingForBuffer;
   private boolean waitingForHeal;
   private boolean sourceClosed;
 
-  DelayedStream(Channel source, Channel sink, DirectedLink link) {
+  DelayedStream(Channel source, Channel sink, DirectedLink link, DeliveryTimer timer) {
+    this.timer = timer;
     this.source = source;
     this.sink = sink;
     this.link = link;
@@ -52,9 +45,9 @@ final class DelayedStream {
   void send(ByteBuf bytes) {
     long nowNanos = System.nanoTime();
     DirectedLink.Transmission transmission = link.transmit(bytes.readableBytes(), nowNanos);
-    long deliverAtNanos = transmission.deliverAtNanos() - timerLatenessNanos;
+    long deliverAtNanos = transmission.deliverAtNanos();
     chunks.add(new Chunk(bytes, deliverAtNanos));
-    scheduleDelivery(deliverAtNanos - nowNanos);
+    scheduleDelivery(deliverAtNanos);
     if (transmission.admitNextAtNanos() > nowNanos && !waitingForBuffer) {
       waitingForBuffer = true;
       updateReading();
@@ -83,27 +76,32 @@ final class DelayedStream {
     updateReading();
   }
 
-  private void scheduleDelivery(long delayNanos) {
+  private void scheduleDelivery(long atNanos) {
     if (!deliveryScheduled) {
       deliveryScheduled = true;
-      timerDeadlineNanos = System.nanoTime() + delayNanos;
-      schedule(this::deliverDueChunks, delayNanos);
+      dueNanos = atNanos;
+      timer.addStream(this);
     }
   }
 
-  private void deliverDueChunks() {
+  long getDueNanos() {
+    return dueNanos;
+  }
+
+  /** Delivers the chunks that are due by {@code limitNanos}. */
+  void deliverChunks(long limitNanos) {
+    boolean wasCut = waitingForHeal;
     deliveryScheduled = false;
     waitingForHeal = link.isCut() && sink.isActive();
     if (waitingForHeal) {
       updateReading();
-      scheduleDelivery(HEAL_POLL_NANOS);
+      scheduleDelivery(limitNanos + HEAL_POLL_NANOS);
       return;
     }
-    long nowNanos = System.nanoTime();
-    long step = Long.signum(nowNanos - timerDeadlineNanos - timerLatenessNanos);
-    timerLatenessNanos =
-        Math.clamp(timerLatenessNanos + step * LATENESS_STEP_NANOS, 0, MAX_LATENESS_NANOS);
-    while (!chunks.isEmpty() && chunks.element().deliverAtNanos() <= nowNanos) {
+    if (!wasCut) {
+      timer.recordError(System.nanoTime() - dueNanos);
+    }
+    while (!chunks.isEmpty() && chunks.element().deliverAtNanos() <= limitNanos) {
       ByteBuf bytes = chunks.remove().bytes();
       if (sink.isActive()) {
         sink.write(bytes, sink.voidPromise());
@@ -114,7 +112,7 @@ final class DelayedStream {
     sink.flush();
     updateReading();
     if (!chunks.isEmpty()) {
-      scheduleDelivery(chunks.element().deliverAtNanos() - System.nanoTime());
+      scheduleDelivery(chunks.element().deliverAtNanos());
     } else if (sourceClosed) {
       sink.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
     }

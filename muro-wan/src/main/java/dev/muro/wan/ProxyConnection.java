@@ -25,10 +25,16 @@ final class ProxyConnection {
   private final Bootstrap targetBootstrap;
   private final DirectedLink forward;
   private final DirectedLink backward;
+  private final DeliveryTimer timer;
   private final long deadlineNanos = System.nanoTime() + CONNECT_TIMEOUT_NANOS;
 
   ProxyConnection(
-      Channel client, Bootstrap targetBootstrap, DirectedLink forward, DirectedLink backward) {
+      Channel client,
+      Bootstrap targetBootstrap,
+      DirectedLink forward,
+      DirectedLink backward,
+      DeliveryTimer timer) {
+    this.timer = timer;
     this.client = client;
     this.targetBootstrap = targetBootstrap;
     this.forward = forward;
@@ -66,8 +72,8 @@ final class ProxyConnection {
       target.close();
       return;
     }
-    DelayedStream toTarget = new DelayedStream(client, target, forward);
-    DelayedStream toClient = new DelayedStream(target, client, backward);
+    DelayedStream toTarget = new DelayedStream(client, target, forward, timer);
+    DelayedStream toClient = new DelayedStream(target, client, backward, timer);
     client.pipeline().addLast(new EndpointHandler(toTarget, toClient));
     target.pipeline().addLast(new EndpointHandler(toClient, toTarget));
     toTarget.updateReading();

@@ -9,6 +9,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Controls one emulator process on this machine. Cuts accumulate until {@link #heal}. Sites that
@@ -40,10 +41,15 @@ public final class WanControlClient {
 
   /** Returns the state of every directed link. Succeeds only once all routes are bound. */
   public List<LinkStatus> getStatus() throws IOException {
-    return sendCommand(Command.STATUS, List.of());
+    return sendCommand(Command.STATUS, List.of()).links();
   }
 
-  private List<LinkStatus> sendCommand(Command command, List<String> sites) throws IOException {
+  /** Returns the delay error since the previous call. */
+  public DelayError takeDelayError() throws IOException {
+    return Objects.requireNonNull(sendCommand(Command.TAKE_DELAY_ERROR, List.of()).delayError());
+  }
+
+  private Response sendCommand(Command command, List<String> sites) throws IOException {
     try (Socket socket = new Socket()) {
       socket.connect(
           new InetSocketAddress(InetAddress.getLoopbackAddress(), controlPort),
@@ -55,7 +61,7 @@ public final class WanControlClient {
             "link emulator at control_port %d rejected %s: %s"
                 .formatted(controlPort, command, response.error()));
       }
-      return response.links();
+      return response;
     }
   }
 }

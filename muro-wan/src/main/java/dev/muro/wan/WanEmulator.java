@@ -19,13 +19,18 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.HdrHistogram.Histogram;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,16 +55,19 @@ public final class WanEmulator implements AutoCloseable {
   private final LinkTable links;
   private final ControlServer controlServer;
   private final EventLoopGroup eventLoops;
+  private final Map<EventExecutor, DeliveryTimer> timers = new HashMap<>();
   private final List<Integer> listenPorts = new ArrayList<>();
 
   private WanEmulator(WanConfig config) throws IOException {
     links = new LinkTable(config, System.nanoTime());
-    controlServer = new ControlServer(config.controlPort(), config.controlToken(), links);
+    controlServer =
+        new ControlServer(config.controlPort(), config.controlToken(), links, this::takeDelayError);
     eventLoops =
         new MultiThreadIoEventLoopGroup(
             config.threadCount(),
             new DefaultThreadFactory("wan"),
             useEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    eventLoops.forEach(eventLoop -> timers.put(eventLoop, new DeliveryTimer(eventLoop)));
     if (!useEpoll) {
       LOG.warn("epoll is unavailable, so link delays are rounded to whole milliseconds");
     }
@@ -103,6 +111,12 @@ public final class WanEmulator implements AutoCloseable {
     controlServer.close();
   }
 
+  private DelayError takeDelayError() {
+    Histogram micros = new Histogram(2);
+    timers.values().forEach(timer -> micros.add(timer.takeErrors()));
+    return DelayError.summarize(micros);
+  }
+
   private void bindRoute(WanConfig.Route route) throws IOException {
     DirectedLink forward = links.getLink(route.sourceSite(), route.destinationSite());
     DirectedLink backward = links.getLink(route.destinationSite(), route.sourceSite());
@@ -125,7 +139,13 @@ public final class WanEmulator implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel client) {
-                    new ProxyConnection(client, targetBootstrap, forward, backward).start();
+                    new ProxyConnection(
+                            client,
+                            targetBootstrap,
+                            forward,
+                            backward,
+                            Objects.requireNonNull(timers.get(client.eventLoop())))
+                        .start();
                   }
                 })
             .bind(InetAddress.getLoopbackAddress(), route.listenPort())

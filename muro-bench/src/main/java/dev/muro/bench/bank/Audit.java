@@ -1,6 +1,9 @@
 package dev.muro.bench.bank;
 
 import java.math.BigDecimal;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -29,6 +32,19 @@ public record Audit(String name, String sql, List<String> expectedRows, long shi
                     ? number.stripTrailingZeros().toPlainString()
                     : String.valueOf(value))
         .collect(Collectors.joining("|"));
+  }
+
+  /** Reads all {@code rows} through {@link #formatRow}. */
+  public static List<String> formatRows(ResultSet rows) throws SQLException {
+    List<String> formattedRows = new ArrayList<>();
+    Object[] values = new Object[rows.getMetaData().getColumnCount()];
+    while (rows.next()) {
+      for (int column = 0; column < values.length; column++) {
+        values[column] = rows.getObject(column + 1);
+      }
+      formattedRows.add(formatRow(values));
+    }
+    return formattedRows;
   }
 
   /** Returns all audits. This generates the whole history once. */

@@ -2,6 +2,7 @@ package dev.muro.bench.bank;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.muro.bench.bank.TableSources.TableSource;
 import dev.muro.bench.cluster.ClusterFile;
 import dev.muro.bench.cluster.FailoverConnection;
 import dev.muro.bench.cluster.FailureKind;
@@ -22,7 +23,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.ObjIntConsumer;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 
@@ -38,7 +38,7 @@ public final class BankLoader {
   private static final Duration TRANSACTION_TIMEOUT = Duration.ofMinutes(2);
   private static final int PROGRESS_INTERVAL_SECONDS = 5;
 
-  private static final List<String> SCHEMA =
+  static final List<String> SCHEMA =
       List.of(
           "CREATE TABLE regions (region_id int PRIMARY KEY, name text NOT NULL)",
           """
@@ -79,10 +79,6 @@ public final class BankLoader {
 
   private record LoadRecord(String parameters, boolean complete) {}
 
-  /** A table's rows: {@code formatter} appends the COPY lines of an index in [0, indexCount). */
-  private record TableSource(
-      String name, int indexCount, long rowCount, ObjIntConsumer<StringBuilder> formatter) {}
-
   private final Bank bank;
   private final ClusterFile cluster;
   private final int connectionCount;
@@ -122,7 +118,7 @@ public final class BankLoader {
         }
       }
       createSchema(connection);
-      for (TableSource table : listTables()) {
+      for (TableSource table : new TableSources(bank).listTables()) {
         loadTable(table);
       }
       PreparedStatement insert = connection.prepare("INSERT INTO bench_load VALUES (?)");
@@ -167,83 +163,6 @@ public final class BankLoader {
 
   private static boolean isUndefinedTable(SQLException failure) {
     return "42P01".equals(failure.getSQLState());
-  }
-
-  private List<TableSource> listTables() {
-    BankParameters parameters = bank.getParameters();
-    return List.of(
-        new TableSource(
-            "regions",
-            parameters.regionCount(),
-            parameters.regionCount(),
-            (lines, region) -> appendLine(lines, region, "Region " + region)),
-        new TableSource(
-            "products",
-            Bank.PRODUCT_COUNT,
-            Bank.PRODUCT_COUNT,
-            (lines, index) ->
-                appendLine(
-                    lines, index + 1, Bank.getProductName(index + 1), Bank.toMoney(index * 50L))),
-        new TableSource(
-            "customers",
-            parameters.customerCount(),
-            parameters.customerCount(),
-            this::appendCustomer),
-        new TableSource(
-            "accounts", parameters.accountCount(), parameters.accountCount(), this::appendAccount),
-        new TableSource(
-            "transactions",
-            parameters.accountCount(),
-            parameters.historyRowCount(),
-            this::appendHistory));
-  }
-
-  private void appendCustomer(StringBuilder lines, int customer) {
-    appendLine(
-        lines,
-        bank.getCustomerId(customer),
-        bank.getRegionOfCustomer(customer),
-        bank.getCustomerName(customer),
-        bank.getSegment(customer),
-        bank.getRiskScore(customer),
-        Bank.formatAddress(bank.getInitialHouseNumber(customer)),
-        bank.generateDocument(-1L - customer));
-  }
-
-  private void appendAccount(StringBuilder lines, int account) {
-    appendLine(
-        lines,
-        bank.getAccountId(account),
-        bank.getProductId(account),
-        bank.getCustomerId(bank.getCustomerOfAccount(account)),
-        bank.getIban(account),
-        Bank.toMoney(bank.getInitialBalanceCents(account)),
-        Bank.toMoney(bank.getCreditLimitCents(account)),
-        bank.getOpeningDate(account),
-        bank.generateDocument(account));
-  }
-
-  private void appendHistory(StringBuilder lines, int account) {
-    long accountId = bank.getAccountId(account);
-    for (LedgerRow row : bank.generateHistory(account)) {
-      appendLine(
-          lines,
-          accountId,
-          row.transferId(),
-          bank.getAccountId(row.counterpartyIndex()),
-          Bank.toMoney(row.amountCents()),
-          Bank.formatTimestamp(row.transferId()),
-          "history",
-          bank.generateDocument(row.transferId() + account));
-    }
-  }
-
-  /** Appends a line in COPY's text format. No generated value needs escaping. */
-  private static void appendLine(StringBuilder lines, Object... values) {
-    for (Object value : values) {
-      lines.append(value).append('\t');
-    }
-    lines.setCharAt(lines.length() - 1, '\n');
   }
 
   private void loadTable(TableSource table) throws SQLException, InterruptedException {

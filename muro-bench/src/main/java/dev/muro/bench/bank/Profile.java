@@ -2,15 +2,19 @@ package dev.muro.bench.bank;
 
 import java.util.Locale;
 
-/** The data sizes and teller rates of the benchmark. The number of sites comes from the cluster. */
+/**
+ * The clusters, data sizes and teller rates of the benchmark. A run takes the sites that it finds.
+ */
 public enum Profile {
-  DEMO(10_000, 25_000, 200_000, 200, 680),
-  SMALL(200_000, 500_000, 4_000_000, 200, 10_200),
-  WIDE(20_000, 50_000, 3_000_000, 2_800, 3_400),
-  PINNED(400_000, 1_000_000, 10_000_000, 100, 34_000),
-  BANK(1_200_000, 3_000_000, 20_000_000, 100, 34_000),
-  FULL(12_000_000, 30_000_000, 200_000_000, 100, 34_000);
+  DEMO(5, 1, 10_000, 25_000, 200_000, 200, 680),
+  SMALL(7, 2, 200_000, 500_000, 4_000_000, 200, 10_200),
+  WIDE(5, 2, 20_000, 50_000, 3_000_000, 2_800, 3_400),
+  PINNED(6, 4, 400_000, 1_000_000, 10_000_000, 100, 34_000),
+  BANK(41, 2, 1_200_000, 3_000_000, 20_000_000, 100, 34_000),
+  FULL(41, 3, 12_000_000, 30_000_000, 200_000_000, 100, 34_000);
 
+  public final int siteCount;
+  public final int nodesPerSite;
   public final int customerCount;
   public final int accountCount;
   public final long historyRowCount;
@@ -18,11 +22,15 @@ public enum Profile {
   public final int operationsPerSecond;
 
   Profile(
+      int siteCount,
+      int nodesPerSite,
       int customerCount,
       int accountCount,
       long historyRowCount,
       int documentBytes,
       int operationsPerSecond) {
+    this.siteCount = siteCount;
+    this.nodesPerSite = nodesPerSite;
     this.customerCount = customerCount;
     this.accountCount = accountCount;
     this.historyRowCount = historyRowCount;

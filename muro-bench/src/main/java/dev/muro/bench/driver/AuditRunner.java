@@ -146,15 +146,9 @@ public final class AuditRunner implements AutoCloseable {
     // Read-only keeps a database with predicate locks from aborting transfers for an audit.
     connection.getConnection().setReadOnly(true);
     connection.getConnection().setAutoCommit(false);
-    List<String> formattedRows = new ArrayList<>();
+    List<String> formattedRows;
     try (ResultSet rows = connection.prepare(sql).executeQuery()) {
-      Object[] values = new Object[rows.getMetaData().getColumnCount()];
-      while (rows.next()) {
-        for (int column = 0; column < values.length; column++) {
-          values[column] = rows.getObject(column + 1);
-        }
-        formattedRows.add(Audit.formatRow(values));
-      }
+      formattedRows = Audit.formatRows(rows);
     }
     connection.getConnection().commit();
     return formattedRows;

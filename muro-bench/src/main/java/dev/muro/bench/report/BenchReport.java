@@ -63,6 +63,12 @@ public record BenchReport(
       List<Latencies> classesWithAudits,
       List<Latencies> classesWithoutAudits,
       List<Second> timeline) {
+    /** Returns the mean response time of all operations, salaries included. */
+    public double computeMeanMillis() {
+      return classes.stream().mapToDouble(group -> group.raw().meanMs() * group.count()).sum()
+          / Math.max(1, countOperations());
+    }
+
     public long countOperations() {
       return classes.stream().mapToLong(Latencies::count).sum();
     }
@@ -130,7 +136,8 @@ public record BenchReport(
       Map<String, Long> wideAreaBytes,
       double clientDispatchLagP99Ms,
       double clientSendLagP99Ms,
-      double clientCores) {}
+      double clientCores,
+      EmulatorProbe.@Nullable Usage emulator) {}
 
   /**
    * {@code coverage} is null if the final state could not be read, so that the check is incomplete.

@@ -43,7 +43,9 @@ public final class ReportPrinter {
       printOutage(report.outage());
     }
     printAudits();
-    printResources();
+    if (report.setup().scenario() != Scenario.AUDITS) {
+      printResources();
+    }
     printFailures();
     printCheck();
   }
@@ -58,6 +60,13 @@ public final class ReportPrinter {
         setup.bank().accountCount(),
         setup.bank().idLayout(),
         setup.bank().seed());
+    if (setup.scenario() != Scenario.AUDITS) {
+      printRate(setup);
+    }
+    printConvergence();
+  }
+
+  private void printRate(BenchReport.Setup setup) {
     long answerCount =
         report.tellers().classes().stream()
             .mapToLong(group -> group.count() - group.missCount())
@@ -68,6 +77,9 @@ public final class ReportPrinter {
         (double) answerCount / setup.seconds(),
         setup.seconds(),
         setup.connectionCount());
+  }
+
+  private void printConvergence() {
     Double convergenceSeconds = report.warmUp().convergenceSeconds();
     if (convergenceSeconds == null) {
       printLine("The layout had NOT converged after %.0f s of warm-up.", report.warmUp().seconds());
@@ -92,10 +104,7 @@ public final class ReportPrinter {
       printClasses("While an audit ran", tellers.classesWithAudits());
       printClasses("Between audits", tellers.classesWithoutAudits());
     }
-    printLine(
-        "%nMean response time: %.2f ms",
-        tellers.classes().stream().mapToDouble(group -> group.raw().meanMs() * group.count()).sum()
-            / tellers.countOperations());
+    printLine("%nMean response time: %.2f ms", tellers.computeMeanMillis());
     double missPercent = 100.0 * tellers.total().missCount() / Math.max(1, tellers.total().count());
     printLine(
         "Missed, salaries apart: %.4f%% (at most %.2f%% outside a fault).",
@@ -314,6 +323,16 @@ public final class ReportPrinter {
         resources.clientCores(),
         resources.clientDispatchLagP99Ms(),
         resources.clientSendLagP99Ms());
+    EmulatorProbe.Usage emulator = resources.emulator();
+    if (emulator != null) {
+      printLine(
+          "The link emulator: %.2f cores for %,.0f deliveries/s; delay error p50 %.2f, p99 %.2f, p99.9 %.2f ms",
+          emulator.cores(),
+          emulator.deliveriesPerSecond(),
+          emulator.errorP50Ms(),
+          emulator.errorP99Ms(),
+          emulator.errorP999Ms());
+    }
   }
 
   private void printFailures() {

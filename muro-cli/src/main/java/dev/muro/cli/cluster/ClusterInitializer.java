@@ -125,6 +125,11 @@ public final class ClusterInitializer {
         }
       }
     }
+    return createEmulatorConfig(topology, ports, routes);
+  }
+
+  static WanConfig createEmulatorConfig(
+      Topology topology, PortLayout ports, List<WanConfig.Route> routes) {
     List<WanConfig.Link> links =
         topology.links().stream()
             .map(link -> new WanConfig.Link(link.from(), link.to(), link.rttMs(), link.mbitS()))
@@ -155,7 +160,7 @@ public final class ClusterInitializer {
         directory.getDataDirectory(member.name()).toString());
   }
 
-  private static String generateSecret() {
+  static String generateSecret() {
     byte[] secret = new byte[SECRET_BYTE_COUNT];
     RANDOM.nextBytes(secret);
     return HexFormat.of().formatHex(secret);

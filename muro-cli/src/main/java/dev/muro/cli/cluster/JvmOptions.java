@@ -61,11 +61,21 @@ public final class JvmOptions {
     return options;
   }
 
-  /** The emulator keeps data in direct buffers; a small young generation keeps its pauses short. */
+  /**
+   * The emulator keeps data in direct buffers, so little survives a collection: a larger young
+   * generation makes pauses rarer but not longer. Connections are promoted without further copying.
+   */
   static List<String> createForEmulator() {
     List<String> options = createCommon();
     options.addAll(
-        List.of("-XX:+UseSerialGC", "-Xmn16m", "-Xmx128m", "-XX:MaxDirectMemorySize=1g"));
+        List.of(
+            "-XX:+UseSerialGC",
+            isSmallMachine() ? "-Xmn16m" : "-Xmn192m",
+            "-Xms384m",
+            "-Xmx768m",
+            "-XX:MaxTenuringThreshold=1",
+            "-Dio.netty.leakDetection.level=disabled",
+            "-XX:MaxDirectMemorySize=1g"));
     return options;
   }
 }

@@ -1,10 +1,11 @@
 package dev.muro.cli.cluster;
 
+import dev.muro.bench.LocalAccess;
 import dev.muro.cli.cluster.ClusterDescription.Node;
 import dev.muro.wan.LinkStatus;
-import dev.muro.wan.WanConfig;
 import dev.muro.wan.WanControlClient;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -66,7 +67,7 @@ public final class LocalCluster {
         List<Node> nodes = description.listNodes();
         Deadline deadline =
             Deadline.after(START_TIMEOUT.plus(START_TIMEOUT_PER_NODE.multipliedBy(nodes.size())));
-        startEmulator(detached, deadline);
+        new EmulatorProcess(directory).start(detached, deadline);
         Map<Node, Process> processes = startNodes(nodes, detached);
         for (Node node : nodes) {
           if (!waitForSql(node, processes, deadline)) {
@@ -180,6 +181,27 @@ public final class LocalCluster {
             : Optional.of("no answer"));
   }
 
+  /** Returns the benchmark's access to the cluster in {@code path}, and leaves its pinned cores. */
+  public static LocalAccess prepareBenchmark(Path path) {
+    try {
+      ClusterDirectory directory = ClusterDirectory.of(path);
+      CorePinning.avoidNodeCores(directory);
+      return new LocalAccess(new LocalOutageInjector(path), new EmulatorProcess(directory));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException("interrupted while pinning the benchmark", e);
+    }
+  }
+
+  /** Returns the CPU time that the running nodes have used. */
+  public double readCpuSeconds() {
+    return getProcesses(description.listNodes()).stream()
+        .mapToDouble(process -> ProcessCpu.readSeconds(process.readPid()))
+        .sum();
+  }
+
   public ProcessState getEmulatorState() {
     return directory.getEmulatorProcess().getState();
   }
@@ -188,36 +210,6 @@ public final class LocalCluster {
   public List<LinkStatus> listCutLinks() throws IOException {
     requireEmulator();
     return createEmulatorClient().getStatus().stream().filter(LinkStatus::cut).toList();
-  }
-
-  private void startEmulator(boolean detached, Deadline deadline)
-      throws IOException, InterruptedException {
-    ManagedProcess emulator = directory.getEmulatorProcess();
-    WanConfig config = WanConfig.read(emulator.getConfigFile());
-    Ports.requireFree(List.of(config.controlPort()));
-    Ports.requireFree(config.routes().stream().map(WanConfig.Route::listenPort).toList());
-    Process process =
-        emulator.start(
-            JvmOptions.createForEmulator(), directory.getClassPathArgumentFile(), detached);
-    WanControlClient client = createEmulatorClient();
-    boolean isReady =
-        deadline.waitUntil(
-            () -> {
-              requireAlive(emulator, process);
-              return isAnswering(client);
-            });
-    if (!isReady) {
-      throw emulator.createFailure("does not answer at its control port");
-    }
-  }
-
-  private static boolean isAnswering(WanControlClient client) {
-    try {
-      client.getStatus();
-      return true;
-    } catch (IOException _) {
-      return false;
-    }
   }
 
   private Map<Node, Process> startNodes(List<Node> nodes, boolean detached)
@@ -243,16 +235,10 @@ public final class LocalCluster {
     return deadline.waitUntil(
         () -> {
           for (Map.Entry<Node, Process> entry : processes.entrySet()) {
-            requireAlive(getProcess(entry.getKey()), entry.getValue());
+            getProcess(entry.getKey()).requireAlive(entry.getValue());
           }
           return SqlProbe.findFailure(description, node).isEmpty();
         });
-  }
-
-  private static void requireAlive(ManagedProcess managed, Process process) throws IOException {
-    if (!process.isAlive()) {
-      throw managed.createFailure("exited with status " + process.exitValue());
-    }
   }
 
   /** A node that comes back with an empty disk must join the cluster, not create a second one. */
@@ -272,8 +258,7 @@ public final class LocalCluster {
   }
 
   private WanControlClient createEmulatorClient() throws IOException {
-    WanConfig config = WanConfig.read(directory.getEmulatorProcess().getConfigFile());
-    return new WanControlClient(config.controlPort(), config.controlToken());
+    return new EmulatorProcess(directory).createClient();
   }
 
   private ManagedProcess getProcess(Node node) {

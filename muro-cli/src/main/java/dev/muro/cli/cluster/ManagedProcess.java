@@ -28,6 +28,11 @@ record ManagedProcess(String name, Path directory, String subcommand) {
     return directory.resolve(subcommand + ".log");
   }
 
+  /** Holds the cores that the process is pinned to, if it exists. */
+  Path getCoresFile() {
+    return directory.resolve("cores");
+  }
+
   private Path getPidFile() {
     return directory.resolve("pid");
   }
@@ -79,6 +84,9 @@ record ManagedProcess(String name, Path directory, String subcommand) {
     if (detached && isOnSearchPath("setsid")) {
       command.add("setsid");
     }
+    if (Files.exists(getCoresFile())) {
+      command.addAll(List.of("taskset", "-c", Files.readString(getCoresFile())));
+    }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(jvmOptions);
     command.add("-Djava.io.tmpdir=" + temporaryDirectory);
@@ -96,6 +104,13 @@ record ManagedProcess(String name, Path directory, String subcommand) {
     Process process = builder.start();
     Files.writeString(getPidFile(), process.pid() + "\n");
     return process;
+  }
+
+  /** Fails if {@code process}, the result of {@link #start}, has exited. */
+  void requireAlive(Process process) throws IOException {
+    if (!process.isAlive()) {
+      throw createFailure("exited with status " + process.exitValue());
+    }
   }
 
   private static boolean isOnSearchPath(String program) {

@@ -21,7 +21,7 @@ public record PortLayout(int basePort, int siteCount, int nodeCount) {
 
   /** Returns the layout of {@code topology} from {@code basePort} on. */
   private static PortLayout of(int basePort, Topology topology) {
-    int nodeCount = topology.sites().stream().mapToInt(Topology.Site::nodeCount).sum();
+    int nodeCount = topology.countNodes();
     PortLayout layout = new PortLayout(basePort, topology.sites().size(), nodeCount);
     if (basePort < 1 || basePort > MAX_PORT + 1 - layout.getPortCount()) {
       throw new IllegalArgumentException(

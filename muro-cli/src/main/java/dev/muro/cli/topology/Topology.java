@@ -45,6 +45,10 @@ public record Topology(List<Site> sites, List<Link> links) {
     return new Topology(List.copyOf(sites.values()), List.copyOf(links.values()));
   }
 
+  public int countNodes() {
+    return sites.stream().mapToInt(Site::nodeCount).sum();
+  }
+
   private static void overrideLink(Map<Set<String>, Link> links, TopologyFile.LinkEntry entry) {
     Set<String> endpoints = Set.copyOf(List.of(entry.from(), entry.to()));
     String name = "link " + entry.from() + "-" + entry.to();
