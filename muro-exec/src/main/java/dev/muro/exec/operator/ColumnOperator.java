@@ -1,0 +1,24 @@
+package dev.muro.exec.operator;
+
+import dev.muro.exec.column.ColumnBatch;
+import org.jspecify.annotations.Nullable;
+
+/** An operator that produces column batches. A consumer calls only one of its two methods. */
+public interface ColumnOperator extends Operator {
+  /** Returns {@code operator} itself if it produces columns, and otherwise converts its rows. */
+  static ColumnOperator from(Operator operator) {
+    return operator instanceof ColumnOperator columns ? columns : new RowConverter(operator);
+  }
+
+  /**
+   * Returns the next batch, which is never empty, or null from the end of the rows onwards. The
+   * batch is read-only, and valid until the next call.
+   */
+  @Nullable ColumnBatch nextColumns();
+
+  @Override
+  default @Nullable RowBatch nextBatch() {
+    ColumnBatch batch = nextColumns();
+    return batch == null ? null : new RowBatch(batch.toRows());
+  }
+}
