@@ -2,7 +2,9 @@ package dev.muro.raft;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.NodeId;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated state of one group.
@@ -42,4 +44,13 @@ public interface StateMachine {
    * @return a future that completes on the node loop when the transfer has succeeded or failed
    */
   CompletableFuture<?> sendSnapshot(NodeId follower);
+
+  /**
+   * Returns the voters that the rest of the cluster knows, if they may be newer than this
+   * replica's; or null until enough nodes outside {@code voters} have been asked. Recovery polls it
+   * when too few of {@code voters} are intact to rule out that the group has moved away from them.
+   */
+  default @Nullable List<NodeId> findNewerVoters(List<NodeId> voters) {
+    return List.of();
+  }
 }

@@ -266,6 +266,33 @@ class CommitFaultTest {
         .isEqualTo(SqlState.CANNOT_CONNECT_NOW);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void restartedSiteDatesItsCopiesByUptimeOrRefusesThem(boolean rebooted) {
+    cluster.runFor(Duration.ofSeconds(10));
+    cluster.getNetwork().partition(KvCluster.listSiteNodes(0));
+    for (NodeId id : KvCluster.listSiteNodes(0)) {
+      SimulatedNode node = cluster.getSimulation().getNode(id);
+      if (rebooted) {
+        node.crash();
+      } else {
+        node.killProcess();
+      }
+      // Every wall clock of the site hides most of the outage.
+      node.getClock().jumpWallClock(Duration.ofSeconds(-35));
+    }
+    cluster.runFor(Duration.ofSeconds(40));
+    KvCluster.listSiteNodes(0).forEach(cluster::startNode);
+    cluster.runFor(Duration.ofSeconds(3));
+
+    KvSnapshot tooOld = openStale(Duration.ofSeconds(30));
+    assertThat(cluster.awaitSqlState(BankWorkload.scanAll(tooOld, BankWorkload.ALL_ACCOUNTS, true)))
+        .isEqualTo(SqlState.CANNOT_CONNECT_NOW);
+    KvSnapshot stale = openStale(Duration.ofMinutes(5));
+    assertThat(cluster.awaitSqlState(BankWorkload.scanAll(stale, BankWorkload.ALL_ACCOUNTS, true)))
+        .isEqualTo(rebooted ? SqlState.CANNOT_CONNECT_NOW : SqlState.SUCCESSFUL_COMPLETION);
+  }
+
   @Test
   void undetectedPartitionIsReportedWithinFiveSeconds() {
     cluster.setDetectionDelay(Duration.ofHours(1));

@@ -10,7 +10,7 @@ import java.time.Duration;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The rows of a commit that a lost site left half done are writable again within 2 s. */
+/** The rows of a commit that a lost site left half done are writable again within 1.5 s. */
 class FailoverTimeTest {
   @ParameterizedTest
   @ValueSource(ints = {15, 25, 35, 45, 55, 65})
@@ -25,7 +25,7 @@ class FailoverTimeTest {
     var transfer =
         fixture.bank.runTransferWithRetries(NEAR_LEADER, NEAR_ACCOUNT, HOME_ACCOUNT, false);
 
-    assertThat(cluster.measureDuration(transfer)).isLessThan(Duration.ofSeconds(2));
+    assertThat(cluster.measureDuration(transfer)).isLessThan(Duration.ofMillis(1500));
     cluster.await(transfer);
   }
 }

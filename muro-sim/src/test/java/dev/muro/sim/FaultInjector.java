@@ -64,6 +64,7 @@ final class FaultInjector {
       case LOSE_MESSAGES -> {
         cluster.getNetwork().setLossProbability(0.03);
         cluster.getNetwork().setMaxJitter(Duration.ofMillis(60));
+        cluster.getNetwork().setReordering(0.1, Duration.ofMillis(1500));
       }
       case JUMP_CLOCKS -> {
         node.getClock().jumpWallClock(Duration.ofSeconds(random.nextInt(-7200, 7200)));
@@ -82,6 +83,7 @@ final class FaultInjector {
   private void undoFaults() {
     cluster.getNetwork().heal();
     cluster.getNetwork().setLossProbability(0);
+    cluster.getNetwork().setReordering(0, Duration.ZERO);
     cluster.getNetwork().setMaxJitter(Duration.ofNanos(100_000));
     cluster.getSimulation().getNodes().forEach(SimulatedNode::resume);
     cluster.getNodeIds().forEach(cluster::startNode);

@@ -24,6 +24,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** 57P03 is due within 5 s of a statement's start, however many groups it waits for in turn. */
 class RefusalDeadlineTest {
@@ -63,6 +65,51 @@ class RefusalDeadlineTest {
 
     assertThat(cluster.measureDuration(secondRead)).isLessThan(Duration.ofSeconds(5));
     assertThat(cluster.awaitSqlState(secondRead).getCode()).isEqualTo("57P03");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1000, 2400})
+  void separateSnapshotsOfOneStatementShareItsDeadline(int earlierMillis) {
+    cluster.getNetwork().setMessageFilter((_, _, service, _) -> service == Service.RAFT);
+    cluster.runFor(Duration.ofSeconds(2));
+    KvClient client = cluster.getClient(HOME_NEIGHBOR);
+    client.startStatement();
+    // Stands for a lock wait, a shipped query that got no answer, or a lost task.
+    cluster.runFor(Duration.ofMillis(earlierMillis));
+
+    var retry =
+        readAccount(client.beginAdaptiveSnapshot(1), FAR_ACCOUNT)
+            .exceptionallyCompose(_ -> readAccount(client.beginAdaptiveSnapshot(1), HOME_ACCOUNT));
+
+    assertThat(cluster.measureDuration(retry).plusMillis(earlierMillis))
+        .isLessThan(Duration.ofSeconds(5));
+    assertThat(cluster.awaitSqlState(retry).getCode()).isEqualTo("57P03");
+  }
+
+  @Test
+  void longStatementSurvivesAFailoverAtItsDeadline() {
+    cluster.setDetectionDelay(Duration.ofSeconds(2));
+    KvClient client = cluster.getClient(HOME_NEIGHBOR);
+    client.startStatement();
+    cluster.runFor(Duration.ofMillis(3800));
+    cluster.crashNode(HOME_LEADER);
+
+    cluster.await(readAccount(client.beginAdaptiveSnapshot(1), HOME_ACCOUNT));
+  }
+
+  @Test
+  void writeAtACutOffSiteIsRefusedAlthoughTheSitesReplicaDiesMeanwhile() {
+    cluster.getNetwork().partition(KvCluster.listSiteNodes(0));
+    cluster.runFor(Duration.ofSeconds(3));
+    // A commit that reached the replica would get no answer, and so have an unknown outcome.
+    cluster.getNetwork().setMessageFilter((source, _, _, _) -> source.equals(HOME_LEADER));
+    KvTransaction writer = cluster.getClient(HOME_NEIGHBOR).begin(1, null);
+    writer.put(BankKeys.encodeLedgerKey(HOME_ACCOUNT, 1), BankKeys.encodeAmount(0));
+    var commit = writer.commit();
+    cluster.runFor(Duration.ofMillis(50));
+    cluster.crashNode(HOME_LEADER);
+
+    assertThat(cluster.awaitSqlState(commit).getCode()).isEqualTo("57P03");
   }
 
   @Test
@@ -155,6 +202,8 @@ class RefusalDeadlineTest {
     KvTransaction holder = client.begin(1, null);
     Bytes farKey = BankKeys.encodeAccountKey(FAR_ACCOUNT);
     cluster.await(holder.readForUpdate(List.of(new ReadRequest.Get(farKey))));
+    // More than the skew of the two clocks, so that the holder is the older transaction.
+    cluster.runFor(Duration.ofMillis(5));
     KvTransaction writer = cluster.getClient(HOME_LEADER).begin(1, null);
     writer.put(BankKeys.encodeAccountKey(HOME_ACCOUNT), BankKeys.encodeAmount(0));
     writer.put(farKey, BankKeys.encodeAmount(0));

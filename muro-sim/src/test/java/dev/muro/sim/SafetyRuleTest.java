@@ -19,6 +19,7 @@ import dev.muro.net.Service;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.sim.bank.BankKeys;
 import dev.muro.sim.bank.BankWorkload;
+import dev.muro.simenv.SimulatedNetwork;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
@@ -101,6 +102,72 @@ class SafetyRuleTest {
   }
 
   @Test
+  void readOfTheMovedSpansWaitsWhileTheSplitIsInTheLog() {
+    cluster.getSimulation().getNode(HOME_LEADER).setMaxOffloadTime(Duration.ofDays(1));
+    splitHomePair();
+    cluster.runFor(Duration.ofMillis(100));
+
+    var movedRead = bank.readAccount(HOME_LEADER, HOME_ACCOUNT);
+    var otherRead = bank.readAccount(HOME_LEADER, HOME_ACCOUNT + 4);
+    cluster.runFor(Duration.ofMillis(100));
+
+    assertThat(otherRead).isCompleted();
+    assertThat(movedRead).isNotDone();
+  }
+
+  @Test
+  void pollAnswerThatARevocationOvertookRenewsNoLease() {
+    SimulatedNetwork network = cluster.getNetwork();
+    network.setMessageDelay(
+        (source, destination, service, _) ->
+            Duration.ofMillis(
+                service == Service.TXN
+                        && source.equals(QUIET_LEADER)
+                        && destination.equals(HOME_LEADER)
+                    ? 500
+                    : 0));
+    cluster.runFor(Duration.ofNanos(Timeouts.TICK_NANOS).plusMillis(10));
+    network.setReordering(0, Duration.ZERO);
+    network.setMessageFilter(
+        (_, destination, service, _) -> service == Service.RAFT && destination.equals(HOME_LEADER));
+    cluster.await(bank.runTransfer(QUIET_LEADER, QUIET_ACCOUNT, QUIET_ACCOUNT + 1));
+
+    for (int readCount = 0; readCount < 20; readCount++) {
+      cluster.runFor(Duration.ofMillis(40));
+      bank.readAccount(HOME_LEADER, QUIET_ACCOUNT);
+    }
+
+    assertThat(bank.getHistory().getViolations()).isEmpty();
+  }
+
+  @Test
+  void writeAfterARecoveredCommitIsAboveAPrepareTimestampThatNoLiveClockHasSeen() {
+    long now = cluster.await(bank.runTransfer(HOME_LEADER, HOME_ACCOUNT, HOME_ACCOUNT + 1));
+    cluster
+        .getNetwork()
+        .setMessageFilter(
+            (source, _, service, _) -> service == Service.TXN && source.equals(HOME_LEADER));
+    long future = now + Duration.ofHours(1).toNanos();
+    try (KvSnapshot snapshot =
+        cluster.getClient(HOME_LEADER).openSnapshotAt(KvClient.ANY_SCHEMA_VERSION, future)) {
+      cluster.await(snapshot.read(List.of(new ReadRequest.Get(encodeAccountKey(HOME_ACCOUNT)))));
+    }
+    NodeId gateway = KvCluster.getNode(2, 1);
+    KvTransaction first = cluster.getClient(gateway).begin(KvClient.ANY_SCHEMA_VERSION, null);
+    first.put(encodeLedgerKey(HOME_ACCOUNT, 1), Bytes.of(1));
+    first.put(encodeLedgerKey(FAR_ACCOUNT, 1), Bytes.of(1));
+    first.commit();
+    cluster.runFor(Duration.ofMillis(200));
+    cluster.crashNode(gateway);
+    cluster.crashNode(HOME_LEADER);
+
+    KvTransaction second = cluster.getClient(FAR_LEADER).begin(KvClient.ANY_SCHEMA_VERSION, null);
+    second.put(encodeLedgerKey(FAR_ACCOUNT, 1), Bytes.of(2));
+
+    assertThat(cluster.await(second.commit())).isGreaterThan(future);
+  }
+
+  @Test
   void writeAfterAnExpiredReadLeaseIsAboveEveryTimestampThatItsHolderServed() {
     long now = cluster.await(bank.runTransfer(HOME_LEADER, HOME_ACCOUNT, HOME_ACCOUNT + 1));
     // Ahead of physical time, the leader's clock does not pass the lease's bound by itself.
@@ -123,6 +190,8 @@ class SafetyRuleTest {
 
   @Test
   void transactionThatReadALostWriteDoesNotCommitUnderTheNextLeader() {
+    // A gateway that already knew of the partition would not send the commit.
+    cluster.setDetectionDelay(Duration.ofSeconds(2));
     cluster.getNetwork().partition(KvCluster.listSiteNodes(0));
     bank.runTransfer(HOME_NEIGHBOR, HOME_ACCOUNT, HOME_ACCOUNT + 1);
     cluster.runFor(Duration.ofMillis(5));

@@ -183,6 +183,8 @@ class TransactionSemanticsTest {
 
   @Test
   void readOfALostWriteIsNeverConfirmed() {
+    // A gateway that already knew of the partition would not send the commit.
+    cluster.setDetectionDelay(Duration.ofSeconds(2));
     cluster.getNetwork().partition(KvCluster.listSiteNodes(0));
     fixture.bank.runTransfer(HOME_LEADER, HOME_ACCOUNT, HOME_ACCOUNT + 1);
     cluster.runFor(Duration.ofMillis(5));

@@ -11,6 +11,8 @@ public final class SimulatedClock implements Clock {
 
   private final Scheduler scheduler;
   private double rate = 1;
+  private long bootId;
+  private long uptimeOffsetNanos;
   private long baseTrueNanos;
   private long baseMonotonicNanos = 1;
   private long wallOffsetNanos = START_WALL_NANOS;
@@ -22,6 +24,16 @@ public final class SimulatedClock implements Clock {
   @Override
   public long getMonotonicNanos() {
     return baseMonotonicNanos + (long) ((scheduler.getNowNanos() - baseTrueNanos) * rate);
+  }
+
+  @Override
+  public long getBootId() {
+    return bootId;
+  }
+
+  @Override
+  public long getUptimeNanos() {
+    return getMonotonicNanos() + uptimeOffsetNanos;
   }
 
   @Override
@@ -41,7 +53,14 @@ public final class SimulatedClock implements Clock {
     rate = newRate;
   }
 
-  void resetMonotonicOrigin(long monotonicNanos) {
+  /** Gives a new process its own monotonic origin. The uptime continues unless {@code rebooted}. */
+  void startProcess(long monotonicNanos, boolean rebooted) {
+    uptimeOffsetNanos = (rebooted ? 0 : getUptimeNanos()) - monotonicNanos;
+    bootId += rebooted ? 1 : 0;
+    resetMonotonicOrigin(monotonicNanos);
+  }
+
+  private void resetMonotonicOrigin(long monotonicNanos) {
     baseMonotonicNanos = monotonicNanos;
     baseTrueNanos = scheduler.getNowNanos();
   }

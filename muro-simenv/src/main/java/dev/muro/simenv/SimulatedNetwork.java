@@ -21,7 +21,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * The links between nodes. Round trips are 20 ms between sites and 0.2 ms inside one, plus jitter.
- * Messages of one class between two nodes stay in order; any of them can be lost.
+ * Messages of one class between two nodes stay in order unless they are delayed, which stands for a
+ * reconnect or a change of the relay. Any of them can be lost.
  */
 public final class SimulatedNetwork {
   private static final long WIDE_AREA_RTT_NANOS = 20_000_000;
@@ -31,6 +32,12 @@ public final class SimulatedNetwork {
   @FunctionalInterface
   public interface MessageFilter {
     boolean shouldDrop(NodeId source, NodeId destination, Service service, Bytes message);
+  }
+
+  /** Gives messages an extra delay, during which later ones overtake them. */
+  @FunctionalInterface
+  public interface MessageDelay {
+    Duration getDelay(NodeId source, NodeId destination, Service service, Bytes message);
   }
 
   private record Direction(NodeId source, NodeId destination) {}
@@ -51,6 +58,7 @@ public final class SimulatedNetwork {
   private final Map<SitePair, Long> rttNanos = new HashMap<>();
   private final Set<Direction> blockedDirections = new HashSet<>();
   private MessageFilter filter = (_, _, _, _) -> false;
+  private MessageDelay delay = (_, _, _, _) -> Duration.ZERO;
   private long maxJitterNanos = 100_000;
   private double lossProbability;
   private long messageCount;
@@ -79,6 +87,19 @@ public final class SimulatedNetwork {
 
   public void setMessageFilter(MessageFilter messageFilter) {
     filter = messageFilter;
+  }
+
+  public void setMessageDelay(MessageDelay messageDelay) {
+    delay = messageDelay;
+  }
+
+  /** Delays each message with {@code probability} by up to {@code maxDelay}; 0 ends that. */
+  public void setReordering(double probability, Duration maxDelay) {
+    delay =
+        (_, _, _, _) ->
+            probability > 0 && random.nextDouble() < probability
+                ? Duration.ofNanos(random.nextLong(maxDelay.toNanos() + 1))
+                : Duration.ZERO;
   }
 
   /** Drops what {@code source} sends to {@code destination}, in that direction only. */
@@ -175,7 +196,9 @@ public final class SimulatedNetwork {
                   + random.nextLong(maxJitterNanos + 1));
       // A message in flight can reach a later run of the destination, as one in a send queue can.
       scheduler.schedule(
-          connection.lastArrivalNanos - scheduler.getNowNanos(),
+          connection.lastArrivalNanos
+              - scheduler.getNowNanos()
+              + delay.getDelay(node, destination, service, message).toNanos(),
           () -> {
             Endpoint receiver = endpoints.get(destination);
             if (receiver != null && !isBlocked(node, destination)) {

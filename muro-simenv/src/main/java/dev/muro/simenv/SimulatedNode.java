@@ -19,6 +19,7 @@ public final class SimulatedNode {
   private final SimulatedDisk disk;
   private final SimulatedClock clock;
   private @Nullable SimulatedLoop loop;
+  private boolean rebooted = true;
   private long maxOffloadNanos = Duration.ofMillis(2).toNanos();
 
   SimulatedNode(NodeId id, Scheduler scheduler, SimulatedNetwork network, SplittableRandom random) {
@@ -56,7 +57,8 @@ public final class SimulatedNode {
    */
   public <T extends @Nullable Object> T start(BiFunction<Environment, Transport, T> boot) {
     Invariants.check(loop == null, "node %s is already running", id);
-    clock.resetMonotonicOrigin(random.nextLong(1, 1L << 50));
+    clock.startProcess(random.nextLong(1, 1L << 50), rebooted);
+    rebooted = true;
     loop =
         new SimulatedLoop(
             scheduler, clock, () -> random.nextLong(maxOffloadNanos / 20, maxOffloadNanos + 1));
@@ -77,6 +79,12 @@ public final class SimulatedNode {
     loop = null;
     stoppedLoop.stop();
     disk.crashDuring(stoppedLoop::runPendingLogWork);
+  }
+
+  /** Like {@link #crash}, but the machine's uptime continues. */
+  public void killProcess() {
+    rebooted = rebooted && loop == null;
+    crash();
   }
 
   /** Crashes the node and empties its disk. */

@@ -1,5 +1,6 @@
 package dev.muro.txn;
 
+import dev.muro.common.Clock;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
 import dev.muro.common.NodeId;
@@ -27,6 +28,7 @@ import java.util.function.Consumer;
  */
 public final class TxnNode {
   private final NodeServices node;
+  private final Clock clock;
   private final GroupCaller caller;
   private final TxnServer server;
   private final Gateway gateway;
@@ -40,9 +42,10 @@ public final class TxnNode {
       WorkloadObserver observer,
       ValueTransformer transformer) {
     node = new NodeServices(environment, topology, transport);
+    clock = environment.clock();
     caller = new GroupCaller(node);
     CommitResolver resolver = new CommitResolver(caller);
-    server = new TxnServer(node, resolver, transformer);
+    server = new TxnServer(node, environment, resolver, transformer);
     gateway = new Gateway(node, caller, resolver, observer, transformer);
     wallClockSampler = new WallClockSampler(node);
   }
@@ -79,6 +82,8 @@ public final class TxnNode {
       case Request.RevokeReadLease revoke -> reply.accept(server.revokeReadLease(revoke.group()));
       case Request.ProbeTransactions probe -> reply.accept(gateway.answerProbe(probe));
       case Request.GetWallTime _ -> reply.accept(new Response.WallTime(node.getWallNanos()));
+      case Request.GetUptime _ ->
+          reply.accept(new Response.Uptime(clock.getBootId(), clock.getUptimeNanos()));
       case Request.HandOverClock handoff -> server.recordHandoff(handoff.group(), handoff.term());
       case Request.PinVersions pin -> server.pinVersions(source, pin.timestamp());
     }

@@ -23,6 +23,11 @@ public interface Engine {
    */
   PreparedStatement prepare(SourceStatement statement, List<SqlType> declaredParameterTypes);
 
+  /**
+   * Reports that the calling session has received a batch of messages, whose deadline starts now.
+   */
+  default void startBatch() {}
+
   /** Begins a transaction. The session calls it just before the first statement executes. */
   EngineTransaction begin(TransactionOptions options);
 }

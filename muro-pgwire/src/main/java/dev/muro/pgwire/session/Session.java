@@ -2,6 +2,7 @@ package dev.muro.pgwire.session;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.pgwire.engine.Engine;
 import dev.muro.pgwire.protocol.ClientConnection;
 import dev.muro.pgwire.protocol.ConnectionClosedException;
 import dev.muro.pgwire.protocol.FormatCodes;
@@ -24,6 +25,7 @@ public final class Session {
   private static final String UNNAMED = "";
 
   private final StatementCache statementCache;
+  private final Engine engine;
   private final MessageReader reader;
   private final MessageWriter writer;
   private final Batch batch;
@@ -40,6 +42,7 @@ public final class Session {
   public Session(
       SessionServices services, MessageReader reader, MessageWriter writer, Settings settings) {
     this.statementCache = services.statementCache();
+    this.engine = services.engine();
     this.reader = reader;
     this.writer = writer;
     this.batch = new Batch(reader);
@@ -62,6 +65,7 @@ public final class Session {
       while (true) {
         awaitBatch();
         batch.readSteps();
+        engine.startBatch();
         executor.getCancellation().reset();
         runBatch();
       }

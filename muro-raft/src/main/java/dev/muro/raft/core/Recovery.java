@@ -9,6 +9,7 @@ import dev.muro.raft.log.LogPosition;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>Wait until every vote and acknowledgement of the previous process has expired. Whatever
  *       they elected or committed is then stored on the rest of that quorum.
  *   <li>Probe the voters until the replies intersect every such quorum in an intact log: enough
- *       intact voters, or else all voters, since fewer than half of the disks are bad.
+ *       intact voters, or else all voters, since fewer than half of the disks are bad. That holds
+ *       only for the current voters, so in that case the nodes outside the group are asked whether
+ *       it has moved, and any voters that they name must answer too.
  *   <li>Adopt their highest term, and take their highest log position as the <em>floor</em>. The
  *       replica now counts in quorums, and votes only for logs at or above the floor.
  *   <li>Once its own log reaches the floor, the replica is intact and may campaign.
@@ -38,6 +41,7 @@ final class Recovery {
   private final Map<NodeId, RecoveryReply> replies = new LinkedHashMap<>();
   private final Map<NodeId, Long> replyNanos = new LinkedHashMap<>();
 
+  private List<NodeId> newerVoters = List.of();
   private long nextProbeNanos;
 
   /** When the first probe was sent. */
@@ -77,9 +81,15 @@ final class Recovery {
     if (isIntact() || probingSinceNanos == NEVER) {
       return List.of();
     }
-    return findLatestConfiguration().getAllVoters().stream()
-        .filter(voter -> !voter.equals(replica.getSelf()))
+    return listProbedVoters().stream()
         .filter(voter -> isSilent(voter, nowNanos) || lacksReplica(voter))
+        .toList();
+  }
+
+  private List<NodeId> listProbedVoters() {
+    return Stream.concat(findLatestConfiguration().getAllVoters().stream(), newerVoters.stream())
+        .distinct()
+        .filter(voter -> !voter.equals(replica.getSelf()))
         .toList();
   }
 
@@ -103,11 +113,7 @@ final class Recovery {
     }
     nextProbeNanos = nowNanos + Timing.RETRY_NANOS;
     probingSinceNanos = Math.min(probingSinceNanos, nowNanos);
-    for (NodeId voter : findLatestConfiguration().getAllVoters()) {
-      if (!voter.equals(replica.getSelf())) {
-        replica.send(voter, new RecoveryProbe(recoveryId));
-      }
-    }
+    listProbedVoters().forEach(voter -> replica.send(voter, new RecoveryProbe(recoveryId)));
     boolean forced = nowNanos >= forceDueNanos;
     if (forced) {
       forceDueNanos = NEVER;
@@ -190,6 +196,19 @@ final class Recovery {
       }
     }
     int majority = voters.size() / 2 + 1;
-    return allReplied || intactCount + majority > voters.size();
+    return voters.isEmpty()
+        || intactCount + majority > voters.size()
+        || (allReplied && haveNewerVotersReplied(voters));
+  }
+
+  /** Their replies replace an obsolete configuration; see {@link #findLatestConfiguration}. */
+  private boolean haveNewerVotersReplied(List<NodeId> voters) {
+    List<NodeId> found = replica.getContext().findNewerVoters(voters);
+    if (found == null) {
+      return false;
+    }
+    newerVoters = found;
+    return found.stream()
+        .allMatch(voter -> voter.equals(replica.getSelf()) || replies.containsKey(voter));
   }
 }

@@ -2,6 +2,8 @@ package dev.muro.raft.core;
 
 import dev.muro.common.DiskSpace;
 import dev.muro.common.NodeId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What the protocol needs from its host. No method blocks or calls back into the protocol. */
 public interface ReplicaContext {
@@ -25,4 +27,7 @@ public interface ReplicaContext {
 
   /** Starts a snapshot transfer, and runs {@code onFinished} later, whatever its result. */
   void sendSnapshot(NodeId destination, Runnable onFinished);
+
+  /** See {@link dev.muro.raft.StateMachine#findNewerVoters}. */
+  @Nullable List<NodeId> findNewerVoters(List<NodeId> voters);
 }

@@ -8,23 +8,23 @@ public final class Timing {
   /** The resolution of every timeout. */
   public static final long TICK_NANOS = MILLISECONDS.toNanos(20);
 
-  /** Ten heartbeats per lease, so that a few late ones cost nothing. */
+  /** Eight heartbeats per lease, so that a few late ones cost nothing. */
   public static final long HEARTBEAT_NANOS = MILLISECONDS.toNanos(100);
 
   /**
    * How long a vote or an acknowledgement counts, from the send time of its request. This is also
    * the leader lease. A longer one tolerates longer pauses and delays each failover as much.
    */
-  public static final long LEASE_NANOS = MILLISECONDS.toNanos(1000);
+  public static final long LEASE_NANOS = MILLISECONDS.toNanos(800);
 
   /**
    * How long a follower refuses votes after a leader's message, and how long a restarted node waits
    * before it recovers. Exceeds {@link #LEASE_NANOS} even if one clock is 5% fast and one 5% slow.
    */
-  public static final long PROMISE_NANOS = MILLISECONDS.toNanos(1110);
+  public static final long PROMISE_NANOS = MILLISECONDS.toNanos(890);
 
   /** Slightly above {@link #PROMISE_NANOS}, so that the first pre-vote usually succeeds. */
-  static final long ELECTION_TIMEOUT_NANOS = MILLISECONDS.toNanos(1140);
+  static final long ELECTION_TIMEOUT_NANOS = MILLISECONDS.toNanos(910);
 
   /** The random addition to election timeouts. Several round trips make split votes rare. */
   static final long ELECTION_JITTER_NANOS = MILLISECONDS.toNanos(300);
@@ -36,7 +36,7 @@ public final class Timing {
   static final long SUCCESSOR_LEAD_NANOS = MILLISECONDS.toNanos(150);
 
   /** How long a candidate waits for votes, plus jitter. Must stay below {@link #LEASE_NANOS}. */
-  static final long CAMPAIGN_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
+  static final long CAMPAIGN_TIMEOUT_NANOS = MILLISECONDS.toNanos(480);
 
   /** The interval between repeated vote requests, log probes and recovery probes. */
   static final long RETRY_NANOS = MILLISECONDS.toNanos(100);

@@ -459,6 +459,11 @@ final class HostedGroup implements RaftGroup {
     }
 
     @Override
+    public @Nullable List<NodeId> findNewerVoters(List<NodeId> voters) {
+      return stateMachine.findNewerVoters(voters);
+    }
+
+    @Override
     public SendWindow getSendWindow(NodeId destination) {
       return host.getSendWindow(destination);
     }

@@ -137,6 +137,7 @@ final class FaultRun {
       }
       case 10 -> {
         cluster.getNetwork().setLossProbability(random.nextDouble(0.4));
+        cluster.getNetwork().setReordering(random.nextDouble(0.3), Duration.ofMillis(2500));
         cluster.getNetwork().setMaxJitter(Duration.ofMillis(random.nextInt(1, 600)));
         scheduleRepair(this::restoreLinkQuality);
       }
@@ -182,6 +183,7 @@ final class FaultRun {
 
   private void restoreLinkQuality() {
     cluster.getNetwork().setLossProbability(0);
+    cluster.getNetwork().setReordering(0, Duration.ZERO);
     cluster.getNetwork().setMaxJitter(Duration.ofMillis(1));
   }
 

@@ -47,6 +47,7 @@ public final class GossipDirectory implements GroupDirectory {
   private final Rpc<Request, Response> rpc;
   private final List<Consumer<Layout>> listeners = new ArrayList<>();
   private final Set<NodeId> runningRefreshes = new LinkedHashSet<>();
+  private final Set<NodeId> fetchedPeers = new LinkedHashSet<>();
   private volatile Layout layout;
   private boolean notificationScheduled;
   private boolean cacheStale;
@@ -179,6 +180,11 @@ public final class GossipDirectory implements GroupDirectory {
     }
   }
 
+  /** Returns whether this process has merged the routes of {@code peer} at least once. */
+  public boolean hasFetchedFrom(NodeId peer) {
+    return fetchedPeers.contains(peer);
+  }
+
   /** Fetches from {@code nodes} in parallel. The result is the number of them that answered. */
   public CompletableFuture<Integer> fetchFromAll(List<NodeId> nodes) {
     CompletableFuture<Integer> answerCount = CompletableFuture.completedFuture(0);
@@ -195,6 +201,7 @@ public final class GossipDirectory implements GroupDirectory {
             (response, failure) -> {
               if (failure == null) {
                 mergeRoutes(response.routes());
+                fetchedPeers.add(peer);
               }
               return failure == null;
             });

@@ -65,6 +65,7 @@ final class HostedReplica implements Replica, StateMachine {
   private long writtenIndex;
 
   private long durableIndex;
+  private List<NodeId> awaitedWitnesses = List.of();
   private @Nullable RaftGroup raftGroup;
   private @Nullable ReplicaStateMachine stateMachine;
 
@@ -323,6 +324,24 @@ final class HostedReplica implements Replica, StateMachine {
   Runnable captureDurableIndex() {
     long index = writtenIndex;
     return () -> durableIndex = Math.max(durableIndex, index);
+  }
+
+  @Override
+  public @Nullable List<NodeId> findNewerVoters(List<NodeId> voters) {
+    awaitedWitnesses = MoveWitnesses.findAwaited(context, voters);
+    GroupRoute newest = context.directory().findNewestRoute(getGroupId());
+    if (newest == null || !awaitedWitnesses.isEmpty()) {
+      return null;
+    }
+    return newest.descriptor().generation() > descriptor.generation()
+        ? newest.descriptor().voters()
+        : List.of();
+  }
+
+  /** Returns the nodes whose silence blocks the recovery of this replica. */
+  List<NodeId> getAwaitedNodes() {
+    List<NodeId> voters = getRaftGroup().getAwaitedVoters();
+    return voters.isEmpty() && getRaftGroup().isRecovering() ? awaitedWitnesses : voters;
   }
 
   @Override

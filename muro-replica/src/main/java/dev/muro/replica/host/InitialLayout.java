@@ -35,7 +35,7 @@ final class InitialLayout {
   }
 
   /** Returns the first node of each site, then the second of each, and so on. */
-  private static List<NodeId> interleaveSites(ClusterTopology topology) {
+  static List<NodeId> interleaveSites(ClusterTopology topology) {
     List<NodeId> nodes = new ArrayList<>();
     for (int index = 0; nodes.size() < topology.getNodeIds().size(); index++) {
       for (SiteId site : topology.getSites()) {

@@ -199,9 +199,7 @@ public final class ReplicaManager {
     List<BlockedGroup> groups = new ArrayList<>();
     for (HostedReplica replica : replicas.getActiveReplicas()) {
       if (replica.getLeaderHint() == null) {
-        groups.add(
-            new BlockedGroup(
-                replica.getGroupId(), true, replica.getRaftGroup().getAwaitedVoters()));
+        groups.add(new BlockedGroup(replica.getGroupId(), true, replica.getAwaitedNodes()));
       }
     }
     for (GroupDescriptor descriptor : reconciler.getOverdueGroups()) {

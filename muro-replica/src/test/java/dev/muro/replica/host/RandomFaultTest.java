@@ -71,6 +71,7 @@ final class RandomFaultTest {
         calls.forEach(call -> call.cancel(false));
         simulation.getNetwork().heal();
         simulation.getNetwork().setLossProbability(0);
+        simulation.getNetwork().setReordering(0, Duration.ZERO);
         simulation.getNodes().forEach(SimulatedNode::resume);
         cluster.startStoppedNodes();
         // Until the leaders have abandoned the cancelled calls.
@@ -86,6 +87,7 @@ final class RandomFaultTest {
       SimulatedNode badNode = drawNode();
       SimulatedDisk.Snapshot oldDisk = badNode.getDisk().takeSnapshot();
       simulation.getNetwork().setLossProbability(random.nextInt(3) * 0.005);
+      simulation.getNetwork().setReordering(random.nextInt(3) * 0.01, Duration.ofSeconds(2));
       for (int step = 0; step < STEPS_PER_ROUND; step++) {
         startAdminCall();
         simulation.runFor(Duration.ofMillis(random.nextInt(random.nextBoolean() ? 150 : 1500)));

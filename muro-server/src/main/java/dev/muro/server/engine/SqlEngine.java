@@ -61,6 +61,11 @@ public final class SqlEngine implements Engine {
   }
 
   @Override
+  public void startBatch() {
+    services.client().startStatement();
+  }
+
+  @Override
   public EngineTransaction begin(TransactionOptions options) {
     return options.readOnly()
         ? new ReadOnlyTransaction(services, options)

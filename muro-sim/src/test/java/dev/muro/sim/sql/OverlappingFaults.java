@@ -123,6 +123,7 @@ final class OverlappingFaults {
 
   private void degradeNetwork() {
     network.setLossProbability(random.nextDouble(0.1));
+    network.setReordering(random.nextDouble(0.2), Duration.ofMillis(random.nextInt(1, 2500)));
     network.setMaxJitter(Duration.ofMillis(random.nextInt(1, 200)));
   }
 
@@ -139,6 +140,7 @@ final class OverlappingFaults {
   private void removeFaults() {
     network.heal();
     network.setLossProbability(0);
+    network.setReordering(0, Duration.ZERO);
     network.setMaxJitter(Duration.ofMillis(1));
     for (SimulatedNode machine : simulation.getNodes()) {
       machine.resume();

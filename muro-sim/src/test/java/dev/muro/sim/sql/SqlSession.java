@@ -46,6 +46,7 @@ final class SqlSession implements StatementContext {
   }
 
   private Result runWithReplays(boolean readOnly, List<String> statements) {
+    engine.startBatch();
     EngineTransaction transaction = null;
     for (int attempt = 1; ; attempt++) {
       transaction =

@@ -12,6 +12,13 @@ public interface KvClient {
   long ANY_SCHEMA_VERSION = Long.MAX_VALUE;
 
   /**
+   * Starts the deadline for 57P03 of the calling thread's next statement. It covers all
+   * transactions and snapshots that the thread begins from its first call on. Without it, each has
+   * its own.
+   */
+  default void startStatement() {}
+
+  /**
    * Begins a read-write transaction without a trip.
    *
    * @param previousAttempt the failed attempt whose lock priority this one inherits, if any

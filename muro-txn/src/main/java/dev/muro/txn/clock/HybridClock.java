@@ -4,7 +4,6 @@ import dev.muro.common.NodeId;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The source of a node's timestamps: the maximum of physical time and every timestamp observed.
@@ -18,7 +17,7 @@ public final class HybridClock {
   private final int requiredSampleCount;
   private final Map<NodeId, Long> wallOffsets = new LinkedHashMap<>();
   private long medianOffsetNanos;
-  private @Nullable Long neighborOffsetNanos;
+
   private long lastTimestamp = 1;
 
   /** Creates a clock that is purely logical until {@code requiredSampleCount} nodes reported. */
@@ -33,18 +32,6 @@ public final class HybridClock {
     // The lower median: a timestamp that is too high can never be taken back.
     long[] sorted = wallOffsets.values().stream().mapToLong(Long::longValue).sorted().toArray();
     medianOffsetNanos = sorted[(sorted.length - 1) / 2];
-  }
-
-  /** Records the wall clock of another node of this site. It does not feed the timestamps. */
-  public void recordNeighborWallTime(long epochNanos) {
-    neighborOffsetNanos = epochNanos - monotonicNanos.getAsLong();
-  }
-
-  /** Returns the later of physical time and the neighbor's wall clock, or 0 without either. */
-  public long getLatestWallTime() {
-    return Math.max(
-        getPhysicalTime(),
-        neighborOffsetNanos == null ? 0 : monotonicNanos.getAsLong() + neighborOffsetNanos);
   }
 
   /** Returns the estimated wall time in nanoseconds since the epoch, or 0 if it is unknown. */

@@ -32,6 +32,9 @@ public final class Gateway implements KvClient {
   private final GatewayContext context;
   private final ValueTransformer transformer;
 
+  /** Shared with {@link #withoutSampling}. Only the threads of sessions have a value. */
+  private final ThreadLocal<StallBudget> sessionBudgets;
+
   /** Creates a gateway that reports sampled work to {@code observer}. */
   public Gateway(
       NodeServices node,
@@ -42,11 +45,16 @@ public final class Gateway implements KvClient {
     this(
         transformer,
         new GatewayContext(
-            node, caller, resolver, new ActivityRegistry(node), observer, new StallBudget()));
+            node, caller, resolver, new ActivityRegistry(node), observer, new StallBudget()),
+        new ThreadLocal<>());
   }
 
-  private Gateway(ValueTransformer transformer, GatewayContext context) {
+  private Gateway(
+      ValueTransformer transformer,
+      GatewayContext context,
+      ThreadLocal<StallBudget> sessionBudgets) {
     this.transformer = transformer;
+    this.sessionBudgets = sessionBudgets;
     this.context = context;
   }
 
@@ -62,9 +70,19 @@ public final class Gateway implements KvClient {
   }
 
   @Override
+  public void startStatement() {
+    StallBudget budget = sessionBudgets.get();
+    if (budget == null) {
+      budget = new StallBudget();
+      sessionBudgets.set(budget);
+    }
+    budget.startStatement(context.node().getMonotonicNanos());
+  }
+
+  @Override
   public KvTransaction begin(long schemaVersion, @Nullable KvTransaction previousAttempt) {
     return new Transaction(
-        context,
+        createContext(),
         transformer,
         schemaVersion,
         previousAttempt instanceof Transaction previous ? previous : null);
@@ -138,18 +156,21 @@ public final class Gateway implements KvClient {
             context.resolver(),
             context.registry(),
             WorkloadObserver.NONE,
-            new StallBudget()));
+            new StallBudget()),
+        sessionBudgets);
   }
 
   private GatewayContext createContext() {
-    return context.withBudget(new StallBudget());
+    StallBudget budget = sessionBudgets.get();
+    return context.withBudget(budget == null ? new StallBudget() : budget);
   }
 
   private CompletableFuture<KvSnapshot> openSnapshot(
       Function<SnapshotOpener, CompletableFuture<FixedSnapshot>> open) {
+    SnapshotOpener opener = new SnapshotOpener(createContext());
     return context.submit(
         () ->
-            open.apply(new SnapshotOpener(createContext()))
+            open.apply(opener)
                 .<KvSnapshot>thenApply(
                     snapshot -> {
                       // Remote tasks may do all of its reading, so it is pinned from the start.

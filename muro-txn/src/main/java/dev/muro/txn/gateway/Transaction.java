@@ -37,9 +37,7 @@ final class Transaction implements KvTransaction {
       @Nullable Transaction previousAttempt) {
     this.transformer = transformer;
     // The client does not see a replay, so its statement's deadline runs on.
-    this.gateway =
-        gateway.withBudget(
-            previousAttempt == null ? new StallBudget() : previousAttempt.gateway.budget());
+    this.gateway = previousAttempt == null ? gateway : previousAttempt.gateway;
     long priority = previousAttempt == null ? 0 : previousAttempt.session.getPriority();
     session = new LockingSession(this.gateway, schemaVersion, priority);
   }

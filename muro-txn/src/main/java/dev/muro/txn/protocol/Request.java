@@ -165,4 +165,7 @@ public sealed interface Request {
       return part.listRanges();
     }
   }
+
+  /** Asks for the uptime of the node's machine. */
+  record GetUptime() implements Request {}
 }

@@ -119,4 +119,7 @@ public sealed interface Response {
 
   /** No majority of the group has the disk space for the commit. Nothing was appended. */
   record DiskFull() implements Response {}
+
+  /** Answers {@code GetUptime}. Readings with the same {@code bootId} are comparable. */
+  record Uptime(long bootId, long nanos) implements Response {}
 }

@@ -1,5 +1,6 @@
 package dev.muro.txn.routing;
 
+import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.replica.GroupRoute;
 import dev.muro.txn.protocol.KeyRange;
@@ -44,11 +45,17 @@ public final class GroupCaller {
    */
   private static final long SILENT_NANOS = 2 * Timeouts.HOLD_NANOS;
 
+  /** The wait for a group that was just refused. Lock holders that fail in turn add theirs up. */
+  private static final long REPEATED_REFUSAL_NANOS = 100 * Timeouts.MILLISECOND;
+
   private final NodeServices node;
   private final Set<GroupCall> callsInFlight = new LinkedHashSet<>();
 
   /** For each peer, the send time of the first attempt since its last answer. */
   private final Map<NodeId, Long> silentSinceNanos = new HashMap<>();
+
+  /** When each group was last refused for its unreachable majority. */
+  private final Map<GroupId, Long> refusalNanos = new HashMap<>();
 
   private boolean sweepScheduled;
 
@@ -87,6 +94,7 @@ public final class GroupCaller {
   /** Gives up the attempts whose target is unreachable or no longer leads. */
   public void abandonDeadAttempts() {
     long nowNanos = node.getMonotonicNanos();
+    refusalNanos.values().removeIf(nanos -> nowNanos - nanos > Timeouts.ATTEMPT_NANOS);
     for (GroupCall call : List.copyOf(callsInFlight)) {
       call.abandonIfDead(nowNanos);
     }
@@ -174,7 +182,9 @@ public final class GroupCaller {
           chosen,
           request,
           options.trafficClass(),
-          options.attemptNanos(),
+          idempotent
+              ? budget.limitAttemptNanos(sentNanos, options.attemptNanos())
+              : options.attemptNanos(),
           response -> {
             if (response != null) {
               silentSinceNanos.remove(chosen);
@@ -211,7 +221,8 @@ public final class GroupCaller {
       }
       preferredCopy = null;
       GroupRoute route = node.getLayout().findGroupOrSuccessor(request.group());
-      if (route == null) {
+      // A commit that cannot succeed is not sent: a lost answer would turn 57P03 into 40003.
+      if (route == null || (!idempotent && !hasReachableMajority(route))) {
         return null;
       }
       if (!route.leader().equals(knownLeader)) {
@@ -286,13 +297,39 @@ public final class GroupCaller {
     /** Returns whether waiting is pointless until a partition ends or nodes return. */
     private boolean isMajorityUnreachable() {
       GroupRoute route = node.getLayout().findGroupOrSuccessor(request.group());
-      if (route == null
-          || node.getMonotonicNanos() - progressNanos < StallBudget.MIN_TIMEOUT_NANOS) {
+      if (failureCount == 0 || route == null || hasReachableMajority(route)) {
         return false;
       }
+      long nowNanos = node.getMonotonicNanos();
+      long timeoutNanos =
+          refusalNanos.containsKey(request.group())
+              ? REPEATED_REFUSAL_NANOS
+              : StallBudget.MIN_TIMEOUT_NANOS;
+      if (nowNanos - progressNanos < timeoutNanos && !budget.isDeadlineReached(nowNanos)) {
+        return false;
+      }
+      refusalNanos.put(request.group(), nowNanos);
+      return true;
+    }
+
+    private boolean hasReachableMajority(GroupRoute route) {
       List<NodeId> voters = route.descriptor().voters();
-      return failureCount > 0
-          && voters.stream().filter(node::isReachable).count() <= voters.size() / 2;
+      int reachableCount = 0;
+      for (NodeId voter : voters) {
+        reachableCount += node.isReachable(voter) ? 1 : 0;
+      }
+      return reachableCount > voters.size() / 2;
+    }
+
+    /**
+     * Returns whether the statement's deadline ends this call, which is not in an ordinary wait.
+     */
+    private boolean isOverdue() {
+      long nowNanos = node.getMonotonicNanos();
+      return budget.isDeadlineReached(nowNanos)
+          && budget.hasOutlastedFailover(nowNanos)
+          && nowNanos - progressNanos >= DEPOSED_GRACE_NANOS
+          && (nowNanos - heldNanos >= DEPOSED_GRACE_NANOS || !node.reachesAllNodes());
     }
 
     private void recordStall() {
@@ -317,7 +354,10 @@ public final class GroupCaller {
     }
 
     private void retryNow() {
-      if (options.cancelled().getAsBoolean() || hasTimedOut() || isMajorityUnreachable()) {
+      if (options.cancelled().getAsBoolean()
+          || isMajorityUnreachable()
+          || hasTimedOut()
+          || isOverdue()) {
         callback.accept(new Response.Unavailable());
       } else if (!isRoutedHere()) {
         callback.accept(new Response.WrongGroup(List.of()));

@@ -8,8 +8,6 @@ import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.Timeouts;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /** Feeds the hybrid clock with the wall clocks of this node and a few peers across the cluster. */
 public final class WallClockSampler {
@@ -24,9 +22,6 @@ public final class WallClockSampler {
   private final NodeServices node;
   private final List<NodeId> sampledNodes = new ArrayList<>();
 
-  /** The next node of this site, whose clock is available even when the site is cut off. */
-  private final @Nullable NodeId neighbor;
-
   private long tickCount;
 
   /** Chooses peers at equal distances in the node list, and so in different sites. */
@@ -38,11 +33,6 @@ public final class WallClockSampler {
     for (int i = 0; i < count; i++) {
       sampledNodes.add(nodes.get((selfIndex + i * nodes.size() / count) % nodes.size()));
     }
-    List<NodeId> siteNodes = nodes.stream().filter(node::isInSameSite).toList();
-    neighbor =
-        siteNodes.size() == 1
-            ? null
-            : siteNodes.get((siteNodes.indexOf(node.getSelf()) + 1) % siteNodes.size());
   }
 
   /** Samples the clocks if a round is due, or physical time is still unknown. */
@@ -52,14 +42,11 @@ public final class WallClockSampler {
       return;
     }
     for (NodeId peer : sampledNodes) {
-      sampleClock(peer, epochNanos -> clock.recordWallTime(peer, epochNanos));
-    }
-    if (neighbor != null) {
-      sampleClock(neighbor, clock::recordNeighborWallTime);
+      sampleClock(peer);
     }
   }
 
-  private void sampleClock(NodeId peer, LongConsumer listener) {
+  private void sampleClock(NodeId peer) {
     long sentNanos = node.getMonotonicNanos();
     node.sendRequest(
         peer,
@@ -70,7 +57,7 @@ public final class WallClockSampler {
           long roundTripNanos = node.getMonotonicNanos() - sentNanos;
           if (response instanceof Response.WallTime(long epochNanos)
               && roundTripNanos <= TIMEOUT_NANOS) {
-            listener.accept(epochNanos + roundTripNanos / 2);
+            node.getClock().recordWallTime(peer, epochNanos + roundTripNanos / 2);
           }
         });
   }

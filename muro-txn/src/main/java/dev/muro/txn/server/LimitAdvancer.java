@@ -15,9 +15,9 @@ final class LimitAdvancer {
    * How far the ceiling is set ahead of physical time. A new leader starts above the ceiling, so a
    * longer lead means fewer log entries and a longer {@link CeilingWait}.
    */
-  static final long CEILING_LEAD_NANOS = 1600 * Timeouts.MILLISECOND;
+  static final long CEILING_LEAD_NANOS = 1200 * Timeouts.MILLISECOND;
 
-  private static final long MIN_CEILING_LEAD_NANOS = 1100 * Timeouts.MILLISECOND;
+  private static final long MIN_CEILING_LEAD_NANOS = 750 * Timeouts.MILLISECOND;
 
   /** A clock that is ahead of physical time advances by single nanoseconds, so this lasts long. */
   private static final long LOGICAL_LEAD_NANOS = 20 * Timeouts.MILLISECOND;
@@ -125,7 +125,7 @@ final class LimitAdvancer {
             threshold,
             horizon,
             leasesEnabled,
-            copy.createCheckpoint(),
+            copy.getClosedTimestamp(),
             List.copyOf(forgotten)))) {
       return;
     }

@@ -3,7 +3,6 @@ package dev.muro.txn.server;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.routing.NodeServices;
-import dev.muro.txn.state.StaleReadCheckpoint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -11,20 +10,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a replica can serve without its leader: timestamps that are closed, proofs of their age, and
- * a read lease. All of it comes from polls. After a restart, the last {@link StaleReadCheckpoint}
- * in the log stands in until the first poll is answered.
+ * a read lease. All of it comes from polls. After a restart, the closed timestamp in the log and a
+ * sample from the {@link FreshnessArchive} stand in until the first poll is answered.
  */
 final class LocalCopy {
   private static final int MAX_SAMPLE_COUNT = 64;
 
   /**
-   * A checkpoint proves the age of timestamps this far back, so that groups whose last checkpoints
-   * are a few seconds apart still share a timestamp.
+   * A saved sample is this much older than the newest, so that groups whose logged closed
+   * timestamps are a few seconds apart still share a timestamp.
    */
-  private static final long CHECKPOINT_RANGE_NANOS = 5000 * Timeouts.MILLISECOND;
+  private static final long SAVED_SAMPLE_AGE_NANOS = 5000 * Timeouts.MILLISECOND;
 
   /** Every commit acknowledged before {@code sentNanos} has a timestamp up to {@code timestamp}. */
-  private record FreshnessSample(long sentNanos, long timestamp) {}
+  record FreshnessSample(long sentNanos, long timestamp) {}
 
   /** A poll's answer that becomes a sample when its index is applied and its prepares resolved. */
   private record PendingSample(long sentNanos, long index) {}
@@ -108,25 +107,26 @@ final class LocalCopy {
   }
 
   long getClosedTimestamp() {
-    return Math.max(closedTimestamp, group.getLimits().checkpoint().closedTimestamp());
+    return Math.max(closedTimestamp, group.getLimits().closedTimestamp());
   }
 
-  /** Returns what the polls have proven, for the log. */
-  StaleReadCheckpoint createCheckpoint() {
-    long nowNanos = node.getMonotonicNanos();
-    long physicalNanos = node.getClock().getPhysicalTime();
-    if (samples.isEmpty() || physicalNanos == 0) {
-      return StaleReadCheckpoint.NONE;
-    }
-    FreshnessSample chosen = samples.getFirst();
+  /** Returns the sample that is most useful after a restart, or null if there is none. */
+  @Nullable FreshnessSample chooseSampleToSave() {
+    FreshnessSample chosen = samples.isEmpty() ? null : samples.getFirst();
     for (FreshnessSample sample : samples) {
-      if (nowNanos - sample.sentNanos() >= CHECKPOINT_RANGE_NANOS
-          && sample.timestamp() <= closedTimestamp) {
+      if (samples.getLast().sentNanos() - sample.sentNanos() >= SAVED_SAMPLE_AGE_NANOS
+          && sample.timestamp() <= group.getLimits().closedTimestamp()) {
         chosen = sample;
       }
     }
-    return new StaleReadCheckpoint(
-        closedTimestamp, chosen.timestamp(), physicalNanos - getAgeNanos(chosen));
+    return chosen;
+  }
+
+  /** Adds a sample of the previous process, unless polls have given newer ones. */
+  void restoreSample(FreshnessSample sample) {
+    if (samples.isEmpty()) {
+      samples.add(sample);
+    }
   }
 
   /** Marks the replica as closed: the store may no longer hold its keys. */
@@ -155,7 +155,7 @@ final class LocalCopy {
 
   /** Returns whether {@code timestamp} has every commit that is older than the given staleness. */
   boolean isWithinStaleness(long timestamp, long maxStalenessNanos) {
-    return listSamples().stream()
+    return samples.stream()
         .anyMatch(
             sample -> sample.timestamp() <= timestamp && getAgeNanos(sample) <= maxStalenessNanos);
   }
@@ -164,7 +164,7 @@ final class LocalCopy {
   Response.@Nullable StaleBounds findStaleBounds(long maxStalenessNanos) {
     long closed = getClosedTimestamp();
     List<FreshnessSample> usable =
-        listSamples().stream()
+        samples.stream()
             .filter(sample -> sample.timestamp() <= closed)
             .filter(sample -> getAgeNanos(sample) <= maxStalenessNanos)
             .toList();
@@ -175,25 +175,6 @@ final class LocalCopy {
     return lowest > closed
         ? null
         : new Response.StaleBounds(lowest, closed, getAgeNanos(usable.getLast()));
-  }
-
-  /**
-   * Without a poll in this process, only wall clocks can date the checkpoint. The latest of them
-   * decides, so one right clock in the site keeps the bound. An age below zero is unknown.
-   */
-  private List<FreshnessSample> listSamples() {
-    StaleReadCheckpoint checkpoint = group.getLimits().checkpoint();
-    if (!samples.isEmpty() || checkpoint.physicalNanos() == 0) {
-      return samples;
-    }
-    long ageNanos =
-        Math.max(node.getWallNanos(), node.getClock().getLatestWallTime())
-            - checkpoint.physicalNanos();
-    return ageNanos < 0
-        ? List.of()
-        : List.of(
-            new FreshnessSample(
-                node.getMonotonicNanos() - ageNanos, checkpoint.completeTimestamp()));
   }
 
   private long getAgeNanos(FreshnessSample sample) {

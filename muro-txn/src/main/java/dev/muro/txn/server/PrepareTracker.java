@@ -35,13 +35,13 @@ final class PrepareTracker {
   private static final long WOUND_DELAY_NANOS = 250 * Timeouts.MILLISECOND;
 
   /** A holder that is silent for this long is checked with its gateway. */
-  private static final long PROBE_AFTER_NANOS = 700 * Timeouts.MILLISECOND;
+  private static final long PROBE_AFTER_NANOS = 450 * Timeouts.MILLISECOND;
 
   /**
    * Frees a lost gateway's locks by the time its groups have new leaders. A gateway that is only
    * slow loses little, since its commit takes the locks again.
    */
-  private static final long PROBE_TIMEOUT_NANOS = 500 * Timeouts.MILLISECOND;
+  private static final long PROBE_TIMEOUT_NANOS = 400 * Timeouts.MILLISECOND;
 
   /** A retained outcome that the gateway has not cleared in this time is resolved again. */
   private static final long RETAINED_SWEEP_NANOS = 5000 * Timeouts.MILLISECOND;

@@ -2,6 +2,7 @@ package dev.muro.txn.server;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.muro.common.Environment;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.replica.GroupRoute;
@@ -25,15 +26,21 @@ public final class TxnServer implements ReplicaStateMachine.Factory {
   private final CommitResolver resolver;
   private final ValueTransformer transformer;
   private final RetentionTracker retention;
+  private final FreshnessArchive freshnessArchive;
   private final ClockHandoffs handoffs = new ClockHandoffs();
   private final Map<GroupId, GroupServer> servers = new LinkedHashMap<>();
 
   /** Creates a server without replicas. */
-  public TxnServer(NodeServices node, CommitResolver resolver, ValueTransformer transformer) {
+  public TxnServer(
+      NodeServices node,
+      Environment environment,
+      CommitResolver resolver,
+      ValueTransformer transformer) {
     this.transformer = transformer;
     this.node = node;
     this.resolver = resolver;
     retention = new RetentionTracker(node);
+    freshnessArchive = new FreshnessArchive(node, environment, servers);
   }
 
   /** Starts version collection. */
@@ -121,6 +128,7 @@ public final class TxnServer implements ReplicaStateMachine.Factory {
   /** Runs the periodic work of all replicas, so that their entries and polls share messages. */
   public void runTick() {
     retention.runTick();
+    freshnessArchive.runTick();
     Map<NodeId, Map<GroupId, Consumer<Response.Closed>>> pollsByLeader = new LinkedHashMap<>();
     for (GroupServer server : List.copyOf(servers.values())) {
       Leader leader = server.getLeader();

@@ -48,7 +48,7 @@ public sealed interface Command {
       long collectionThreshold,
       long outcomeHorizon,
       boolean readLeasesEnabled,
-      StaleReadCheckpoint checkpoint,
+      long closedTimestamp,
       List<CommitId> forgotten)
       implements Command {}
 

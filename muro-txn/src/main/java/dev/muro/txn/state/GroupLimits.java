@@ -9,6 +9,7 @@ package dev.muro.txn.state;
  * @param collectionThreshold reads below it are rejected, since their versions may be collected
  * @param outcomeHorizon commits that started below it are rejected, and their records deleted
  * @param readLeasesEnabled whether a new leader must wait out its predecessors' read leases
+ * @param closedTimestamp every write at or below it is applied; a restarted replica serves up to it
  */
 public record GroupLimits(
     long lastCommitTimestamp,
@@ -17,9 +18,8 @@ public record GroupLimits(
     long outcomeHorizon,
     long minimumSchemaVersion,
     boolean readLeasesEnabled,
-    StaleReadCheckpoint checkpoint) {
-  static final GroupLimits INITIAL =
-      new GroupLimits(0, 1, 0, 0, Long.MIN_VALUE, false, StaleReadCheckpoint.NONE);
+    long closedTimestamp) {
+  static final GroupLimits INITIAL = new GroupLimits(0, 1, 0, 0, Long.MIN_VALUE, false, 0);
 
   GroupLimits raiseTimestamps(long commitTimestamp, long newCeiling) {
     return new GroupLimits(
@@ -29,7 +29,7 @@ public record GroupLimits(
         outcomeHorizon,
         minimumSchemaVersion,
         readLeasesEnabled,
-        checkpoint);
+        closedTimestamp);
   }
 
   GroupLimits raiseSchemaVersion(long schemaVersion) {
@@ -40,7 +40,7 @@ public record GroupLimits(
         outcomeHorizon,
         Math.max(minimumSchemaVersion, schemaVersion),
         readLeasesEnabled,
-        checkpoint);
+        closedTimestamp);
   }
 
   /**
@@ -55,7 +55,7 @@ public record GroupLimits(
         Math.max(outcomeHorizon, source.outcomeHorizon),
         Math.max(minimumSchemaVersion, source.minimumSchemaVersion),
         readLeasesEnabled,
-        checkpoint.raiseCompleteTimestamp(source.lastCommitTimestamp));
+        closedTimestamp);
   }
 
   GroupLimits applyAdvance(Command.Advance advance) {
@@ -66,6 +66,6 @@ public record GroupLimits(
         Math.max(outcomeHorizon, advance.outcomeHorizon()),
         minimumSchemaVersion,
         advance.readLeasesEnabled(),
-        checkpoint.chooseNewer(advance.checkpoint()));
+        Math.max(closedTimestamp, advance.closedTimestamp()));
   }
 }

@@ -195,9 +195,7 @@ public final class GroupState {
    * and the moved spans have no unresolved prepare or read lease.
    */
   public void seedSplit(GroupId newGroupId, WriteBatch batch) {
-    GroupLimits inherited =
-        limits.applyAdvance(
-            new Command.Advance(0, 0, 0, false, StaleReadCheckpoint.NONE, List.of()));
+    GroupLimits inherited = limits.applyAdvance(new Command.Advance(0, 0, 0, false, 0, List.of()));
     batch.put(encodeSectionKey(newGroupId, LIMITS), LIMITS_CODEC.encode(inherited));
   }
 
