@@ -1,6 +1,7 @@
 package dev.muro.allocator;
 
 import dev.muro.allocator.moves.MoveStore;
+import dev.muro.allocator.search.NodeResources;
 import dev.muro.catalog.Catalog;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.replica.GroupDirectory;
@@ -10,6 +11,11 @@ import java.util.function.Supplier;
  * The parts of a node that the allocator acts through.
  *
  * @param catalog the cached catalog; called on the node loop, so it must not block
+ * @param resources this node's cores and free disk space; likewise
  */
 public record AllocatorDependencies(
-    GroupDirectory directory, GroupAdmin admin, MoveStore moveStore, Supplier<Catalog> catalog) {}
+    GroupDirectory directory,
+    GroupAdmin admin,
+    MoveStore moveStore,
+    Supplier<Catalog> catalog,
+    Supplier<NodeResources> resources) {}

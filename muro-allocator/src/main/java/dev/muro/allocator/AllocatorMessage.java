@@ -1,9 +1,11 @@
 package dev.muro.allocator;
 
+import dev.muro.allocator.search.NodeResources;
 import dev.muro.allocator.workload.OperationSample;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import java.util.List;
+import java.util.Map;
 
 /** The allocator's one-way messages. All are periodic, so none is retried. */
 sealed interface AllocatorMessage {
@@ -11,7 +13,11 @@ sealed interface AllocatorMessage {
   record LedGroup(GroupId groupId, long generation, NodeId leader, long sizeBytes) {}
 
   /** From every node to its site's agent. It also shows that the node is alive. */
-  record NodeReport(List<OperationSample> samples, List<LedGroup> groups, int roundTripsHash)
+  record NodeReport(
+      List<OperationSample> samples,
+      List<LedGroup> groups,
+      NodeResources resources,
+      int roundTripsHash)
       implements AllocatorMessage {}
 
   /**
@@ -22,7 +28,7 @@ sealed interface AllocatorMessage {
   record SiteReport(
       List<OperationSample> samples,
       List<LedGroup> groups,
-      List<NodeId> liveNodes,
+      Map<NodeId, NodeResources> liveNodes,
       List<Integer> roundTripMicros,
       int roundTripsHash)
       implements AllocatorMessage {}

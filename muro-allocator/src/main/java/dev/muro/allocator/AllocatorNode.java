@@ -107,7 +107,8 @@ public final class AllocatorNode {
             .toList();
     sendMessage(
         SiteAgent.findAgent(topology, self, transport.getLinkStatistics()),
-        new NodeReport(sampler.drain(), groups, roundTrips.hashCode()));
+        new NodeReport(
+            sampler.drain(), groups, dependencies.resources().get(), roundTrips.hashCode()));
     boolean leadsSystemGroup =
         groups.stream().anyMatch(group -> group.groupId().equals(GroupDescriptor.SYSTEM_GROUP));
     if (leadsSystemGroup) {

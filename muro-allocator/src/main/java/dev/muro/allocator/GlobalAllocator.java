@@ -7,8 +7,11 @@ import dev.muro.allocator.search.AllocationSearch;
 import dev.muro.allocator.search.Assignment;
 import dev.muro.allocator.search.ClusterState;
 import dev.muro.allocator.search.GroupState;
+import dev.muro.allocator.search.NodeResources;
+import dev.muro.allocator.workload.HintMissFilter;
 import dev.muro.allocator.workload.SampleWindow;
 import dev.muro.allocator.workload.Workload;
+import dev.muro.catalog.IndexDescriptor;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
 import dev.muro.common.GroupId;
@@ -57,6 +60,8 @@ final class GlobalAllocator {
   private final SampleWindow window = new SampleWindow();
   private final Map<GroupId, LedGroup> reportedGroups = new HashMap<>();
   private final Map<NodeId, Double> lastReportSeconds = new HashMap<>();
+  private final Map<NodeId, NodeResources> resources = new HashMap<>();
+  private final HintMissFilter hintMisses = new HintMissFilter();
   private final double startSeconds;
 
   /** While true, a background thread owns {@link #search}. */
@@ -76,14 +81,22 @@ final class GlobalAllocator {
     this.lastSuspectNodes = Set.copyOf(topology.getNodeIds());
     this.executor =
         new MoveExecutor(
-            environment, dependencies.directory(), dependencies.admin(), dependencies.moveStore());
+            environment,
+            topology,
+            dependencies.directory(),
+            dependencies.admin(),
+            dependencies.moveStore());
     executor.start();
   }
 
   void addReport(SiteId origin, SiteReport report) {
     double nowSeconds = getNowSeconds();
-    window.add(origin, report.samples(), nowSeconds);
-    report.liveNodes().forEach(node -> lastReportSeconds.put(node, nowSeconds));
+    window.add(
+        origin,
+        hintMisses.filterSamples(origin, report.samples(), listHintedKeySpaces(), nowSeconds),
+        nowSeconds);
+    resources.putAll(report.liveNodes());
+    report.liveNodes().keySet().forEach(node -> lastReportSeconds.put(node, nowSeconds));
     report.groups().forEach(group -> reportedGroups.put(group.groupId(), group));
   }
 
@@ -105,7 +118,8 @@ final class GlobalAllocator {
             listCurrentGroups(suspectNodes),
             executor.getPendingActions(),
             suspectNodes,
-            findSilentNodes(DEAD_AFTER_SECONDS, startSeconds));
+            findSilentNodes(DEAD_AFTER_SECONDS, startSeconds),
+            Map.copyOf(resources));
     Workload workload = window.getWorkload(nowSeconds);
     searching = true;
     environment
@@ -131,6 +145,14 @@ final class GlobalAllocator {
   /** Starts no further steps. Steps in progress finish, and the successor resumes the moves. */
   void stop() {
     executor.stop();
+  }
+
+  private Set<Integer> listHintedKeySpaces() {
+    return dependencies.catalog().get().tables().values().stream()
+        .flatMap(table -> table.indexes().stream())
+        .filter(index -> index.kind() == IndexDescriptor.Kind.GLOBAL && index.unique())
+        .map(IndexDescriptor::keySpaceId)
+        .collect(Collectors.toSet());
   }
 
   /** Returns the groups on which the directory and a responsive leader's report agree. */

@@ -3,6 +3,7 @@ package dev.muro.allocator;
 import dev.muro.allocator.AllocatorMessage.LedGroup;
 import dev.muro.allocator.AllocatorMessage.NodeReport;
 import dev.muro.allocator.AllocatorMessage.SiteReport;
+import dev.muro.allocator.search.NodeResources;
 import dev.muro.allocator.workload.SampleReservoir;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.NodeId;
@@ -22,6 +23,7 @@ final class SiteAgent {
   private final ClusterTopology topology;
   private final SampleReservoir reservoir;
   private final Map<NodeId, List<LedGroup>> groupsByNode = new LinkedHashMap<>();
+  private final Map<NodeId, NodeResources> resourcesByNode = new LinkedHashMap<>();
 
   SiteAgent(ClusterTopology topology, SampleReservoir reservoir) {
     this.topology = topology;
@@ -41,6 +43,7 @@ final class SiteAgent {
   void addReport(NodeId source, NodeReport report) {
     report.samples().forEach(reservoir::add);
     groupsByNode.put(source, report.groups());
+    resourcesByNode.put(source, report.resources());
   }
 
   /** Returns what has arrived since the last call, if any node has reported to this agent. */
@@ -52,10 +55,11 @@ final class SiteAgent {
         new SiteReport(
             reservoir.drain(),
             groupsByNode.values().stream().flatMap(List::stream).toList(),
-            List.copyOf(groupsByNode.keySet()),
+            new LinkedHashMap<>(resourcesByNode),
             computeRoundTripMicros(links),
             roundTripsHash);
     groupsByNode.clear();
+    resourcesByNode.clear();
     return Optional.of(report);
   }
 

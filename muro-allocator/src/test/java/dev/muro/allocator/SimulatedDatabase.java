@@ -2,6 +2,7 @@ package dev.muro.allocator;
 
 import dev.muro.allocator.moves.KvMoveStore;
 import dev.muro.allocator.moves.MoveStore;
+import dev.muro.allocator.search.NodeResources;
 import dev.muro.catalog.Catalog;
 import dev.muro.common.Bytes;
 import dev.muro.common.ClusterTopology;
@@ -74,7 +75,11 @@ final class SimulatedDatabase {
     MoveStore moves = new KvMoveStore(transactions.getClient(), MOVE_KEY_PREFIX);
     allocator.start(
         new AllocatorDependencies(
-            replicas.getDirectory(), replicas.getAdmin(), moves, () -> catalog));
+            replicas.getDirectory(),
+            replicas.getAdmin(),
+            moves,
+            () -> catalog,
+            () -> NodeResources.DEFAULT));
     return new Node(replicas, transactions.getClient(), allocator, moves);
   }
 }

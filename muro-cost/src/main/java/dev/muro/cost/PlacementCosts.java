@@ -165,4 +165,40 @@ public record PlacementCosts(CostModel model) {
     }
     return total;
   }
+
+  /**
+   * Returns the cores that the leader of {@code placement} spends on {@code demands}. The sender's
+   * half of each message is the gateway's or the follower's.
+   */
+  public double estimateLeaderCores(Placement placement, Collection<Demand> demands) {
+    UnitCosts units = model.units();
+    double commitsPerSecond = demands.stream().mapToDouble(Demand::commitsPerSecond).sum();
+    double leaseAvailability = estimateLeaseAvailability(placement, commitsPerSecond);
+    int copyCount = placement.copies().size();
+    double cores = 0;
+    for (Demand demand : demands) {
+      double leasedFraction =
+          placement.readLeaseSites().contains(demand.origin()) ? leaseAvailability : 0;
+      double reads =
+          demand.snapshotReadsPerSecond() * (1 - leasedFraction) + demand.lockingReadsPerSecond();
+      double bytes = demand.readBytesPerSecond() + demand.writeBytesPerSecond() * copyCount;
+      cores +=
+          reads * (units.seekSeconds() + units.messageSeconds())
+              + demand.commitsPerSecond()
+                  * (units.applyWriteSeconds() + copyCount * units.messageSeconds())
+              + bytes * units.byteSeconds() / 2;
+    }
+    return cores;
+  }
+
+  /** Returns the cores that one follower spends on the commits of {@code demands}. */
+  public double estimateFollowerCores(Collection<Demand> demands) {
+    UnitCosts units = model.units();
+    return demands.stream()
+        .mapToDouble(
+            demand ->
+                demand.commitsPerSecond() * (units.applyWriteSeconds() + units.messageSeconds())
+                    + demand.writeBytesPerSecond() * units.byteSeconds() / 2)
+        .sum();
+  }
 }

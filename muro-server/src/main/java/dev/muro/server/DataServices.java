@@ -4,6 +4,7 @@ import dev.muro.allocator.AllocatorDependencies;
 import dev.muro.allocator.AllocatorNode;
 import dev.muro.allocator.moves.KvMoveStore;
 import dev.muro.allocator.moves.MoveStore;
+import dev.muro.allocator.search.NodeResources;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
 import dev.muro.net.Transport;
@@ -15,6 +16,7 @@ import dev.muro.storage.Store;
 import dev.muro.table.RowTransformer;
 import dev.muro.txn.TxnNode;
 import dev.muro.txn.api.KvClient;
+import java.util.function.Supplier;
 
 /** The services that run on the node loop: replication, transactions and allocation. */
 public record DataServices(
@@ -30,7 +32,8 @@ public record DataServices(
       ClusterTopology topology,
       Transport transport,
       Store store,
-      CatalogCache catalog) {
+      CatalogCache catalog,
+      Supplier<NodeResources> resources) {
     ReplicaManager replicas = new ReplicaManager(environment, topology, transport, store);
     AllocatorNode allocator = new AllocatorNode(environment, topology, transport);
     TxnNode transactions =
@@ -41,7 +44,7 @@ public record DataServices(
     MoveStore moves = new KvMoveStore(transactions.getClient(), SystemKeys.MOVE_PREFIX);
     allocator.start(
         new AllocatorDependencies(
-            replicas.getDirectory(), replicas.getAdmin(), moves, catalog::getCatalog));
+            replicas.getDirectory(), replicas.getAdmin(), moves, catalog::getCatalog, resources));
     return new DataServices(
         replicas,
         transactions.getClient(),

@@ -1,6 +1,7 @@
 package dev.muro.server;
 
 import dev.muro.allocator.FragmentView;
+import dev.muro.allocator.search.NodeResources;
 import dev.muro.catalog.Catalog;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
@@ -148,7 +149,10 @@ public final class MuroNode implements AutoCloseable {
     DataServices data =
         Futures.await(
             CompletableFuture.supplyAsync(
-                () -> DataServices.start(environment, topology, transport, store, catalog), loop));
+                () ->
+                    DataServices.start(
+                        environment, topology, transport, store, catalog, this::measureResources),
+                loop));
     resources.push(() -> CompletableFuture.runAsync(data.replicas()::stop, loop).join());
     resources.push(background::shutdownNow);
     admin = data.replicas().getAdmin();
@@ -220,6 +224,12 @@ public final class MuroNode implements AutoCloseable {
             statements,
             hints,
             views.listViews()));
+  }
+
+  private NodeResources measureResources() {
+    return new NodeResources(
+        Runtime.getRuntime().availableProcessors(),
+        directory.getStoreDirectory().toFile().getUsableSpace());
   }
 
   private void scheduleRefresh(String subject, Runnable refresh) {

@@ -2,6 +2,7 @@ package dev.muro.allocator.moves;
 
 import dev.muro.allocator.search.Action;
 import dev.muro.allocator.search.Decision;
+import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
 import dev.muro.common.Futures;
 import dev.muro.common.GroupId;
@@ -42,6 +43,7 @@ public final class MoveExecutor {
   private static final int MAX_REASSIGN_STEP_COUNT = 16;
 
   private final Environment environment;
+  private final ClusterTopology topology;
   private final GroupDirectory directory;
   private final GroupAdmin admin;
   private final MoveStore store;
@@ -57,8 +59,13 @@ public final class MoveExecutor {
 
   /** Creates an executor, which accepts moves once {@link #start} has made it ready. */
   public MoveExecutor(
-      Environment environment, GroupDirectory directory, GroupAdmin admin, MoveStore store) {
+      Environment environment,
+      ClusterTopology topology,
+      GroupDirectory directory,
+      GroupAdmin admin,
+      MoveStore store) {
     this.environment = environment;
+    this.topology = topology;
     this.directory = directory;
     this.admin = admin;
     this.store = store;
@@ -133,7 +140,7 @@ public final class MoveExecutor {
       handleStepFailure(move, stepCount, failedStepCount, "the group is not in the directory");
       return;
     }
-    MoveStep step = MoveStep.findNext(action, group);
+    MoveStep step = MoveStep.findNext(action, group, topology);
     int partCount = action instanceof Action.Split split ? split.parts().size() : 0;
     if (step instanceof MoveStep.Done) {
       finishMove(move, MoveRecord.State.DONE, "");

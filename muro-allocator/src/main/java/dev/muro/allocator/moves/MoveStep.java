@@ -2,11 +2,14 @@ package dev.muro.allocator.moves;
 
 import dev.muro.allocator.search.Action;
 import dev.muro.allocator.search.Assignment;
+import dev.muro.common.ClusterTopology;
 import dev.muro.common.NodeId;
+import dev.muro.common.SiteId;
 import dev.muro.common.Span;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupRoute;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 
@@ -26,10 +29,10 @@ sealed interface MoveStep {
   record Done() implements MoveStep {}
 
   /** Returns the step that brings {@code group} closer to the result of {@code action}. */
-  static MoveStep findNext(Action action, GroupRoute group) {
+  static MoveStep findNext(Action action, GroupRoute group, ClusterTopology topology) {
     return switch (action) {
       case Action.Split(List<List<Span>> parts) -> findSplitStep(parts, group.descriptor());
-      case Action.Reassign(Assignment target) -> findReassignStep(target, group);
+      case Action.Reassign(Assignment target) -> findReassignStep(target, group, topology);
     };
   }
 
@@ -46,7 +49,8 @@ sealed interface MoveStep {
    * The leader moves first, after at most one copy, because it brings most of the gain. The other
    * copies then come from the new leader, which is near them.
    */
-  private static MoveStep findReassignStep(Assignment target, GroupRoute group) {
+  private static MoveStep findReassignStep(
+      Assignment target, GroupRoute group, ClusterTopology topology) {
     List<NodeId> voters = group.descriptor().voters();
     List<NodeId> holders = group.descriptor().readLeaseHolders();
     if (!target.readLeaseHolders().containsAll(holders)) {
@@ -54,12 +58,16 @@ sealed interface MoveStep {
           holders.stream().filter(target.readLeaseHolders()::contains).toList());
     }
     if (!voters.contains(target.leader())) {
+      SiteId site = topology.getSiteOf(target.leader());
       List<NodeId> interimVoters = new ArrayList<>(voters);
+      // The site rule allows a second copy in a site only in exchange for the first.
       voters.stream()
-          .filter(voter -> !target.voters().contains(voter) && !voter.equals(group.leader()))
-          .findFirst()
+          .filter(voter -> !target.voters().contains(voter))
+          .filter(voter -> !voter.equals(group.leader()) || topology.getSiteOf(voter).equals(site))
+          .min(Comparator.comparing(voter -> !topology.getSiteOf(voter).equals(site)))
           .ifPresent(interimVoters::remove);
-      interimVoters.add(target.leader());
+      // The first voter takes over from a leader that is removed.
+      interimVoters.addFirst(target.leader());
       return new ChangeReplicas(interimVoters);
     }
     if (!group.leader().equals(target.leader())) {

@@ -1,10 +1,7 @@
 package dev.muro.allocator.search;
 
 import dev.muro.allocator.workload.Workload;
-import dev.muro.common.GroupId;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * The allocator's decision procedure. Call {@link #decide} every few seconds, from one thread at a
@@ -14,7 +11,7 @@ public final class AllocationSearch {
   /** A longer gap between rounds is not evidence that an opportunity lasted. */
   private static final double MAX_ELAPSED_SECONDS = 10;
 
-  private final Map<GroupId, MoveHistory> histories = new HashMap<>();
+  private final MoveHistories histories = new MoveHistories();
   private double lastRoundSeconds;
 
   /** Runs one round at the monotonic time {@code nowSeconds}; at most one decision per group. */
@@ -26,7 +23,6 @@ public final class AllocationSearch {
 
   /** Returns whether the last round saw a gain that it has not acted on, or a recent outage. */
   public boolean expectsDecision() {
-    return histories.values().stream()
-        .anyMatch(history -> history.hasOpportunity() || history.hasRecentOutage());
+    return histories.expectsDecision();
   }
 }

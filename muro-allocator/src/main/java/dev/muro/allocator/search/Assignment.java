@@ -5,6 +5,7 @@ import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
 import dev.muro.cost.Placement;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** The nodes that hold a group: a {@link Placement} resolved from sites to nodes. */
 public record Assignment(NodeId leader, List<NodeId> voters, List<NodeId> readLeaseHolders) {
@@ -14,5 +15,14 @@ public record Assignment(NodeId leader, List<NodeId> voters, List<NodeId> readLe
     List<SiteId> leaseSites =
         readLeaseHolders.stream().filter(voters::contains).map(topology::getSiteOf).toList();
     return new Placement(topology.getSiteOf(leader), copies, leaseSites);
+  }
+
+  /** Returns this assignment with {@code replacement} in all roles of {@code node}. */
+  public Assignment replaceNode(NodeId node, NodeId replacement) {
+    UnaryOperator<NodeId> replace = other -> other.equals(node) ? replacement : other;
+    return new Assignment(
+        replace.apply(leader),
+        voters.stream().map(replace).toList(),
+        readLeaseHolders.stream().map(replace).toList());
   }
 }

@@ -29,7 +29,17 @@ public record ClusterState(
     List<GroupState> groups,
     Map<GroupId, Action> pendingMoves,
     Set<NodeId> suspectNodes,
-    Set<NodeId> deadNodes) {
+    Set<NodeId> deadNodes,
+    Map<NodeId, NodeResources> resources) {
+
+  NodeResources getResources(NodeId node) {
+    return resources.getOrDefault(node, NodeResources.DEFAULT);
+  }
+
+  /** Returns the nodes of {@code site} that are not suspect. */
+  List<NodeId> listResponsiveNodes(SiteId site) {
+    return topology.getNodesOf(site).stream().filter(node -> !suspectNodes.contains(node)).toList();
+  }
 
   /** Returns whether any node of {@code site} is responsive. */
   boolean isAvailable(SiteId site) {

@@ -16,11 +16,12 @@ public record Decision(
     READ_LEASES,
     LEADER,
     REPLICAS,
-    REPAIR;
+    REPAIR,
+    REBALANCE;
 
     /** Returns whether moves of this kind can copy data between nodes. */
     public boolean copiesData() {
-      return this == REPLICAS || this == REPAIR;
+      return this == REPLICAS || this == REPAIR || this == REBALANCE;
     }
   }
 }

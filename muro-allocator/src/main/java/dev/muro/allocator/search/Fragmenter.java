@@ -1,7 +1,6 @@
 package dev.muro.allocator.search;
 
 import dev.muro.catalog.Family;
-import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.SiteId;
 import dev.muro.common.Span;
@@ -9,7 +8,6 @@ import dev.muro.cost.Placement;
 import dev.muro.replica.SpanSets;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,14 +33,12 @@ final class Fragmenter {
 
   private final ClusterState cluster;
   private final PlacementSearch search;
-  private final Map<Integer, Family> familiesByKeySpace = new HashMap<>();
+  private final Families families;
 
-  Fragmenter(ClusterState cluster, PlacementSearch search) {
+  Fragmenter(ClusterState cluster, Families families, PlacementSearch search) {
     this.cluster = cluster;
+    this.families = families;
     this.search = search;
-    for (Family family : cluster.families()) {
-      family.keySpaceIds().forEach(id -> familiesByKeySpace.put(id, family));
-    }
   }
 
   /**
@@ -83,13 +79,7 @@ final class Fragmenter {
 
   private List<Candidate> findCandidates(
       GroupState group, Placement current, List<Observation> observations) {
-    Map<Family, List<Observation>> observationsByFamily = new LinkedHashMap<>();
-    for (Observation observation : observations) {
-      Family family = familiesByKeySpace.get(StorageKeys.getKeySpaceId(observation.access().key()));
-      if (family != null) {
-        observationsByFamily.computeIfAbsent(family, _ -> new ArrayList<>()).add(observation);
-      }
-    }
+    Map<Family, List<Observation>> observationsByFamily = families.groupByFamily(observations);
     Map<String, Candidate> candidates = new LinkedHashMap<>();
     observationsByFamily.forEach(
         (family, familyObservations) -> {
@@ -105,7 +95,7 @@ final class Fragmenter {
                     describeSegment(family, segment.site()),
                     description ->
                         new Candidate(description, new ArrayList<>(), new ArrayList<>()));
-            List<Span> spans = toSpans(family, segment.start(), end);
+            List<Span> spans = Families.toSpans(family, segment.start(), end);
             candidate.spans().addAll(SpanSets.intersect(spans, group.spans()));
             candidate.observations().addAll(segment.observations());
           }
@@ -119,24 +109,12 @@ final class Fragmenter {
    */
   private boolean isReferenceData(
       GroupState group, Placement current, Family family, List<Observation> observations) {
-    List<Span> otherSpans = SpanSets.subtract(group.spans(), toSpans(family, Bytes.EMPTY, null));
+    List<Span> otherSpans =
+        SpanSets.subtract(group.spans(), Families.toSpans(family, Bytes.EMPTY, null));
     if (group.sizeBytes() > MAX_REFERENCE_BYTES && otherSpans.isEmpty()) {
       return false;
     }
     return search.prefersReadLeases(current, Traffic.of(observations));
-  }
-
-  /** Returns the family's spans from suffix {@code start} to {@code end}, null for no end. */
-  private static List<Span> toSpans(Family family, Bytes start, @Nullable Bytes end) {
-    return family.keySpaceIds().stream()
-        .map(
-            id ->
-                new Span(
-                    StorageKeys.createKey(id, start),
-                    end == null
-                        ? StorageKeys.createKey(id + 1, Bytes.EMPTY)
-                        : StorageKeys.createKey(id, end)))
-        .toList();
   }
 
   private String describeSegment(Family family, @Nullable SiteId site) {

@@ -38,6 +38,15 @@ final class MoveHistory {
 
   private static final int MAX_RETURN_COUNT = 3;
 
+  /**
+   * How long a node must be above its CPU cap before a settled group is split or moved for it, if
+   * only a surge would overload it. It exceeds a spike, like {@link #MAX_CONFIRMATION_SECONDS}.
+   */
+  private static final double IMBALANCE_CONFIRMATION_SECONDS = 40;
+
+  /** For this long after a move or split, an imbalance is its result and is quickly confirmed. */
+  private static final double SETTLING_SECONDS = 10;
+
   /** The features of a placement that identify an opportunity; followers may vary. */
   record Shape(SiteId leader, boolean hasReadLeases) {
     static Shape of(Placement placement) {
@@ -59,6 +68,67 @@ final class MoveHistory {
 
   private int returnCount;
   private double lastReturnSeconds;
+
+  private double imbalanceSeconds;
+  private boolean splitForLoad;
+
+  /** The time for which the group has had no pending move. */
+  private double idleSeconds;
+
+  /** Returns the history that a part of this group begins with, if its traffic is the same. */
+  MoveHistory copyForPart() {
+    MoveHistory copy = new MoveHistory();
+    copy.provenLeader = provenLeader;
+    copy.provenSeconds = provenSeconds;
+    copy.splitForLoad = true;
+    copy.previousShape = previousShape;
+    copy.reversalCount = reversalCount;
+    copy.lastMoveSeconds = lastMoveSeconds;
+    return copy;
+  }
+
+  boolean hasProvenLeader() {
+    return provenLeader != null;
+  }
+
+  /** Records whether, for {@code elapsedSeconds}, the group could have relieved a busy node. */
+  void recordImbalance(boolean imbalanced, double elapsedSeconds) {
+    imbalanceSeconds = imbalanced ? imbalanceSeconds + elapsedSeconds : 0;
+    idleSeconds += elapsedSeconds;
+  }
+
+  double getImbalanceSeconds() {
+    return imbalanceSeconds;
+  }
+
+  /** Returns whether the group has only just appeared, and has not been split for its load. */
+  boolean isUnsettled() {
+    return idleSeconds < SETTLING_SECONDS && !splitForLoad;
+  }
+
+  /** Returns whether the group's last move is recent, or was when its imbalance began. */
+  boolean isSettling() {
+    return idleSeconds - imbalanceSeconds < SETTLING_SECONDS;
+  }
+
+  /** Returns whether to act on the imbalance, which is {@code urgent} if clients are waiting. */
+  boolean isImbalanceConfirmed(boolean urgent) {
+    if (isUnsettled() && !hasProvenLeader()) {
+      return true;
+    }
+    boolean quick = urgent || isSettling();
+    return imbalanceSeconds > (quick ? MIN_CONFIRMATION_SECONDS : IMBALANCE_CONFIRMATION_SECONDS);
+  }
+
+  void recordLoadSplit() {
+    splitForLoad = true;
+    recordRebalancing();
+  }
+
+  void recordRebalancing() {
+    imbalanceSeconds = 0;
+    idleSeconds = 0;
+  }
 
   /** Records which of the sites of {@code current}, and of earlier outages, are unavailable. */
   void recordUnavailableSites(Placement current, Predicate<SiteId> isAvailable, double nowSeconds) {
@@ -116,7 +186,7 @@ final class MoveHistory {
   }
 
   boolean hasOpportunity() {
-    return !opportunityShapes.isEmpty();
+    return !opportunityShapes.isEmpty() || imbalanceSeconds > 0;
   }
 
   double getOpportunitySeconds() {
@@ -164,6 +234,7 @@ final class MoveHistory {
     }
     provenLeader = target.leader();
     provenSeconds = MAX_CONFIRMATION_SECONDS;
+    idleSeconds = 0;
     clearOpportunity();
   }
 

@@ -6,52 +6,59 @@ import dev.muro.common.SiteId;
 import dev.muro.cost.Placement;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 
-/** Resolves sites to nodes, so that each site's load is spread over its nodes. */
+/** Resolves sites to nodes, and moves copies between the nodes of a site to even out their load. */
 final class NodeChooser {
-  /** The load of an idle copy, in requests per second; it spreads groups without traffic. */
-  private static final double IDLE_COPY_LOAD = 1;
+  /**
+   * A copy changes its node only if the busier of the two is then relieved by this fraction of the
+   * moved load. The margin exceeds the sampling noise, so that the opposite move never qualifies.
+   */
+  private static final double MIN_RELIEF_PER_MOVED_LOAD = 0.5;
+
+  /** The smallest relief worth a copy, as a fraction of the busy node's load. */
+  private static final double MIN_RELATIVE_RELIEF = 0.12;
+
+  /** The {@code target} that takes load off {@code busyNode}, which has {@code busyLoad}. */
+  record Rebalancing(NodeId busyNode, Assignment target, double busyLoad) {}
 
   private final ClusterState cluster;
   private final ClusterTopology topology;
-  private final Map<NodeId, Double> requestsPerSecond = new HashMap<>();
+  private final NodeLoads loads;
 
-  NodeChooser(ClusterState cluster) {
+  NodeChooser(ClusterState cluster, NodeLoads loads) {
     this.cluster = cluster;
     this.topology = cluster.topology();
+    this.loads = loads;
   }
 
-  /** Counts the load that {@code traffic} puts on the nodes of {@code assignment}. */
-  void addLoad(Assignment assignment, Traffic traffic) {
-    changeLoad(assignment, traffic, 1);
-  }
-
-  /** Moves the load of {@code traffic} from {@code current} to {@code target}. */
-  void moveLoad(Assignment current, Assignment target, Traffic traffic) {
-    changeLoad(current, traffic, -1);
-    changeLoad(target, traffic, 1);
-  }
-
-  /** Returns nodes for {@code target}: the existing copy at each site, or else the least loaded. */
-  Assignment assignNodes(Assignment current, Placement target) {
+  /**
+   * Returns nodes for {@code target}: the existing copy at each site, or else the least loaded.
+   * Empty if a site has no node with enough disk space.
+   */
+  Optional<Assignment> assignNodes(GroupState group, Placement target) {
+    Assignment current = group.assignment();
     List<NodeId> reusable = new ArrayList<>(listReusableVoters(current, target));
     reusable.sort(Comparator.comparing(node -> !node.equals(current.leader())));
     List<NodeId> voters = new ArrayList<>();
     for (SiteId site : target.copies()) {
-      NodeId node =
-          findAtSite(reusable, site).or(() -> findLeastLoaded(site, voters)).orElseThrow();
-      reusable.remove(node);
-      voters.add(node);
+      Optional<NodeId> node =
+          findAtSite(reusable, site).or(() -> findLeastLoaded(site, group, voters));
+      if (node.isEmpty()) {
+        return Optional.empty();
+      }
+      reusable.remove(node.get());
+      voters.add(node.get());
     }
     List<NodeId> leaseHolders =
         target.readLeaseSites().stream()
             .map(site -> findAtSite(voters, site).orElseThrow())
             .toList();
-    return new Assignment(findAtSite(voters, target.leader()).orElseThrow(), voters, leaseHolders);
+    return Optional.of(
+        new Assignment(findAtSite(voters, target.leader()).orElseThrow(), voters, leaseHolders));
   }
 
   /** Returns the voters whose copies {@code target} can keep: a silent node cannot lead. */
@@ -64,24 +71,55 @@ final class NodeChooser {
         .toList();
   }
 
-  /** Returns the least loaded responsive node of {@code site} that is not in {@code excluded}. */
-  Optional<NodeId> findLeastLoaded(SiteId site, List<NodeId> excluded) {
-    return topology.getNodesOf(site).stream()
-        .filter(node -> !excluded.contains(node) && !cluster.suspectNodes().contains(node))
-        .min(Comparator.comparingDouble(node -> requestsPerSecond.getOrDefault(node, 0.0)));
+  /** Returns the best responsive node of {@code site}, outside {@code excluded}, for a new copy. */
+  Optional<NodeId> findLeastLoaded(SiteId site, GroupState group, List<NodeId> excluded) {
+    return cluster.listResponsiveNodes(site).stream()
+        .filter(node -> !excluded.contains(node) && loads.hasDiskSpace(node, group.sizeBytes()))
+        .min(Comparator.comparingDouble(node -> loads.getFailoverLoad(node, group)));
+  }
+
+  /**
+   * Returns a move of one copy of {@code group} from a node above its CPU cap to another node of
+   * the same site. The leader goes first, because its copy does not cross the wide area.
+   *
+   * @param settling whether the group has only just been placed
+   */
+  Optional<Rebalancing> findRebalancing(GroupState group, boolean settling) {
+    Assignment current = group.assignment();
+    return Stream.concat(Stream.of(current.leader()), current.voters().stream())
+        .distinct()
+        .flatMap(node -> findRelief(group, node, settling).stream())
+        .findFirst();
+  }
+
+  private Optional<Rebalancing> findRelief(GroupState group, NodeId busyNode, boolean settling) {
+    Assignment current = group.assignment();
+    ToDoubleFunction<NodeId> loadOf = loads::getPlannedLoad;
+    if (!busyNode.equals(current.leader())) {
+      // A follower's copy crosses the wide area, so later it moves only if clients are delayed.
+      loadOf =
+          settling
+              ? node -> loads.getSurgeLoad(node, group)
+              : node -> loads.getPresentLoad(node) / NodeLoads.URGENT_LOAD;
+    }
+    double loadBefore = loadOf.applyAsDouble(busyNode);
+    Optional<NodeId> sibling =
+        findLeastLoaded(topology.getSiteOf(busyNode), group, current.voters());
+    if (loadBefore <= 1 || sibling.isEmpty()) {
+      return Optional.empty();
+    }
+    Assignment target = current.replaceNode(busyNode, sibling.get());
+    loads.moveLoad(group, current, target);
+    double movedLoad = loadBefore - loadOf.applyAsDouble(busyNode);
+    double relief = Math.min(movedLoad, loadBefore - loadOf.applyAsDouble(sibling.get()));
+    loads.moveLoad(group, target, current);
+    return relief
+            > Math.max(MIN_RELIEF_PER_MOVED_LOAD * movedLoad, MIN_RELATIVE_RELIEF * loadBefore)
+        ? Optional.of(new Rebalancing(busyNode, target, loads.getPlannedLoad(busyNode)))
+        : Optional.empty();
   }
 
   private Optional<NodeId> findAtSite(List<NodeId> nodes, SiteId site) {
     return nodes.stream().filter(node -> topology.getSiteOf(node).equals(site)).findFirst();
-  }
-
-  private void changeLoad(Assignment assignment, Traffic traffic, int sign) {
-    for (NodeId voter : assignment.voters()) {
-      double load =
-          voter.equals(assignment.leader())
-              ? traffic.getRequestsPerSecond()
-              : traffic.getCommitsPerSecond();
-      requestsPerSecond.merge(voter, sign * (IDLE_COPY_LOAD + load), Double::sum);
-    }
   }
 }

@@ -19,12 +19,13 @@ final class RepairPlanner {
     this.nodeChooser = nodeChooser;
   }
 
-  /** Returns {@code current} with its dead voters replaced, if any can be. */
-  Optional<Assignment> findRepair(Assignment current) {
+  /** Returns the assignment of {@code group} with its dead voters replaced, if any can be. */
+  Optional<Assignment> findRepair(GroupState group) {
+    Assignment current = group.assignment();
     List<NodeId> voters = new ArrayList<>(current.voters());
     for (NodeId voter : current.voters()) {
       if (cluster.deadNodes().contains(voter) && !voter.equals(current.leader())) {
-        findReplacement(voter, current.leader(), voters)
+        findReplacement(voter, group, voters)
             .ifPresent(replacement -> voters.set(voters.indexOf(voter), replacement));
       }
     }
@@ -37,16 +38,16 @@ final class RepairPlanner {
   }
 
   /** Prefers the dead node's site, and then the site without a copy nearest to the leader. */
-  private Optional<NodeId> findReplacement(NodeId dead, NodeId leader, List<NodeId> voters) {
+  private Optional<NodeId> findReplacement(NodeId dead, GroupState group, List<NodeId> voters) {
     ClusterTopology topology = cluster.topology();
     List<SiteId> occupiedSites = voters.stream().map(topology::getSiteOf).toList();
     return nodeChooser
-        .findLeastLoaded(topology.getSiteOf(dead), voters)
+        .findLeastLoaded(topology.getSiteOf(dead), group, voters)
         .or(
             () ->
-                search.listByDistance(topology.getSiteOf(leader)).stream()
+                search.listByDistance(topology.getSiteOf(group.assignment().leader())).stream()
                     .filter(site -> !occupiedSites.contains(site))
-                    .findFirst()
-                    .flatMap(site -> nodeChooser.findLeastLoaded(site, voters)));
+                    .flatMap(site -> nodeChooser.findLeastLoaded(site, group, voters).stream())
+                    .findFirst());
   }
 }

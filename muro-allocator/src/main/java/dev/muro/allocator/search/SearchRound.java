@@ -5,7 +5,6 @@ import dev.muro.allocator.workload.OperationSample;
 import dev.muro.allocator.workload.Workload;
 import dev.muro.common.Bytes;
 import dev.muro.common.ClusterTopology;
-import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
 import dev.muro.common.Span;
@@ -23,6 +22,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * One round of {@link AllocationSearch}. For each group without a pending move it tries, in this
@@ -41,7 +41,14 @@ final class SearchRound {
   /** The samples that show whether clients have come back to a site that was unavailable. */
   private static final double RECENT_SECONDS = 3;
 
-  private record GroupWorkload(GroupState state, List<Observation> observations, Traffic traffic) {}
+  /** A group that is being placed is split if its leader needs more shares of a node than this. */
+  private static final double MAX_NEW_LEADER_SHARES = 1.1;
+
+  /** The same for any other group. The difference exceeds the sampling noise. */
+  private static final double MAX_LEADER_SHARES = 1.6;
+
+  /** What the pacer allows one copy, on any link. */
+  private static final double MAX_COPY_BYTES_PER_SECOND = 60e6;
 
   private static final Comparator<GroupWorkload> BUSIEST_FIRST =
       Comparator.comparingDouble(group -> -group.traffic().getRequestsPerSecond());
@@ -49,18 +56,21 @@ final class SearchRound {
   private final ClusterState cluster;
   private final ClusterTopology topology;
   private final Workload workload;
-  private final Map<GroupId, MoveHistory> histories;
+  private final MoveHistories histories;
   private final double nowSeconds;
   private final double elapsedSeconds;
   private final PlacementSearch search;
   private final Fragmenter fragmenter;
   private final NodeChooser nodeChooser;
+  private final Families families;
+  private final List<GroupWorkload> groups;
+  private final NodeLoads loads;
   private int copyMoveCount;
 
   SearchRound(
       ClusterState cluster,
       Workload workload,
-      Map<GroupId, MoveHistory> histories,
+      MoveHistories histories,
       double nowSeconds,
       double elapsedSeconds) {
     this.cluster = cluster;
@@ -73,22 +83,23 @@ final class SearchRound {
         cluster.costModel().network().getSites().stream().filter(cluster::isAvailable).toList();
     this.search =
         new PlacementSearch(new PlacementCosts(cluster.createOutageCostModel()), availableSites);
-    this.fragmenter = new Fragmenter(cluster, search);
-    this.nodeChooser = new NodeChooser(cluster);
+    this.families = new Families(cluster.families());
+    this.fragmenter = new Fragmenter(cluster, families, search);
+    this.groups = attributeWorkload();
+    this.loads = new NodeLoads(cluster, groups);
+    this.nodeChooser = new NodeChooser(cluster, loads);
   }
 
   List<Decision> run() {
     List<GroupWorkload> idleGroups = new ArrayList<>();
-    for (GroupWorkload group : attributeWorkload()) {
+    for (GroupWorkload group : groups) {
       Action pending = cluster.pendingMoves().get(group.state().id());
       Assignment assignment = group.state().assignment();
       if (pending == null) {
         idleGroups.add(group);
       } else if (pending instanceof Action.Reassign(Assignment target)) {
         copyMoveCount += assignment.voters().containsAll(target.voters()) ? 0 : 1;
-        assignment = target;
       }
-      nodeChooser.addLoad(assignment, group.traffic());
     }
     List<Decision> decisions = new ArrayList<>();
     List<GroupWorkload> intactGroups = new ArrayList<>();
@@ -97,7 +108,7 @@ final class SearchRound {
     List<GroupWorkload> repairOrder = new ArrayList<>(idleGroups);
     repairOrder.sort(Comparator.comparingDouble(SearchRound::computeBytesPerCommit));
     for (GroupWorkload group : repairOrder) {
-      Optional<Assignment> repair = repairPlanner.findRepair(group.state().assignment());
+      Optional<Assignment> repair = repairPlanner.findRepair(group.state());
       if (repair.isEmpty()) {
         intactGroups.add(group);
       } else if (copyMoveCount < MAX_CONCURRENT_COPY_MOVES) {
@@ -146,18 +157,14 @@ final class SearchRound {
         sampleIndex++;
       }
     }
-    List<GroupWorkload> groups = new ArrayList<>();
-    for (int i = 0; i < cluster.groups().size(); i++) {
-      List<Observation> observations = observationsByGroup.get(i);
-      groups.add(
-          new GroupWorkload(cluster.groups().get(i), observations, Traffic.of(observations)));
-    }
-    return groups;
+    return IntStream.range(0, cluster.groups().size())
+        .mapToObj(i -> GroupWorkload.of(cluster.groups().get(i), observationsByGroup.get(i)))
+        .toList();
   }
 
   private Optional<Decision> optimizeGroup(GroupWorkload group) {
     GroupState state = group.state();
-    MoveHistory history = histories.computeIfAbsent(state.id(), _ -> new MoveHistory());
+    MoveHistory history = histories.getHistory(state);
     Placement current = state.assignment().toPlacement(topology);
     history.recordUnavailableSites(current, cluster::isAvailable, nowSeconds);
     if (!group.traffic().isSignificant()) {
@@ -182,11 +189,72 @@ final class SearchRound {
     if (!parts.isEmpty()) {
       return considerSplit(state, history, current, parts);
     }
+    Optional<Decision> balancing = considerBalancing(group, history, current, best);
+    if (balancing.isPresent()) {
+      return balancing;
+    }
     if (best.leader().equals(current.leader())) {
       history.recordProvenLeader(current.leader(), elapsedSeconds);
     }
     return considerPlacement(
         group, history, current, best, () -> history.isConfirmed(current, nowSeconds));
+  }
+
+  /**
+   * Spreads the group's load over the nodes of its sites. A group that has yet to reach its home
+   * site is split first, so that each part is copied once, to its own node.
+   */
+  private Optional<Decision> considerBalancing(
+      GroupWorkload group, MoveHistory history, Placement current, Placement best) {
+    GroupState state = group.state();
+    boolean intact =
+        state.assignment().voters().stream().noneMatch(cluster.suspectNodes()::contains);
+    boolean staysAtLeader = best.leader().equals(current.leader());
+    double shareCount = loads.countLeaderShares(state);
+    List<List<Span>> parts =
+        intact
+                && shareCount > (history.isUnsettled() ? MAX_NEW_LEADER_SHARES : MAX_LEADER_SHARES)
+                && best.leader().equals(loads.getHomeSite(state))
+                && (staysAtLeader || !history.hasProvenLeader())
+            ? LoadSplitter.findParts(group, families, (int) Math.ceil(shareCount))
+            : List.of();
+    Optional<NodeChooser.Rebalancing> rebalancing =
+        staysAtLeader && computeSignificantGain(group, current, best) == 0
+            ? nodeChooser.findRebalancing(state, history.isSettling())
+            : Optional.empty();
+    history.recordImbalance(!parts.isEmpty() || rebalancing.isPresent(), elapsedSeconds);
+    if (!history.isImbalanceConfirmed(
+        loads.getPresentLoad(state.assignment().leader()) > NodeLoads.URGENT_LOAD)) {
+      return Optional.empty();
+    }
+    if (!parts.isEmpty()) {
+      history.recordLoadSplit();
+      histories.recordSplit(history, parts);
+      String reason =
+          String.format(
+              Locale.ROOT,
+              "spread over %d nodes of %s: at a peak its leader would need %.1f nodes",
+              parts.size() + 1,
+              topology.getSiteName(best.leader()),
+              shareCount);
+      return Optional.of(
+          new Decision(state.id(), Decision.Kind.SPLIT, new Action.Split(parts), reason, 0));
+    }
+    if (rebalancing.isEmpty()
+        || history.getImbalanceSeconds() < state.sizeBytes() / MAX_COPY_BYTES_PER_SECOND
+        || copyMoveCount >= MAX_CONCURRENT_COPY_MOVES) {
+      return Optional.empty();
+    }
+    history.recordRebalancing();
+    NodeId busyNode = rebalancing.get().busyNode();
+    String reason =
+        String.format(
+            Locale.ROOT,
+            "relieve %s, whose planned load is %.0f%% of its CPU cap",
+            topology.getNode(busyNode).name(),
+            100 * rebalancing.get().busyLoad());
+    return Optional.of(
+        reassignGroup(group, rebalancing.get().target(), Decision.Kind.REBALANCE, reason, 0));
   }
 
   /** A silent node in an available site keeps the group's copies where they are. */
@@ -207,7 +275,7 @@ final class SearchRound {
             .filter(observation -> nowSeconds - observation.receivedAtSeconds() < RECENT_SECONDS)
             .map(observation -> observation.multiplyRate(rateFactor))
             .toList();
-    return new GroupWorkload(group.state(), recent, Traffic.of(recent));
+    return GroupWorkload.of(group.state(), recent);
   }
 
   private Optional<Decision> considerSplit(
@@ -291,11 +359,11 @@ final class SearchRound {
   private Optional<Decision> moveGroup(
       GroupWorkload group, MoveHistory history, Placement current, Placement target) {
     double gain = computeSignificantGain(group, current, target);
-    if (gain == 0) {
+    Assignment assignment = nodeChooser.assignNodes(group.state(), target).orElse(null);
+    if (gain == 0 || assignment == null) {
       return Optional.empty();
     }
     history.recordMove(current, target, nowSeconds);
-    Assignment assignment = nodeChooser.assignNodes(group.state().assignment(), target);
     String reason = describeMove(group.traffic(), current, target);
     return Optional.of(
         reassignGroup(
@@ -304,7 +372,7 @@ final class SearchRound {
 
   private Decision reassignGroup(
       GroupWorkload group, Assignment target, Decision.Kind kind, String reason, double gain) {
-    nodeChooser.moveLoad(group.state().assignment(), target, group.traffic());
+    loads.moveLoad(group.state(), group.state().assignment(), target);
     copyMoveCount += kind.copiesData() ? 1 : 0;
     return new Decision(group.state().id(), kind, new Action.Reassign(target), reason, gain);
   }

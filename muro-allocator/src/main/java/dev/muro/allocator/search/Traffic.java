@@ -6,6 +6,7 @@ import dev.muro.cost.Demand;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -55,6 +56,15 @@ record Traffic(List<Demand> demands, int sampleCount) {
             .mapToDouble(Demand::getRequestsPerSecond)
             .sum()
         / getRequestsPerSecond();
+  }
+
+  /** Returns the origin of most of the requests, if there is one. */
+  Optional<SiteId> findHomeSite() {
+    double half = getRequestsPerSecond() / 2;
+    return demands.stream()
+        .filter(demand -> demand.getRequestsPerSecond() > half)
+        .map(Demand::origin)
+        .findFirst();
   }
 
   /** Returns the sites that a read lease could serve. */

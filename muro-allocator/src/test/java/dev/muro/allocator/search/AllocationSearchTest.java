@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class AllocationSearchTest {
   private static final Bytes PRODUCT_KEY = createKey(SyntheticBank.PRODUCTS, 0L);
   private static final int SITE_COUNT = 7;
+  private static final int GROUPS_PER_REGION = 2;
   private static final int OPERATIONS_PER_SECOND = 10_200;
 
   private SyntheticCluster cluster = new SyntheticCluster(SITE_COUNT, 2, 200_000_000);
@@ -52,7 +54,7 @@ class AllocationSearchTest {
         moves.stream().mapToLong(Move::copiedBytes).sum() / 1_000_000,
         moves.stream().mapToInt(Move::finishSecond).max().orElseThrow());
     assertRegionalLayout();
-    assertThat(cluster.getGroups()).hasSize(siteCount + 2);
+    assertThat(cluster.getGroups()).hasSize(siteCount * nodesPerSite + 2);
     assertThat(cluster.run(100, createPaydayLoad(operationsPerSecond, 3))).isEmpty();
   }
 
@@ -105,7 +107,10 @@ class AllocationSearchTest {
     convergeUnderEvenLoad();
     assertThat(getRegionPlacement(3).copies()).doesNotContain(new SiteId(4));
     List<Move> moves = cluster.run(300, createShiftedLoad(3, 4));
-    assertThat(moves).hasSize(1);
+    assertThat(moves)
+        .extracting(move -> move.decision().groupId())
+        .hasSize(GROUPS_PER_REGION)
+        .doesNotHaveDuplicates();
     assertThat(getRegionPlacement(3).leader()).isEqualTo(new SiteId(4));
   }
 
@@ -114,7 +119,7 @@ class AllocationSearchTest {
     convergeUnderEvenLoad();
     List<Move> moves =
         cluster.run(900, second -> createShiftedLoad(3, second / 100 % 2 == 0 ? 4 : 3));
-    assertThat(moves).hasSizeLessThanOrEqualTo(2);
+    assertThat(moves).hasSizeLessThanOrEqualTo(2 * GROUPS_PER_REGION);
   }
 
   @Test
@@ -130,7 +135,7 @@ class AllocationSearchTest {
     cluster.run(30, createReferenceLoad(0));
     assertThat(cluster.getPlacement(PRODUCT_KEY).readLeaseSites()).hasSize(SITE_COUNT - 1);
 
-    cluster.run(30, createReferenceLoad(4_000));
+    cluster.run(40, createReferenceLoad(4_000));
     assertThat(cluster.getPlacement(PRODUCT_KEY).readLeaseSites()).isEmpty();
     assertThat(cluster.getPlacement(PRODUCT_KEY).copies()).hasSize(3);
     assertThat(cluster.run(100, createReferenceLoad(4_000))).isEmpty();
@@ -139,15 +144,48 @@ class AllocationSearchTest {
     assertThat(cluster.getPlacement(PRODUCT_KEY).readLeaseSites()).hasSize(SITE_COUNT - 1);
   }
 
+  @ParameterizedTest(name = "{0} nodes of {1} cores")
+  @CsvSource({"2, 2", "4, 1"})
+  void everyNodeOfASiteLeadsAPartOfItsRegionBeforeThePeak(int nodesPerSite, int coreCount) {
+    cluster = new SyntheticCluster(6, nodesPerSite, 400_000_000);
+    bank = new SyntheticBank(1, 6, true);
+    cluster
+        .topology
+        .getNodeIds()
+        .forEach(node -> cluster.resources.put(node, new NodeResources(coreCount, 1L << 40)));
+
+    cluster.run(120, createEvenLoad(34_000));
+
+    assertRegionalLayout();
+    // Site 0 also leads the shared tables.
+    assertThat(listRegionLeaders(0)).hasSizeGreaterThanOrEqualTo(Math.max(2, nodesPerSite - 1));
+    for (SiteId site : cluster.topology.getSites().subList(1, 6)) {
+      assertThat(listRegionLeaders(site.value()))
+          .containsExactlyInAnyOrderElementsOf(cluster.topology.getNodesOf(site));
+    }
+    assertThat(cluster.run(100, createPaydayLoad(34_000, 4))).isEmpty();
+  }
+
   @Test
-  void groupsSpreadOverTheNodesOfASite() {
+  void lightLoadKeepsEachRegionInOneGroup() {
+    cluster.run(90, createEvenLoad(2_000));
+    assertThat(listRegionLeaders(3)).hasSize(1);
+  }
+
+  @Test
+  void growingLoadSplitsASettledRegion() {
+    cluster.run(90, createEvenLoad(2_000));
+    cluster.run(20, createPaydayLoad(34_000, 3));
+    assertThat(listRegionLeaders(3)).hasSize(2);
+  }
+
+  @Test
+  void nodeWithoutDiskSpaceGetsNoCopy() {
+    NodeId fullNode = cluster.topology.getNodesOf(new SiteId(5)).getFirst();
+    cluster.resources.put(fullNode, new NodeResources(2, 1_000));
     convergeUnderEvenLoad();
-    List<NodeId> usedNodes =
-        cluster.getGroups().stream()
-            .flatMap(group -> group.assignment().voters().stream())
-            .distinct()
-            .toList();
-    assertThat(usedNodes).containsAll(cluster.topology.getNodesOf(new SiteId(5)));
+    assertThat(cluster.getGroups())
+        .noneMatch(group -> group.assignment().voters().contains(fullNode));
   }
 
   @Test
@@ -176,7 +214,9 @@ class AllocationSearchTest {
     cluster.loseSite(new SiteId(3));
     cluster.run(6, createShiftedLoad(3, substitute));
     assertThat(getRegionPlacement(3).leader()).isEqualTo(new SiteId(substitute));
-    assertThat(cluster.run(60, createShiftedLoad(3, substitute))).isEmpty();
+    assertThat(cluster.run(60, createShiftedLoad(3, substitute)))
+        .allMatch(move -> move.decision().kind() == Decision.Kind.REBALANCE);
+    assertThat(listRegionLeaders(3)).hasSize(GROUPS_PER_REGION);
 
     cluster.restoreSites();
     assertThat(cluster.run(30, createShiftedLoad(3, substitute))).isEmpty();
@@ -244,7 +284,15 @@ class AllocationSearchTest {
       cluster.restoreSites();
       returnCount += cluster.run(20, createEvenLoad(OPERATIONS_PER_SECOND)).size();
     }
-    assertThat(returnCount).isEqualTo(2);
+    assertThat(returnCount).isEqualTo(2 * GROUPS_PER_REGION);
+  }
+
+  private List<NodeId> listRegionLeaders(long region) {
+    return LongStream.range(0, 20_000)
+        .mapToObj(customer -> cluster.getOwner(createKey(SyntheticBank.ACCOUNTS, region, customer)))
+        .map(group -> group.assignment().leader())
+        .distinct()
+        .toList();
   }
 
   private int findNearestSite(int site) {
@@ -273,8 +321,17 @@ class AllocationSearchTest {
       assertThat(findNearestRoundTrip(home, placement.copies()))
           .as("round trip from %s to the nearest copy of %s", home, placement)
           .isEqualTo(findNearestRoundTrip(home, sites));
-      assertThat(cluster.getOwner(createKey(SyntheticBank.CUSTOMERS, region)))
-          .isEqualTo(cluster.getOwner(createKey(SyntheticBank.HISTORY, region, Long.MAX_VALUE)));
+      assertThat(
+              cluster
+                  .getPlacement(createKey(SyntheticBank.HISTORY, region, Long.MAX_VALUE))
+                  .leader())
+          .isEqualTo(home);
+      for (long customer = 0; customer < 20_000; customer += 100) {
+        assertThat(cluster.getOwner(createKey(SyntheticBank.CUSTOMERS, region, customer)))
+            .isEqualTo(
+                cluster.getOwner(
+                    createKey(SyntheticBank.HISTORY, region, customer, Long.MAX_VALUE)));
+      }
     }
     assertThat(cluster.getPlacement(PRODUCT_KEY).readLeaseSites()).hasSize(sites.size() - 1);
   }

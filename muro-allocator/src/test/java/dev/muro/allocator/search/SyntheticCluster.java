@@ -45,13 +45,26 @@ final class SyntheticCluster {
   record Source(int site, double operationsPerSecond, Supplier<OperationSample> generator) {}
 
   /** A decision and the virtual times at which it starts and finishes. */
-  record Move(Decision decision, int startSecond, int finishSecond, long copiedBytes) {}
+  record Move(Decision decision, int startSecond, int finishSecond, long copiedBytes) {
+    @Override
+    public String toString() {
+      return "%n%d-%d s, %d bytes, %s %s: %s"
+          .formatted(
+              startSecond,
+              finishSecond,
+              copiedBytes,
+              decision.groupId(),
+              decision.kind(),
+              decision.reason());
+    }
+  }
 
   final ClusterTopology topology;
   final NetworkModel network;
   final List<Move> moves = new ArrayList<>();
   final Set<NodeId> deadNodes = new HashSet<>();
   private final Set<NodeId> silentNodes = new HashSet<>();
+  final Map<NodeId, NodeResources> resources = new HashMap<>();
   int reportDelaySeconds;
 
   private final AllocationSearch search = new AllocationSearch();
@@ -99,7 +112,8 @@ final class SyntheticCluster {
                 getGroups(),
                 pendingMoves,
                 Stream.concat(deadNodes.stream(), silentNodes.stream()).collect(Collectors.toSet()),
-                deadNodes);
+                deadNodes,
+                resources);
         search.decide(state, window.getWorkload(nowSecond), nowSecond).forEach(this::startMove);
       }
     }
@@ -199,8 +213,10 @@ final class SyntheticCluster {
   private void putGroup(GroupId id, List<Span> spans, Assignment assignment) {
     long sizeBytes = 10_000;
     for (long region = 0; region < siteCount; region++) {
-      Bytes key = SyntheticBank.createKey(SyntheticBank.HISTORY, region, 0L);
-      sizeBytes += SpanSets.findContaining(spans, key) == null ? 0 : regionBytes;
+      for (long customer = 0; customer < 20_000; customer += 1_000) {
+        Bytes key = SyntheticBank.createKey(SyntheticBank.HISTORY, region, customer + 500);
+        sizeBytes += SpanSets.findContaining(spans, key) == null ? 0 : regionBytes / 20;
+      }
     }
     Bytes indexKey = SyntheticBank.createKey(SyntheticBank.ACCOUNT_INDEX, 0L);
     sizeBytes += SpanSets.findContaining(spans, indexKey) == null ? 0 : regionBytes / 10;

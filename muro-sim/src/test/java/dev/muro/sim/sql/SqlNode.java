@@ -1,5 +1,6 @@
 package dev.muro.sim.sql;
 
+import dev.muro.allocator.search.NodeResources;
 import dev.muro.catalog.Catalog;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Disk;
@@ -59,7 +60,12 @@ final class SqlNode {
     CatalogCache cache = openCache(environment.disk());
     data =
         DataServices.start(
-            environment, topology, transport, new MemoryStore(environment.disk()), cache);
+            environment,
+            topology,
+            transport,
+            new MemoryStore(environment.disk()),
+            cache,
+            () -> NodeResources.DEFAULT);
     GroupDirectory groups = data.replicas().getDirectory();
     CatalogStore store = new CatalogStore(data.client(), cache, topology, transport, executor);
     StatisticsCache statistics =
