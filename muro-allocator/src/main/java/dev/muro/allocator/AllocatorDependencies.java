@@ -1,6 +1,6 @@
 package dev.muro.allocator;
 
-import dev.muro.allocator.moves.MoveStore;
+import dev.muro.allocator.moves.AllocatorStore;
 import dev.muro.allocator.search.NodeResources;
 import dev.muro.catalog.Catalog;
 import dev.muro.replica.GroupAdmin;
@@ -16,6 +16,6 @@ import java.util.function.Supplier;
 public record AllocatorDependencies(
     GroupDirectory directory,
     GroupAdmin admin,
-    MoveStore moveStore,
+    AllocatorStore store,
     Supplier<Catalog> catalog,
     Supplier<NodeResources> resources) {}

@@ -15,6 +15,7 @@ import dev.muro.common.NodeId;
 import dev.muro.cost.CostModel;
 import dev.muro.cost.NetworkModel;
 import dev.muro.net.LinkStatistics;
+import dev.muro.net.Rpc;
 import dev.muro.net.Service;
 import dev.muro.net.TrafficClass;
 import dev.muro.net.Transport;
@@ -22,6 +23,7 @@ import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupRoute;
 import dev.muro.txn.api.WorkloadObserver;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -86,9 +88,22 @@ public final class AllocatorNode {
   }
 
   /** Starts reporting, and allocating whenever this node leads the system group. */
-  public void start(AllocatorDependencies dependencies) {
+  public AllocatorControl start(AllocatorDependencies dependencies) {
+    Rpc<ControlProtocol.Request, ControlProtocol.Response> rpc =
+        new Rpc<>(
+            environment,
+            transport,
+            Service.ALLOCATOR_CONTROL,
+            Codec.of(ControlProtocol.Request.class),
+            Codec.of(ControlProtocol.Response.class));
+    rpc.serve(
+        (_, request) ->
+            global == null
+                ? CompletableFuture.completedFuture(new ControlProtocol.Retry())
+                : global.handleRequest(request));
     transport.register(Service.ALLOCATOR, (source, _, message) -> handleMessage(source, message));
     environment.loop().execute(() -> reportNode(dependencies));
+    return new AllocatorControl(environment, topology, rpc, dependencies);
   }
 
   private void reportNode(AllocatorDependencies dependencies) {

@@ -77,7 +77,8 @@ public final class FragmentView {
 
   private static Relation describeRelation(
       Catalog catalog, TableDescriptor table, IndexDescriptor index) {
-    List<String> keyColumnNames = listKeyColumnNames(catalog, table, index, "");
+    List<String> keyColumnNames =
+        KeyColumn.listKeyColumns(catalog, table, index).stream().map(KeyColumn::name).toList();
     if (index.kind() == IndexDescriptor.Kind.CLUSTERED) {
       List<String> columnNames =
           table.columns().stream().filter(c -> !c.hidden()).map(ColumnDescriptor::name).toList();
@@ -88,25 +89,10 @@ public final class FragmentView {
     return new Relation(index.name(), keyColumnNames, columnNames);
   }
 
-  /** Names the values of the key suffix. An ancestor's columns are qualified with its name. */
-  private static List<String> listKeyColumnNames(
-      Catalog catalog, TableDescriptor table, IndexDescriptor index, String qualifier) {
-    List<String> names = new ArrayList<>();
-    TableDescriptor parent = catalog.findParent(table);
-    if (parent != null && index.kind() != IndexDescriptor.Kind.GLOBAL) {
-      names.addAll(
-          listKeyColumnNames(catalog, parent, parent.getClusteredIndex(), parent.name() + "."));
-    }
-    index.columns().stream()
-        .skip(index.requiredEqualityColumns())
-        .forEach(column -> names.add(qualifier + table.columns().get(column).name()));
-    return names;
-  }
-
   private Row createRow(Relation relation, Layout.Segment segment, @Nullable Long sizeBytes) {
     GroupRoute route = segment.route();
     return new Row(
-        HexFormat.of().formatHex(segment.span().start().toByteArray()),
+        formatFragmentId(segment.span()),
         relation.name(),
         formatPredicate(relation.keyColumnNames(), segment.span()),
         relation.columnNames(),
@@ -115,6 +101,11 @@ public final class FragmentView {
         sizeBytes,
         route.getGroupId(),
         route.descriptor().readLeaseHolders().stream().map(this::getSiteName).sorted().toList());
+  }
+
+  /** Returns the identifier of the fragment with the keys {@code span}. */
+  public static String formatFragmentId(Span span) {
+    return HexFormat.of().formatHex(span.start().toByteArray());
   }
 
   private String getSiteName(NodeId node) {

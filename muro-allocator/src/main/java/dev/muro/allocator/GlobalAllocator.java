@@ -3,9 +3,11 @@ package dev.muro.allocator;
 import dev.muro.allocator.AllocatorMessage.LedGroup;
 import dev.muro.allocator.AllocatorMessage.SiteReport;
 import dev.muro.allocator.moves.MoveExecutor;
+import dev.muro.allocator.policy.AllocatorPolicy;
 import dev.muro.allocator.search.AllocationSearch;
 import dev.muro.allocator.search.Assignment;
 import dev.muro.allocator.search.ClusterState;
+import dev.muro.allocator.search.Decision;
 import dev.muro.allocator.search.GroupState;
 import dev.muro.allocator.search.NodeResources;
 import dev.muro.allocator.workload.HintMissFilter;
@@ -26,7 +28,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,6 +56,12 @@ final class GlobalAllocator {
    */
   private static final double DEAD_AFTER_SECONDS = 120;
 
+  /** After a forced or cancelled move, the allocator leaves the group alone for this long. */
+  private static final double HOLD_SECONDS = 600;
+
+  /** An operator's request for a reload is lost if its node dies after storing the policy. */
+  private static final int POLICY_RELOAD_TICKS = 10;
+
   private final Environment environment;
   private final ClusterTopology topology;
   private final AllocatorDependencies dependencies;
@@ -62,7 +72,15 @@ final class GlobalAllocator {
   private final Map<NodeId, Double> lastReportSeconds = new HashMap<>();
   private final Map<NodeId, NodeResources> resources = new HashMap<>();
   private final HintMissFilter hintMisses = new HintMissFilter();
+  private final Map<GroupId, Double> holdEndSeconds = new HashMap<>();
   private final double startSeconds;
+
+  /** Null until it is loaded. */
+  private @Nullable AllocatorPolicy policy;
+
+  private long policyLoadCount;
+  private long appliedPolicyLoad;
+  private long tickCount;
 
   /** While true, a background thread owns {@link #search}. */
   private boolean searching;
@@ -85,7 +103,7 @@ final class GlobalAllocator {
             topology,
             dependencies.directory(),
             dependencies.admin(),
-            dependencies.moveStore());
+            dependencies.store());
     executor.start();
   }
 
@@ -102,14 +120,18 @@ final class GlobalAllocator {
 
   /** Called once per reporting interval. Starts a round of the search when one is due. */
   void tick(CostModel costModel) {
+    if (tickCount++ % POLICY_RELOAD_TICKS == 0 || policy == null) {
+      var _ = loadPolicy();
+    }
     ticksUntilRound--;
     Set<NodeId> suspectNodes = findSilentNodes(SUSPECT_AFTER_SECONDS, Double.NEGATIVE_INFINITY);
     boolean due = ticksUntilRound <= 0 || !lastSuspectNodes.containsAll(suspectNodes);
-    if (!due || searching || !executor.isReady()) {
+    if (!due || searching || policy == null || !executor.isReady()) {
       return;
     }
     lastSuspectNodes = suspectNodes;
     double nowSeconds = getNowSeconds();
+    holdEndSeconds.values().removeIf(seconds -> seconds < nowSeconds);
     ClusterState cluster =
         new ClusterState(
             topology,
@@ -119,7 +141,9 @@ final class GlobalAllocator {
             executor.getPendingActions(),
             suspectNodes,
             findSilentNodes(DEAD_AFTER_SECONDS, startSeconds),
-            Map.copyOf(resources));
+            Map.copyOf(resources),
+            policy,
+            Set.copyOf(holdEndSeconds.keySet()));
     Workload workload = window.getWorkload(nowSeconds);
     searching = true;
     environment
@@ -129,7 +153,7 @@ final class GlobalAllocator {
             (decisions, failure) -> {
               searching = false;
               if (failure == null) {
-                decisions.forEach(executor::startMove);
+                decisions.stream().filter(this::isStillAllowed).forEach(executor::startMove);
               } else {
                 LOG.error("the allocation search failed; the layout is unchanged", failure);
               }
@@ -140,6 +164,59 @@ final class GlobalAllocator {
                       || workload.batches().isEmpty();
               ticksUntilRound = active ? ACTIVE_ROUND_TICKS : QUIET_ROUND_TICKS;
             });
+  }
+
+  CompletableFuture<ControlProtocol.Response> handleRequest(ControlProtocol.Request request) {
+    return switch (request) {
+      case ControlProtocol.ReloadPolicy(boolean releasesGroups) -> {
+        if (releasesGroups) {
+          holdEndSeconds.clear();
+        }
+        yield loadPolicy().thenApply(_ -> new ControlProtocol.Done());
+      }
+      case ControlProtocol.StartMove(Decision decision) -> {
+        holdGroups(decision);
+        yield executor
+            .startMove(decision)
+            .thenApply(
+                id ->
+                    id.isPresent()
+                        ? new ControlProtocol.MoveStarted(id.getAsLong())
+                        : new ControlProtocol.Retry());
+      }
+      case ControlProtocol.CancelMove(long moveId) -> {
+        executor.cancelMove(moveId).ifPresent(this::holdGroups);
+        yield CompletableFuture.completedFuture(new ControlProtocol.Done());
+      }
+    };
+  }
+
+  private void holdGroups(Decision decision) {
+    decision.listGroups().forEach(id -> holdEndSeconds.put(id, getNowSeconds() + HOLD_SECONDS));
+  }
+
+  /** An operator may have intervened while the search ran. */
+  private boolean isStillAllowed(Decision decision) {
+    return decision.kind() == Decision.Kind.REPAIR
+        || (policy != null
+            && !policy.paused()
+            && decision.listGroups().stream().noneMatch(holdEndSeconds::containsKey));
+  }
+
+  private CompletableFuture<Void> loadPolicy() {
+    long load = ++policyLoadCount;
+    return dependencies
+        .store()
+        .readPolicy()
+        .thenAcceptAsync(
+            loaded -> {
+              // An earlier load can finish later.
+              if (load > appliedPolicyLoad) {
+                appliedPolicyLoad = load;
+                policy = loaded;
+              }
+            },
+            environment.loop());
   }
 
   /** Starts no further steps. Steps in progress finish, and the successor resumes the moves. */
@@ -166,11 +243,12 @@ final class GlobalAllocator {
           && report.leader().equals(route.leader())
           && descriptor.voters().contains(route.leader())
           && !suspectNodes.contains(route.leader())) {
-        Assignment assignment =
-            new Assignment(route.leader(), descriptor.voters(), descriptor.readLeaseHolders());
         groups.add(
             new GroupState(
-                descriptor.groupId(), descriptor.spans(), assignment, report.sizeBytes()));
+                descriptor.groupId(),
+                descriptor.spans(),
+                Assignment.of(route),
+                report.sizeBytes()));
       }
     }
     return groups;

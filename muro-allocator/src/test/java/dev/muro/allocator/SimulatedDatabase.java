@@ -1,7 +1,6 @@
 package dev.muro.allocator;
 
-import dev.muro.allocator.moves.KvMoveStore;
-import dev.muro.allocator.moves.MoveStore;
+import dev.muro.allocator.moves.AllocatorStore;
 import dev.muro.allocator.search.NodeResources;
 import dev.muro.catalog.Catalog;
 import dev.muro.common.Bytes;
@@ -27,7 +26,8 @@ final class SimulatedDatabase {
   private static final Bytes MOVE_KEY_PREFIX = Bytes.of(0, 0, 0, 9);
 
   /** The components of one running node. */
-  record Node(ReplicaManager replicas, KvClient client, AllocatorNode allocator, MoveStore moves) {}
+  record Node(
+      ReplicaManager replicas, KvClient client, AllocatorNode allocator, AllocatorStore moves) {}
 
   final Simulation simulation;
   final ClusterTopology topology;
@@ -72,7 +72,7 @@ final class SimulatedDatabase {
             environment, topology, transport, allocator.getObserver(), new DecliningTransformer());
     transactions.start(replicas.getDirectory());
     replicas.start(transactions.getStateMachineFactory());
-    MoveStore moves = new KvMoveStore(transactions.getClient(), MOVE_KEY_PREFIX);
+    AllocatorStore moves = new AllocatorStore(transactions.getClient(), MOVE_KEY_PREFIX);
     allocator.start(
         new AllocatorDependencies(
             replicas.getDirectory(),

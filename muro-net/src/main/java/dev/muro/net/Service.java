@@ -9,6 +9,7 @@ public enum Service {
   TXN,
   QUERY,
   ALLOCATOR,
+  ALLOCATOR_CONTROL,
   CATALOG,
   STATUS,
   RELAY,

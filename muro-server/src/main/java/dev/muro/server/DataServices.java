@@ -1,9 +1,9 @@
 package dev.muro.server;
 
+import dev.muro.allocator.AllocatorControl;
 import dev.muro.allocator.AllocatorDependencies;
 import dev.muro.allocator.AllocatorNode;
-import dev.muro.allocator.moves.KvMoveStore;
-import dev.muro.allocator.moves.MoveStore;
+import dev.muro.allocator.moves.AllocatorStore;
 import dev.muro.allocator.search.NodeResources;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
@@ -23,7 +23,8 @@ public record DataServices(
     ReplicaManager replicas,
     KvClient client,
     AllocatorNode allocator,
-    MoveStore moves,
+    AllocatorControl allocatorControl,
+    AllocatorStore moves,
     StatusService status) {
 
   /** Recovers the stored replicas and starts all services. Call it on the node loop. */
@@ -41,14 +42,20 @@ public record DataServices(
             environment, topology, transport, allocator.getObserver(), new RowTransformer());
     transactions.start(replicas.getDirectory());
     replicas.start(transactions.getStateMachineFactory());
-    MoveStore moves = new KvMoveStore(transactions.getClient(), SystemKeys.MOVE_PREFIX);
-    allocator.start(
-        new AllocatorDependencies(
-            replicas.getDirectory(), replicas.getAdmin(), moves, catalog::getCatalog, resources));
+    AllocatorStore moves = new AllocatorStore(transactions.getClient(), SystemKeys.MOVE_PREFIX);
+    AllocatorControl allocatorControl =
+        allocator.start(
+            new AllocatorDependencies(
+                replicas.getDirectory(),
+                replicas.getAdmin(),
+                moves,
+                catalog::getCatalog,
+                resources));
     return new DataServices(
         replicas,
         transactions.getClient(),
         allocator,
+        allocatorControl,
         moves,
         new StatusService(environment, transport, replicas));
   }

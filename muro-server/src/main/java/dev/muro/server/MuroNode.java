@@ -23,6 +23,7 @@ import dev.muro.planner.QueryEngine;
 import dev.muro.planner.workload.StatementRegistry;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.replica.GroupDirectory;
+import dev.muro.server.admin.SystemProcedures;
 import dev.muro.server.engine.EngineServices;
 import dev.muro.server.engine.SqlEngine;
 import dev.muro.server.schema.CatalogCache;
@@ -223,6 +224,7 @@ public final class MuroNode implements AutoCloseable {
             queries,
             statements,
             hints,
+            new SystemProcedures(topology, groups, data.allocatorControl(), catalogStore),
             views.listViews()));
   }
 

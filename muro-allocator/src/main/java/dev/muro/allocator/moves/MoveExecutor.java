@@ -9,10 +9,14 @@ import dev.muro.common.GroupId;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.replica.GroupDirectory;
 import dev.muro.replica.GroupRoute;
+import dev.muro.replica.Layout;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -46,12 +50,14 @@ public final class MoveExecutor {
   private final ClusterTopology topology;
   private final GroupDirectory directory;
   private final GroupAdmin admin;
-  private final MoveStore store;
+  private final AllocatorStore store;
   private final Map<GroupId, Action> pendingActions = new LinkedHashMap<>();
 
   /** The moves that this executor has begun, until a load shows them as finished. */
   private final Set<Long> ownedMoveIds = new HashSet<>();
 
+  private final Map<Long, Decision> runningMoves = new HashMap<>();
+  private final Set<Long> cancelledMoveIds = new HashSet<>();
   private long nextLoadNanos;
   private long nextMoveId = 1;
   private boolean ready;
@@ -63,7 +69,7 @@ public final class MoveExecutor {
       ClusterTopology topology,
       GroupDirectory directory,
       GroupAdmin admin,
-      MoveStore store) {
+      AllocatorStore store) {
     this.environment = environment;
     this.topology = topology;
     this.directory = directory;
@@ -96,24 +102,64 @@ public final class MoveExecutor {
     return Map.copyOf(pendingActions);
   }
 
-  /** Records {@code decision} and then executes it, unless its group has a pending action. */
-  public void startMove(Decision decision) {
-    if (stopped || pendingActions.putIfAbsent(decision.groupId(), decision.action()) != null) {
-      return;
+  /**
+   * Records {@code decision} and then executes it. The result is the move's identifier, or empty if
+   * one of its groups has a pending action or the record may not have been stored.
+   */
+  public CompletableFuture<OptionalLong> startMove(Decision decision) {
+    if (stopped || !ready || !claimGroups(decision)) {
+      return CompletableFuture.completedFuture(OptionalLong.empty());
     }
     MoveRecord move = MoveRecord.start(nextMoveId++, decision, environment.clock().getWallNanos());
     LOG.info("move {} of group {}: {}", move.moveId(), decision.groupId(), decision.reason());
     ownedMoveIds.add(move.moveId());
+    CompletableFuture<Void> insertion = store.insertMove(move);
     continueOnLoop(
-        store.insertMove(move),
-        _ -> runStep(move, 0, 0),
+        insertion,
+        _ -> beginSteps(move),
         failure -> {
           // The record may exist although the commit failed. Reloading resumes it if so.
           LOG.warn("cannot record move {}: {}", move.moveId(), failure.toString());
-          pendingActions.remove(decision.groupId());
+          releaseGroups(decision);
           ownedMoveIds.remove(move.moveId());
           ready = false;
         });
+    return insertion.handle(
+        (_, failure) -> failure == null ? OptionalLong.of(move.moveId()) : OptionalLong.empty());
+  }
+
+  /**
+   * Ends the move after its present step, and aborts that step if it is a copy. The request can
+   * overtake the copy's start, so repeat it until the move's record shows the outcome.
+   *
+   * @return the move's decision, or empty if it is not running here
+   */
+  public Optional<Decision> cancelMove(long moveId) {
+    Decision decision = runningMoves.get(moveId);
+    if (decision != null) {
+      cancelledMoveIds.add(moveId);
+      if (decision.action() instanceof Action.Reassign) {
+        var _ = admin.cancelReplicaChange(decision.groupId());
+      }
+    }
+    return Optional.ofNullable(decision);
+  }
+
+  private boolean claimGroups(Decision decision) {
+    if (decision.listGroups().stream().anyMatch(pendingActions::containsKey)) {
+      return false;
+    }
+    decision.listGroups().forEach(group -> pendingActions.put(group, decision.action()));
+    return true;
+  }
+
+  private void releaseGroups(Decision decision) {
+    decision.listGroups().forEach(pendingActions::remove);
+  }
+
+  private void beginSteps(MoveRecord move) {
+    runningMoves.put(move.moveId(), move.decision());
+    runStep(move, 0, 0);
   }
 
   private void resumeMoves(List<MoveRecord> moves) {
@@ -122,10 +168,9 @@ public final class MoveExecutor {
       Decision decision = move.decision();
       if (move.state() != MoveRecord.State.RUNNING) {
         ownedMoveIds.remove(move.moveId());
-      } else if (!ownedMoveIds.contains(move.moveId())
-          && pendingActions.putIfAbsent(decision.groupId(), decision.action()) == null) {
+      } else if (!ownedMoveIds.contains(move.moveId()) && claimGroups(decision)) {
         ownedMoveIds.add(move.moveId());
-        runStep(move, 0, 0);
+        beginSteps(move);
       }
     }
     ready = true;
@@ -135,15 +180,18 @@ public final class MoveExecutor {
 
   private void runStep(MoveRecord move, int stepCount, int failedStepCount) {
     Action action = move.decision().action();
-    GroupRoute group = directory.getLayout().findGroup(move.decision().groupId());
+    Layout layout = directory.getLayout();
+    GroupRoute group = layout.findGroup(move.decision().groupId());
     if (group == null) {
       handleStepFailure(move, stepCount, failedStepCount, "the group is not in the directory");
       return;
     }
-    MoveStep step = MoveStep.findNext(action, group, topology);
+    MoveStep step = MoveStep.findNext(action, group, layout, topology);
     int partCount = action instanceof Action.Split split ? split.parts().size() : 0;
     if (step instanceof MoveStep.Done) {
       finishMove(move, MoveRecord.State.DONE, "");
+    } else if (cancelledMoveIds.contains(move.moveId())) {
+      finishMove(move, MoveRecord.State.CANCELLED, "");
     } else if (stepCount >= MAX_REASSIGN_STEP_COUNT + partCount) {
       finishMove(move, MoveRecord.State.FAILED, "not finished after " + stepCount + " steps");
     } else {
@@ -168,6 +216,7 @@ public final class MoveExecutor {
           admin.transferLeader(id, transfer.leader()).thenApply(_ -> 0L);
       case MoveStep.SetReadLeases leases ->
           admin.setReadLeaseHolders(id, generation, leases.holders()).thenApply(_ -> 0L);
+      case MoveStep.MergeFrom merge -> admin.merge(id, merge.sourceId()).thenApply(_ -> 0L);
       case MoveStep.Done _ -> CompletableFuture.completedFuture(0L);
     };
   }
@@ -185,6 +234,8 @@ public final class MoveExecutor {
   private void finishMove(MoveRecord move, MoveRecord.State state, String failure) {
     LOG.info(
         "move {} is {}, {} bytes copied {}", move.moveId(), state, move.copiedBytes(), failure);
+    runningMoves.remove(move.moveId());
+    cancelledMoveIds.remove(move.moveId());
     recordOutcome(move.finish(state, failure, environment.clock().getWallNanos()));
   }
 
@@ -193,7 +244,7 @@ public final class MoveExecutor {
     long delayNanos = move.state() == MoveRecord.State.FAILED ? FAILURE_BACKOFF_NANOS : 0;
     continueOnLoop(
         store.updateMove(move),
-        _ -> runLater(delayNanos, () -> pendingActions.remove(move.decision().groupId())),
+        _ -> runLater(delayNanos, () -> releaseGroups(move.decision())),
         _ -> retryLater(() -> recordOutcome(move)));
   }
 

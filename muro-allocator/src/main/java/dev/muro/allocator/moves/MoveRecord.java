@@ -1,6 +1,7 @@
 package dev.muro.allocator.moves;
 
 import dev.muro.allocator.search.Decision;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The durable record of one move, and a row of {@code muro.moves}.
@@ -8,6 +9,8 @@ import dev.muro.allocator.search.Decision;
  * @param startedAtNanos wall time, in nanoseconds since the epoch
  * @param finishedAtNanos wall time, or 0 while the move is running
  * @param failure why the move failed; empty unless {@code state} is {@code FAILED}
+ * @param realizedGain the fall of the objective under the traffic that followed the move, once
+ *     known
  */
 public record MoveRecord(
     long moveId,
@@ -16,26 +19,48 @@ public record MoveRecord(
     long copiedBytes,
     long startedAtNanos,
     long finishedAtNanos,
-    String failure) {
+    String failure,
+    @Nullable Double realizedGain) {
 
   /** A move starts as {@code RUNNING} and ends in one of the other states. */
   public enum State {
     RUNNING,
     DONE,
-    FAILED
+    FAILED,
+    CANCELLED
   }
 
   static MoveRecord start(long moveId, Decision decision, long nowNanos) {
-    return new MoveRecord(moveId, decision, State.RUNNING, 0, nowNanos, 0, "");
+    return new MoveRecord(moveId, decision, State.RUNNING, 0, nowNanos, 0, "", null);
   }
 
   MoveRecord addCopiedBytes(long byteCount) {
     return new MoveRecord(
-        moveId, decision, state, copiedBytes + byteCount, startedAtNanos, finishedAtNanos, failure);
+        moveId,
+        decision,
+        state,
+        copiedBytes + byteCount,
+        startedAtNanos,
+        finishedAtNanos,
+        failure,
+        realizedGain);
   }
 
   MoveRecord finish(State finalState, String finalFailure, long nowNanos) {
     return new MoveRecord(
-        moveId, decision, finalState, copiedBytes, startedAtNanos, nowNanos, finalFailure);
+        moveId,
+        decision,
+        finalState,
+        copiedBytes,
+        startedAtNanos,
+        nowNanos,
+        finalFailure,
+        realizedGain);
+  }
+
+  /** Returns this record with the gain that was observed after the move. */
+  public MoveRecord withRealizedGain(double gain) {
+    return new MoveRecord(
+        moveId, decision, state, copiedBytes, startedAtNanos, finishedAtNanos, failure, gain);
   }
 }

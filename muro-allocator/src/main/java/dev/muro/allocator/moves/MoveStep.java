@@ -3,11 +3,13 @@ package dev.muro.allocator.moves;
 import dev.muro.allocator.search.Action;
 import dev.muro.allocator.search.Assignment;
 import dev.muro.common.ClusterTopology;
+import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
 import dev.muro.common.Span;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupRoute;
+import dev.muro.replica.Layout;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -17,7 +19,7 @@ import java.util.Set;
  * One call of {@code GroupAdmin} on the way to an action's result. The next step depends only on
  * the action and the group's present state, so any allocator can resume any move.
  */
-sealed interface MoveStep {
+public sealed interface MoveStep {
   record SplitOff(List<Span> spans) implements MoveStep {}
 
   record ChangeReplicas(List<NodeId> voters) implements MoveStep {}
@@ -26,11 +28,16 @@ sealed interface MoveStep {
 
   record SetReadLeases(List<NodeId> holders) implements MoveStep {}
 
+  record MergeFrom(GroupId sourceId) implements MoveStep {}
+
   record Done() implements MoveStep {}
 
   /** Returns the step that brings {@code group} closer to the result of {@code action}. */
-  static MoveStep findNext(Action action, GroupRoute group, ClusterTopology topology) {
+  static MoveStep findNext(
+      Action action, GroupRoute group, Layout layout, ClusterTopology topology) {
     return switch (action) {
+      case Action.Merge(GroupId sourceId) ->
+          layout.findGroup(sourceId) == null ? new Done() : new MergeFrom(sourceId);
       case Action.Split(List<List<Span>> parts) -> findSplitStep(parts, group.descriptor());
       case Action.Reassign(Assignment target) -> findReassignStep(target, group, topology);
     };

@@ -1,5 +1,6 @@
 package dev.muro.allocator.search;
 
+import dev.muro.common.GroupId;
 import dev.muro.common.Span;
 import java.util.List;
 
@@ -10,4 +11,9 @@ public sealed interface Action {
 
   /** Changes the group's copies, leader and read leases to {@code target}. */
   record Reassign(Assignment target) implements Action {}
+
+  /**
+   * Adds the spans of {@code sourceId}, which has the same voters, to the group. Copies nothing.
+   */
+  record Merge(GroupId sourceId) implements Action {}
 }

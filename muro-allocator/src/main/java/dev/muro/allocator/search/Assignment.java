@@ -4,6 +4,7 @@ import dev.muro.common.ClusterTopology;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
 import dev.muro.cost.Placement;
+import dev.muro.replica.GroupRoute;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -24,5 +25,15 @@ public record Assignment(NodeId leader, List<NodeId> voters, List<NodeId> readLe
         replace.apply(leader),
         voters.stream().map(replace).toList(),
         readLeaseHolders.stream().map(replace).toList());
+  }
+
+  /** Returns the assignment of {@code route}. */
+  public static Assignment of(GroupRoute route) {
+    return new Assignment(
+        route.leader(), route.descriptor().voters(), route.descriptor().readLeaseHolders());
+  }
+
+  public boolean hasSameVoters(Assignment other) {
+    return voters.size() == other.voters.size() && voters.containsAll(other.voters);
   }
 }

@@ -1,5 +1,6 @@
 package dev.muro.allocator.search;
 
+import dev.muro.allocator.policy.AllocatorPolicy;
 import dev.muro.catalog.Family;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.GroupId;
@@ -21,6 +22,7 @@ import java.util.Set;
  * @param suspectNodes nodes that have been silent for a few seconds; they get no new copies
  * @param deadNodes the suspect nodes that have been silent for so long that their copies are
  *     replaced
+ * @param heldGroups groups that an operator has recently placed; they are only repaired
  */
 public record ClusterState(
     ClusterTopology topology,
@@ -30,7 +32,9 @@ public record ClusterState(
     Map<GroupId, Action> pendingMoves,
     Set<NodeId> suspectNodes,
     Set<NodeId> deadNodes,
-    Map<NodeId, NodeResources> resources) {
+    Map<NodeId, NodeResources> resources,
+    AllocatorPolicy policy,
+    Set<GroupId> heldGroups) {
 
   NodeResources getResources(NodeId node) {
     return resources.getOrDefault(node, NodeResources.DEFAULT);

@@ -1,6 +1,7 @@
 package dev.muro.allocator.search;
 
 import dev.muro.common.GroupId;
+import java.util.List;
 
 /**
  * An action that the search has decided on, with its reason.
@@ -17,11 +18,27 @@ public record Decision(
     LEADER,
     REPLICAS,
     REPAIR,
-    REBALANCE;
+    REBALANCE,
+    MERGE;
 
     /** Returns whether moves of this kind can copy data between nodes. */
     public boolean copiesData() {
       return this == REPLICAS || this == REPAIR || this == REBALANCE;
     }
+
+    /** Returns the kind of a move from {@code current} to {@code target}. */
+    public static Kind ofReassignment(Assignment current, Assignment target) {
+      if (!current.hasSameVoters(target)) {
+        return REPLICAS;
+      }
+      return current.leader().equals(target.leader()) ? READ_LEASES : LEADER;
+    }
+  }
+
+  /** Returns the groups that the action changes. */
+  public List<GroupId> listGroups() {
+    return action instanceof Action.Merge(GroupId sourceId)
+        ? List.of(groupId, sourceId)
+        : List.of(groupId);
   }
 }

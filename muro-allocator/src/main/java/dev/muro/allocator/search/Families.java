@@ -12,7 +12,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the {@link Family} of a key, and the keys of a family's suffix range. */
-final class Families {
+public final class Families {
   private final Map<Integer, Family> familiesByKeySpace = new HashMap<>();
 
   Families(List<Family> families) {
@@ -34,7 +34,7 @@ final class Families {
   }
 
   /** Returns the family's spans from suffix {@code start} to {@code end}, null for no end. */
-  static List<Span> toSpans(Family family, Bytes start, @Nullable Bytes end) {
+  public static List<Span> toSpans(Family family, Bytes start, @Nullable Bytes end) {
     return family.keySpaceIds().stream()
         .map(
             id ->

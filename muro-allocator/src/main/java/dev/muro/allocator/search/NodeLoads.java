@@ -15,16 +15,13 @@ import java.util.TreeMap;
 /**
  * The CPU and disk use of every node under the layout that the pending moves will produce.
  *
- * <p>A node's <em>planned</em> load is its load if the site that would burden it most had {@link
- * #SURGE_SHARE} of the cluster's requests. So groups are spread before a peak, while copying is
- * cheap, and the peak itself moves nothing. Loads are fractions of the node's CPU cap.
+ * <p>A node's <em>planned</em> load is its load if the site that would burden it most had the
+ * policy's surge share of the cluster's requests. So groups are spread before a peak, while copying
+ * is cheap, and the peak itself moves nothing. Loads are fractions of the node's CPU cap.
  */
 final class NodeLoads {
   /** A node with this multiple of its CPU cap delays its clients. */
   static final double URGENT_LOAD = 3;
-
-  /** A higher share spreads groups over more nodes, so that more transactions span groups. */
-  private static final double SURGE_SHARE = 0.6;
 
   /** Bounds the surge of a site that has almost no traffic. */
   private static final double MAX_SURGE_FACTOR = 30;
@@ -75,7 +72,8 @@ final class NodeLoads {
                 requestsByOrigin.merge(
                     demand.origin(), demand.getRequestsPerSecond(), Double::sum));
     double surgeRequests =
-        SURGE_SHARE * requestsByOrigin.values().stream().mapToDouble(Double::doubleValue).sum();
+        cluster.policy().surgeShare()
+            * requestsByOrigin.values().stream().mapToDouble(Double::doubleValue).sum();
     PlacementCosts costs = new PlacementCosts(cluster.costModel());
     for (GroupWorkload group : groups) {
       GroupState state = group.state();

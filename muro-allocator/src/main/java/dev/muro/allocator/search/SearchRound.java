@@ -164,6 +164,9 @@ final class SearchRound {
 
   private Optional<Decision> optimizeGroup(GroupWorkload group) {
     GroupState state = group.state();
+    if (cluster.policy().paused() || cluster.heldGroups().contains(state.id())) {
+      return Optional.empty();
+    }
     MoveHistory history = histories.getHistory(state);
     Placement current = state.assignment().toPlacement(topology);
     history.recordUnavailableSites(current, cluster::isAvailable, nowSeconds);
@@ -367,7 +370,11 @@ final class SearchRound {
     String reason = describeMove(group.traffic(), current, target);
     return Optional.of(
         reassignGroup(
-            group, assignment, classifyMove(group.state().assignment(), assignment), reason, gain));
+            group,
+            assignment,
+            Decision.Kind.ofReassignment(group.state().assignment(), assignment),
+            reason,
+            gain));
   }
 
   private Decision reassignGroup(
@@ -375,15 +382,6 @@ final class SearchRound {
     loads.moveLoad(group.state(), group.state().assignment(), target);
     copyMoveCount += kind.copiesData() ? 1 : 0;
     return new Decision(group.state().id(), kind, new Action.Reassign(target), reason, gain);
-  }
-
-  private static Decision.Kind classifyMove(Assignment current, Assignment target) {
-    if (!Set.copyOf(current.voters()).equals(Set.copyOf(target.voters()))) {
-      return Decision.Kind.REPLICAS;
-    }
-    return current.leader().equals(target.leader())
-        ? Decision.Kind.READ_LEASES
-        : Decision.Kind.LEADER;
   }
 
   private String describeMove(Traffic traffic, Placement current, Placement target) {

@@ -1,6 +1,7 @@
 package dev.muro.allocator.search;
 
 import dev.muro.allocator.TestTopologies;
+import dev.muro.allocator.policy.AllocatorPolicy;
 import dev.muro.allocator.workload.OperationSample;
 import dev.muro.allocator.workload.SampleWindow;
 import dev.muro.allocator.workload.Workload;
@@ -65,6 +66,7 @@ final class SyntheticCluster {
   final Set<NodeId> deadNodes = new HashSet<>();
   private final Set<NodeId> silentNodes = new HashSet<>();
   final Map<NodeId, NodeResources> resources = new HashMap<>();
+  AllocatorPolicy policy = AllocatorPolicy.DEFAULT;
   int reportDelaySeconds;
 
   private final AllocationSearch search = new AllocationSearch();
@@ -76,6 +78,7 @@ final class SyntheticCluster {
   private final int siteCount;
   private final long regionBytes;
   private int nowSecond;
+  private long nextGroupId = 100;
 
   SyntheticCluster(int siteCount, int nodesPerSite, long regionBytes) {
     this.siteCount = siteCount;
@@ -113,7 +116,9 @@ final class SyntheticCluster {
                 pendingMoves,
                 Stream.concat(deadNodes.stream(), silentNodes.stream()).collect(Collectors.toSet()),
                 deadNodes,
-                resources);
+                resources,
+                policy,
+                Set.of());
         search.decide(state, window.getWorkload(nowSecond), nowSecond).forEach(this::startMove);
       }
     }
@@ -190,19 +195,24 @@ final class SyntheticCluster {
           group.sizeBytes() * target.voters().stream().filter(n -> !voters.contains(n)).count();
     }
     int finishSecond = nowSecond + 1 + (int) (copiedBytes / COPY_BYTES_PER_SECOND);
-    pendingMoves.put(decision.groupId(), decision.action());
+    decision.listGroups().forEach(id -> pendingMoves.put(id, decision.action()));
     moves.add(new Move(decision, nowSecond, finishSecond, copiedBytes));
   }
 
   private void applyMove(Move move) {
     GroupState group = groups.get(move.decision().groupId());
-    pendingMoves.remove(group.id());
+    move.decision().listGroups().forEach(pendingMoves::remove);
     switch (move.decision().action()) {
       case Action.Reassign(Assignment target) -> putGroup(group.id(), group.spans(), target);
+      case Action.Merge(GroupId sourceId) ->
+          putGroup(
+              group.id(),
+              SpanSets.union(group.spans(), groups.remove(sourceId).spans()),
+              group.assignment());
       case Action.Split(List<List<Span>> parts) -> {
         List<Span> remainder = group.spans();
         for (List<Span> part : parts) {
-          putGroup(new GroupId(100 + groups.size()), part, group.assignment());
+          putGroup(new GroupId(nextGroupId++), part, group.assignment());
           remainder = SpanSets.subtract(remainder, part);
         }
         putGroup(group.id(), remainder, group.assignment());

@@ -7,7 +7,9 @@ import dev.muro.pgwire.engine.RetryTransactionException;
 import dev.muro.planner.StatementPlan;
 import dev.muro.planner.workload.StatementRegistry;
 import dev.muro.server.schema.StoredCatalog;
+import dev.muro.sql.ast.Statement;
 import dev.muro.sql.binder.Binder;
+import dev.muro.sql.binder.CallBinder;
 import dev.muro.sql.parser.SourceStatement;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.types.EvaluationContext;
@@ -37,7 +39,9 @@ final class CompiledStatement implements PreparedStatement {
     this.source = source;
     this.schema = schema;
     this.bound =
-        Binder.bind(source.syntax(), schema.catalog(), services.systemViews(), declaredTypes);
+        source.syntax() instanceof Statement.Call call
+            ? CallBinder.bindCall(call, services.procedures().listProcedures(), declaredTypes)
+            : Binder.bind(source.syntax(), schema.catalog(), services.systemViews(), declaredTypes);
     List<ResultColumn> columns =
         bound.resultColumns().stream()
             .map(column -> new ResultColumn(column.name(), column.type()))

@@ -3,6 +3,7 @@ package dev.muro.server.engine;
 import dev.muro.planner.QueryEngine;
 import dev.muro.planner.workload.StatementRegistry;
 import dev.muro.replica.GroupDirectory;
+import dev.muro.server.admin.SystemProcedures;
 import dev.muro.server.schema.CatalogStore;
 import dev.muro.server.schema.SchemaChanger;
 import dev.muro.sql.plan.SystemView;
@@ -19,4 +20,5 @@ public record EngineServices(
     QueryEngine queries,
     StatementRegistry statements,
     KeyHints hints,
+    SystemProcedures procedures,
     List<SystemView> systemViews) {}

@@ -52,6 +52,9 @@ final class ReadWriteTransaction extends AbstractTransaction {
       if (statement.getAction() instanceof BoundStatement.SchemaChange change) {
         return StatementResult.ofTag(changeSchema(statement, change, context));
       }
+      if (statement.getAction() instanceof BoundStatement.Call call) {
+        return services.procedures().callProcedure(call, context, options.singleStatement());
+      }
       boolean deferChecks = options.mayDeferChecks() && !statement.isReadOnly();
       hasDeferredChecks |= deferChecks;
       long startedAtNanos = System.nanoTime();

@@ -7,17 +7,24 @@ import static dev.muro.types.SqlType.TEXT;
 import static dev.muro.types.SqlType.TIMESTAMPTZ;
 
 import dev.muro.allocator.FragmentView;
+import dev.muro.allocator.moves.AllocatorStore;
 import dev.muro.allocator.moves.MoveRecord;
-import dev.muro.allocator.moves.MoveStore;
+import dev.muro.allocator.policy.AllocatorPolicy;
+import dev.muro.common.ClusterTopology;
 import dev.muro.common.Futures;
 import dev.muro.server.schema.CatalogCache;
 import dev.muro.types.DateTimes;
+import dev.muro.types.SqlType;
 import java.time.Instant;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Defines {@code muro.fragments} and {@code muro.moves}. */
+/** Defines {@code muro.fragments}, {@code muro.moves} and the views of the allocator's policy. */
 final class LayoutViews {
   private LayoutViews() {}
 
@@ -36,7 +43,7 @@ final class LayoutViews {
         .addColumn("read_lease_sites", TEXT, row -> String.join(",", row.readLeaseSites()));
   }
 
-  static ViewDefinition<MoveRecord> defineMoves(MoveStore store) {
+  static ViewDefinition<MoveRecord> defineMoves(AllocatorStore store) {
     return new ViewDefinition<>("moves", () -> Futures.await(store.listMoves()))
         .addColumn("move_id", INT8, MoveRecord::moveId)
         .addColumn("kind", TEXT, move -> move.decision().kind().name().toLowerCase(Locale.ROOT))
@@ -46,8 +53,36 @@ final class LayoutViews {
         .addColumn("predicted_gain", FLOAT8, move -> move.decision().predictedGain())
         .addColumn("started_at", TIMESTAMPTZ, move -> toInstant(move.startedAtNanos()))
         .addColumn("finished_at", TIMESTAMPTZ, move -> toInstant(move.finishedAtNanos()))
+        .addColumn("realized_gain", FLOAT8, MoveRecord::realizedGain)
         .addColumn("group_id", INT8, move -> move.decision().groupId().value())
         .addColumn("failure", TEXT, move -> move.failure().isEmpty() ? null : move.failure());
+  }
+
+  /** Defines the views of the allocator's policy. */
+  static List<ViewDefinition<?>> definePolicyViews(AllocatorStore store, ClusterTopology topology) {
+    Supplier<AllocatorPolicy> policy = () -> Futures.await(store.readPolicy());
+    return List.of(
+        new ViewDefinition<>("allocator", () -> List.of(policy.get()))
+            .addColumn("paused", SqlType.BOOLEAN, AllocatorPolicy::paused)
+            .addColumn("mode", TEXT, row -> row.mode().getSqlName())
+            .addColumn("alpha", FLOAT8, AllocatorPolicy::alpha)
+            .addColumn("surge_share", FLOAT8, AllocatorPolicy::surgeShare),
+        new ViewDefinition<>(
+                "placement_constraints", () -> List.copyOf(policy.get().constraints().entrySet()))
+            .addColumn("table_name", TEXT, Map.Entry::getKey)
+            .addColumn("min_copies", INT4, row -> (long) row.getValue().minCopyCount())
+            .addColumn(
+                "allowed_sites",
+                TEXT,
+                row ->
+                    row.getValue().allowedSites().stream()
+                        .map(topology::getSiteName)
+                        .collect(Collectors.joining(","))),
+        new ViewDefinition<>("peaks", () -> policy.get().peaks())
+            .addColumn("site", TEXT, peak -> topology.getSiteName(peak.site()))
+            .addColumn("operations_per_second", FLOAT8, AllocatorPolicy.Peak::operationsPerSecond)
+            .addColumn("starts_at", TIMESTAMPTZ, peak -> toInstant(peak.startNanos()))
+            .addColumn("ends_at", TIMESTAMPTZ, peak -> toInstant(peak.endNanos())));
   }
 
   private static @Nullable Instant toInstant(long epochNanos) {

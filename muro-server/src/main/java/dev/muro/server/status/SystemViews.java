@@ -1,33 +1,35 @@
 package dev.muro.server.status;
 
 import dev.muro.allocator.FragmentView;
-import dev.muro.allocator.moves.MoveStore;
+import dev.muro.allocator.moves.AllocatorStore;
 import dev.muro.common.ClusterTopology;
 import dev.muro.exec.operator.SystemViewSource;
 import dev.muro.server.schema.CatalogCache;
 import dev.muro.sql.plan.SystemView;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The views of the schema {@code muro}. */
 public final class SystemViews implements SystemViewSource {
-  private final List<ViewDefinition<?>> views;
+  private final List<ViewDefinition<?>> views = new ArrayList<>();
 
   public SystemViews(
       ClusterTopology topology,
       CatalogCache catalog,
       FragmentView fragments,
-      MoveStore moves,
+      AllocatorStore moves,
       StatusService status,
       StatementView statements) {
     NodeViews nodeViews = new NodeViews(topology, status);
-    views =
+    views.addAll(
         List.of(
             LayoutViews.defineFragments(fragments, catalog),
             LayoutViews.defineMoves(moves),
             nodeViews.defineNodes(),
             nodeViews.defineLinks(),
-            statements.defineStatements());
+            statements.defineStatements()));
+    views.addAll(LayoutViews.definePolicyViews(moves, topology));
   }
 
   /** Returns the views' names and columns, for the binder. */

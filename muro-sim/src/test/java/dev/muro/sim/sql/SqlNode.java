@@ -18,6 +18,7 @@ import dev.muro.planner.workload.StatementRegistry;
 import dev.muro.replica.GroupAdminException;
 import dev.muro.replica.GroupDirectory;
 import dev.muro.server.DataServices;
+import dev.muro.server.admin.SystemProcedures;
 import dev.muro.server.engine.EngineServices;
 import dev.muro.server.engine.SqlEngine;
 import dev.muro.server.schema.CatalogCache;
@@ -97,6 +98,7 @@ final class SqlNode {
             queries,
             new StatementRegistry(),
             hints,
+            new SystemProcedures(topology, groups, data.allocatorControl(), store),
             List.of());
     scheduleRefresh(store::refreshCache);
     scheduleRefresh(statistics::refreshStatistics);

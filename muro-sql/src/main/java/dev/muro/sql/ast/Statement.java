@@ -62,6 +62,9 @@ public sealed interface Statement {
   /** EXPLAIN of a SELECT, INSERT, UPDATE or DELETE. */
   record Explain(boolean analyze, Statement statement) implements Statement {}
 
+  /** CALL of a system procedure. */
+  record Call(QualifiedName name, List<Expr> arguments) implements Statement {}
+
   /** CREATE TABLE. The parser moves column constraints into {@code constraints}. */
   record CreateTable(
       QualifiedName name,

@@ -58,6 +58,7 @@ public final class Binder {
       case Statement.SchemaStatement change ->
           new BoundStatement(
               new SchemaBinder(context).bindChange(change), context.getParameterTypes(), List.of());
+      case Statement.Call call -> CallBinder.bindCall(call, List.of(), context.getParameterTypes());
       case Statement.SessionStatement _ ->
           throw new IllegalArgumentException("statement needs no binding: " + statement);
     };

@@ -23,7 +23,7 @@ final class Keywords {
   private static final Set<String> UNSUPPORTED_STATEMENTS =
       splitWords(
           """
-          call checkpoint close cluster comment declare do execute fetch grant
+          checkpoint close cluster comment declare do execute fetch grant
           import listen load lock merge move notify prepare reassign refresh reindex release revoke
           savepoint security unlisten
           """);

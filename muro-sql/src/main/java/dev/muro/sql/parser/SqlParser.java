@@ -1,6 +1,8 @@
 package dev.muro.sql.parser;
 
 import dev.muro.sql.SqlErrors;
+import dev.muro.sql.ast.Expr;
+import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.ast.Query;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.parser.Token.Kind;
@@ -72,6 +74,7 @@ public final class SqlParser {
       case "analyze", "analyse" -> new UtilityParser(tokens).parseMaintenance("ANALYZE");
       case "copy" -> new UtilityParser(tokens).parseCopy();
       case "explain" -> new UtilityParser(tokens).parseExplain(this::parseExplainable);
+      case "call" -> parseCall();
       case "begin" -> session.parseBegin();
       case "start" -> session.parseStartTransaction();
       case "commit", "end" -> session.parseTransactionEnd(new Statement.Commit());
@@ -86,6 +89,17 @@ public final class SqlParser {
               ? SqlErrors.createUnsupported(first.text().toUpperCase(Locale.ROOT))
               : tokens.createSyntaxError(first);
     };
+  }
+
+  private Statement parseCall() {
+    QualifiedName name = tokens.parseQualifiedName();
+    tokens.expect("(");
+    List<Expr> arguments =
+        tokens.isAt(")")
+            ? List.of()
+            : tokens.parseList(queries.getExpressionParser()::parseExpression);
+    tokens.expect(")");
+    return new Statement.Call(name, arguments);
   }
 
   private Statement parseExplainable() {

@@ -86,6 +86,9 @@ public record BoundStatement(
   /** EXPLAIN of a {@link Query}, {@link Insert}, {@link Update} or {@link Delete}. */
   public record Explain(Action target, boolean analyze) implements Action {}
 
+  /** CALL. {@code arguments} has a value of each parameter's type; omitted ones are NULL. */
+  public record Call(SystemProcedure procedure, List<Expression> arguments) implements Action {}
+
   /** CREATE TABLE. */
   public record CreateTable(TableDefinition definition, boolean ifNotExists)
       implements SchemaChange {}

@@ -1,5 +1,6 @@
 package dev.muro.allocator.moves;
 
+import dev.muro.allocator.policy.AllocatorPolicy;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
 import dev.muro.common.Span;
@@ -11,24 +12,33 @@ import dev.muro.txn.api.ReadResult;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 
-/** Keeps the newest moves in the system key space, one key for each. */
-public final class KvMoveStore implements MoveStore {
+/**
+ * The allocator's durable state in the system group: the newest moves, one key for each, and the
+ * policy. Thread-safe; futures may complete on any thread.
+ */
+public final class AllocatorStore {
   private static final int RETAINED_MOVE_COUNT = 2_000;
   private static final int MAX_SCAN_BYTES = 1 << 20;
   private static final Codec<MoveRecord> CODEC = Codec.of(MoveRecord.class);
+  private static final Codec<AllocatorPolicy> POLICY_CODEC = Codec.of(AllocatorPolicy.class);
+
+  /** Above the keys of all moves. */
+  private static final Bytes POLICY_KEY = Bytes.of(0x80);
 
   private final KvClient client;
   private final Bytes keyPrefix;
 
   /** Creates a store that owns all keys with {@code keyPrefix}, within {@link Span#SYSTEM}. */
-  public KvMoveStore(KvClient client, Bytes keyPrefix) {
+  public AllocatorStore(KvClient client, Bytes keyPrefix) {
     this.client = client.withoutSampling();
     this.keyPrefix = keyPrefix;
   }
 
-  @Override
+  /** Stores a new move. Fails if its identifier is taken, as by a previous allocator. */
   public CompletableFuture<Void> insertMove(MoveRecord move) {
     KvTransaction transaction = client.begin(KvClient.ANY_SCHEMA_VERSION, null);
     transaction.putIfAbsent(toKey(move.moveId()), CODEC.encode(move));
@@ -38,14 +48,14 @@ public final class KvMoveStore implements MoveStore {
     return transaction.commit().thenAccept(_ -> {});
   }
 
-  @Override
+  /** Replaces the record of a move. */
   public CompletableFuture<Void> updateMove(MoveRecord move) {
     KvTransaction transaction = client.begin(KvClient.ANY_SCHEMA_VERSION, null);
     transaction.put(toKey(move.moveId()), CODEC.encode(move));
     return transaction.commit().thenAccept(_ -> {});
   }
 
-  @Override
+  /** Returns the retained moves, oldest first. */
   public CompletableFuture<List<MoveRecord>> listMoves() {
     Span span = new Span(toKey(0), toKey(Long.MAX_VALUE));
     return client
@@ -54,6 +64,43 @@ public final class KvMoveStore implements MoveStore {
             snapshot ->
                 readMoves(snapshot, span, new ArrayList<>())
                     .whenComplete((_, _) -> snapshot.close()));
+  }
+
+  public CompletableFuture<Optional<MoveRecord>> findMove(long moveId) {
+    return readValue(toKey(moveId)).thenApply(value -> value.map(CODEC::decode));
+  }
+
+  public CompletableFuture<AllocatorPolicy> readPolicy() {
+    return readValue(keyPrefix.concat(POLICY_KEY)).thenApply(AllocatorStore::decodePolicy);
+  }
+
+  /** Replaces the policy with the result of {@code change}, in one transaction. */
+  public CompletableFuture<Void> updatePolicy(UnaryOperator<AllocatorPolicy> change) {
+    Bytes key = keyPrefix.concat(POLICY_KEY);
+    KvTransaction transaction = client.begin(KvClient.ANY_SCHEMA_VERSION, null);
+    return transaction
+        .readForUpdate(List.of(new ReadRequest.Get(key)))
+        .thenCompose(
+            results -> {
+              AllocatorPolicy policy =
+                  decodePolicy(Optional.ofNullable(results.getFirst().getValue()));
+              transaction.put(key, POLICY_CODEC.encode(change.apply(policy)));
+              return transaction.commit();
+            })
+        .whenComplete((_, _) -> transaction.rollback())
+        .thenAccept(_ -> {});
+  }
+
+  private static AllocatorPolicy decodePolicy(Optional<Bytes> value) {
+    return value.map(POLICY_CODEC::decode).orElse(AllocatorPolicy.DEFAULT);
+  }
+
+  private CompletableFuture<Optional<Bytes>> readValue(Bytes key) {
+    KvSnapshot snapshot = client.beginAdaptiveSnapshot(KvClient.ANY_SCHEMA_VERSION);
+    return snapshot
+        .read(List.of(new ReadRequest.Get(key)))
+        .whenComplete((_, _) -> snapshot.close())
+        .thenApply(results -> Optional.ofNullable(results.getFirst().getValue()));
   }
 
   private static CompletableFuture<List<MoveRecord>> readMoves(

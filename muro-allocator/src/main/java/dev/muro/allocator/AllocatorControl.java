@@ -1,0 +1,199 @@
+package dev.muro.allocator;
+
+import dev.muro.allocator.moves.AllocatorStore;
+import dev.muro.allocator.moves.MoveRecord;
+import dev.muro.allocator.moves.MoveStep;
+import dev.muro.allocator.policy.AllocatorPolicy;
+import dev.muro.allocator.search.Decision;
+import dev.muro.common.ClusterTopology;
+import dev.muro.common.Environment;
+import dev.muro.common.Futures;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.net.Rpc;
+import dev.muro.net.TrafficClass;
+import dev.muro.replica.GroupDescriptor;
+import dev.muro.replica.GroupDirectory;
+import dev.muro.replica.GroupRoute;
+import dev.muro.replica.Layout;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+
+/**
+ * Lets an operator at any node instruct the global allocator. Requests follow its failover.
+ * Thread-safe. Cancelling a returned future ends the wait, but not a move that has started.
+ */
+public final class AllocatorControl {
+  private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long RPC_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** Covers an allocator's failover, and a short move of the same group. */
+  private static final long ACCEPT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** Covers the gossip that tells this node's directory of a move. */
+  private static final long DIRECTORY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** A copy of the largest group over the slowest link ends sooner. */
+  private static final long MOVE_TIMEOUT_NANOS = TimeUnit.DAYS.toNanos(7);
+
+  private final Environment environment;
+  private final ClusterTopology topology;
+  private final Rpc<ControlProtocol.Request, ControlProtocol.Response> rpc;
+  private final GroupDirectory directory;
+  private final AllocatorStore store;
+
+  AllocatorControl(
+      Environment environment,
+      ClusterTopology topology,
+      Rpc<ControlProtocol.Request, ControlProtocol.Response> rpc,
+      AllocatorDependencies dependencies) {
+    this.environment = environment;
+    this.topology = topology;
+    this.rpc = rpc;
+    this.directory = dependencies.directory();
+    this.store = dependencies.store();
+  }
+
+  public long getWallNanos() {
+    return environment.clock().getWallNanos();
+  }
+
+  /** Changes the policy, and completes once the allocator follows it. */
+  public CompletableFuture<Void> updatePolicy(UnaryOperator<AllocatorPolicy> change) {
+    return store
+        .updatePolicy(change)
+        .thenCompose(_ -> sendUntilAccepted(new ControlProtocol.ReloadPolicy(false)))
+        .thenAccept(_ -> {});
+  }
+
+  /** Ends a pause, and returns the groups of forced and cancelled moves to the allocator. */
+  public CompletableFuture<Void> resumeAllocator() {
+    return store
+        .updatePolicy(policy -> policy.withPaused(false))
+        .thenCompose(_ -> sendUntilAccepted(new ControlProtocol.ReloadPolicy(true)))
+        .thenAccept(_ -> {});
+  }
+
+  /** Starts {@code decision} as soon as its groups are idle, and returns the move's identifier. */
+  public CompletableFuture<Long> startMove(Decision decision) {
+    return sendUntilAccepted(new ControlProtocol.StartMove(decision))
+        .thenApply(response -> ((ControlProtocol.MoveStarted) response).moveId());
+  }
+
+  /** Returns the record of the move once it has ended, or fails with 42704 if there is none. */
+  public CompletableFuture<MoveRecord> awaitMove(long moveId) {
+    return pollUntilPresent(
+        () -> findOutcome(moveId), MOVE_TIMEOUT_NANOS, "move " + moveId + " has not ended");
+  }
+
+  /** Cancels the move and returns its record, whose state is DONE if it was too late. */
+  public CompletableFuture<MoveRecord> cancelMove(long moveId) {
+    return pollUntilPresent(
+        () ->
+            sendRequest(new ControlProtocol.CancelMove(moveId))
+                .thenCompose(_ -> findOutcome(moveId)),
+        ACCEPT_TIMEOUT_NANOS,
+        "move " + moveId + " has not ended its present step");
+  }
+
+  /** Completes when this node's directory shows the result of {@code decision}, or soon anyway. */
+  public CompletableFuture<Void> awaitDirectory(Decision decision) {
+    Supplier<CompletableFuture<Optional<GroupRoute>>> check =
+        () -> {
+          Layout layout = directory.getLayout();
+          return CompletableFuture.completedFuture(
+              Optional.ofNullable(layout.findGroup(decision.groupId()))
+                  .filter(
+                      group ->
+                          MoveStep.findNext(decision.action(), group, layout, topology)
+                              instanceof MoveStep.Done));
+        };
+    // An election may have undone the move already.
+    return pollUntilPresent(check, DIRECTORY_TIMEOUT_NANOS, "the directory is stale")
+        .handle((_, _) -> null);
+  }
+
+  private CompletableFuture<Optional<MoveRecord>> findOutcome(long moveId) {
+    return store
+        .findMove(moveId)
+        .handle(
+            (move, failure) -> {
+              if (failure != null) {
+                return Optional.empty();
+              }
+              if (move.isEmpty()) {
+                throw new MuroException(
+                    SqlState.UNDEFINED_OBJECT, "move " + moveId + " does not exist");
+              }
+              return move.filter(record -> record.state() != MoveRecord.State.RUNNING);
+            });
+  }
+
+  private CompletableFuture<ControlProtocol.Response> sendUntilAccepted(
+      ControlProtocol.Request request) {
+    return pollUntilPresent(
+        () -> sendRequest(request),
+        ACCEPT_TIMEOUT_NANOS,
+        "the allocator is unreachable, or another move of the group is running (see muro.moves)");
+  }
+
+  /** The result is empty if the request must be repeated. */
+  private CompletableFuture<Optional<ControlProtocol.Response>> sendRequest(
+      ControlProtocol.Request request) {
+    GroupRoute systemGroup = directory.getLayout().findGroup(GroupDescriptor.SYSTEM_GROUP);
+    if (systemGroup == null) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    return rpc.call(systemGroup.leader(), request, TrafficClass.QUERY, RPC_TIMEOUT_NANOS)
+        .handle(
+            (response, _) ->
+                Optional.ofNullable(response)
+                    .filter(other -> !(other instanceof ControlProtocol.Retry)));
+  }
+
+  private <T> CompletableFuture<T> pollUntilPresent(
+      Supplier<CompletableFuture<Optional<T>>> attempt, long timeoutNanos, String timeoutMessage) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    environment
+        .loop()
+        .execute(
+            () ->
+                pollOnce(
+                    attempt,
+                    result,
+                    environment.clock().getMonotonicNanos() + timeoutNanos,
+                    timeoutMessage));
+    return result;
+  }
+
+  private <T> void pollOnce(
+      Supplier<CompletableFuture<Optional<T>>> attempt,
+      CompletableFuture<T> result,
+      long deadlineNanos,
+      String timeoutMessage) {
+    var _ =
+        attempt
+            .get()
+            .whenCompleteAsync(
+                (value, failure) -> {
+                  if (failure != null) {
+                    result.completeExceptionally(Futures.unwrap(failure));
+                  } else if (value.isPresent()) {
+                    result.complete(value.get());
+                  } else if (environment.clock().getMonotonicNanos() > deadlineNanos) {
+                    result.completeExceptionally(
+                        new MuroException(SqlState.OBJECT_IN_USE, timeoutMessage));
+                  } else if (!result.isDone()) {
+                    environment
+                        .loop()
+                        .schedule(
+                            POLL_INTERVAL_NANOS,
+                            () -> pollOnce(attempt, result, deadlineNanos, timeoutMessage));
+                  }
+                },
+                environment.loop());
+  }
+}

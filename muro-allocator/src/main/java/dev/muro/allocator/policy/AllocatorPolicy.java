@@ -1,0 +1,111 @@
+package dev.muro.allocator.policy;
+
+import dev.muro.common.MuroException;
+import dev.muro.common.SiteId;
+import dev.muro.common.SqlState;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operator's durable instructions to the allocator.
+ *
+ * @param paused whether only repairs and forced moves start
+ * @param alpha the weight of total cost against response time in the objective
+ * @param surgeShare the share of all requests for which each site's nodes are prepared; a higher
+ *     one spreads groups over more nodes, so that more transactions span groups
+ * @param constraints by table name
+ */
+public record AllocatorPolicy(
+    boolean paused,
+    Mode mode,
+    double alpha,
+    double surgeShare,
+    Map<String, PlacementConstraint> constraints,
+    List<Peak> peaks) {
+  public static final AllocatorPolicy DEFAULT =
+      new AllocatorPolicy(false, Mode.JOINT, 0.5, 0.6, Map.of(), List.of());
+
+  private static final int MAX_ENTRY_COUNT = 1000;
+
+  /** How the allocator decides. All but {@code JOINT} exist to be compared with it. */
+  public enum Mode {
+    JOINT,
+    /**
+     * Fragments by predicates and column use, then places each fragment for the transactions, and
+     * leaves queries to the planner. Off, because it finds no move that needs two of these; see
+     * journal/joint-search.md.
+     */
+    SEQUENTIAL,
+    /**
+     * Gives up to ten sites that read a group a copy with a read lease, whatever the writes cost.
+     * Off, because every commit then waits for ten sites; see journal/joint-search.md.
+     */
+    REPLICATE_HOT;
+
+    /** Returns the name that SQL uses. */
+    public String getSqlName() {
+      return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+  }
+
+  /** Between two wall times, the clients of {@code site} will run {@code operationsPerSecond}. */
+  public record Peak(SiteId site, double operationsPerSecond, long startNanos, long endNanos) {}
+
+  /** Rejects values outside their range with 22023, and too many entries with 54000. */
+  public AllocatorPolicy {
+    if (!(alpha >= 0 && alpha <= 1 && surgeShare >= 0 && surgeShare <= 1)) {
+      throw new MuroException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "alpha=%s and surge_share=%s must be from 0 to 1".formatted(alpha, surgeShare));
+    }
+    if (Math.max(constraints.size(), peaks.size()) > MAX_ENTRY_COUNT) {
+      throw new MuroException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the allocator keeps at most %d constraints and as many peaks"
+              .formatted(MAX_ENTRY_COUNT));
+    }
+  }
+
+  public AllocatorPolicy withPaused(boolean value) {
+    return new AllocatorPolicy(value, mode, alpha, surgeShare, constraints, peaks);
+  }
+
+  public AllocatorPolicy withMode(Mode value) {
+    return new AllocatorPolicy(paused, value, alpha, surgeShare, constraints, peaks);
+  }
+
+  public AllocatorPolicy withAlpha(double value) {
+    return new AllocatorPolicy(paused, mode, value, surgeShare, constraints, peaks);
+  }
+
+  public AllocatorPolicy withSurgeShare(double value) {
+    return new AllocatorPolicy(paused, mode, alpha, value, constraints, peaks);
+  }
+
+  /** Returns this policy with the constraint of {@code tableName} set, or removed if null. */
+  public AllocatorPolicy withConstraint(
+      String tableName, @Nullable PlacementConstraint constraint) {
+    Map<String, PlacementConstraint> changed = new TreeMap<>(constraints);
+    changed.compute(tableName, (_, _) -> constraint);
+    return new AllocatorPolicy(paused, mode, alpha, surgeShare, changed, peaks);
+  }
+
+  /** Returns this policy with {@code peak}, and without those that it replaces or that are over. */
+  public AllocatorPolicy withPeak(Peak peak, long nowNanos) {
+    List<Peak> changed =
+        Stream.concat(
+                peaks.stream()
+                    .filter(
+                        other ->
+                            !other.site().equals(peak.site())
+                                || other.startNanos() != peak.startNanos()),
+                Stream.of(peak))
+            .filter(other -> other.endNanos() > nowNanos && other.operationsPerSecond() > 0)
+            .toList();
+    return new AllocatorPolicy(paused, mode, alpha, surgeShare, constraints, changed);
+  }
+}

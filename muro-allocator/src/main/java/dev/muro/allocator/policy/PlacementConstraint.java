@@ -1,0 +1,25 @@
+package dev.muro.allocator.policy;
+
+import dev.muro.common.SiteId;
+import dev.muro.cost.Placement;
+import java.util.List;
+
+/**
+ * Limits the placements of a table, its descendants and their indexes.
+ *
+ * @param allowedSites the sites that may hold a copy; empty for all
+ */
+public record PlacementConstraint(int minCopyCount, List<SiteId> allowedSites) {
+  /** Three copies in three sites survive the loss of a site. */
+  public static final PlacementConstraint NONE = new PlacementConstraint(3, List.of());
+
+  public boolean allowsSite(SiteId site) {
+    return allowedSites.isEmpty() || allowedSites.contains(site);
+  }
+
+  /** Returns whether {@code placement} has enough copies, all at allowed sites. */
+  public boolean isSatisfiedBy(Placement placement) {
+    return placement.copies().size() >= minCopyCount
+        && placement.copies().stream().allMatch(this::allowsSite);
+  }
+}

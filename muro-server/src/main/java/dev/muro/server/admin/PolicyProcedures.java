@@ -1,0 +1,135 @@
+package dev.muro.server.admin;
+
+import static dev.muro.server.admin.SystemProcedures.createInvalidArgument;
+import static dev.muro.types.SqlType.FLOAT8;
+import static dev.muro.types.SqlType.INT4;
+import static dev.muro.types.SqlType.TEXT;
+import static dev.muro.types.SqlType.TIMESTAMPTZ;
+
+import dev.muro.allocator.AllocatorControl;
+import dev.muro.allocator.policy.AllocatorPolicy;
+import dev.muro.allocator.policy.PlacementConstraint;
+import dev.muro.catalog.Catalog;
+import dev.muro.common.ClusterTopology;
+import dev.muro.common.SiteId;
+import dev.muro.server.admin.ProcedureDefinition.Arguments;
+import dev.muro.types.DateTimes;
+import dev.muro.types.EvaluationContext;
+import dev.muro.types.format.TextFormat;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+
+/** The procedures that change the {@link AllocatorPolicy}. */
+final class PolicyProcedures {
+  private final ClusterTopology topology;
+  private final AllocatorControl control;
+  private final Supplier<Catalog> catalog;
+
+  PolicyProcedures(ClusterTopology topology, AllocatorControl control, Supplier<Catalog> catalog) {
+    this.topology = topology;
+    this.control = control;
+    this.catalog = catalog;
+  }
+
+  List<ProcedureDefinition> defineProcedures() {
+    return List.of(
+        defineChange("pause_allocator", _ -> policy -> policy.withPaused(true)),
+        ProcedureDefinition.ofCommand(
+            "resume_allocator", arguments -> arguments.await(control.resumeAllocator())),
+        defineChange("set_allocator", PolicyProcedures::changeSetting)
+            .addParameter("setting", TEXT)
+            .addParameter("value", TEXT),
+        defineChange("set_constraint", this::setConstraint)
+            .addParameter("table_name", TEXT)
+            .addParameter("min_copies", INT4)
+            .addOptionalParameter("allowed_sites", TEXT),
+        defineChange(
+                "drop_constraint",
+                arguments ->
+                    policy ->
+                        policy.withConstraint(arguments.getValue("table_name", String.class), null))
+            .addParameter("table_name", TEXT),
+        defineChange("announce_peak", this::announcePeak)
+            .addParameter("site", TEXT)
+            .addParameter("operations_per_second", FLOAT8)
+            .addParameter("starts_at", TIMESTAMPTZ)
+            .addParameter("ends_at", TIMESTAMPTZ));
+  }
+
+  private ProcedureDefinition defineChange(
+      String name, Function<Arguments, UnaryOperator<AllocatorPolicy>> change) {
+    return ProcedureDefinition.ofCommand(
+        name, arguments -> arguments.await(control.updatePolicy(change.apply(arguments))));
+  }
+
+  private static UnaryOperator<AllocatorPolicy> changeSetting(Arguments arguments) {
+    String setting = arguments.getValue("setting", String.class);
+    String value = arguments.getValue("value", String.class);
+    return switch (setting) {
+      case "mode" -> policy -> policy.withMode(parseMode(value));
+      case "alpha" -> policy -> policy.withAlpha(parseNumber(value));
+      case "surge_share" -> policy -> policy.withSurgeShare(parseNumber(value));
+      default ->
+          throw createInvalidArgument(
+              "setting \"" + setting + "\" is not mode, alpha or surge_share");
+    };
+  }
+
+  private static AllocatorPolicy.Mode parseMode(String value) {
+    return Arrays.stream(AllocatorPolicy.Mode.values())
+        .filter(mode -> mode.getSqlName().equals(value))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                createInvalidArgument(
+                    "mode \"" + value + "\" is not joint, sequential or replicate-hot"));
+  }
+
+  private static double parseNumber(String value) {
+    return (Double) TextFormat.parse(value, FLOAT8, EvaluationContext.EMPTY);
+  }
+
+  private UnaryOperator<AllocatorPolicy> setConstraint(Arguments arguments) {
+    String tableName =
+        catalog.get().getTable(arguments.getValue("table_name", String.class)).name();
+    long minCopyCount = arguments.getValue("min_copies", Long.class);
+    List<SiteId> sites =
+        arguments.getList("allowed_sites").stream()
+            .map(name -> SystemProcedures.resolveSite(topology, name))
+            .distinct()
+            .sorted()
+            .toList();
+    int siteCount = sites.isEmpty() ? topology.getSites().size() : sites.size();
+    if (minCopyCount < PlacementConstraint.NONE.minCopyCount() || minCopyCount > siteCount) {
+      throw createInvalidArgument(
+          "min_copies=%d must be at least 3, and at most the number of allowed sites, %d"
+              .formatted(minCopyCount, siteCount));
+    }
+    return policy ->
+        policy.withConstraint(tableName, new PlacementConstraint((int) minCopyCount, sites));
+  }
+
+  private UnaryOperator<AllocatorPolicy> announcePeak(Arguments arguments) {
+    SiteId site = SystemProcedures.resolveSite(topology, arguments.getValue("site", String.class));
+    double rate = arguments.getValue("operations_per_second", Double.class);
+    Instant start = arguments.getValue("starts_at", Instant.class);
+    Instant end = arguments.getValue("ends_at", Instant.class);
+    if (!(rate >= 0 && Double.isFinite(rate)) || !start.isBefore(end)) {
+      throw createInvalidArgument(
+          "operations_per_second=%s must be finite and not negative, and starts_at=%s before ends_at=%s"
+              .formatted(rate, start, end));
+    }
+    AllocatorPolicy.Peak peak =
+        new AllocatorPolicy.Peak(site, rate, toEpochNanos(start), toEpochNanos(end));
+    return policy -> policy.withPeak(peak, control.getWallNanos());
+  }
+
+  private static long toEpochNanos(Instant instant) {
+    return TimeUnit.MICROSECONDS.toNanos(DateTimes.toEpochMicros(instant));
+  }
+}

@@ -1,0 +1,75 @@
+package dev.muro.server.admin;
+
+import dev.muro.allocator.AllocatorControl;
+import dev.muro.catalog.Catalog;
+import dev.muro.common.ClusterTopology;
+import dev.muro.common.MuroException;
+import dev.muro.common.SiteId;
+import dev.muro.common.SqlState;
+import dev.muro.pgwire.engine.StatementContext;
+import dev.muro.pgwire.engine.StatementResult;
+import dev.muro.replica.GroupDirectory;
+import dev.muro.server.schema.CatalogStore;
+import dev.muro.sql.plan.BoundStatement;
+import dev.muro.sql.plan.SystemProcedure;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** The procedures of the schema {@code muro}. Thread-safe. */
+public final class SystemProcedures {
+  private final Map<SystemProcedure, ProcedureDefinition> definitions = new LinkedHashMap<>();
+
+  public SystemProcedures(
+      ClusterTopology topology,
+      GroupDirectory directory,
+      AllocatorControl control,
+      CatalogStore catalogStore) {
+    Supplier<Catalog> catalog =
+        () -> {
+          catalogStore.refreshCache();
+          return catalogStore.getCache().getCatalog();
+        };
+    Stream.of(
+            new PolicyProcedures(topology, control, catalog).defineProcedures(),
+            new MoveProcedures(topology, directory, control, catalog).defineProcedures())
+        .flatMap(List::stream)
+        .forEach(definition -> definitions.put(definition.toSystemProcedure(), definition));
+  }
+
+  /** Returns the procedures' signatures, for the binder. */
+  public List<SystemProcedure> listProcedures() {
+    return List.copyOf(definitions.keySet());
+  }
+
+  /**
+   * Runs {@code call}. Its effect can't be rolled back, so it must be {@code aloneInTransaction}.
+   */
+  public StatementResult callProcedure(
+      BoundStatement.Call call, StatementContext context, boolean aloneInTransaction) {
+    if (!aloneInTransaction) {
+      throw new MuroException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "CALL muro." + call.procedure().name() + " cannot run inside a transaction block");
+    }
+    ProcedureDefinition definition = Objects.requireNonNull(definitions.get(call.procedure()));
+    return StatementResult.ofRows(definition.runBody(call.arguments(), context), "CALL");
+  }
+
+  static MuroException createInvalidArgument(String message) {
+    return new MuroException(SqlState.INVALID_PARAMETER_VALUE, message);
+  }
+
+  static SiteId resolveSite(ClusterTopology topology, String name) {
+    return topology.getSites().stream()
+        .filter(site -> topology.getSiteName(site).equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new MuroException(
+                    SqlState.UNDEFINED_OBJECT, "site \"" + name + "\" does not exist"));
+  }
+}
