@@ -20,6 +20,10 @@
       <artifactId>muro-table</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.muro</groupId>
       <artifactId>muro-simenv</artifactId>
       <scope>test</scope>

@@ -1,17 +1,31 @@
 package dev.muro.exec;
 
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.function.LongSupplier;
+
 /**
  * What the queries of one node may use together.
  *
  * @param memoryBytes heap for hash tables, sorts, buffered writes and exchange buffers
  * @param cpuPermits how many tasks of distributed queries compute at once
  * @param maxTaskCount how many such tasks may exist; each has a thread
+ * @param cpuClock the CPU time of the node in nanoseconds; tasks yield while it rises fast
  */
-public record ExecutionLimits(long memoryBytes, int cpuPermits, int maxTaskCount) {
+public record ExecutionLimits(
+    long memoryBytes, int cpuPermits, int maxTaskCount, LongSupplier cpuClock) {
+  /** Creates limits under which tasks never yield to other work. */
+  public ExecutionLimits(long memoryBytes, int cpuPermits, int maxTaskCount) {
+    this(memoryBytes, cpuPermits, maxTaskCount, () -> 0);
+  }
+
   /** Returns limits that leave two thirds of the heap and half of the cores to other work. */
   public static ExecutionLimits createDefault() {
     Runtime runtime = Runtime.getRuntime();
     return new ExecutionLimits(
-        runtime.maxMemory() / 3, Math.max(1, runtime.availableProcessors() / 2), 128);
+        runtime.maxMemory() / 3,
+        Math.max(1, runtime.availableProcessors() / 2),
+        128,
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)::getProcessCpuTime);
   }
 }

@@ -4,10 +4,15 @@ import dev.muro.common.ClusterTopology;
 import dev.muro.common.NodeId;
 import dev.muro.cost.Cost;
 import dev.muro.exec.RowModifier;
+import dev.muro.exec.distributed.ExecutionActuals;
+import dev.muro.exec.distributed.StageActuals;
+import dev.muro.exec.operator.Counter;
 import dev.muro.exec.operator.PlanCounters;
+import dev.muro.exec.plan.PlanNode;
 import dev.muro.planner.physical.PhysicalPlan;
 import dev.muro.planner.physical.PlanningEnvironment;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -17,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Formats the rows of EXPLAIN. */
 final class PlanExplainer {
   /** What an execution measured. */
-  record Actuals(PlanCounters counters, long elapsedNanos) {}
+  record Actuals(ExecutionActuals execution, long elapsedNanos) {}
 
   private static final int MAX_LISTED_NODES = 16;
 
@@ -35,7 +40,6 @@ final class PlanExplainer {
       lines.add(modifier.getDescription());
     }
     List<PhysicalPlan.OperatorEstimate> operators = plan.getPhysicalPlan().operators();
-    long wideAreaBytes = 0;
     for (int nodeId = 0; nodeId < operators.size(); nodeId++) {
       PhysicalPlan.OperatorEstimate operator = operators.get(nodeId);
       int depth = operator.depth() + (modifier == null ? 0 : 1);
@@ -49,20 +53,56 @@ final class PlanExplainer {
           String.format(
               Locale.ROOT, "  (rows=%.0f %s)", operator.rowCount(), formatCost(operator.cost())));
       if (actuals != null) {
-        long bytes = actuals.counters().getWideAreaBytes(nodeId);
-        wideAreaBytes += bytes;
-        line.append(" (actual rows=").append(actuals.counters().getRowCount(nodeId));
-        line.append(nodes == null ? ")" : " wan_bytes=" + bytes + ")");
+        line.append(formatActuals(nodeId, operator.node(), actuals.execution()));
       }
       lines.add(line.toString());
     }
     lines.add("Gateway: " + environment.topology().getNode(environment.gateway()).name());
     if (actuals != null) {
-      lines.add("Wide-area bytes of exchanges: " + wideAreaBytes);
+      ExecutionActuals execution = actuals.execution();
+      lines.add(
+          "Wide-area bytes of exchanges: " + execution.counters().sum(Counter.WIDE_AREA_BYTES));
+      if (execution.restartCount() > 0) {
+        lines.add("Restarts: " + execution.restartCount());
+      }
       lines.add(
           String.format(Locale.ROOT, "Execution time: %.3f ms", actuals.elapsedNanos() / 1e6));
     }
     return lines.stream().map(line -> new Object[] {line}).toList();
+  }
+
+  private static String formatActuals(int nodeId, PlanNode node, ExecutionActuals execution) {
+    PlanCounters counters = execution.counters();
+    Map<String, Long> values = new LinkedHashMap<>();
+    StageActuals stage = execution.stages().get(nodeId);
+    if (stage != null) {
+      values.put("chunks", (long) stage.chunkCount());
+      values.put("reassigned_chunks", (long) stage.movedChunkCount());
+      values.put("redone_chunks", (long) stage.redoneChunkCount());
+      values.put("partition_helpers", (long) stage.helperCount());
+    }
+    values.put("filter_bytes", counters.get(nodeId, Counter.FILTER_BYTES));
+    if (node instanceof PlanNode.KeyFilterProbe) {
+      values.put(
+          "removed_rows",
+          counters.get(nodeId + 1, Counter.ROWS) - counters.get(nodeId, Counter.ROWS));
+    }
+    values.put("skew_splits", counters.get(nodeId, Counter.HEAVY_KEY_SPLITS));
+    values.put("heavy_key_rows", counters.get(nodeId, Counter.HEAVY_KEY_ROWS));
+    values.put("helper_rows", counters.get(nodeId, Counter.HELPER_ROWS));
+    values.values().removeIf(value -> value == 0);
+    StringBuilder text =
+        new StringBuilder(
+            String.format(
+                Locale.ROOT,
+                " (actual rows=%d time=%.2fms",
+                counters.get(nodeId, Counter.ROWS),
+                counters.get(nodeId, Counter.NANOS) / 1e6));
+    if (stage != null || node instanceof PlanNode.KeyFilterBuild) {
+      text.append(" wan_bytes=").append(counters.get(nodeId, Counter.WIDE_AREA_BYTES));
+    }
+    values.forEach((name, value) -> text.append(' ').append(name).append('=').append(value));
+    return text.append(')').toString();
   }
 
   private static String formatCost(Cost cost) {

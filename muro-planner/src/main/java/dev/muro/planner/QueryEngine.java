@@ -12,6 +12,7 @@ import dev.muro.exec.distributed.NodeServices;
 import dev.muro.exec.distributed.RpcTaskTransport;
 import dev.muro.exec.distributed.TaskService;
 import dev.muro.exec.operator.SystemViewSource;
+import dev.muro.exec.schedule.SpanSampler;
 import dev.muro.net.Transport;
 import dev.muro.planner.physical.PhysicalPlan;
 import dev.muro.planner.physical.PhysicalPlanner;
@@ -75,13 +76,14 @@ public final class QueryEngine implements AutoCloseable {
       Supplier<Layout> layouts,
       Supplier<CostModel> costModels,
       StatisticsSource statistics,
+      SpanSampler sampler,
       ExecutionLimits limits) {
     this.node = node;
     this.layouts = layouts;
     this.costModels = costModels;
     this.statistics = statistics;
     this.limits = limits;
-    this.tasks = TaskService.start(node, limits);
+    this.tasks = TaskService.start(node, sampler, limits);
     this.shipper = new ReadShipper(node, shippingTransport, layouts);
     ShippedReadServer shippedReads =
         new ShippedReadServer(
@@ -100,6 +102,7 @@ public final class QueryEngine implements AutoCloseable {
       Supplier<Layout> layouts,
       Supplier<CostModel> costModels,
       StatisticsSource statistics,
+      SpanSampler sampler,
       SystemViewSource systemViews,
       ExecutionLimits limits) {
     this(
@@ -115,6 +118,7 @@ public final class QueryEngine implements AutoCloseable {
         layouts,
         costModels,
         statistics,
+        sampler,
         limits);
   }
 

@@ -1,5 +1,6 @@
 package dev.muro.planner;
 
+import dev.muro.common.Futures;
 import dev.muro.common.Invariants;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
@@ -7,15 +8,16 @@ import dev.muro.common.SqlState;
 import dev.muro.exec.ResultCursor;
 import dev.muro.exec.RowModifier;
 import dev.muro.exec.distributed.DistributedExecution;
+import dev.muro.exec.distributed.ExecutionActuals;
 import dev.muro.exec.distributed.NodeServices;
 import dev.muro.exec.distributed.QueryDefinition;
-import dev.muro.exec.distributed.Schedule;
 import dev.muro.exec.distributed.TaskService;
 import dev.muro.exec.operator.MemoryAccount;
 import dev.muro.exec.operator.Operator;
 import dev.muro.exec.operator.PlanCounters;
 import dev.muro.exec.operator.RowBatch;
 import dev.muro.exec.operator.TaskContext;
+import dev.muro.exec.schedule.Schedule;
 import dev.muro.planner.physical.PlanningEnvironment;
 import dev.muro.table.DeferredChecks;
 import dev.muro.table.DeferredUpdate;
@@ -29,6 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -146,21 +149,23 @@ final class StatementExecution {
 
     cursor.skipRemainingRows();
     long elapsedNanos = System.nanoTime() - startedAtNanos;
-    return distributed == null
-        ? explain(Map.of(), new PlanExplainer.Actuals(measured, elapsedNanos))
-        : explain(
-            distributed.getNodesByStage(),
-            new PlanExplainer.Actuals(distributed.finishAndCollectCounters(), elapsedNanos));
+    if (distributed == null) {
+      return explain(
+          Map.of(),
+          new PlanExplainer.Actuals(new ExecutionActuals(measured, Map.of(), 0), elapsedNanos));
+    }
+    distributed.close();
+    ExecutionActuals actuals = Futures.await(distributed.getActuals());
+    Map<Integer, List<NodeId>> nodesByStage = new TreeMap<>();
+    actuals.stages().forEach((stageId, stage) -> nodesByStage.put(stageId, stage.nodes()));
+    return explain(nodesByStage, new PlanExplainer.Actuals(actuals, elapsedNanos));
   }
 
   private Map<Integer, List<NodeId>> predictStageNodes() {
-    CopyChooser chooser = new CopyChooser(environments.get());
     return Schedule.create(
             plan.getPhysicalPlan().root(),
-            node.nodeId(),
-            node.topology()::getNodesOf,
-            placement -> chooser.assignRanges(placement, Set.of()))
-        .nodesByStage();
+            tasks.createSchedulingContext(new CopyChooser(environments), Set.of(), false))
+        .listStartingNodes();
   }
 
   private ResultCursor explain(
@@ -185,8 +190,7 @@ final class StatementExecution {
             definition,
             plan.getRoot(),
             snapshot,
-            (placement, excludedNodes) ->
-                new CopyChooser(environments.get()).assignRanges(placement, excludedNodes),
+            new CopyChooser(environments),
             cancellationCheck);
     return distributed;
   }

@@ -144,7 +144,7 @@ class ExecutionTest {
       // A new cluster suspects no node yet.
       try (TestCluster fresh = BankFixture.createCluster(1000, 48 << 20)) {
         AtomicInteger remainingCount = new AtomicInteger(lostIndex);
-        fresh.losesResponse = (_, _) -> remainingCount.getAndDecrement() == 0;
+        fresh.network.losesResponse = (_, _) -> remainingCount.getAndDecrement() == 0;
         assertThat(fresh.query(COUNTERPARTY_JOIN)).containsExactly("1000|1000.00");
       }
     }
@@ -152,7 +152,7 @@ class ExecutionTest {
 
   @Test
   void queriesFinishWhenNoOtherNodeAnswers() {
-    cluster.losesResponse = (_, _) -> true;
+    cluster.network.losesResponse = (_, _) -> true;
     assertThat(cluster.query(COUNTERPARTY_JOIN)).containsExactly("20000|20000.00");
   }
 
@@ -160,7 +160,7 @@ class ExecutionTest {
   void losingANodeAfterTheFirstRowFailsInsteadOfRepeatingRows() {
     ResultCursor cursor = cluster.open(cluster.plan(LARGE_RESULT), () -> {});
     assertThat(cursor.nextRow()).isNotNull();
-    cluster.losesResponse = (_, _) -> true;
+    cluster.network.losesResponse = (_, _) -> true;
     assertThatThrownBy(() -> readToEnd(cursor)).hasMessageContaining("lost contact");
   }
 

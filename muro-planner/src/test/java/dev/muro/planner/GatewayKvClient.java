@@ -1,6 +1,7 @@
 package dev.muro.planner;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
@@ -12,6 +13,7 @@ import dev.muro.txn.api.WorkloadSample;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** One node's view of the shared store. It reports the rounds of adaptive snapshots. */
 record GatewayKvClient(MemoryKvClient store, Listener listener, boolean isSampled)
@@ -21,22 +23,35 @@ record GatewayKvClient(MemoryKvClient store, Listener listener, boolean isSample
     void recordRound(List<Bytes> keys);
 
     void recordSampledKeys(List<Bytes> keys);
+
+    /** Precedes each read of a task on behalf of another gateway. */
+    void awaitTaskRead();
   }
 
   @Override
   public KvSnapshot beginAdaptiveSnapshot(long schemaVersion) {
-    KvSnapshot snapshot = store.beginAdaptiveSnapshot(schemaVersion);
+    return observeReads(
+        store.beginAdaptiveSnapshot(schemaVersion),
+        keys -> {
+          listener.recordRound(keys);
+          if (schemaVersion < store.minimumSchemaVersion) {
+            throw new StaleSchemaException(store.minimumSchemaVersion);
+          }
+          if (isSampled) {
+            listener.recordSampledKeys(keys);
+          }
+        });
+  }
+
+  /** Passes the keys of each read to {@code observer}, whose failure becomes the read's. */
+  private static KvSnapshot observeReads(KvSnapshot snapshot, Consumer<List<Bytes>> observer) {
     return new KvSnapshot() {
       @Override
       public CompletableFuture<List<ReadResult>> read(List<ReadRequest> requests) {
-        List<Bytes> keys = requests.stream().map(GatewayKvClient::getStartKey).toList();
-        listener.recordRound(keys);
-        if (schemaVersion < store.minimumSchemaVersion) {
-          return CompletableFuture.failedFuture(
-              new StaleSchemaException(store.minimumSchemaVersion));
-        }
-        if (isSampled) {
-          listener.recordSampledKeys(keys);
+        try {
+          observer.accept(requests.stream().map(GatewayKvClient::getStartKey).toList());
+        } catch (MuroException e) {
+          return CompletableFuture.failedFuture(e);
         }
         return snapshot.read(requests);
       }
@@ -89,7 +104,8 @@ record GatewayKvClient(MemoryKvClient store, Listener listener, boolean isSample
 
   @Override
   public KvSnapshot openSnapshotAt(long schemaVersion, long timestamp) {
-    return store.openSnapshotAt(schemaVersion, timestamp);
+    return observeReads(
+        store.openSnapshotAt(schemaVersion, timestamp), _ -> listener.awaitTaskRead());
   }
 
   @Override

@@ -145,8 +145,8 @@ class PlanChoiceTest {
   @Test
   void explainAnalyzeAddsTheCountersOfAllNodes() {
     assertThat(cluster.explain("ANALYZE SELECT count(*) FROM accounts"))
-        .containsPattern("Range Scan accounts .*actual rows=500\\)")
-        .containsPattern("Gather from .*actual rows=\\d wan_bytes=[1-9]");
+        .containsPattern("Range Scan accounts .*actual rows=500 ")
+        .containsPattern("Gather from .*actual rows=\\d .* wan_bytes=[1-9]");
   }
 
   private void checkShortRead(

@@ -15,11 +15,9 @@ import dev.muro.cost.NetworkModel;
 import dev.muro.exec.ExecutionLimits;
 import dev.muro.exec.ResultCursor;
 import dev.muro.exec.distributed.NodeServices;
-import dev.muro.exec.distributed.TaskRequest;
-import dev.muro.exec.distributed.TaskResponse;
 import dev.muro.exec.distributed.TaskService;
-import dev.muro.exec.distributed.TaskTransport;
 import dev.muro.exec.operator.SystemViewSource;
+import dev.muro.exec.schedule.SpanSampler;
 import dev.muro.planner.shipping.ShippedRead;
 import dev.muro.planner.shipping.ShippedReadResponse;
 import dev.muro.planner.shipping.ShippingTransport;
@@ -39,32 +37,32 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Query engines on three sites that share one store and exchange encoded messages in memory. */
 final class TestCluster implements AutoCloseable {
-  private static final Codec<TaskRequest> REQUESTS = Codec.of(TaskRequest.class);
-  private static final Codec<TaskResponse> RESPONSES = Codec.of(TaskResponse.class);
+  private static final int CHUNKS_PER_SEGMENT = 12;
 
   final ClusterTopology topology = ClusterTopology.createUniform(3, 2);
   final MemoryKvClient store = new MemoryKvClient();
   final Map<String, TableStatistics> statistics = new ConcurrentHashMap<>();
   final List<QueryEngine> engines = new ArrayList<>();
 
-  /** Selects the requests that are handled, but whose responses are lost. */
-  volatile BiPredicate<NodeId, TaskRequest> losesResponse = (_, _) -> false;
+  final TaskNetwork network = new TaskNetwork();
 
-  private final Map<NodeId, Function<TaskRequest, CompletableFuture<TaskResponse>>> handlers =
-      new ConcurrentHashMap<>();
+  /** Called with the node of each read that a task makes for another gateway. It may block. */
+  volatile Consumer<NodeId> beforeTaskRead = _ -> {};
+
   final List<ShippedRead> shippedReads = new CopyOnWriteArrayList<>();
   volatile boolean dropsShippedReads;
   volatile Duration shippingTimeout = Duration.ofHours(1);
@@ -99,7 +97,7 @@ final class TestCluster implements AutoCloseable {
               new NodeServices(
                   node,
                   topology,
-                  new MemoryTransport(node),
+                  network.createTransport(node),
                   new GatewayKvClient(store, new RoundCounter(node), true),
                   engines.isEmpty() ? new GatewayHints() : KeyHints.NONE,
                   systemViews),
@@ -108,6 +106,7 @@ final class TestCluster implements AutoCloseable {
               () -> layout,
               () -> model,
               table -> statistics.getOrDefault(table.name(), TableStatistics.EMPTY),
+              this::sampleSpan,
               new ExecutionLimits(memoryBytes, 1, 128)));
     }
   }
@@ -148,6 +147,23 @@ final class TestCluster implements AutoCloseable {
               1));
     }
     setRoutes(routes);
+  }
+
+  /** Changes one session setting of the later statements. */
+  void putSetting(String name, String value) {
+    Map<String, String> settings = new TreeMap<>(evaluation.getSettings());
+    settings.put(name, value);
+    evaluation =
+        new EvaluationContext(
+            new Object[0],
+            evaluation.getTransactionTime(),
+            evaluation.getStatementTime(),
+            evaluation.getTimeZone(),
+            settings);
+  }
+
+  Layout getLayout() {
+    return layout;
   }
 
   void setRoutes(List<GroupRoute> routes) {
@@ -254,6 +270,18 @@ final class TestCluster implements AutoCloseable {
     engines.forEach(QueryEngine::close);
   }
 
+  /** Reports a size for which even a few rows are cut into several chunks. */
+  private CompletableFuture<SpanSampler.Sample> sampleSpan(Span span, int keyCount) {
+    List<KeyValue> entries = store.listEntries(span);
+    int stride = 1 + entries.size() / Math.min(keyCount, CHUNKS_PER_SEGMENT);
+    List<Bytes> keys =
+        IntStream.iterate(stride, index -> index < entries.size(), index -> index + stride)
+            .mapToObj(index -> entries.get(index).key())
+            .toList();
+    return CompletableFuture.completedFuture(
+        new SpanSampler.Sample((keys.size() + 1L) << 20, keys));
+  }
+
   private final class GatewayHints implements KeyHints {
     @Override
     public Bytes findSuffix(Bytes indexKey) {
@@ -280,6 +308,11 @@ final class TestCluster implements AutoCloseable {
       if (!keys.stream().map(layout::locateKey).allMatch(this::isServedInSite)) {
         tripCount.incrementAndGet();
       }
+    }
+
+    @Override
+    public void awaitTaskRead() {
+      beforeTaskRead.accept(node);
     }
 
     @Override
@@ -336,29 +369,6 @@ final class TestCluster implements AutoCloseable {
           .get(destination)
           .apply(REQUEST_CODEC.decode(REQUEST_CODEC.encode(request)))
           .thenApply(response -> RESPONSE_CODEC.decode(RESPONSE_CODEC.encode(response)));
-    }
-  }
-
-  private final class MemoryTransport implements TaskTransport {
-    private final NodeId node;
-
-    MemoryTransport(NodeId node) {
-      this.node = node;
-    }
-
-    @Override
-    public void serve(Function<TaskRequest, CompletableFuture<TaskResponse>> handler) {
-      handlers.put(node, handler);
-    }
-
-    @Override
-    public CompletableFuture<TaskResponse> send(NodeId destination, TaskRequest request) {
-      boolean isLost = losesResponse.test(destination, request);
-      CompletableFuture<TaskResponse> response =
-          handlers.get(destination).apply(REQUESTS.decode(REQUESTS.encode(request)));
-      return isLost
-          ? CompletableFuture.failedFuture(new IllegalStateException("response was lost"))
-          : response.thenApply(value -> RESPONSES.decode(RESPONSES.encode(value)));
     }
   }
 }

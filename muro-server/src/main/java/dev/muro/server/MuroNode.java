@@ -9,6 +9,7 @@ import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
 import dev.muro.exec.ExecutionLimits;
+import dev.muro.exec.schedule.SpanSampler;
 import dev.muro.net.RelayingTransport;
 import dev.muro.net.Transport;
 import dev.muro.net.netty.FileDisk;
@@ -210,6 +211,7 @@ public final class MuroNode implements AutoCloseable {
             groups::getLayout,
             data.allocator()::getCostModel,
             statistics,
+            SpanSampler.of(data.replicas().getAdmin()),
             views,
             ExecutionLimits.createDefault());
     register(queries);

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ final class CpuPermit {
   private final @Nullable Semaphore permits;
 
   private final @Nullable CpuThrottle throttle;
+  private final LongConsumer workObserver;
   private final LongSupplier clock;
   private long acquiredAtNanos;
 
@@ -36,11 +38,13 @@ final class CpuPermit {
 
   private long resumedAtNanos;
 
-  CpuPermit(@Nullable Semaphore permits, @Nullable CpuThrottle throttle) {
-    this(permits, throttle, System::nanoTime);
-  }
-
-  CpuPermit(@Nullable Semaphore permits, @Nullable CpuThrottle throttle, LongSupplier clock) {
+  /** Creates a permit that tells {@code workObserver} each time span for which it has computed. */
+  CpuPermit(
+      @Nullable Semaphore permits,
+      @Nullable CpuThrottle throttle,
+      LongConsumer workObserver,
+      LongSupplier clock) {
+    this.workObserver = workObserver;
     this.clock = clock;
     this.permits = permits;
     this.throttle = throttle;
@@ -48,7 +52,7 @@ final class CpuPermit {
 
   /** Returns a permit for the root stage. */
   static CpuPermit createUnlimited() {
-    return new CpuPermit(null, null);
+    return new CpuPermit(null, null, _ -> {}, System::nanoTime);
   }
 
   void acquire() {
@@ -61,7 +65,9 @@ final class CpuPermit {
 
   void release() {
     if (permits != null) {
-      earlierWorkNanos += clock.getAsLong() - resumedAtNanos;
+      long workNanos = clock.getAsLong() - resumedAtNanos;
+      earlierWorkNanos += workNanos;
+      workObserver.accept(workNanos);
       permits.release();
     }
   }
@@ -83,6 +89,7 @@ final class CpuPermit {
     // A wait for the permit is not work: tasks would otherwise pause for each other's pauses.
     long workNanos = earlierWorkNanos + nowNanos - resumedAtNanos;
     if (throttle != null && workNanos > TIME_SLICE_NANOS) {
+      workObserver.accept(nowNanos - resumedAtNanos);
       // A longer time was mostly spent descheduled or in reads.
       LockSupport.parkNanos(
           throttle.computePauseNanos(Math.min(workNanos, 3 * TIME_SLICE_NANOS), nowNanos));

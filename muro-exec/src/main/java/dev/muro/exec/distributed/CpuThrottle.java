@@ -1,7 +1,5 @@
 package dev.muro.exec.distributed;
 
-import com.sun.management.OperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
 import java.util.function.LongSupplier;
 
 /**
@@ -31,13 +29,6 @@ final class CpuThrottle {
     this.coreCount = coreCount;
     this.intervalStartNanos = nowNanos;
     this.intervalStartCpuNanos = cpuClock.getAsLong();
-  }
-
-  static CpuThrottle createForProcess() {
-    return new CpuThrottle(
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)::getProcessCpuTime,
-        Runtime.getRuntime().availableProcessors(),
-        System.nanoTime());
   }
 
   /** Returns how long to pause after {@code workNanos} of work. */

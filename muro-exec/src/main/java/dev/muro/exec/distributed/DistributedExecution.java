@@ -1,14 +1,15 @@
 package dev.muro.exec.distributed;
 
-import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Futures;
 import dev.muro.common.NodeId;
-import dev.muro.common.SiteId;
+import dev.muro.exec.operator.Counter;
 import dev.muro.exec.operator.MemoryAccount;
 import dev.muro.exec.operator.Operator;
 import dev.muro.exec.operator.OperatorFactory;
 import dev.muro.exec.operator.PlanCounters;
 import dev.muro.exec.operator.RowBatch;
+import dev.muro.exec.schedule.CopySource;
+import dev.muro.exec.schedule.Stage;
 import dev.muro.txn.api.KvSnapshot;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -16,31 +17,43 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Coordinates one execution of a plan with exchanges and runs its root stage. If a node is lost
- * before any row was output, it starts again at the same timestamp without that node.
+ * Runs one execution of a plan with exchanges, and its root stage. If an attempt cannot continue
+ * before any row was output, another starts at the same timestamp.
  */
 public final class DistributedExecution implements Operator, AutoCloseable {
-  /** After this many attempts all tasks run at the gateway, which reads through the leaders. */
-  private static final int MAX_DISTRIBUTED_ATTEMPTS = 3;
+  /** After this many lost nodes all tasks run at the gateway, which reads through the leaders. */
+  private static final int MAX_LOST_NODES = 3;
+
+  /** After this many restarts for moved data, the tasks read it over the network. */
+  private static final int MAX_MOVE_RESTARTS = 3;
+
+  /** The session and the coordinator race to leave the first state. */
+  private enum Phase {
+    RESTARTABLE,
+    RESTARTING,
+    HAS_OUTPUT
+  }
 
   private final TaskService service;
-  private final NodeId gateway;
   private final QueryDefinition definition;
   private final OperatorFactory root;
   private final KvSnapshot snapshot;
-  private final RangeAssigner assigner;
+  private final CopySource copies;
   private final Runnable cancellationCheck;
-  private final Set<NodeId> excludedNodes = new HashSet<>();
+  private final Set<NodeId> lostNodes = new HashSet<>();
   private final MemoryAccount memory;
+  private final CompletableFuture<ExecutionActuals> actuals = new CompletableFuture<>();
 
-  private Map<Integer, List<NodeId>> nodesByStage = Map.of();
-  private @Nullable LocalQuery query;
+  private AtomicReference<Phase> phase = new AtomicReference<>(Phase.RESTARTABLE);
+  private TaskService.@Nullable Attempt attempt;
   private @Nullable Operator rootOperator;
-  private int attemptCount;
-  private boolean hasOutputRows;
+  private int lostAttemptCount;
+  private int moveRestartCount;
+  private boolean isClosed;
 
   /** Prepares an execution; {@code snapshot} must be fixed, and stay open until it is closed. */
   public DistributedExecution(
@@ -48,21 +61,15 @@ public final class DistributedExecution implements Operator, AutoCloseable {
       QueryDefinition definition,
       OperatorFactory root,
       KvSnapshot snapshot,
-      RangeAssigner assigner,
+      CopySource copies,
       Runnable cancellationCheck) {
     this.service = service;
-    this.gateway = service.getNode().nodeId();
     this.definition = definition;
     this.root = root;
     this.snapshot = snapshot;
-    this.assigner = assigner;
+    this.copies = copies;
     this.cancellationCheck = cancellationCheck;
     this.memory = new MemoryAccount(service.getMemoryPool());
-  }
-
-  /** Returns the nodes of each exchange's stage in the latest attempt, by plan node identifier. */
-  public Map<Integer, List<NodeId>> getNodesByStage() {
-    return nodesByStage;
   }
 
   @Override
@@ -73,85 +80,92 @@ public final class DistributedExecution implements Operator, AutoCloseable {
           rootOperator = startAttempt();
         }
         RowBatch batch = rootOperator.nextBatch();
-        hasOutputRows |= batch != null && !batch.isEmpty();
+        if (batch != null
+            && !batch.isEmpty()
+            && phase.compareAndExchange(Phase.RESTARTABLE, Phase.HAS_OUTPUT) == Phase.RESTARTING) {
+          throw new DataMovedException();
+        }
         return batch;
       } catch (NodeLostException e) {
-        if (hasOutputRows || attemptCount > MAX_DISTRIBUTED_ATTEMPTS) {
+        if (phase.get() == Phase.HAS_OUTPUT || lostAttemptCount == MAX_LOST_NODES) {
           throw e;
         }
-        excludedNodes.add(e.getNode());
-        close();
+        lostAttemptCount++;
+        lostNodes.add(e.getNode());
+      } catch (DataMovedException _) {
+        moveRestartCount++;
       }
+      var _ = finishAttempt();
     }
   }
 
-  /** Ends the execution and waits for the counters of all nodes that still answer. */
-  public PlanCounters finishAndCollectCounters() {
-    PlanCounters total = new PlanCounters(definition.plan());
-    for (TaskResponse response : Futures.await(Futures.collectAll(finishAttempt()))) {
-      if (response instanceof TaskResponse.Counters(var values)) {
-        total.addAll(values);
-      }
-    }
-    return total;
+  /** Completes after {@link #close}, once all nodes have answered or are lost. */
+  public CompletableFuture<ExecutionActuals> getActuals() {
+    return actuals;
+  }
+
+  /** Completes with the bytes that crossed the wide area, after {@link #close}. */
+  public CompletableFuture<Long> getWideAreaBytes() {
+    return actuals.thenApply(result -> result.counters().sum(Counter.WIDE_AREA_BYTES));
   }
 
   @Override
   public void close() {
-    finishAttempt();
+    if (!isClosed) {
+      var _ = finishAttempt().thenAccept(actuals::complete);
+    }
+    isClosed = true;
   }
 
-  private List<CompletableFuture<TaskResponse>> finishAttempt() {
-    List<CompletableFuture<TaskResponse>> responses = new ArrayList<>();
-    if (query != null) {
-      TaskRequest finish = new TaskRequest.Finish(query.getId());
-      responses.add(service.send(gateway, finish));
-      query.getWorkers().forEach(worker -> responses.add(service.send(worker, finish)));
-    }
-    query = null;
+  private CompletableFuture<ExecutionActuals> finishAttempt() {
+    TaskService.Attempt finished = attempt;
+    attempt = null;
     rootOperator = null;
     memory.close();
-    return responses;
+    PlanCounters total = new PlanCounters(definition.plan());
+    int restartCount = lostAttemptCount + moveRestartCount;
+    if (finished == null) {
+      return CompletableFuture.completedFuture(new ExecutionActuals(total, Map.of(), restartCount));
+    }
+    TaskRequest finish = new TaskRequest.Finish(finished.query().getId());
+    List<CompletableFuture<Void>> responses = new ArrayList<>();
+    for (NodeId node : finished.query().getGraph().listAllNodes()) {
+      responses.add(
+          service
+              .sendRequest(node, finish)
+              .thenAccept(
+                  response -> {
+                    if (response instanceof TaskResponse.Counters(var values, var load)) {
+                      total.addAll(values);
+                      service.getLoads().recordLoad(node, load);
+                    }
+                  }));
+    }
+    // The gateway is among the nodes, so the control thread has left the coordinator by then.
+    return Futures.collectAll(responses)
+        .thenApply(
+            _ -> new ExecutionActuals(total, finished.coordinator().getActuals(), restartCount));
   }
 
   private Operator startAttempt() {
-    attemptCount++;
-    excludedNodes.addAll(service.getSuspectedNodes());
     // Only the gateway can read a stale snapshot: other nodes may lack a copy that is old enough.
-    boolean isLocal = snapshot.isStale() || attemptCount > MAX_DISTRIBUTED_ATTEMPTS;
-    Schedule schedule =
-        Schedule.create(
-            definition.plan(),
-            gateway,
-            site -> isLocal ? List.of(gateway) : listUsableNodes(site),
-            placement ->
-                isLocal
-                    ? Map.of(gateway, List.of(StorageKeys.ALL_SUFFIXES))
-                    : assigner.assignRanges(placement, excludedNodes));
-    nodesByStage = schedule.nodesByStage();
-    QueryId queryId = service.createQueryId();
-    LocalQuery local =
-        service.startQuery(schedule.createStart(queryId, definition, gateway), snapshot);
-    query = local;
-    for (NodeId worker : local.getWorkers()) {
-      service
-          .send(worker, schedule.createStart(queryId, definition, worker))
-          .thenAccept(
-              response -> {
-                if (!(response instanceof TaskResponse.Accepted)) {
-                  local.fail(TaskFailures.toException(response, worker));
-                }
-              });
-    }
-    return root.createOperator(
-        local.createTaskContext(
-            Stage.ROOT_ID, CpuPermit.createUnlimited(), memory, cancellationCheck));
-  }
-
-  /** Returns the nodes of {@code site} that are not excluded, or else the gateway. */
-  private List<NodeId> listUsableNodes(SiteId site) {
-    List<NodeId> nodes = new ArrayList<>(service.getNode().topology().getNodesOf(site));
-    nodes.removeAll(excludedNodes);
-    return nodes.isEmpty() ? List.of(gateway) : nodes;
+    boolean isLocal = snapshot.isStale() || lostAttemptCount == MAX_LOST_NODES;
+    boolean mayRestart = moveRestartCount < MAX_MOVE_RESTARTS;
+    AtomicReference<Phase> attemptPhase = new AtomicReference<>(Phase.RESTARTABLE);
+    phase = attemptPhase;
+    attempt =
+        service.startAttempt(
+            definition,
+            snapshot,
+            service.createSchedulingContext(copies, lostNodes, isLocal),
+            () -> mayRestart && attemptPhase.compareAndSet(Phase.RESTARTABLE, Phase.RESTARTING));
+    LocalQuery query = attempt.query();
+    TaskThread thread =
+        TaskThread.createUnlimited(
+            () -> {
+              cancellationCheck.run();
+              query.checkFailure();
+            });
+    return new OperatorRun(query, Stage.ROOT_ID, thread).createOperator(root, memory);
   }
 }

@@ -1,85 +1,81 @@
 package dev.muro.exec.distributed;
 
-import dev.muro.common.Bytes;
+import dev.muro.common.NodeId;
+import dev.muro.exec.column.ColumnBatch;
+import dev.muro.exec.exchange.KeyHasher;
+import dev.muro.exec.exchange.PageBuilder;
+import dev.muro.exec.exchange.PageCodec;
+import dev.muro.exec.operator.ColumnOperator;
 import dev.muro.exec.operator.Operator;
-import dev.muro.exec.operator.RowBatch;
-import dev.muro.exec.operator.RowProjector;
 import dev.muro.exec.plan.Routing;
-import dev.muro.types.EvaluationContext;
-import dev.muro.types.Values;
+import dev.muro.exec.schedule.Stage;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import java.util.Collections;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Routes the rows of one task into its {@link OutputBuffer}. */
+/** Routes the rows of one run of operators to the receivers of its stage's channel. */
 final class ExchangeWriter {
-  private static final int PAGE_BYTES = 32 * 1024;
+  private final OperatorRun run;
+  private final PageBuilder[] builders;
+  private final IntArrayList[] rowsByPartition;
+  private final @Nullable KeyHasher hasher;
+  private final @Nullable HeavyKeyRouter heavyKeys;
 
-  private final OutputBuffer buffer;
-  private final boolean isBroadcast;
-  private final @Nullable RowProjector partitionKeys;
-  private final EvaluationContext evaluation;
-  private final CpuPermit permit;
-  private final LocalQuery query;
-  private final PageWriter[] writers;
-
-  ExchangeWriter(
-      OutputBuffer buffer,
-      Routing routing,
-      EvaluationContext evaluation,
-      CpuPermit permit,
-      LocalQuery query) {
-    this.buffer = buffer;
-    this.isBroadcast = routing instanceof Routing.Broadcast;
-    this.partitionKeys =
-        routing instanceof Routing.Repartition(var keys) ? new RowProjector(keys) : null;
-    this.evaluation = evaluation;
-    this.permit = permit;
-    this.query = query;
-    this.writers = new PageWriter[isBroadcast ? 1 : buffer.getConsumerCount()];
-    Arrays.setAll(writers, _ -> new PageWriter());
+  ExchangeWriter(LocalQuery query, Stage stage, OperatorRun run) {
+    this.run = run;
+    Channel channel = query.getGraph().getChannel(stage.id());
+    List<NodeId> owners = query.getGraph().listPartitionOwners(stage);
+    PageCodec codec = new PageCodec();
+    builders = new PageBuilder[owners.size()];
+    Arrays.setAll(
+        builders,
+        partition ->
+            new PageBuilder(
+                codec,
+                channel.isBroadcast() || query.getSender().isInOtherSite(owners.get(partition)),
+                page -> run.sendPage(channel, partition, owners.get(partition), page)));
+    rowsByPartition = new IntArrayList[owners.size()];
+    Arrays.setAll(rowsByPartition, _ -> new IntArrayList());
+    hasher =
+        stage.exchange().routing() instanceof Routing.Repartition(var keys) && owners.size() > 1
+            ? new KeyHasher(keys, run.getEvaluation())
+            : null;
+    heavyKeys = HeavyKeyRouter.create(query, stage, run.getThread());
   }
 
-  /** Writes all rows of {@code input} and finishes the buffer. */
-  void writeAll(Operator input) {
-    for (RowBatch batch = input.nextBatch(); batch != null; batch = input.nextBatch()) {
-      query.checkFailure();
-      for (@Nullable Object[] row : batch) {
-        int partition = computePartition(row);
-        writers[partition].addRow(row);
-        if (writers[partition].getSizeBytes() >= PAGE_BYTES) {
-          flushPage(partition);
-        }
+  /** Sends all rows of {@code operator}. */
+  void writeAll(Operator operator) {
+    ColumnOperator input = ColumnOperator.from(operator);
+    for (ColumnBatch batch = input.nextColumns(); batch != null; batch = input.nextColumns()) {
+      run.checkCancellation();
+      if (hasher == null) {
+        builders[0].appendRows(batch, null, batch.getRowCount());
+      } else {
+        partitionRows(batch, hasher.computeHashes(batch));
       }
     }
-    query.checkFailure();
-    buffer.finish(
-        isBroadcast
-            ? Collections.nCopies(buffer.getConsumerCount(), writers[0].takePage())
-            : Arrays.stream(writers).map(PageWriter::takePage).toList());
+    if (heavyKeys != null) {
+      heavyKeys.finishRows();
+    }
+    for (PageBuilder builder : builders) {
+      builder.flushPage();
+    }
   }
 
-  private int computePartition(@Nullable Object[] row) {
-    if (partitionKeys == null) {
-      return 0;
-    }
-    long hash = 0;
-    for (Object key : partitionKeys.project(row, evaluation)) {
-      hash = (hash + Values.hash(key)) * 0x9e3779b97f4a7c15L;
-    }
-    return (int) (((hash >>> 32) * writers.length) >>> 32);
-  }
-
-  private void flushPage(int partition) {
-    Bytes page = writers[partition].takePage();
-    if (isBroadcast) {
-      // A consumer may never read its copy, so a broadcast is limited by memory, not by blocking.
-      query.reserveMemory(page.length());
-      for (int consumerIndex = 0; consumerIndex < buffer.getConsumerCount(); consumerIndex++) {
-        buffer.addPage(consumerIndex, page);
+  private void partitionRows(ColumnBatch batch, long[] hashes) {
+    boolean[] isWithheld = heavyKeys == null ? null : heavyKeys.withholdRows(batch, hashes);
+    for (int row = 0; row < batch.getRowCount(); row++) {
+      if (isWithheld == null || !isWithheld[row]) {
+        rowsByPartition[KeyHasher.computePartition(hashes[row], builders.length)].add(row);
       }
-    } else if (buffer.addPage(partition, page)) {
-      permit.runReleased(() -> buffer.awaitSpace(partition));
+    }
+    for (int partition = 0; partition < builders.length; partition++) {
+      IntArrayList rows = rowsByPartition[partition];
+      if (!rows.isEmpty()) {
+        builders[partition].appendRows(batch, rows.elements(), rows.size());
+        rows.clear();
+      }
     }
   }
 }

@@ -1,63 +1,78 @@
 package dev.muro.exec.distributed;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
-import dev.muro.common.Span;
+import dev.muro.common.SqlState;
+import dev.muro.exec.exchange.Inbox;
+import dev.muro.exec.exchange.KeyFilters;
+import dev.muro.exec.exchange.Page;
+import dev.muro.exec.exchange.PageSource;
+import dev.muro.exec.operator.Counter;
 import dev.muro.exec.operator.MemoryAccount;
-import dev.muro.exec.operator.Operator;
-import dev.muro.exec.operator.PlanCompiler;
 import dev.muro.exec.operator.PlanCounters;
 import dev.muro.exec.operator.TaskContext;
 import dev.muro.exec.operator.TaskHost;
+import dev.muro.exec.schedule.Chunk;
+import dev.muro.exec.schedule.Stage;
 import dev.muro.table.TableReader;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.types.EvaluationContext;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** One node's part of a query: at most one task per stage, and their buffers. Thread-safe. */
+/** One node's part of a query: its inboxes and its stages. Thread-safe unless stated otherwise. */
 final class LocalQuery {
-  /** The buffer of a task, divided among its consumers. */
-  private static final long BUFFER_BYTES = 2 << 20;
-
-  private static final long MIN_PARTITION_BYTES = 64 * 1024;
-
   private final TaskService service;
   private final NodeServices node;
-  private final TaskRequest.Start start;
+  private final QueryId id;
+  private final QueryGraph graph;
   private final KvSnapshot snapshot;
   private final PlanCounters counters;
-  private final Map<Integer, OutputBuffer> buffers = new HashMap<>();
-  private final List<Stage> localStages = new ArrayList<>();
-
-  private volatile @Nullable TaskResponse failure;
+  private final PageSender sender;
+  private final Map<Integer, Inbox> inboxes = new ConcurrentHashMap<>();
+  private final Map<Integer, StageWorker> workers = new ConcurrentHashMap<>();
+  private final Map<Integer, LongPredicate> keyFilters = new ConcurrentHashMap<>();
+  private final AtomicInteger lastHelperChannelId = new AtomicInteger();
+  private final AtomicInteger lastRunId = new AtomicInteger();
+  private final AtomicReference<@Nullable MuroException> failure = new AtomicReference<>();
   private volatile long renewedAtNanos = System.nanoTime();
 
-  /** Guarded by this object, as is {@code isClosed}. */
-  private long reservedBytes;
+  /** Confined to the control thread, as are the following fields. */
+  private final Set<Integer> incompleteChannelIds = new TreeSet<>();
 
-  private boolean isClosed;
+  private final MemoryAccount bufferMemory;
+  private long bufferedBytes;
 
-  LocalQuery(TaskService service, TaskRequest.Start start, KvSnapshot snapshot) {
+  LocalQuery(TaskService service, QueryId id, QueryGraph graph, KvSnapshot snapshot) {
     this.service = service;
     this.node = service.getNode();
-    this.start = start;
+    this.id = id;
+    this.graph = graph;
     this.snapshot = snapshot;
-    this.counters = new PlanCounters(start.definition().plan());
-    for (Stage stage : Stage.listStages(start.definition().plan())) {
-      if (getNodes(stage.id()).contains(node.nodeId())) {
-        int consumerCount = getNodes(stage.consumerStageId()).size();
-        long partitionBytes = Math.max(MIN_PARTITION_BYTES, BUFFER_BYTES / consumerCount);
-        buffers.put(
-            stage.id(), new OutputBuffer(consumerCount, partitionBytes, service.getTimer()));
-        localStages.add(stage);
+    this.counters = new PlanCounters(graph.getDefinition().plan());
+    this.sender = new PageSender(this, service);
+    this.bufferMemory = new MemoryAccount(service.getMemoryPool());
+    for (Channel channel : graph.getChannels()) {
+      if (channel.receivers().contains(node.nodeId())) {
+        incompleteChannelIds.add(channel.id());
+        Inbox inbox = createInbox(channel.id(), channel.windowBytes());
+        if (channel.isBroadcast()) {
+          // Any number of runs may read it, now or later.
+          inbox.retainPages(graph.getBufferBytes());
+          inbox.drainPages();
+        }
       }
     }
   }
@@ -67,144 +82,256 @@ final class LocalQuery {
   }
 
   QueryId getId() {
-    return start.queryId();
+    return id;
+  }
+
+  NodeId getSelf() {
+    return node.nodeId();
+  }
+
+  QueryGraph getGraph() {
+    return graph;
   }
 
   PlanCounters getCounters() {
     return counters;
   }
 
-  /** Returns the nodes with tasks, other than the gateway. */
-  Set<NodeId> getWorkers() {
-    Set<NodeId> workers = new TreeSet<>();
-    start.nodesByStage().values().forEach(workers::addAll);
-    workers.remove(start.queryId().gateway());
-    return workers;
+  PageSender getSender() {
+    return sender;
   }
 
-  void startTasks(ExecutorService threads) {
-    reserveMemory(BUFFER_BYTES * localStages.size());
-    localStages.forEach(stage -> threads.execute(() -> runTask(stage)));
+  Inbox getInbox(int channelId) {
+    return requireNonNull(inboxes.get(channelId), "inbox");
   }
 
-  /** Creates the context of this node's task of {@code stageId}. */
+  StageWorker getWorker(int stageId) {
+    return requireNonNull(workers.get(stageId), "stage");
+  }
+
+  int createRunId() {
+    return lastRunId.incrementAndGet();
+  }
+
+  /** Creates the inbox of a channel from the owner of a partition, and returns its identifier. */
+  int openHelperChannel() {
+    int channelId = lastHelperChannelId.decrementAndGet();
+    Inbox inbox = createInbox(channelId, Channel.HELPER_WINDOW_BYTES);
+    if (hasEnded()) {
+      inbox.close();
+    }
+    return channelId;
+  }
+
+  /** Starts this node's stages with {@code chunksByStage}. Confined to the control thread. */
+  void startStages(Map<Integer, List<Chunk>> chunksByStage) {
+    for (Stage stage : graph.getStages()) {
+      if (graph.getNodes(stage.id()).nodes().contains(getSelf())) {
+        workers.put(stage.id(), new StageWorker(this, stage));
+      }
+    }
+    workers.forEach(
+        (stageId, worker) -> worker.startTasks(chunksByStage.getOrDefault(stageId, List.of())));
+    if (id.gateway().equals(getSelf())) {
+      graph.getReductions().forEach(each -> startTask(new WorkClock(), t -> mergeKeys(each, t)));
+    }
+  }
+
+  /** Handles a request other than those of the coordinator. Confined to the control thread. */
+  TaskResponse handleRequest(TaskRequest request) {
+    switch (request) {
+      case TaskRequest.Data data -> {
+        getInbox(data.channelId()).addPage(data.sender(), data.page());
+        if (data.channelId() >= 0
+            && data.sender() != null
+            && graph.getChannel(data.channelId()).isBroadcast()) {
+          sender.relayPage(graph.getChannel(data.channelId()), data.page());
+        }
+      }
+      case TaskRequest.End end -> getInbox(end.channelId()).setPageCount(end.pageCount());
+      case TaskRequest.Credit credit -> sender.addCredit(credit);
+      case TaskRequest.Assign assign -> getWorker(assign.stageId()).addChunks(assign.chunks());
+      case TaskRequest.Revoke revoke -> {
+        return new TaskResponse.Revoked(
+            getWorker(revoke.stageId()).revokeChunks(revoke.chunkIds()));
+      }
+      case TaskRequest.Help help -> getWorker(help.stageId()).getSplitter().startHelperRun(help);
+      case TaskRequest.SharePartition share ->
+          getWorker(share.stageId()).getSplitter().sharePartition(share);
+      case TaskRequest.CopyBuildRows copy ->
+          getWorker(copy.stageId()).getSplitter().copyBuildRows(copy);
+      case TaskRequest.Probe _ -> renewedAtNanos = System.nanoTime();
+      case TaskRequest.Start _, TaskRequest.Finish _, TaskRequest.ToCoordinator _ ->
+          throw new IllegalArgumentException("request is not for a running query: " + request);
+    }
+    return new TaskResponse.Accepted();
+  }
+
+  /** Accounts for buffered pages and reports any progress. Confined to the control thread. */
+  void reportProgress() {
+    long bytes = inboxes.values().stream().mapToLong(Inbox::getMemoryBytes).sum();
+    bufferMemory.free(Math.max(0, bufferedBytes - bytes));
+    bufferMemory.allocate(Math.max(0, bytes - bufferedBytes));
+    bufferedBytes = bytes;
+    List<StageProgress> stages =
+        workers.values().stream().map(StageWorker::takeProgress).filter(Objects::nonNull).toList();
+    List<Integer> completeIds =
+        incompleteChannelIds.stream().filter(each -> getInbox(each).isComplete()).toList();
+    completeIds.forEach(incompleteChannelIds::remove);
+    if (!stages.isEmpty() || !completeIds.isEmpty()) {
+      sendToCoordinator(
+          new TaskRequest.Report(id, getSelf(), stages, completeIds, service.getLoad()));
+    }
+  }
+
+  void sendRunEnd(int stageId, OperatorRun run, List<Integer> unitIds) {
+    // A run that saw the query end may have missed rows.
+    checkFailure();
+    sendToCoordinator(
+        new TaskRequest.RunEnd(
+            id, getSelf(), stageId, run.getRunId(), unitIds, run.getPageCounts()));
+  }
+
+  /** Sends {@code request}, and tells the coordinator if it gets no response. */
+  CompletableFuture<TaskResponse> sendRequest(NodeId destination, TaskRequest request) {
+    return service
+        .sendRequest(destination, request)
+        .whenComplete(
+            (response, _) -> {
+              if (response instanceof TaskResponse.NodeLost && !hasEnded()) {
+                handleLostPeer(destination);
+              }
+            });
+  }
+
+  /** Runs {@code task} on a thread of its own, with a CPU permit. */
+  void startTask(WorkClock clock, Consumer<TaskThread> task) {
+    TaskThread thread = new TaskThread(service.createCpuPermit(), clock, this::checkFailure);
+    service.executeTask(() -> runTask(thread, task));
+  }
+
+  /** Runs {@code transfer}, which mostly waits and passes pages on, on a virtual thread. */
+  void startTransfer(Consumer<TaskThread> transfer) {
+    Thread.startVirtualThread(
+        () -> runTask(TaskThread.createUnlimited(this::checkFailure), transfer));
+  }
+
   TaskContext createTaskContext(
-      int stageId, CpuPermit permit, MemoryAccount memory, Runnable cancellationCheck) {
-    TaskHost host =
-        new TaskHost() {
-          @Override
-          public void checkCancellation() {
-            cancellationCheck.run();
-            checkFailure();
-          }
-
-          @Override
-          public void yieldCpu() {
-            permit.yieldIfExpired();
-          }
-
-          @Override
-          public List<Span> getSuffixRanges() {
-            return Objects.requireNonNull(start.rangesByStage().get(stageId), "suffix ranges");
-          }
-
-          @Override
-          public Operator openExchange(int nodeId) {
-            int consumerIndex = getNodes(stageId).indexOf(node.nodeId());
-            TaskRequest.Fetch fetch = new TaskRequest.Fetch(getId(), nodeId, consumerIndex);
-            return new ExchangeReader(
-                LocalQuery.this, fetch, getNodes(nodeId), permit, this::checkCancellation);
-          }
-        };
-    QueryDefinition definition = start.definition();
-    return new TaskContext(
-        EvaluationContext.decode(definition.evaluationContext()),
-        new TableReader(definition.catalog(), permit.wrapReader(snapshot), node.hints()),
-        node.systemViews(),
-        memory,
-        host,
-        counters);
+      EvaluationContext evaluation, TaskHost host, TaskThread thread, MemoryAccount memory) {
+    TableReader reader =
+        new TableReader(
+            graph.getDefinition().catalog(), thread.permit().wrapReader(snapshot), node.hints());
+    return new TaskContext(evaluation, reader, node.systemViews(), memory, host, counters);
   }
 
-  CompletableFuture<TaskResponse> fetchPages(int stageId, int consumerIndex) {
-    return Objects.requireNonNull(buffers.get(stageId), "stage").fetchPages(consumerIndex);
-  }
-
-  void countTransfer(int stageId, NodeId producer, long bytes) {
-    if (!node.topology().getSiteOf(producer).equals(node.topology().getSiteOf(node.nodeId()))) {
-      counters.addWideAreaBytes(stageId, bytes);
-    }
-  }
-
-  /** Reserves {@code bytes} until the query is closed. */
-  synchronized void reserveMemory(long bytes) {
-    if (!isClosed) {
-      service.getMemoryPool().reserve(bytes);
-      reservedBytes += bytes;
-    }
-  }
-
-  void renew() {
-    renewedAtNanos = System.nanoTime();
+  /** Blocks until the filter of {@code reduction} has arrived, and returns it. */
+  LongPredicate awaitKeyFilter(KeyReduction reduction, TaskThread thread) {
+    Inbox inbox = getInbox(reduction.filterChannel().id());
+    thread.waitUntil(inbox, inbox::isComplete);
+    return keyFilters.computeIfAbsent(
+        reduction.build().filterId(),
+        _ ->
+            KeyFilters.decodeFilter(
+                reduction.build().kind(),
+                inbox.openReplayingReader(TaskThread.createUnlimited(this::checkFailure))));
   }
 
   long getNanosSinceRenewal() {
     return System.nanoTime() - renewedAtNanos;
   }
 
+  boolean hasEnded() {
+    return failure.get() != null;
+  }
+
   void checkFailure() {
-    TaskResponse response = failure;
-    if (response != null) {
-      throw TaskFailures.toException(response, node.nodeId());
+    MuroException cause = failure.get();
+    if (cause != null) {
+      throw cause;
     }
   }
 
-  /** Stops all tasks. Their consumers receive the first failure. */
+  /** Stops all tasks. The first cause reaches the session. */
   void fail(Throwable cause) {
-    TaskResponse response;
-    synchronized (this) {
-      if (failure != null) {
-        return;
-      }
-      response = TaskFailures.toResponse(cause);
-      failure = response;
+    if (hasEnded()) {
+      return;
     }
-    buffers.values().forEach(buffer -> buffer.fail(response));
+    MuroException error = TaskFailures.toException(cause);
+    if (failure.compareAndSet(null, error) && !id.gateway().equals(getSelf())) {
+      sendToCoordinator(new TaskRequest.Failure(id, getSelf(), TaskFailures.toResponse(error)));
+    }
   }
 
-  /** Stops all tasks and releases the buffers. The gateway's snapshot belongs to its session. */
+  /** Stops all tasks and releases the pages. Confined to the control thread. */
   void close() {
-    // A consumer that still fetches after an expiry must treat this node's rows as lost.
-    fail(new NodeLostException(node.nodeId()));
-    synchronized (this) {
-      isClosed = true;
-      service.getMemoryPool().release(reservedBytes);
-      reservedBytes = 0;
-    }
-    if (!start.queryId().gateway().equals(node.nodeId())) {
+    failure.compareAndSet(null, new MuroException(SqlState.QUERY_CANCELED, "the query has ended"));
+    inboxes.values().forEach(Inbox::close);
+    bufferMemory.close();
+    // The gateway's snapshot belongs to its session.
+    if (!id.gateway().equals(getSelf())) {
       snapshot.close();
     }
   }
 
-  private List<NodeId> getNodes(int stageId) {
-    return Objects.requireNonNull(start.nodesByStage().get(stageId), "stage");
+  private Inbox createInbox(int channelId, long windowBytes) {
+    Inbox inbox =
+        new Inbox(
+            windowBytes,
+            (creditor, bytes) -> {
+              var _ =
+                  sendRequest(creditor, new TaskRequest.Credit(id, channelId, getSelf(), bytes));
+            });
+    inboxes.put(channelId, inbox);
+    return inbox;
   }
 
-  private void runTask(Stage stage) {
-    CpuPermit permit = service.createCpuPermit();
-    permit.acquire();
-    try (MemoryAccount memory = new MemoryAccount(service.getMemoryPool())) {
-      TaskContext context = createTaskContext(stage.id(), permit, memory, () -> {});
-      Operator input =
-          PlanCompiler.compile(stage.exchange().input(), stage.id() + 1).createOperator(context);
-      OutputBuffer buffer = Objects.requireNonNull(buffers.get(stage.id()));
-      new ExchangeWriter(buffer, stage.exchange().routing(), context.evaluation(), permit, this)
-          .writeAll(input);
+  private void handleLostPeer(NodeId peer) {
+    if (peer.equals(id.gateway())) {
+      // If the gateway is alive, its next probe finds that this node's output is incomplete.
+      var _ = service.sendRequest(getSelf(), new TaskRequest.Finish(id));
+    } else {
+      sendToCoordinator(new TaskRequest.Failure(id, getSelf(), new TaskResponse.NodeLost(peer)));
+    }
+  }
+
+  private void sendToCoordinator(TaskRequest.ToCoordinator request) {
+    var _ =
+        sendRequest(id.gateway(), request)
+            .thenAccept(
+                response -> {
+                  if (response instanceof TaskResponse.Accepted) {
+                    renewedAtNanos = System.nanoTime();
+                  } else if (response instanceof TaskResponse.UnknownQuery) {
+                    handleLostPeer(id.gateway());
+                  }
+                });
+  }
+
+  private void mergeKeys(KeyReduction reduction, TaskThread thread) {
+    Inbox keys = getInbox(reduction.keyChannel().id());
+    List<Page> filter =
+        KeyFilters.mergeFingerprints(reduction.build().kind(), keys.openSharedReader(thread));
+    keys.drainPages();
+    counters.add(
+        reduction.filterChannel().planNodeId(),
+        Counter.FILTER_BYTES,
+        filter.contains(KeyFilters.PASS_ALL_PAGE)
+            ? 0
+            : filter.stream().mapToLong(Page::getSizeBytes).sum());
+    sender.sendChannel(reduction.filterChannel(), PageSource.of(filter), thread);
+  }
+
+  private void runTask(TaskThread thread, Consumer<TaskThread> task) {
+    thread.clock().startWork();
+    thread.permit().acquire();
+    try {
+      task.accept(thread);
     } catch (RuntimeException | Error e) {
       // Without a failure, the consumers of this task would wait for it forever.
       fail(e);
     } finally {
-      permit.release();
+      thread.permit().release();
+      thread.clock().stopWork();
     }
   }
 }

@@ -4,23 +4,32 @@ import dev.muro.common.Codec;
 import dev.muro.common.Environment;
 import dev.muro.common.EventLoop;
 import dev.muro.common.NodeId;
+import dev.muro.net.LinkStatistics;
 import dev.muro.net.Rpc;
 import dev.muro.net.Service;
 import dev.muro.net.TrafficClass;
 import dev.muro.net.Transport;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** Carries task requests over the cluster's connections. */
 public final class RpcTaskTransport implements TaskTransport {
-  /** Covers a fetch that waits for rows, a wide-area round trip, and queueing on a slow link. */
+  /** Covers a wide-area round trip, queueing on a slow link and a collection pause. */
   private static final long TIMEOUT_NANOS = 3_000_000_000L;
 
   private static final long REACHABILITY_POLL_NANOS = 100_000_000L;
 
+  private record Call(NodeId destination, CompletableFuture<TaskResponse> response) {}
+
   private final EventLoop loop;
   private final Transport transport;
   private final Rpc<TaskRequest, TaskResponse> rpc;
+  private final Set<Call> pendingCalls = ConcurrentHashMap.newKeySet();
+  private final AtomicBoolean isPolling = new AtomicBoolean();
 
   /** Registers {@link Service#QUERY} with {@code transport}. */
   public RpcTaskTransport(Environment environment, Transport transport) {
@@ -44,27 +53,32 @@ public final class RpcTaskTransport implements TaskTransport {
   public CompletableFuture<TaskResponse> send(NodeId destination, TaskRequest request) {
     CompletableFuture<TaskResponse> response =
         rpc.call(destination, request, TrafficClass.QUERY, TIMEOUT_NANOS);
-    loop.execute(() -> watchDestination(destination, response));
+    Call call = new Call(destination, response);
+    pendingCalls.add(call);
+    var _ = response.whenComplete((_, _) -> pendingCalls.remove(call));
+    schedulePoll();
     return response;
   }
 
-  /** The query's restart may wait 3.4 s for a group, so the full timeout would delay its 57P03. */
-  private void watchDestination(NodeId destination, CompletableFuture<TaskResponse> response) {
-    if (response.isDone()) {
-      return;
+  private void schedulePoll() {
+    if (!pendingCalls.isEmpty() && isPolling.compareAndSet(false, true)) {
+      loop.execute(() -> loop.schedule(REACHABILITY_POLL_NANOS, this::failUnreachableCalls));
     }
-    loop.schedule(
-        REACHABILITY_POLL_NANOS,
-        () -> {
-          if (!response.isDone() && isUnreachable(destination)) {
-            response.completeExceptionally(new NodeLostException(destination));
-          }
-          watchDestination(destination, response);
-        });
   }
 
-  private boolean isUnreachable(NodeId node) {
-    return transport.getLinkStatistics().stream()
-        .anyMatch(link -> link.peer().equals(node) && !link.reachable());
+  /** The query's restart may wait 3.4 s for a group, so the full timeout would delay its 57P03. */
+  private void failUnreachableCalls() {
+    Set<NodeId> unreachableNodes =
+        transport.getLinkStatistics().stream()
+            .filter(link -> !link.reachable())
+            .map(LinkStatistics::peer)
+            .collect(Collectors.toSet());
+    for (Call call : pendingCalls) {
+      if (unreachableNodes.contains(call.destination())) {
+        call.response().completeExceptionally(new NodeLostException(call.destination()));
+      }
+    }
+    isPolling.set(false);
+    schedulePoll();
   }
 }

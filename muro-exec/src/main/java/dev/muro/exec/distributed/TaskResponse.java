@@ -1,20 +1,19 @@
 package dev.muro.exec.distributed;
 
-import dev.muro.common.Bytes;
 import dev.muro.common.NodeId;
 import dev.muro.common.SqlState;
 import java.util.List;
 
-/** The answer to a {@link TaskRequest}. */
+/** The answer to a {@link TaskRequest}, or the cause of a failure. */
 public sealed interface TaskResponse {
-  /** The query was started or renewed. */
+  /** The request has arrived. */
   record Accepted() implements TaskResponse {}
 
-  /** The query has not started on the node yet, has expired, or was lost in a restart. */
+  /** The query has ended on the node, has expired, or was lost in a restart. */
   record UnknownQuery() implements TaskResponse {}
 
-  /** Encoded rows; none if the fetch timed out. Each page is delivered at most once. */
-  record Pages(List<Bytes> pages, boolean isLast) implements TaskResponse {}
+  /** The node will not read {@code chunkIds}. */
+  record Revoked(List<Integer> chunkIds) implements TaskResponse {}
 
   /** A task failed with a SQL error. */
   record Failed(SqlState sqlState, String message) implements TaskResponse {}
@@ -22,9 +21,9 @@ public sealed interface TaskResponse {
   /** A task read a group that requires at least {@code minimumVersion} of the schema. */
   record SchemaOutdated(long minimumVersion) implements TaskResponse {}
 
-  /** A task lost contact with {@code node}. */
+  /** A request to {@code node} got no response. */
   record NodeLost(NodeId node) implements TaskResponse {}
 
-  /** The values of the node's {@link PlanCounters}. */
-  record Counters(List<Long> values) implements TaskResponse {}
+  /** The values of the node's {@link PlanCounters}, and its load as in a report. */
+  record Counters(List<Long> values, double load) implements TaskResponse {}
 }

@@ -10,36 +10,38 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Compiles the expressions of one stage of a plan, so that executions only create operators. */
 public final class PlanCompiler {
+  private final Map<Integer, PlanNode> replacements;
   private int nextNodeId;
 
-  private PlanCompiler(int firstNodeId) {
+  private PlanCompiler(int firstNodeId, Map<Integer, PlanNode> replacements) {
+    this.replacements = replacements;
     this.nextNodeId = firstNodeId;
   }
 
   /** Compiles {@code node}, whose identifier is {@code nodeId}, down to its exchanges. */
   public static OperatorFactory compile(PlanNode node, int nodeId) {
-    return new PlanCompiler(nodeId).compileCounted(node);
+    return compile(node, nodeId, Map.of());
+  }
+
+  /** Compiles {@code node} with {@code replacements} for some nodes, which have the same inputs. */
+  public static OperatorFactory compile(
+      PlanNode node, int nodeId, Map<Integer, PlanNode> replacements) {
+    return new PlanCompiler(nodeId, replacements).compileCounted(node);
   }
 
   private OperatorFactory compileCounted(PlanNode node) {
     int nodeId = nextNodeId++;
-    OperatorFactory factory = compileNode(node, nodeId);
+    OperatorFactory factory = compileNode(replacements.getOrDefault(nodeId, node), nodeId);
     return context -> {
       Operator operator = factory.createOperator(context);
       PlanCounters counters = context.counters();
-      return counters == null
-          ? operator
-          : mapBatches(
-              operator,
-              batch -> {
-                counters.addRows(nodeId, batch.size());
-                return batch;
-              });
+      return counters == null ? operator : new CountingOperator(operator, counters, nodeId);
     };
   }
 
@@ -87,8 +89,14 @@ public final class PlanCompiler {
       case PlanNode.Sort node -> compileSort(node);
       case PlanNode.Limit node -> compileLimit(node);
       case PlanNode.UnionAll node -> compileUnion(node);
-      case PlanNode.KeyFilterBuild node -> compileCounted(node.input());
-      case PlanNode.KeyFilterProbe node -> compileCounted(node.input());
+      case PlanNode.KeyFilterBuild node -> {
+        OperatorFactory input = compileCounted(node.input());
+        yield context -> context.host().collectKeys(node, input.createOperator(context));
+      }
+      case PlanNode.KeyFilterProbe node -> {
+        OperatorFactory input = compileCounted(node.input());
+        yield context -> context.host().filterKeys(node, input.createOperator(context));
+      }
       case PlanNode.Exchange node -> {
         nextNodeId += node.input().countNodes();
         yield context -> context.host().openExchange(nodeId);

@@ -7,31 +7,30 @@ import java.util.stream.IntStream;
 
 /** What each plan node did during one execution, by node identifier. Thread-safe. */
 public final class PlanCounters {
+  private static final int COUNTER_COUNT = Counter.values().length;
+
   private final AtomicLongArray values;
 
   /** Creates zero counters for each node of {@code plan}. */
   public PlanCounters(PlanNode plan) {
-    values = new AtomicLongArray(2 * plan.countNodes());
+    values = new AtomicLongArray(COUNTER_COUNT * plan.countNodes());
   }
 
-  /** Counts output rows of {@code nodeId}. */
-  public void addRows(int nodeId, long rowCount) {
-    values.addAndGet(2 * nodeId, rowCount);
+  /** Adds {@code amount} to a counter of {@code nodeId}. */
+  public void add(int nodeId, Counter counter, long amount) {
+    values.addAndGet(COUNTER_COUNT * nodeId + counter.ordinal(), amount);
   }
 
-  /** Counts bytes that the exchange {@code nodeId} received from another site. */
-  public void addWideAreaBytes(int nodeId, long bytes) {
-    values.addAndGet(2 * nodeId + 1, bytes);
+  /** Returns a counter of {@code nodeId}. */
+  public long get(int nodeId, Counter counter) {
+    return values.get(COUNTER_COUNT * nodeId + counter.ordinal());
   }
 
-  /** Returns the output rows of {@code nodeId}. */
-  public long getRowCount(int nodeId) {
-    return values.get(2 * nodeId);
-  }
-
-  /** Returns the bytes that the exchange {@code nodeId} received from other sites. */
-  public long getWideAreaBytes(int nodeId) {
-    return values.get(2 * nodeId + 1);
+  /** Returns the sum of {@code counter} over all plan nodes. */
+  public long sum(Counter counter) {
+    return IntStream.range(0, values.length() / COUNTER_COUNT)
+        .mapToLong(nodeId -> get(nodeId, counter))
+        .sum();
   }
 
   /** Returns all values, for {@link #addAll} on another node. */

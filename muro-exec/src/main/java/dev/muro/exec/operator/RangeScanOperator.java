@@ -18,7 +18,7 @@ final class RangeScanOperator implements Operator {
   RangeScanOperator(TaskContext context, CompiledRead read) {
     this.context = context;
     this.read = read;
-    this.ranges = context.host().getSuffixRanges().iterator();
+    this.ranges = context.host().iterateSuffixRanges();
   }
 
   @Override

@@ -10,6 +10,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
 import dev.muro.common.SqlState;
 import dev.muro.exec.ExecutionLimits;
+import dev.muro.exec.schedule.SpanSampler;
 import dev.muro.net.RelayingTransport;
 import dev.muro.net.Transport;
 import dev.muro.pgwire.engine.Engine;
@@ -83,6 +84,7 @@ final class SqlNode {
             groups::getLayout,
             data.allocator()::getCostModel,
             statistics,
+            SpanSampler.of(data.replicas().getAdmin()),
             _ -> List.of(),
             LIMITS);
     // Stops the platform threads of distributed queries. No statement here is distributed.

@@ -1,0 +1,107 @@
+package dev.muro.exec.distributed;
+
+import dev.muro.common.Span;
+import dev.muro.exec.schedule.Chunk;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.NoSuchElementException;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The chunks of one stage that a node owns and has not begun. Thread-safe. */
+final class ChunkQueue {
+  private final NavigableMap<Integer, Chunk> chunks = new TreeMap<>();
+  private final List<Integer> unreportedIds = new ArrayList<>();
+  private int readerCount;
+
+  /** Adds {@code newChunks}, and returns how many more tasks the caller must start. */
+  synchronized int addChunks(List<Chunk> newChunks, int maxReaderCount) {
+    newChunks.forEach(chunk -> chunks.put(chunk.id(), chunk));
+    int newReaderCount = Math.min(chunks.size(), maxReaderCount - readerCount);
+    readerCount += newReaderCount;
+    return newReaderCount;
+  }
+
+  /** Removes and returns those of {@code chunkIds} that no task has begun. */
+  synchronized List<Integer> revokeChunks(List<Integer> chunkIds) {
+    List<Integer> revokedIds = chunkIds.stream().filter(chunks::containsKey).toList();
+    revokedIds.forEach(chunks::remove);
+    return revokedIds;
+  }
+
+  /** Returns the chunks that were begun since the last call. */
+  synchronized List<Integer> takeStartedIds() {
+    List<Integer> ids = List.copyOf(unreportedIds);
+    unreportedIds.clear();
+    return ids;
+  }
+
+  /** Begins a run at the lowest chunk. After null the calling task must end. */
+  synchronized @Nullable Run beginRun() {
+    Chunk first = takeChunkAfter(-1);
+    if (first == null) {
+      readerCount--;
+      return null;
+    }
+    return new Run(first);
+  }
+
+  private synchronized @Nullable Chunk takeChunkAfter(int chunkId) {
+    Integer nextId = chunks.higherKey(chunkId);
+    if (nextId == null) {
+      return null;
+    }
+    unreportedIds.add(nextId);
+    return chunks.remove(nextId);
+  }
+
+  /**
+   * The ascending chunks that one tree of operators reads. All its scans see the same ones, and the
+   * foremost scan takes the next from the queue. Not thread-safe.
+   */
+  final class Run {
+    private final List<Chunk> taken = new ArrayList<>();
+    private boolean isClosed;
+
+    private Run(Chunk first) {
+      taken.add(first);
+    }
+
+    /** Ends the run after the chunks that it has. */
+    void close() {
+      isClosed = true;
+    }
+
+    List<Integer> listChunkIds() {
+      return taken.stream().map(Chunk::id).toList();
+    }
+
+    Iterator<Span> iterateRanges() {
+      return new Iterator<>() {
+        private int index;
+
+        @Override
+        public boolean hasNext() {
+          if (index == taken.size() && !isClosed) {
+            Chunk next = takeChunkAfter(taken.getLast().id());
+            isClosed = next == null;
+            if (next != null) {
+              taken.add(next);
+            }
+          }
+          return index < taken.size();
+        }
+
+        @Override
+        public Span next() {
+          if (!hasNext()) {
+            throw new NoSuchElementException();
+          }
+          return taken.get(index++).suffixes();
+        }
+      };
+    }
+  }
+}

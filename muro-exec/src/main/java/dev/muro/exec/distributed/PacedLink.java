@@ -1,0 +1,60 @@
+package dev.muro.exec.distributed;
+
+import dev.muro.exec.exchange.LinkPacer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The pages that wait to be sent to one other site. Confined to the control thread. */
+final class PacedLink {
+  /** A page and the action that sends it, which returns null if its query has ended. */
+  private record Transmission(
+      int byteCount, Supplier<@Nullable CompletableFuture<TaskResponse>> action) {}
+
+  private final LinkPacer pacer;
+  private final ScheduledExecutorService control;
+
+  /** Bounded by the windows of the channels. */
+  private final Deque<Transmission> queue = new ArrayDeque<>();
+
+  PacedLink(int siteNodeCount, ScheduledExecutorService control) {
+    this.pacer = new LinkPacer(siteNodeCount, System.nanoTime());
+    this.control = control;
+  }
+
+  /** Runs {@code action}, which sends {@code byteCount} bytes, when the link's rate allows. */
+  void submitPage(int byteCount, Supplier<@Nullable CompletableFuture<TaskResponse>> action) {
+    queue.add(new Transmission(byteCount, action));
+    if (queue.size() == 1) {
+      sendDuePages(false);
+    }
+  }
+
+  private void sendDuePages(boolean wasDelayed) {
+    while (!queue.isEmpty()) {
+      long nowNanos = System.nanoTime();
+      long delayNanos = pacer.getDelayNanos(nowNanos);
+      if (delayNanos > 0) {
+        var _ = control.schedule(() -> sendDuePages(true), delayNanos, TimeUnit.NANOSECONDS);
+        return;
+      }
+      Transmission transmission = queue.remove();
+      CompletableFuture<TaskResponse> response = transmission.action().get();
+      if (response != null) {
+        pacer.recordSend(nowNanos, transmission.byteCount());
+        var _ = response.thenAccept(answer -> recordResponse(answer, nowNanos, wasDelayed));
+      }
+    }
+  }
+
+  private void recordResponse(TaskResponse response, long sendNanos, boolean wasDelayed) {
+    long nowNanos = System.nanoTime();
+    if (response instanceof TaskResponse.Accepted) {
+      control.execute(() -> pacer.recordAcknowledgement(sendNanos, nowNanos, wasDelayed));
+    }
+  }
+}

@@ -1,0 +1,220 @@
+package dev.muro.exec.distributed;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.muro.common.Bytes;
+import dev.muro.common.NodeId;
+import dev.muro.exec.schedule.Chunk;
+import dev.muro.exec.schedule.ChunkAssignment;
+import dev.muro.exec.schedule.ChunkBalancer;
+import dev.muro.exec.schedule.Schedule;
+import dev.muro.exec.schedule.SchedulingContext;
+import dev.muro.exec.schedule.Stage;
+import dev.muro.types.QuerySettings;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * The gateway's control of one attempt: starts the nodes, moves work between them, and decides
+ * whether the attempt survives a lost node. Confined to the control thread.
+ */
+final class QueryCoordinator {
+  /** A node that has sent nothing for this long is probed. */
+  private static final long PROBE_INTERVAL_NANOS = 500_000_000;
+
+  /** Reading over the network is so slow that a new attempt pays beyond this share of a scan. */
+  private static final double MAX_STRANDED_SHARE = 0.1;
+
+  private final LocalQuery query;
+  private final QueryGraph graph;
+  private final SchedulingContext context;
+  private final BooleanSupplier restartPermission;
+  private final Map<Integer, StageTracker> stages = new TreeMap<>();
+  private final Map<Integer, Set<NodeId>> incompleteReceiversByChannel = new HashMap<>();
+  private final Set<NodeId> lostNodes = new HashSet<>();
+
+  /** Has the nodes that have started the query and have no probe in flight. */
+  private final Map<NodeId, Long> heardAtNanosByNode = new HashMap<>();
+
+  /** {@code restartPermission} commits the session to a new attempt if it returns true. */
+  QueryCoordinator(
+      LocalQuery query,
+      Schedule schedule,
+      SchedulingContext context,
+      BooleanSupplier restartPermission) {
+    this.query = query;
+    this.graph = query.getGraph();
+    this.context = context;
+    this.restartPermission = restartPermission;
+    for (Stage stage : graph.getStages()) {
+      ChunkAssignment assignment = schedule.chunksByStage().get(stage.id());
+      stages.put(
+          stage.id(),
+          new StageTracker(
+              query, stage, assignment, context, (node, request) -> send(node, request, _ -> {})));
+    }
+    for (Channel channel : graph.getChannels()) {
+      incompleteReceiversByChannel.put(channel.id(), new HashSet<>(channel.receivers()));
+    }
+  }
+
+  /** Starts the stages on all nodes at once. */
+  void startNodes(Schedule schedule, Bytes specification) {
+    Map<NodeId, Map<Integer, List<Chunk>>> chunksByNode = new HashMap<>();
+    schedule
+        .chunksByStage()
+        .forEach(
+            (stageId, assignment) ->
+                assignment
+                    .groupByOwner()
+                    .forEach(
+                        (node, chunks) ->
+                            chunksByNode
+                                .computeIfAbsent(node, _ -> new TreeMap<>())
+                                .put(stageId, chunks)));
+    for (NodeId node : graph.listAllNodes()) {
+      if (!node.equals(query.getSelf())) {
+        Map<Integer, List<Chunk>> chunks = chunksByNode.getOrDefault(node, Map.of());
+        sendWatched(node, new TaskRequest.Start(query.getId(), specification, chunks));
+      }
+    }
+    query.startStages(chunksByNode.getOrDefault(query.getSelf(), Map.of()));
+  }
+
+  Map<Integer, StageActuals> getActuals() {
+    Map<Integer, StageActuals> actuals = new TreeMap<>();
+    stages.forEach((stageId, stage) -> actuals.put(stageId, stage.getActuals()));
+    return actuals;
+  }
+
+  /** Takes {@code data} if its channel is held back, and returns whether it did. */
+  boolean interceptPage(TaskRequest.Data data) {
+    StageTracker stage = stages.get(data.channelId());
+    RunGate gate = stage == null ? null : stage.getGate();
+    NodeId sender = data.sender();
+    if (gate != null && sender != null && !lostNodes.contains(sender)) {
+      gate.addPage(sender, data.runId(), data.page());
+    }
+    return gate != null;
+  }
+
+  TaskResponse handleRequest(TaskRequest.ToCoordinator request) {
+    NodeId node = request.sender();
+    if (lostNodes.contains(node)) {
+      return new TaskResponse.UnknownQuery();
+    }
+    heardAtNanosByNode.replace(node, System.nanoTime());
+    switch (request) {
+      case TaskRequest.Report report -> {
+        context.loads().recordLoad(node, report.load());
+        report.stages().forEach(each -> getStage(each.stageId()).recordProgress(node, each));
+        report.completeChannelIds().forEach(id -> getIncompleteReceivers(id).remove(node));
+      }
+      case TaskRequest.RunEnd end -> getStage(end.stageId()).recordRunEnd(end);
+      case TaskRequest.Failure(_, _, TaskResponse.NodeLost(var lost)) -> handleLostNode(lost);
+      case TaskRequest.Failure failure -> query.fail(TaskFailures.fromResponse(failure.cause()));
+    }
+    return new TaskResponse.Accepted();
+  }
+
+  /** Probes silent nodes and moves work. */
+  void runTick() {
+    long nowNanos = System.nanoTime();
+    for (Map.Entry<NodeId, Long> heard : Map.copyOf(heardAtNanosByNode).entrySet()) {
+      if (nowNanos - heard.getValue() > PROBE_INTERVAL_NANOS) {
+        heardAtNanosByNode.remove(heard.getKey());
+        sendWatched(heard.getKey(), new TaskRequest.Probe(query.getId()));
+      }
+    }
+    stages.forEach(
+        (stageId, stage) -> {
+          stage.splitPartitions();
+          ChunkBalancer chunks = stage.findUnfinishedChunks();
+          if (chunks != null
+              && !context.isLocal()
+              && graph.isEnabled(QuerySettings.WORK_REASSIGNMENT)) {
+            moveChunks(stageId, chunks);
+          }
+        });
+  }
+
+  private void moveChunks(int stageId, ChunkBalancer chunks) {
+    if (chunks.computeStrandedShare() > MAX_STRANDED_SHARE && restartPermission.getAsBoolean()) {
+      query.fail(new DataMovedException());
+      return;
+    }
+    chunks
+        .planRevocations()
+        .forEach(
+            (owner, chunkIds) ->
+                send(
+                    owner,
+                    new TaskRequest.Revoke(query.getId(), stageId, chunkIds),
+                    response -> {
+                      List<Integer> revokedIds =
+                          response instanceof TaskResponse.Revoked(var ids) ? ids : List.of();
+                      getStage(stageId).sendChunks(chunks.completeRevocation(chunkIds, revokedIds));
+                    }));
+  }
+
+  private void handleLostNode(NodeId node) {
+    if (!lostNodes.add(node)) {
+      return;
+    }
+    heardAtNanosByNode.remove(node);
+    incompleteReceiversByChannel.values().forEach(receivers -> receivers.remove(node));
+    List<StageTracker> redoneStages = new ArrayList<>();
+    for (Channel channel : graph.getChannels()) {
+      StageTracker stage = stages.get(channel.id());
+      boolean isSender = channel.senders().contains(node);
+      boolean isRelay = channel.isBroadcast() && channel.receivers().contains(node);
+      if (isSender && stage != null && stage.canReplaceNode(node)) {
+        redoneStages.add(stage);
+      } else if ((isSender || isRelay) && !getIncompleteReceivers(channel.id()).isEmpty()) {
+        query.fail(new NodeLostException(node));
+        return;
+      }
+    }
+    redoneStages.forEach(stage -> stage.replaceNode(node));
+  }
+
+  /** Sends a request whose response shows that the node runs the query. */
+  private void sendWatched(NodeId node, TaskRequest request) {
+    send(node, request, _ -> heardAtNanosByNode.put(node, System.nanoTime()));
+  }
+
+  /** Passes the response to {@code handler}, unless the node or the query is lost by then. */
+  private void send(NodeId node, TaskRequest request, Consumer<TaskResponse> handler) {
+    TaskService service = query.getService();
+    var _ =
+        service
+            .sendRequest(node, request)
+            .thenAccept(
+                response ->
+                    service.executeOnControl(query, () -> handleResponse(node, response, handler)));
+  }
+
+  private void handleResponse(NodeId node, TaskResponse response, Consumer<TaskResponse> handler) {
+    if (response instanceof TaskResponse.NodeLost
+        || response instanceof TaskResponse.UnknownQuery) {
+      handleLostNode(node);
+    } else if (!lostNodes.contains(node)) {
+      handler.accept(response);
+    }
+  }
+
+  private StageTracker getStage(int stageId) {
+    return requireNonNull(stages.get(stageId), "stage");
+  }
+
+  private Set<NodeId> getIncompleteReceivers(int channelId) {
+    return requireNonNull(incompleteReceiversByChannel.get(channelId), "channel");
+  }
+}

@@ -1,0 +1,115 @@
+package dev.muro.exec.distributed;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.muro.exec.operator.OperatorFactory;
+import dev.muro.exec.operator.PlanCompiler;
+import dev.muro.exec.plan.StagePlacement;
+import dev.muro.exec.schedule.Chunk;
+import dev.muro.exec.schedule.SplittableJoin;
+import dev.muro.exec.schedule.Stage;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one node's tasks of a stage that scans chunks, or that reads only exchanges. */
+final class StageWorker {
+  /** Each run builds its own hash tables, so it must output this many times their input. */
+  private static final int MIN_OUTPUT_PER_BROADCAST_BYTE = 4;
+
+  private final LocalQuery query;
+  private final QueryGraph graph;
+  private final Stage stage;
+  private final OperatorFactory operators;
+  private final ChunkQueue chunks = new ChunkQueue();
+  private final WorkClock clock = new WorkClock();
+  private final @Nullable JoinSplitter splitter;
+
+  /** Confined to the control thread. */
+  private @Nullable StageProgress reportedProgress;
+
+  StageWorker(LocalQuery query, Stage stage) {
+    this.query = query;
+    this.graph = query.getGraph();
+    this.stage = stage;
+    this.operators = PlanCompiler.compile(stage.exchange().input(), stage.id() + 1);
+    SplittableJoin join = graph.findJoin(stage.id());
+    this.splitter = join == null ? null : new JoinSplitter(query, stage, join, operators);
+  }
+
+  JoinSplitter getSplitter() {
+    return requireNonNull(splitter, "splitter");
+  }
+
+  /** Starts the tasks of the stage; {@code firstChunks} is empty unless it runs at the data. */
+  void startTasks(List<Chunk> firstChunks) {
+    if (stage.exchange().placement() instanceof StagePlacement.AtData) {
+      addChunks(firstChunks);
+    } else {
+      query.startTask(clock, this::readInputs);
+    }
+  }
+
+  void addChunks(List<Chunk> newChunks) {
+    // Parallel tasks would each hold a hash table of the stage's broadcast inputs.
+    int maxTaskCount =
+        graph.listInputs(stage.id()).isEmpty() ? query.getService().getCpuPermitCount() : 1;
+    for (int count = chunks.addChunks(newChunks, maxTaskCount); count > 0; count--) {
+      query.startTask(clock, this::readChunks);
+    }
+  }
+
+  List<Integer> revokeChunks(List<Integer> chunkIds) {
+    return chunks.revokeChunks(chunkIds);
+  }
+
+  /** Returns the progress, or null if there has been none since the last call. */
+  @Nullable StageProgress takeProgress() {
+    StageProgress progress =
+        new StageProgress(
+            stage.id(),
+            clock.getWorkNanos(),
+            chunks.takeStartedIds(),
+            splitter == null ? List.of() : splitter.listBacklogs());
+    boolean isNew = !progress.equals(reportedProgress);
+    reportedProgress = progress;
+    return isNew ? progress : null;
+  }
+
+  private void readChunks(TaskThread thread) {
+    for (ChunkQueue.Run next = chunks.beginRun(); next != null; next = chunks.beginRun()) {
+      OperatorRun run = new OperatorRun(query, stage.id(), thread);
+      run.setChunks(next, computeMaxOutputBytes());
+      run.runToEnd(stage, operators);
+      query.sendRunEnd(stage.id(), run, next.listChunkIds());
+    }
+  }
+
+  /** The gateway holds a run's pages back until it ends, so it must end well within the window. */
+  private long computeMaxOutputBytes() {
+    if (!graph.isRedoable(stage.id())) {
+      return Long.MAX_VALUE;
+    }
+    long broadcastBytes = 0;
+    for (Stage input : graph.listInputs(stage.id())) {
+      broadcastBytes += query.getInbox(input.id()).getReceivedBytes();
+    }
+    return Math.max(
+        graph.getChannel(stage.id()).windowBytes() / 8,
+        MIN_OUTPUT_PER_BROADCAST_BYTE * broadcastBytes);
+  }
+
+  private void readInputs(TaskThread thread) {
+    OperatorRun run = new OperatorRun(query, stage.id(), thread);
+    if (splitter != null) {
+      splitter.prepareOwnerRun(run);
+    }
+    run.runToEnd(stage, operators);
+    // An input that the operators have not read to its end must not block its senders.
+    graph.listInputs(stage.id()).forEach(input -> query.getInbox(input.id()).drainPages());
+    if (splitter != null) {
+      splitter.awaitReplicaRuns(run);
+    }
+    query.sendRunEnd(
+        stage.id(), run, List.of(graph.getNodes(stage.id()).nodes().indexOf(query.getSelf())));
+  }
+}

@@ -1,0 +1,117 @@
+package dev.muro.exec.exchange;
+
+/**
+ * The rate at which this node sends pages to one site, shared by all queries. Not thread-safe.
+ *
+ * <p>A link is a FIFO, so any queue of pages delays commits. A query is too short to find a link's
+ * capacity, so the rate starts just below that of the slowest supported link and outlives queries.
+ * It rises until round trips grow, then stays below that point and seldom probes again.
+ */
+public final class LinkPacer {
+  /** Four fifths of a link of 100 Mbit/s. */
+  private static final double INITIAL_SITE_BYTES_PER_SECOND = 10e6;
+
+  /** The nodes of a larger site seldom all send to one other site at once. */
+  private static final int MAX_ASSUMED_SENDERS = 4;
+
+  private static final double MAX_BYTES_PER_SECOND = 100e6;
+  private static final long TOLERATED_DELAY_NANOS = 2_000_000;
+
+  /** Credit for the jitter of the timer. More would be sent as a burst. */
+  private static final long MAX_CREDIT_NANOS = 500_000;
+
+  private static final long HOLD_NANOS = 10_000_000_000L;
+
+  /** The base round trip is the minimum over one to two such periods, so that it can rise. */
+  private static final long BASE_PERIOD_NANOS = 60_000_000_000L;
+
+  /** The minimum of fewer round trips may be a pause of a node instead of a queue. */
+  private static final int MIN_ROUND_SAMPLES = 8;
+
+  private static final double FAST_GROWTH = 1.25;
+  private static final double CAUTIOUS_GROWTH = 1.02;
+  private static final double DECREASE_FACTOR = 0.75;
+
+  private final double minBytesPerSecond;
+  private double bytesPerSecond;
+  private double congestedBytesPerSecond;
+  private long nextSendNanos;
+  private long holdUntilNanos;
+
+  private long basePeriodStartNanos;
+  private long currentBaseNanos = Long.MAX_VALUE;
+  private long previousBaseNanos = Long.MAX_VALUE;
+
+  /** A round covers only pages that were sent at the present rate. */
+  private long roundStartNanos;
+
+  private long roundMinNanos = Long.MAX_VALUE;
+  private int roundSampleCount;
+  private int roundDelayedCount;
+
+  /** Creates the pacer of a node that shares its links with {@code siteNodeCount - 1} others. */
+  public LinkPacer(int siteNodeCount, long nowNanos) {
+    bytesPerSecond = INITIAL_SITE_BYTES_PER_SECOND / Math.min(siteNodeCount, MAX_ASSUMED_SENDERS);
+    minBytesPerSecond = bytesPerSecond / 2;
+    nextSendNanos = nowNanos;
+    holdUntilNanos = nowNanos;
+    basePeriodStartNanos = nowNanos;
+    roundStartNanos = nowNanos;
+  }
+
+  /** Returns how long the next page must wait. */
+  public long getDelayNanos(long nowNanos) {
+    return Math.max(0, nextSendNanos - nowNanos);
+  }
+
+  /** Records that {@code byteCount} bytes were sent. */
+  public void recordSend(long nowNanos, long byteCount) {
+    nextSendNanos =
+        Math.max(nextSendNanos, nowNanos - MAX_CREDIT_NANOS)
+            + (long) (byteCount * 1e9 / bytesPerSecond);
+  }
+
+  /**
+   * Records the acknowledgement of a page.
+   *
+   * @param wasDelayed whether the page had waited for the pacer, so that the rate was in use
+   */
+  public void recordAcknowledgement(long sendNanos, long nowNanos, boolean wasDelayed) {
+    long roundTripNanos = nowNanos - sendNanos;
+    if (nowNanos - basePeriodStartNanos > BASE_PERIOD_NANOS) {
+      basePeriodStartNanos = nowNanos;
+      previousBaseNanos = currentBaseNanos;
+      currentBaseNanos = Long.MAX_VALUE;
+    }
+    currentBaseNanos = Math.min(currentBaseNanos, roundTripNanos);
+    if (sendNanos < roundStartNanos) {
+      return;
+    }
+    roundMinNanos = Math.min(roundMinNanos, roundTripNanos);
+    roundDelayedCount += wasDelayed ? 1 : 0;
+    if (++roundSampleCount < MIN_ROUND_SAMPLES) {
+      return;
+    }
+    if (2 * roundDelayedCount > roundSampleCount) {
+      adjustRate(roundMinNanos - Math.min(currentBaseNanos, previousBaseNanos), nowNanos);
+    }
+    roundStartNanos = nowNanos;
+    roundMinNanos = Long.MAX_VALUE;
+    roundSampleCount = 0;
+    roundDelayedCount = 0;
+  }
+
+  private void adjustRate(long queueNanos, long nowNanos) {
+    if (queueNanos > TOLERATED_DELAY_NANOS) {
+      congestedBytesPerSecond = bytesPerSecond;
+      bytesPerSecond = Math.max(minBytesPerSecond, bytesPerSecond * DECREASE_FACTOR);
+      holdUntilNanos = nowNanos + HOLD_NANOS;
+    } else if (nowNanos >= holdUntilNanos) {
+      boolean isNearCongestion = bytesPerSecond < FAST_GROWTH * congestedBytesPerSecond;
+      bytesPerSecond =
+          Math.min(
+              MAX_BYTES_PER_SECOND,
+              bytesPerSecond * (isNearCongestion ? CAUTIOUS_GROWTH : FAST_GROWTH));
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package dev.muro.exec.schedule;
+
+import dev.muro.catalog.StorageKeys;
+import dev.muro.common.GroupId;
+import dev.muro.common.NodeId;
+import dev.muro.common.Span;
+import dev.muro.exec.plan.StagePlacement;
+import dev.muro.replica.GroupRoute;
+import dev.muro.replica.Layout;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/**
+ * The nodes that read the chunks of a stage at its start.
+ *
+ * @param owners the node of each chunk
+ * @param nodes all nodes of the stage, including copies that only take over chunks later
+ */
+public record ChunkAssignment(List<SizedChunk> chunks, List<NodeId> owners, Set<NodeId> nodes) {
+  /** A copy that costs more than this many times the cheapest only takes over chunks. */
+  private static final double MAX_RELATIVE_COST = 2;
+
+  /** The assumed load of a leader that has not reported one: it serves its groups' clients. */
+  private static final double LEADER_LOAD = 0.3;
+
+  /** Tasks pause above this load, so it bounds the share of the cores that they can count on. */
+  private static final double SATURATED_LOAD = 0.7;
+
+  private static final double MIN_SPEED = 0.1;
+
+  /** The chunks of one group, and how many of them each copy has been given. */
+  private record GroupShare(
+      List<SizedChunk> chunks, Map<NodeId, Double> slowdowns, Map<NodeId, Integer> chunkCounts) {}
+
+  /** Returns the assignment of all suffixes to {@code node}. */
+  static ChunkAssignment createLocal(NodeId node) {
+    SizedChunk chunk = new SizedChunk(new Chunk(0, StorageKeys.ALL_SUFFIXES), Span.USER.start(), 1);
+    return new ChunkAssignment(List.of(chunk), List.of(node), Set.of(node));
+  }
+
+  /** Spreads {@code chunks} over their copies, so that all nodes should end at the same time. */
+  static ChunkAssignment create(
+      List<SizedChunk> chunks,
+      StagePlacement.AtData placement,
+      Layout layout,
+      SchedulingContext context) {
+    Map<GroupId, List<SizedChunk>> chunksByGroup = new LinkedHashMap<>();
+    for (SizedChunk chunk : chunks) {
+      GroupId group = layout.locateKey(chunk.locator()).getGroupId();
+      chunksByGroup.computeIfAbsent(group, _ -> new ArrayList<>()).add(chunk);
+    }
+    Set<NodeId> leaders =
+        layout.getRoutes().stream().map(GroupRoute::leader).collect(Collectors.toSet());
+    Set<NodeId> nodes = new TreeSet<>();
+    List<GroupShare> shares = new ArrayList<>();
+    for (List<SizedChunk> groupChunks : chunksByGroup.values()) {
+      List<CopySource.Copy> copies =
+          context.listCopies(
+              placement,
+              layout.locateKey(groupChunks.getFirst().locator()),
+              (double) groupChunks.size() / chunks.size());
+      if (groupChunks.size() > 1) {
+        copies.forEach(copy -> nodes.add(copy.node()));
+      }
+      shares.add(
+          new GroupShare(groupChunks, computeSlowdowns(copies, leaders, context), new TreeMap<>()));
+    }
+    countChunks(shares);
+    NodeId[] owners = new NodeId[chunks.size()];
+    for (GroupShare share : shares) {
+      // Each copy gets adjacent chunks, which it reads sequentially.
+      Iterator<SizedChunk> remaining = share.chunks().iterator();
+      share
+          .chunkCounts()
+          .forEach(
+              (node, count) -> {
+                nodes.add(node);
+                for (int index = 0; index < count; index++) {
+                  owners[remaining.next().chunk().id()] = node;
+                }
+              });
+    }
+    return new ChunkAssignment(chunks, List.of(owners), nodes);
+  }
+
+  /** Returns the chunks of each node that has any. */
+  public Map<NodeId, List<Chunk>> groupByOwner() {
+    Map<NodeId, List<Chunk>> chunksByNode = new TreeMap<>();
+    for (SizedChunk sized : chunks) {
+      chunksByNode
+          .computeIfAbsent(owners.get(sized.chunk().id()), _ -> new ArrayList<>())
+          .add(sized.chunk());
+    }
+    return chunksByNode;
+  }
+
+  /** Returns the relative time per byte of each copy that should get chunks at the start. */
+  private static Map<NodeId, Double> computeSlowdowns(
+      List<CopySource.Copy> copies, Set<NodeId> leaders, SchedulingContext context) {
+    List<NodeId> idleNodes =
+        context.loads().removeBusyNodes(copies.stream().map(CopySource.Copy::node).toList());
+    List<CopySource.Copy> idleCopies =
+        copies.stream().filter(copy -> idleNodes.contains(copy.node())).toList();
+    double minCost = idleCopies.stream().mapToDouble(CopySource.Copy::relativeCost).min().orElse(1);
+    Map<NodeId, Double> slowdowns = new TreeMap<>();
+    for (CopySource.Copy copy : idleCopies) {
+      if (copy.relativeCost() <= MAX_RELATIVE_COST * minCost) {
+        double load =
+            context.loads().getLoad(copy.node(), leaders.contains(copy.node()) ? LEADER_LOAD : 0);
+        slowdowns.put(
+            copy.node(), copy.relativeCost() / Math.max(MIN_SPEED, 1 - load / SATURATED_LOAD));
+      }
+    }
+    // Any node can read any key, through a copy on another node.
+    return slowdowns.isEmpty() ? Map.of(context.gateway(), 1.0) : slowdowns;
+  }
+
+  /** Groups take turns, so that the last ones do not find all their copies loaded. */
+  private static void countChunks(List<GroupShare> shares) {
+    Map<NodeId, Long> assignedBytes = new HashMap<>();
+    List<GroupShare> remaining = new ArrayList<>(shares);
+    for (int round = 0; !remaining.isEmpty(); round++) {
+      for (GroupShare share : remaining) {
+        long bytes = share.chunks().get(round).sizeBytes();
+        NodeId node =
+            Collections.min(
+                    share.slowdowns().entrySet(),
+                    Comparator.comparingDouble(
+                        entry ->
+                            (assignedBytes.getOrDefault(entry.getKey(), 0L) + bytes)
+                                * entry.getValue()))
+                .getKey();
+        assignedBytes.merge(node, bytes, Long::sum);
+        share.chunkCounts().merge(node, 1, Integer::sum);
+      }
+      int assignedCount = round + 1;
+      remaining.removeIf(share -> share.chunks().size() == assignedCount);
+    }
+  }
+}

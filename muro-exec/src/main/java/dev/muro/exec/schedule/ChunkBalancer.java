@@ -1,0 +1,261 @@
+package dev.muro.exec.schedule;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.muro.common.GroupId;
+import dev.muro.common.Invariants;
+import dev.muro.common.NodeId;
+import dev.muro.exec.plan.StagePlacement;
+import dev.muro.replica.GroupRoute;
+import dev.muro.replica.Layout;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tracks which node owns each chunk of a stage, and decides which unread chunks move. A chunk has
+ * one owner at a time: it changes only when the owner has confirmed that it will not read the
+ * chunk, or is lost and its output discarded. Not thread-safe.
+ */
+public final class ChunkBalancer {
+  /** A move takes a round trip to each node and starts new operators, so it must gain this much. */
+  private static final double MOVE_SECONDS = 0.08;
+
+  /** A node keeps its chunks unless it would end this much later than another. Rates are noisy. */
+  private static final double TOLERATED_IMBALANCE = 1.2;
+
+  private static final class Entry {
+    final SizedChunk sized;
+    NodeId owner;
+    boolean isStarted;
+    boolean isFinished;
+
+    /** The node that gets the chunk if the revocation in flight succeeds. */
+    @Nullable NodeId target;
+
+    /** The stage's nodes that store the chunk. */
+    List<NodeId> copies = List.of();
+
+    boolean hasCopyOutsideStage;
+
+    Entry(SizedChunk sized, NodeId owner) {
+      this.sized = sized;
+      this.owner = owner;
+    }
+  }
+
+  private static final class Worker {
+    final RateEstimator rate = new RateEstimator();
+    long startedBytes;
+    double bytesPerSecond;
+    double remainingSeconds;
+  }
+
+  private final StagePlacement.AtData placement;
+  private final SchedulingContext context;
+  private final List<Entry> entries = new ArrayList<>();
+  private final Map<NodeId, Worker> workers = new TreeMap<>();
+  private final Set<NodeId> lostNodes = new HashSet<>();
+  private final long totalBytes;
+  private long layoutVersion = -1;
+  private int movedChunkCount;
+  private int redoneChunkCount;
+
+  public ChunkBalancer(
+      ChunkAssignment assignment, StagePlacement.AtData placement, SchedulingContext context) {
+    this.placement = placement;
+    this.context = context;
+    assignment.nodes().forEach(node -> workers.put(node, new Worker()));
+    for (SizedChunk sized : assignment.chunks()) {
+      entries.add(new Entry(sized, assignment.owners().get(sized.chunk().id())));
+    }
+    totalBytes = assignment.chunks().stream().mapToLong(SizedChunk::sizeBytes).sum();
+  }
+
+  public int getMovedChunkCount() {
+    return movedChunkCount;
+  }
+
+  public int getRedoneChunkCount() {
+    return redoneChunkCount;
+  }
+
+  /** Records that {@code node} has begun {@code chunkIds}, after {@code workNanos} in all. */
+  public void recordProgress(NodeId node, List<Integer> chunkIds, long workNanos) {
+    Worker worker = requireNonNull(workers.get(node), "worker");
+    for (int chunkId : chunkIds) {
+      entries.get(chunkId).isStarted = true;
+      worker.startedBytes += entries.get(chunkId).sized.sizeBytes();
+    }
+    worker.rate.recordProgress(workNanos, (double) worker.startedBytes);
+  }
+
+  /** Records that the output of {@code chunkId} at {@code node} counts. */
+  public void finishChunk(NodeId node, int chunkId) {
+    Entry entry = entries.get(chunkId);
+    Invariants.check(
+        entry.owner.equals(node), "%s read chunk %d of %s", node, chunkId, entry.owner);
+    entry.isStarted = true;
+    entry.isFinished = true;
+  }
+
+  /**
+   * Returns the share of the stage that is unread and has moved to nodes outside the stage. Its
+   * owners would read it over the network.
+   */
+  public double computeStrandedShare() {
+    refreshCopies();
+    long strandedBytes = 0;
+    for (Entry entry : entries) {
+      if (!entry.isStarted && entry.copies.isEmpty() && entry.hasCopyOutsideStage) {
+        strandedBytes += entry.sized.sizeBytes();
+      }
+    }
+    return totalBytes < 2 * ChunkCutter.MIN_CHUNK_BYTES ? 0 : (double) strandedBytes / totalBytes;
+  }
+
+  /** Returns the chunks to revoke from each node, for {@link #completeRevocation}. */
+  public Map<NodeId, List<Integer>> planRevocations() {
+    refreshCopies();
+    boolean hasRates = estimateRemainingTimes();
+    Map<NodeId, List<Integer>> revocations = new TreeMap<>();
+    // Owners read in ascending order, so their last chunks are the likeliest to be unread.
+    for (Entry entry : entries.reversed()) {
+      if (entry.isStarted || entry.target != null || entry.copies.isEmpty()) {
+        continue;
+      }
+      NodeId target = findEarliestNode(context.loads().removeBusyNodes(entry.copies), entry);
+      Worker owner = getWorker(entry.owner);
+      double imbalance = revocations.containsKey(entry.owner) ? 1 : TOLERATED_IMBALANCE;
+      boolean isFaster =
+          hasRates
+              && imbalance * estimateEndSeconds(target, entry) + MOVE_SECONDS
+                  < owner.remainingSeconds;
+      if (isFaster || !entry.copies.contains(entry.owner)) {
+        entry.target = target;
+        owner.remainingSeconds -= entry.sized.sizeBytes() / owner.bytesPerSecond;
+        getWorker(target).remainingSeconds = estimateEndSeconds(target, entry);
+        revocations.computeIfAbsent(entry.owner, _ -> new ArrayList<>()).add(getId(entry));
+      }
+    }
+    return revocations;
+  }
+
+  /** Records which {@code requestedIds} an owner gave up; returns the chunks of the new owners. */
+  public Map<NodeId, List<Chunk>> completeRevocation(
+      List<Integer> requestedIds, List<Integer> revokedIds) {
+    Map<NodeId, List<Chunk>> assignments = new TreeMap<>();
+    for (int chunkId : revokedIds) {
+      Entry entry = entries.get(chunkId);
+      NodeId target = requireNonNull(entry.target, "target");
+      assignChunk(entry, lostNodes.contains(target) ? entry.owner : target, assignments);
+      movedChunkCount++;
+    }
+    requestedIds.forEach(chunkId -> entries.get(chunkId).target = null);
+    return assignments;
+  }
+
+  /** Returns whether any node of the stage other than {@code node} is left. */
+  public boolean hasOtherNode(NodeId node) {
+    return workers.keySet().stream()
+        .anyMatch(other -> !other.equals(node) && !lostNodes.contains(other));
+  }
+
+  /** Gives the unfinished chunks of the lost {@code node} to others, and returns them. */
+  public Map<NodeId, List<Chunk>> removeNode(NodeId node) {
+    lostNodes.add(node);
+    layoutVersion = -1;
+    refreshCopies();
+    estimateRemainingTimes();
+    List<NodeId> liveNodes = new ArrayList<>(workers.keySet());
+    liveNodes.removeAll(lostNodes);
+    Map<NodeId, List<Chunk>> assignments = new TreeMap<>();
+    for (Entry entry : entries) {
+      if (entry.owner.equals(node) && !entry.isFinished) {
+        NodeId target = findEarliestNode(entry.copies.isEmpty() ? liveNodes : entry.copies, entry);
+        getWorker(target).remainingSeconds = estimateEndSeconds(target, entry);
+        entry.isStarted = false;
+        entry.target = null;
+        assignChunk(entry, target, assignments);
+        redoneChunkCount++;
+      }
+    }
+    return assignments;
+  }
+
+  private static int getId(Entry entry) {
+    return entry.sized.chunk().id();
+  }
+
+  private static void assignChunk(Entry entry, NodeId owner, Map<NodeId, List<Chunk>> assignments) {
+    entry.owner = owner;
+    assignments.computeIfAbsent(owner, _ -> new ArrayList<>()).add(entry.sized.chunk());
+  }
+
+  private Worker getWorker(NodeId node) {
+    return requireNonNull(workers.get(node), "worker");
+  }
+
+  private NodeId findEarliestNode(List<NodeId> nodes, Entry entry) {
+    return Collections.min(
+        nodes, Comparator.comparingDouble(node -> estimateEndSeconds(node, entry)));
+  }
+
+  /** Returns when {@code node} would end if it also read {@code entry}. */
+  private double estimateEndSeconds(NodeId node, Entry entry) {
+    Worker worker = getWorker(node);
+    return worker.remainingSeconds + entry.sized.sizeBytes() / worker.bytesPerSecond;
+  }
+
+  /** Returns false if no node's rate is known yet; all are then taken to be equal. */
+  private boolean estimateRemainingTimes() {
+    double halfChunkBytes = totalBytes / (2.0 * entries.size());
+    workers.values().forEach(each -> each.bytesPerSecond = each.rate.estimateRate(halfChunkBytes));
+    double medianRate =
+        RateEstimator.findMedian(
+            workers.values().stream().map(worker -> worker.bytesPerSecond).toList());
+    for (Worker worker : workers.values()) {
+      if (Double.isNaN(worker.bytesPerSecond)) {
+        worker.bytesPerSecond = Double.isNaN(medianRate) ? 1 : medianRate;
+      }
+      // A node is, on average, halfway through the chunk that it has begun.
+      worker.remainingSeconds = halfChunkBytes / worker.bytesPerSecond;
+    }
+    for (Entry entry : entries) {
+      if (!entry.isStarted) {
+        NodeId node = entry.target == null ? entry.owner : entry.target;
+        getWorker(node).remainingSeconds = estimateEndSeconds(node, entry);
+      }
+    }
+    return !Double.isNaN(medianRate);
+  }
+
+  private void refreshCopies() {
+    Layout layout = context.copies().getLayout();
+    if (layout.getVersion() == layoutVersion) {
+      return;
+    }
+    layoutVersion = layout.getVersion();
+    Map<GroupId, List<NodeId>> copiesByGroup = new HashMap<>();
+    for (Entry entry : entries) {
+      GroupRoute route = layout.locateKey(entry.sized.locator());
+      List<NodeId> copies =
+          copiesByGroup.computeIfAbsent(
+              route.getGroupId(),
+              _ ->
+                  context.listCopies(placement, route, 1).stream()
+                      .map(CopySource.Copy::node)
+                      .filter(node -> !lostNodes.contains(node))
+                      .toList());
+      entry.copies = copies.stream().filter(workers::containsKey).toList();
+      entry.hasCopyOutsideStage = entry.copies.size() < copies.size();
+    }
+  }
+}

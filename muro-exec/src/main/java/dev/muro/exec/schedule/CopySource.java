@@ -1,0 +1,27 @@
+package dev.muro.exec.schedule;
+
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.NodeId;
+import dev.muro.exec.plan.StagePlacement;
+import dev.muro.replica.GroupRoute;
+import dev.muro.replica.Layout;
+import java.util.List;
+
+/** What scheduling needs from the planner. Thread-safe, and it answers without a trip. */
+public interface CopySource {
+  /**
+   * A node that stores a group.
+   *
+   * @param relativeCost the cost of reading there and sending the output; 1 for the cheapest copy
+   */
+  record Copy(NodeId node, double relativeCost) {}
+
+  /** Returns the present layout, which changes while a query runs. */
+  Layout getLayout();
+
+  /** Returns the estimated size of one copy of {@code table}. */
+  double estimateStoredBytes(TableDescriptor table);
+
+  /** Returns the copies that {@code placement} may read for a {@code share} of its rows. */
+  List<Copy> listCopies(StagePlacement.AtData placement, GroupRoute route, double share);
+}

@@ -1,0 +1,138 @@
+package dev.muro.exec.schedule;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.muro.common.NodeId;
+import dev.muro.common.SiteId;
+import dev.muro.exec.exchange.Inbox;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which nodes help with a hash partition whose owner falls behind, because the partition is
+ * heavy or the owner is slow. A helper takes unread pages of one side. Not thread-safe.
+ */
+public final class PartitionBalancer {
+  /** A helper needs three trips and a copy of the other side before it does anything. */
+  private static final double MIN_LAG_SECONDS = 0.2;
+
+  /** An owner must also have this many times the median backlog. */
+  private static final double MIN_BACKLOG_RATIO = 2;
+
+  /** Each helper receives all rows of the undivided side. */
+  private static final int MAX_HELPERS_PER_PARTITION = 8;
+
+  /** A node that starts to read the {@code dividedSide} of the partition of {@code owner}. */
+  public record Split(NodeId owner, NodeId helper, JoinSide dividedSide) {}
+
+  private static final class Partition {
+    final RateEstimator rate = new RateEstimator();
+    final Set<NodeId> helpers = new HashSet<>();
+    long buildRowCount;
+    long unreadRowCount;
+    long unreadBuildRowCount;
+    boolean isFinished;
+    @Nullable JoinSide dividedSide;
+
+    double estimateBacklogSeconds() {
+      double rowsPerSecond = rate.estimateRate(1);
+      return isFinished || Double.isNaN(rowsPerSecond) ? 0 : unreadRowCount / rowsPerSecond;
+    }
+  }
+
+  private final SplittableJoin join;
+  private final SchedulingContext context;
+  private final Map<NodeId, Partition> partitions = new TreeMap<>();
+  private final Set<NodeId> activeHelpers = new HashSet<>();
+
+  public PartitionBalancer(SplittableJoin join, List<NodeId> owners, SchedulingContext context) {
+    this.join = join;
+    this.context = context;
+    owners.forEach(owner -> partitions.put(owner, new Partition()));
+  }
+
+  /** Records the inputs of {@code node} after {@code workNanos} of work on its partition. */
+  public void recordProgress(
+      NodeId node, Inbox.Backlog probe, Inbox.Backlog build, long workNanos) {
+    Partition partition = partitions.get(node);
+    if (partition != null) {
+      partition.buildRowCount = build.receivedRowCount();
+      partition.unreadBuildRowCount = build.unreadRowCount();
+      partition.unreadRowCount = probe.unreadRowCount() + build.unreadRowCount();
+      long receivedRowCount = probe.receivedRowCount() + build.receivedRowCount();
+      partition.rate.recordProgress(
+          workNanos, (double) (receivedRowCount - partition.unreadRowCount));
+    }
+  }
+
+  /** Records that {@code node} has finished its own partition, or else its part of another. */
+  public void finishTask(NodeId node, boolean isOwnPartition) {
+    Partition partition = partitions.get(node);
+    if (!isOwnPartition) {
+      activeHelpers.remove(node);
+    } else if (partition != null) {
+      partition.isFinished = true;
+    }
+  }
+
+  /** Returns the helpers to start now. */
+  public List<Split> planSplits() {
+    Map<NodeId, Double> backlogs = new TreeMap<>();
+    partitions.forEach((node, partition) -> backlogs.put(node, partition.estimateBacklogSeconds()));
+    List<Double> sorted = backlogs.values().stream().sorted().toList();
+    double medianSeconds = sorted.get((sorted.size() - 1) / 2);
+    double thresholdSeconds = MIN_LAG_SECONDS + MIN_BACKLOG_RATIO * medianSeconds;
+    List<Split> splits = new ArrayList<>();
+    partitions.forEach(
+        (owner, partition) -> {
+          double seconds = requireNonNull(backlogs.get(owner));
+          JoinSide side = seconds > thresholdSeconds ? chooseSide(partition) : null;
+          if (side == null) {
+            return;
+          }
+          long helperCount =
+              Math.min(MAX_HELPERS_PER_PARTITION, Math.round(2 * seconds / thresholdSeconds));
+          SiteId site = context.topology().getSiteOf(owner);
+          context.loads().removeBusyNodes(List.copyOf(backlogs.keySet())).stream()
+              .filter(node -> requireNonNull(backlogs.get(node)) <= thresholdSeconds)
+              .filter(node -> !activeHelpers.contains(node) && !partition.helpers.contains(node))
+              .sorted(
+                  Comparator.comparing(
+                          (NodeId node) -> !context.topology().getSiteOf(node).equals(site))
+                      .thenComparing(node -> requireNonNull(backlogs.get(node))))
+              .limit(Math.max(0, helperCount - partition.helpers.size()))
+              .toList()
+              .forEach(
+                  helper -> {
+                    partition.dividedSide = side;
+                    partition.helpers.add(helper);
+                    activeHelpers.add(helper);
+                    splits.add(new Split(owner, helper, side));
+                  });
+        });
+    return splits;
+  }
+
+  /** Divides the build side if it is the heavy one, and otherwise the probe side. */
+  private @Nullable JoinSide chooseSide(Partition partition) {
+    if (partition.dividedSide != null) {
+      return partition.dividedSide;
+    }
+    double medianBuildRowCount =
+        RateEstimator.findMedian(
+            partitions.values().stream().map(other -> (double) other.buildRowCount).toList());
+    boolean isBuildHeavy =
+        partition.buildRowCount > MIN_BACKLOG_RATIO * medianBuildRowCount
+            && partition.unreadBuildRowCount > partition.unreadRowCount / 2;
+    if (join.canDivide(JoinSide.BUILD) && (isBuildHeavy || !join.canDivide(JoinSide.PROBE))) {
+      return partition.unreadBuildRowCount > 0 ? JoinSide.BUILD : null;
+    }
+    return join.canDivide(JoinSide.PROBE) ? JoinSide.PROBE : null;
+  }
+}

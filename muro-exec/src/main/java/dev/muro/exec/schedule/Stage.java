@@ -1,0 +1,45 @@
+package dev.muro.exec.schedule;
+
+import dev.muro.exec.plan.PlanNode;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The part of a plan below an exchange and above the next ones.
+ *
+ * @param id the identifier of the exchange's plan node
+ * @param consumerStageId the stage that reads the exchange
+ */
+public record Stage(int id, PlanNode.Exchange exchange, int consumerStageId) {
+  /** The stage above all exchanges, which runs on the session's thread. */
+  public static final int ROOT_ID = -1;
+
+  /** A plan node, its identifier and the stage that runs it. An exchange is run by its reader. */
+  public record Member(int nodeId, PlanNode node, int stageId) {}
+
+  /** Returns the stages of {@code plan}, each after the stages that it reads. */
+  public static List<Stage> listStages(PlanNode plan) {
+    List<Stage> stages = new ArrayList<>();
+    for (Member member : listMembers(plan)) {
+      if (member.node() instanceof PlanNode.Exchange exchange) {
+        stages.add(new Stage(member.nodeId(), exchange, member.stageId()));
+      }
+    }
+    return stages.reversed();
+  }
+
+  /** Returns the nodes of {@code plan} by identifier. */
+  public static List<Member> listMembers(PlanNode plan) {
+    List<Member> members = new ArrayList<>();
+    collectMembers(plan, ROOT_ID, members);
+    return members;
+  }
+
+  private static void collectMembers(PlanNode node, int stageId, List<Member> members) {
+    int nodeId = members.size();
+    members.add(new Member(nodeId, node, stageId));
+    for (PlanNode input : node.getInputs()) {
+      collectMembers(input, node instanceof PlanNode.Exchange ? nodeId : stageId, members);
+    }
+  }
+}
