@@ -118,7 +118,10 @@ class ExecutionTest {
 
   @Test
   void exceedingTheMemoryLimitFailsOnlyTheQuery() {
-    checkFailure(LARGE_RESULT + " ORDER BY 2", SqlState.OUT_OF_MEMORY);
+    // A join without keys can't be partitioned, so it does not spill.
+    checkFailure(
+        "SELECT count(*) FROM generate_series(1, 9000000) a(x), generate_series(1, 9000000) b(y) WHERE x + y < 0",
+        SqlState.OUT_OF_MEMORY);
     assertThat(cluster.query(LARGE_RESULT + " ORDER BY 2 LIMIT 3")).hasSize(3);
   }
 

@@ -341,7 +341,8 @@ public final class Vector {
     return end - length;
   }
 
-  private static @Nullable Object toValue(VectorKind kind, int scale, long value) {
+  /** Converts a long of a kind that is neither a slice nor an object. */
+  public static @Nullable Object toValue(VectorKind kind, int scale, long value) {
     return switch (kind) {
       case NULL -> null;
       case BOOLEAN -> value != 0;

@@ -1,178 +1,171 @@
 package dev.muro.exec.operator;
 
+import dev.muro.exec.column.ColumnBatch;
+import dev.muro.exec.column.Vector;
 import dev.muro.exec.plan.AggregationStep;
 import dev.muro.exec.plan.PlanNode;
-import dev.muro.types.Values;
-import dev.muro.types.aggregate.Accumulator;
 import dev.muro.types.aggregate.AggregateCall;
 import dev.muro.types.expr.Expression;
-import dev.muro.types.expr.Expression.ColumnReference;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.HashSet;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Hash aggregation. A partial step outputs its groups early to stay in bounded memory. */
-final class AggregationOperator implements Operator {
-  /** The compiled form of a {@link PlanNode.Aggregate}. */
-  static final class Factory {
-    private final AggregationStep step;
-    private final RowProjector groupKeys;
-    private final List<AggregateCall> calls;
-    private final RowProjector arguments;
-    private final boolean hasDistinctCall;
-
-    Factory(PlanNode.Aggregate node) {
-      step = node.step();
-      groupKeys = new RowProjector(node.groupKeys());
-      calls = node.calls();
-      hasDistinctCall =
-          step != AggregationStep.FINAL && calls.stream().anyMatch(AggregateCall::distinct);
-      List<Expression> inputs = new ArrayList<>();
-      for (AggregateCall call : calls) {
-        inputs.add(
-            step == AggregationStep.FINAL
-                ? new ColumnReference(node.groupKeys().size() + inputs.size(), call.type())
-                : Objects.requireNonNullElse(call.argument(), Expression.Constant.TRUE));
-      }
-      arguments = new RowProjector(inputs);
-    }
-  }
-
-  private static final class Group {
-    final @Nullable Object[] keys;
-    final Accumulator[] accumulators;
-
-    Group(@Nullable Object[] keys, Accumulator[] accumulators) {
-      this.keys = keys;
-      this.accumulators = accumulators;
-    }
-  }
-
-  /** A value that the call at {@code callIndex} has accumulated for {@code group}. */
-  private record DistinctValue(Group group, int callIndex, Object value) {}
-
+/**
+ * Hash aggregation. A partial step outputs its groups early to stay in bounded memory. Any other
+ * step spills the rows of the groups that do not fit, and aggregates them afterwards.
+ */
+final class AggregationOperator implements ColumnOperator {
   /** The memory at which a partial step outputs its groups and starts again. */
   private static final long PARTIAL_FLUSH_BYTES = 4 << 20;
 
-  private static final long GROUP_BYTES = 96;
-  private static final long ACCUMULATOR_BYTES = 56;
-  private static final long DISTINCT_VALUE_BYTES = 64;
-
   private final TaskContext context;
-  private final Operator input;
-  private final Factory plan;
+  private final PlanNode.Aggregate node;
 
-  private Map<Object, Group> groups = new LinkedHashMap<>();
-  private Set<DistinctValue> distinctValues = new HashSet<>();
-  private Iterator<Group> outputGroups = Collections.emptyIterator();
-  private long allocatedBytes;
+  /** Outputs the columns of {@link #listInputs}. */
+  private final ColumnOperator input;
+
+  private final int level;
+  private final int keyWidth;
+  private final GroupAccumulator[] accumulators;
+  private final @Nullable DistinctInput[] distinctInputs;
+  private final ColumnBatch output;
+  private GroupTable groups;
+  private int outputGroupCount;
   private boolean isInputFinished;
+  private @Nullable SpillPartitions partitions;
+  private @Nullable ColumnOperator partitionOutput;
 
-  AggregationOperator(TaskContext context, Operator input, Factory plan) {
+  AggregationOperator(
+      TaskContext context, PlanNode.Aggregate node, ColumnOperator input, int level) {
     this.context = context;
+    this.node = node;
     this.input = input;
-    this.plan = plan;
+    this.level = level;
+    keyWidth = node.groupKeys().size();
+    accumulators = new GroupAccumulator[node.calls().size()];
+    distinctInputs = new DistinctInput[accumulators.length];
+    output = new ColumnBatch(keyWidth + accumulators.length);
+    groups = new GroupTable(context, keyWidth, level);
+  }
+
+  /** Returns the group keys, then the argument or the partial state of each call. */
+  static List<Expression> listInputs(PlanNode.Aggregate node) {
+    List<Expression> inputs = new ArrayList<>(node.groupKeys());
+    for (AggregateCall call : node.calls()) {
+      inputs.add(
+          node.step() == AggregationStep.FINAL
+              ? new Expression.ColumnReference(inputs.size(), call.type())
+              : Objects.requireNonNullElse(call.argument(), Expression.Constant.TRUE));
+    }
+    return inputs;
   }
 
   @Override
-  public @Nullable RowBatch nextBatch() {
-    if (!outputGroups.hasNext()) {
-      groups = new LinkedHashMap<>();
-      distinctValues = new HashSet<>();
-      outputGroups = Collections.emptyIterator();
-      context.memory().free(allocatedBytes);
-      allocatedBytes = 0;
+  public @Nullable ColumnBatch nextColumns() {
+    while (outputGroupCount == groups.size()) {
+      resetGroups();
       if (isInputFinished) {
-        return null;
+        return aggregatePartitions();
       }
       accumulateInput();
     }
-    RowBatch output = new RowBatch();
-    while (outputGroups.hasNext() && !output.isFull()) {
-      output.add(buildOutputRow(outputGroups.next()));
+    context.checkpoint();
+    output.clear();
+    int end = Math.min(groups.size(), outputGroupCount + ColumnBatch.TARGET_ROW_COUNT);
+    output.setRowCount(end - outputGroupCount);
+    for (; outputGroupCount < end; outputGroupCount++) {
+      for (int column = 0; column < keyWidth; column++) {
+        output.getColumn(column).appendFrom(groups.getKeys().getColumn(column), outputGroupCount);
+      }
+      for (int index = 0; index < accumulators.length; index++) {
+        accumulators[index].appendOutput(outputGroupCount, output.getColumn(keyWidth + index));
+      }
     }
     return output;
   }
 
+  private void resetGroups() {
+    if (groups.size() > 0) {
+      groups.releaseMemory();
+      groups = new GroupTable(context, keyWidth, level);
+    }
+    outputGroupCount = 0;
+    for (int index = 0; index < accumulators.length; index++) {
+      AggregateCall call = node.calls().get(index);
+      accumulators[index] = new GroupAccumulator(call, node.step());
+      if (call.distinct() && node.step() != AggregationStep.FINAL) {
+        distinctInputs[index] = new DistinctInput(context, accumulators[index], 0);
+      }
+    }
+  }
+
   private void accumulateInput() {
-    Group onlyGroup = plan.groupKeys.getWidth() == 0 ? findGroup(Rows.EMPTY) : null;
+    if (keyWidth == 0) {
+      // The only group exists even without input.
+      ColumnBatch emptyKey = new ColumnBatch(0);
+      emptyKey.setRowCount(1);
+      findGroups(emptyKey);
+    }
     // A flush would forget which DISTINCT values were already counted.
-    boolean mayFlush = plan.step == AggregationStep.PARTIAL && !plan.hasDistinctCall;
-    while (!mayFlush || allocatedBytes < PARTIAL_FLUSH_BYTES) {
-      RowBatch batch = input.nextBatch();
-      if (batch == null) {
-        isInputFinished = true;
-        break;
+    boolean mayFlush =
+        node.step() == AggregationStep.PARTIAL
+            && Arrays.stream(distinctInputs).allMatch(Objects::isNull);
+    for (ColumnBatch batch = input.nextColumns(); batch != null; batch = input.nextColumns()) {
+      long stateBytes = accumulateBatch(batch);
+      boolean hasMemory = groups.tryReserveMemory(stateBytes);
+      if (mayFlush
+          && (!hasMemory || groups.estimateHeapBytes() + stateBytes >= PARTIAL_FLUSH_BYTES)) {
+        return;
       }
-      for (@Nullable Object[] row : batch) {
-        accumulateRow(onlyGroup != null ? onlyGroup : findGroup(row), row);
+      if (!hasMemory) {
+        groups.startSpilling();
       }
     }
-    outputGroups = groups.values().iterator();
-  }
-
-  private Group findGroup(@Nullable Object[] row) {
-    @Nullable Object[] keys = plan.groupKeys.project(row, context.evaluation());
-    Object groupKey = Rows.toGroupKey(keys);
-    Group group = groups.get(groupKey);
-    if (group == null) {
-      Accumulator[] accumulators = new Accumulator[plan.calls.size()];
-      Arrays.setAll(accumulators, index -> plan.calls.get(index).createAccumulator());
-      group = new Group(keys, accumulators);
-      groups.put(groupKey, group);
-      allocateMemory(
-          GROUP_BYTES
-              + ACCUMULATOR_BYTES * accumulators.length
-              + MemoryAccount.estimateRowBytes(keys));
-    }
-    return group;
-  }
-
-  private void accumulateRow(Group group, @Nullable Object[] row) {
-    for (int index = 0; index < group.accumulators.length; index++) {
-      Object value = plan.arguments.evaluateColumn(index, row, context.evaluation());
-      if (plan.step == AggregationStep.FINAL) {
-        group.accumulators[index].mergePartialState(value);
-      } else if (!plan.hasDistinctCall || !isDuplicate(group, index, value)) {
-        group.accumulators[index].add(value);
+    isInputFinished = true;
+    partitions = groups.finishInput();
+    for (DistinctInput distinctInput : distinctInputs) {
+      if (distinctInput != null) {
+        distinctInput.finishInput();
       }
     }
   }
 
-  private boolean isDuplicate(Group group, int callIndex, @Nullable Object value) {
-    if (value == null || !plan.calls.get(callIndex).distinct()) {
-      return false;
+  private int[] findGroups(ColumnBatch batch) {
+    int[] rowGroups = groups.addRows(batch);
+    for (GroupAccumulator accumulator : accumulators) {
+      accumulator.reserveGroups(groups.size());
     }
-    if (!distinctValues.add(new DistinctValue(group, callIndex, Rows.toKeyElement(value)))) {
-      return true;
-    }
-    allocateMemory(DISTINCT_VALUE_BYTES + Values.estimateHeapBytes(value));
-    return false;
+    return rowGroups;
   }
 
-  private @Nullable Object[] buildOutputRow(Group group) {
-    @Nullable Object[] row = new Object[group.keys.length + group.accumulators.length];
-    System.arraycopy(group.keys, 0, row, 0, group.keys.length);
-    int columnIndex = group.keys.length;
-    for (Accumulator accumulator : group.accumulators) {
-      row[columnIndex++] =
-          plan.step == AggregationStep.PARTIAL
-              ? accumulator.getPartialState()
-              : accumulator.getResult();
+  /** Returns the size of the states. */
+  private long accumulateBatch(ColumnBatch batch) {
+    int[] rowGroups = findGroups(batch);
+    long stateBytes = 0;
+    for (int index = 0; index < accumulators.length; index++) {
+      Vector values = batch.getColumn(keyWidth + index);
+      DistinctInput distinctInput = distinctInputs[index];
+      if (distinctInput == null) {
+        accumulators[index].addValues(rowGroups, values, batch.getRowCount());
+      } else {
+        distinctInput.addValues(rowGroups, values, batch.getRowCount());
+      }
+      stateBytes += accumulators[index].estimateHeapBytes();
     }
-    return row;
+    return stateBytes;
   }
 
-  private void allocateMemory(long bytes) {
-    allocatedBytes += bytes;
-    context.memory().allocate(bytes);
+  private @Nullable ColumnBatch aggregatePartitions() {
+    SpillPartitions spilled = partitions;
+    if (partitionOutput == null && spilled != null && keyWidth > 0) {
+      partitionOutput =
+          new ConcatenationOperator(
+              SpillPartitions.COUNT,
+              index ->
+                  new AggregationOperator(context, node, spilled.readPartition(index), level + 1));
+    }
+    return partitionOutput == null ? null : partitionOutput.nextColumns();
   }
 }

@@ -1,120 +1,191 @@
 package dev.muro.exec.operator;
 
+import dev.muro.exec.column.ColumnBatch;
+import dev.muro.exec.kernel.VectorProjector;
 import dev.muro.exec.plan.JoinKind;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.Iterator;
-import java.util.Map;
+import dev.muro.exec.plan.PlanNode;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Joins through a hash table of the build side; without keys it is a nested-loop join.
+ * Joins through a hash table of the build side; without keys it is a nested-loop join. If the table
+ * exceeds its memory, both sides are partitioned on disk and each partition is joined by itself.
  *
  * <p>It reads the probe side to its end even when the build side is empty: an unread partition of
  * an exchange would block its producers, and with them the other consumers.
  */
-final class HashJoinOperator implements Operator {
-  /** A {@link BuildRow}, a map entry and its table slot. */
-  private static final long ENTRY_BYTES = 64;
+final class HashJoinOperator implements ColumnOperator {
+  private static final ColumnBatch NO_ROWS = new ColumnBatch(0);
 
   private final TaskContext context;
-  private final RowIterator probe;
-  private final RowProjector probeKeys;
-  private final Operator build;
-  private final RowProjector buildKeys;
-  private final JoinMatcher matcher;
+  private final PlanNode.HashJoin node;
+  private final ColumnOperator probe;
+  private final ColumnOperator build;
 
-  private Map<Object, BuildRow> table = new HashMap<>();
-  private @Nullable BuildRow nullKeyRows;
-  private long allocatedBytes;
+  /** How often the inputs were already partitioned. */
+  private final int level;
+
+  private final VectorProjector probeKeys;
+  private final VectorProjector buildKeys;
+  private final JoinPairs pairs;
+  private final MemoryReservation memory;
+  private JoinTable table;
   private boolean isBuilt;
 
-  /** The build rows still to be finished; null while probing. */
-  private @Nullable Iterator<BuildRow> unfinishedRows;
+  /** These two describe the whole build side, also in the join of one partition. */
+  private boolean hasBuildRow;
+
+  private boolean hasNullBuildKey;
+  private @Nullable ColumnOperator partitionJoins;
+
+  private ColumnBatch probeBatch = NO_ROWS;
+  private ColumnBatch probeBatchKeys = NO_ROWS;
+
+  /** The next candidate of each row of {@code probeBatch}. */
+  private int[] candidates = {};
+
+  private int probeRow;
+  private boolean isProbeFinished;
+  private int finishedBuildRowCount;
 
   HashJoinOperator(
-      TaskContext context,
-      Operator probe,
-      RowProjector probeKeys,
-      Operator build,
-      RowProjector buildKeys,
-      JoinMatcher matcher) {
+      TaskContext context, PlanNode.HashJoin node, Operator probe, Operator build, int level) {
     this.context = context;
-    this.probe = new RowIterator(probe);
-    this.probeKeys = probeKeys;
-    this.build = build;
-    this.buildKeys = buildKeys;
-    this.matcher = matcher;
+    this.node = node;
+    this.probe = ColumnOperator.from(probe);
+    this.build = ColumnOperator.from(build);
+    this.level = level;
+    probeKeys = new VectorProjector(node.probeKeys(), context.evaluation());
+    buildKeys = new VectorProjector(node.buildKeys(), context.evaluation());
+    pairs = new JoinPairs(node.specification(), context.evaluation());
+    memory = new MemoryReservation(context.memory());
+    table = createTable();
   }
 
   @Override
-  public @Nullable RowBatch nextBatch() {
+  public @Nullable ColumnBatch nextColumns() {
     if (!isBuilt) {
+      isBuilt = true;
       buildTable();
     }
-    context.checkpoint();
-    RowBatch output = new RowBatch();
-    if (unfinishedRows == null) {
-      if (probe.hasRow()) {
-        while (probe.hasBufferedRow() && !output.isFull()) {
-          probeTable(probe.takeRow(), output);
-        }
+    if (partitionJoins != null) {
+      return partitionJoins.nextColumns();
+    }
+    while (addEntries()) {
+      context.checkpoint();
+      ColumnBatch output = pairs.flushEntries(probeBatch, table.getRows());
+      if (output != null) {
         return output;
       }
-      matcher.finishBuildRows(nullKeyRows, output);
-      unfinishedRows =
-          matcher.getKind().preservesBuildSide()
-              ? table.values().iterator()
-              : Collections.emptyIterator();
     }
-    while (unfinishedRows.hasNext() && !output.isFull()) {
-      matcher.finishBuildRows(unfinishedRows.next(), output);
-    }
-    if (output.isEmpty()) {
-      releaseTable();
-      return null;
-    }
-    return output;
+    releaseTable();
+    return null;
   }
 
-  private void buildTable() {
-    for (RowBatch batch = build.nextBatch(); batch != null; batch = build.nextBatch()) {
-      long batchBytes = 0;
-      for (@Nullable Object[] row : batch) {
-        Object key = buildKeys.computeJoinKey(row, context.evaluation());
-        if (key == null) {
-          nullKeyRows = new BuildRow(row, nullKeyRows);
-        } else {
-          BuildRow entry = new BuildRow(row, null);
-          entry.next = table.put(key, entry);
-        }
-        batchBytes += ENTRY_BYTES + MemoryAccount.estimateRowBytes(row);
-      }
-      allocatedBytes += batchBytes;
-      context.memory().allocate(batchBytes);
-    }
-    isBuilt = true;
-  }
-
-  private void probeTable(@Nullable Object[] row, RowBatch output) {
-    Object key = probeKeys.computeJoinKey(row, context.evaluation());
-    boolean isComparisonUnknown = nullKeyRows != null || (key == null && !table.isEmpty());
-    if (matcher.getKind() == JoinKind.NULL_AWARE_ANTI && isComparisonUnknown) {
-      return;
-    }
-    BuildRow candidates = key == null ? null : table.get(key);
-    if (candidates != null && candidates.next != null) {
-      // A probe row with many candidates can take as long as a whole batch with unique keys.
-      context.host().checkCancellation();
-    }
-    matcher.joinProbeRow(row, candidates, output);
+  private JoinTable createTable() {
+    return new JoinTable(node.buildKeys().size(), node.specification().buildWidth());
   }
 
   private void releaseTable() {
-    table = Map.of();
-    nullKeyRows = null;
-    unfinishedRows = Collections.emptyIterator();
-    context.memory().free(allocatedBytes);
-    allocatedBytes = 0;
+    table = createTable();
+    memory.resize(0);
+  }
+
+  private void buildTable() {
+    for (ColumnBatch batch = build.nextColumns(); batch != null; batch = build.nextColumns()) {
+      hasBuildRow = true;
+      hasNullBuildKey |= table.addRows(batch, buildKeys.project(batch));
+      long bytes = table.estimateHeapBytes();
+      if (level == SpillPartitions.MAX_LEVEL
+          || node.buildKeys().isEmpty()
+          || (level > 0 && table.getKeyCount() == 1)) {
+        // Partitioning can't divide the rows of one key.
+        memory.resize(bytes);
+      } else if (!memory.tryResize(bytes)) {
+        spillInputs();
+        return;
+      }
+    }
+    pairs.resetBuildRows(table.getRows().getRowCount());
+  }
+
+  private void spillInputs() {
+    SpillPartitions buildPartitions = new SpillPartitions(context, level);
+    spillBuildRows(new BatchSlicer(table.getRows()), buildPartitions);
+    releaseTable();
+    spillBuildRows(build, buildPartitions);
+    buildPartitions.finishWriting();
+    SpillPartitions probePartitions = new SpillPartitions(context, level);
+    for (ColumnBatch batch = probe.nextColumns(); batch != null; batch = probe.nextColumns()) {
+      probePartitions.addRows(batch, probeKeys.project(batch));
+    }
+    probePartitions.finishWriting();
+    partitionJoins =
+        new ConcatenationOperator(
+            SpillPartitions.COUNT,
+            index -> {
+              HashJoinOperator join =
+                  new HashJoinOperator(
+                      context,
+                      node,
+                      probePartitions.readPartition(index),
+                      buildPartitions.readPartition(index),
+                      level + 1);
+              join.hasBuildRow = hasBuildRow;
+              join.hasNullBuildKey = hasNullBuildKey;
+              return join;
+            });
+  }
+
+  private void spillBuildRows(ColumnOperator rows, SpillPartitions partitions) {
+    for (ColumnBatch batch = rows.nextColumns(); batch != null; batch = rows.nextColumns()) {
+      ColumnBatch keys = buildKeys.project(batch);
+      for (int row = 0; row < batch.getRowCount(); row++) {
+        hasNullBuildKey |= JoinTable.containsNull(keys, row);
+      }
+      partitions.addRows(batch, keys);
+    }
+  }
+
+  /** Adds the next entries to {@code pairs}, possibly none. Returns false at the end. */
+  private boolean addEntries() {
+    if (!isProbeFinished && probeRow == probeBatch.getRowCount()) {
+      ColumnBatch batch = probe.nextColumns();
+      isProbeFinished = batch == null;
+      probeBatch = batch == null ? NO_ROWS : batch;
+      probeRow = 0;
+      if (batch != null) {
+        probeBatchKeys = probeKeys.project(batch);
+        candidates = table.findFirstRows(probeBatchKeys);
+      }
+    }
+    if (!isProbeFinished) {
+      addCandidates();
+      return true;
+    }
+    int buildRowCount =
+        node.specification().kind().preservesBuildSide() ? table.getRows().getRowCount() : 0;
+    while (finishedBuildRowCount < buildRowCount && !pairs.isFull()) {
+      pairs.finishBuildRow(finishedBuildRowCount++);
+    }
+    return !pairs.isEmpty();
+  }
+
+  private void addCandidates() {
+    boolean isNullAware = node.specification().kind() == JoinKind.NULL_AWARE_ANTI && hasBuildRow;
+    for (; probeRow < probeBatch.getRowCount(); probeRow++) {
+      if (isNullAware && (hasNullBuildKey || JoinTable.containsNull(probeBatchKeys, probeRow))) {
+        continue;
+      }
+      int candidate = candidates[probeRow];
+      while (candidate != JoinTable.END) {
+        if (pairs.isFull()) {
+          candidates[probeRow] = candidate;
+          return;
+        }
+        candidate =
+            pairs.addPair(probeRow, candidate) ? table.getNextRow(candidate) : JoinTable.END;
+      }
+      pairs.finishProbeRow(probeRow);
+    }
   }
 }

@@ -1,7 +1,5 @@
 package dev.muro.exec.operator;
 
-import dev.muro.common.MuroException;
-import dev.muro.common.SqlState;
 import dev.muro.exec.plan.JoinKind;
 import dev.muro.exec.plan.JoinSpecification;
 import dev.muro.types.EvaluationContext;
@@ -12,8 +10,9 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies a join's residual condition and kind to candidate pairs. The hash, merge and lookup joins
- * differ only in how they find the candidates.
+ * Applies a lookup join's residual condition and kind to one pair of rows at a time. Short
+ * statements join a few rows, for which the vectors of {@link JoinPairs} would cost more than they
+ * save.
  */
 final class JoinMatcher {
   /** The compiled form of a {@link JoinSpecification}, shared between executions. */
@@ -50,42 +49,23 @@ final class JoinMatcher {
     this.pair = new Object[probeWidth + factory.specification.buildWidth()];
   }
 
-  JoinKind getKind() {
-    return kind;
-  }
-
-  /** Joins {@code probeRow} with the list that starts at {@code candidates}. */
-  void joinProbeRow(@Nullable Object[] probeRow, @Nullable BuildRow candidates, RowBatch output) {
-    finishProbeRow(probeRow, joinCandidates(probeRow, false, candidates, output), output);
-  }
-
-  /** Outputs the matching pairs; returns whether {@code probeRow} has a match now or had before. */
-  boolean joinCandidates(
-      @Nullable Object[] probeRow,
-      boolean hadMatch,
-      @Nullable BuildRow candidates,
-      RowBatch output) {
+  /**
+   * Outputs the pair if it matches; returns whether {@code probeRow} has a match now or had before.
+   */
+  boolean joinPair(
+      @Nullable Object[] probeRow, boolean hadMatch, @Nullable Object[] buildRow, RowBatch output) {
     System.arraycopy(probeRow, 0, pair, 0, probeWidth);
-    boolean hasMatch = hadMatch;
-    for (BuildRow candidate = candidates; candidate != null; candidate = candidate.next) {
-      System.arraycopy(candidate.values, 0, pair, probeWidth, pair.length - probeWidth);
-      if (residual != null && !residual.isTrue(pair, evaluation)) {
-        continue;
-      }
-      if (hasMatch && kind == JoinKind.SINGLE) {
-        throw new MuroException(
-            SqlState.CARDINALITY_VIOLATION,
-            "more than one row returned by a subquery used as an expression");
-      }
-      hasMatch = true;
-      candidate.hasMatch = true;
-      if (kind.outputsPairs()) {
-        output.add(Rows.selectColumns(pair, outputColumns));
-      } else if (!kind.preservesBuildSide()) {
-        break;
-      }
+    System.arraycopy(buildRow, 0, pair, probeWidth, pair.length - probeWidth);
+    if (residual != null && !residual.isTrue(pair, evaluation)) {
+      return hadMatch;
     }
-    return hasMatch;
+    if (hadMatch && kind == JoinKind.SINGLE) {
+      throw JoinPairs.createCardinalityError();
+    }
+    if (kind.outputsPairs()) {
+      output.add(Rows.selectColumns(pair, outputColumns));
+    }
+    return true;
   }
 
   /** Outputs {@code probeRow} alone if the join preserves it. */
@@ -94,17 +74,6 @@ final class JoinMatcher {
       System.arraycopy(probeRow, 0, pair, 0, probeWidth);
       Arrays.fill(pair, probeWidth, pair.length, null);
       output.add(Rows.selectColumns(pair, outputColumns));
-    }
-  }
-
-  /** Outputs the preserved rows of the list at {@code rows}, which no further probe row matches. */
-  void finishBuildRows(@Nullable BuildRow rows, RowBatch output) {
-    for (BuildRow row = rows; row != null; row = row.next) {
-      if (kind.outputsBuildRow(row.hasMatch)) {
-        Arrays.fill(pair, 0, probeWidth, null);
-        System.arraycopy(row.values, 0, pair, probeWidth, pair.length - probeWidth);
-        output.add(Rows.selectColumns(pair, outputColumns));
-      }
     }
   }
 }

@@ -95,9 +95,9 @@ final class LookupJoinOperator implements Operator {
   private void joinMatch(TableCursor.Match match, RowBatch output) {
     @Nullable Object[] values = read.toOutputRow(match.getRow(), context.evaluation());
     if (values != null) {
-      BuildRow candidate = new BuildRow(values, null);
+
       for (ProbeRow row : probeRowsByRange.get(match.getRangeIndex())) {
-        row.hasMatch = matcher.joinCandidates(row.values, row.hasMatch, candidate, output);
+        row.hasMatch = matcher.joinPair(row.values, row.hasMatch, values, output);
       }
     }
   }

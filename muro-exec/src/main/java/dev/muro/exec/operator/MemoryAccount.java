@@ -1,6 +1,9 @@
 package dev.muro.exec.operator;
 
 import dev.muro.types.Values;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One task's use of the {@link MemoryPool}. Not thread-safe. */
@@ -14,6 +17,7 @@ public final class MemoryAccount implements AutoCloseable {
   private final MemoryPool pool;
   private long usedBytes;
   private long reservedBytes;
+  private @Nullable List<SpillFile> spillFiles;
 
   /** Creates an empty account. */
   public MemoryAccount(MemoryPool pool) {
@@ -49,7 +53,25 @@ public final class MemoryAccount implements AutoCloseable {
     }
   }
 
-  /** Returns the whole reservation to the pool. Idempotent. */
+  /** Returns whether an operator that can spill may allocate {@code bytes} more. */
+  boolean hasRoomFor(long bytes) {
+    return pool.hasRoomFor(usedBytes, bytes);
+  }
+
+  MemoryPool getPool() {
+    return pool;
+  }
+
+  void addSpillFile(SpillFile file) {
+    spillFiles = spillFiles == null ? new ArrayList<>() : spillFiles;
+    spillFiles.add(file);
+  }
+
+  void removeSpillFile(SpillFile file) {
+    Objects.requireNonNull(spillFiles).remove(file);
+  }
+
+  /** Returns the whole reservation to the pool and closes the spill files. Idempotent. */
   @Override
   public void close() {
     if (reservedBytes > 0) {
@@ -57,5 +79,8 @@ public final class MemoryAccount implements AutoCloseable {
     }
     reservedBytes = 0;
     usedBytes = 0;
+    if (spillFiles != null) {
+      List.copyOf(spillFiles).forEach(SpillFile::close);
+    }
   }
 }

@@ -2,16 +2,30 @@ package dev.muro.exec.operator;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The heap budget that all queries of a node share. Thread-safe. */
+/** The budgets of heap and of spill files that all queries of a node share. Thread-safe. */
 public final class MemoryPool {
+  /** Spill files may take this many times the heap budget. */
+  private static final long SPILL_FACTOR = 64;
+
   private final long capacityBytes;
   private final AtomicLong reservedBytes = new AtomicLong();
 
-  /** Creates a pool of {@code capacityBytes}. */
+  private final Path spillDirectory;
+  private final AtomicLong spillBytes = new AtomicLong();
+  private final AtomicLong totalSpilledBytes = new AtomicLong();
+
+  /** Creates a pool of {@code capacityBytes} that spills to the system's temporary directory. */
   public MemoryPool(long capacityBytes) {
+    this(capacityBytes, Path.of(System.getProperty("java.io.tmpdir")));
+  }
+
+  /** Creates a pool of {@code capacityBytes} that spills to {@code spillDirectory}. */
+  public MemoryPool(long capacityBytes, Path spillDirectory) {
     this.capacityBytes = capacityBytes;
+    this.spillDirectory = spillDirectory;
   }
 
   /** Reserves {@code bytes}, or fails with 53200 and reserves nothing. */
@@ -31,5 +45,46 @@ public final class MemoryPool {
 
   public long getReservedBytes() {
     return reservedBytes.get();
+  }
+
+  /** Returns the bytes that were ever written to spill files. */
+  public long getTotalSpilledBytes() {
+    return totalSpilledBytes.get();
+  }
+
+  /** Returns the size of the open spill files. */
+  public long getSpillBytes() {
+    return spillBytes.get();
+  }
+
+  /**
+   * Returns whether a task that uses {@code usedBytes} may grow by {@code bytes} without spilling.
+   * The rest of the pool is left to other tasks, to memory that can't spill, and to the copies of
+   * growing arrays.
+   */
+  boolean hasRoomFor(long usedBytes, long bytes) {
+    return usedBytes + bytes <= capacityBytes / 3
+        && reservedBytes.get() + bytes <= capacityBytes / 3 * 2;
+  }
+
+  Path getSpillDirectory() {
+    return spillDirectory;
+  }
+
+  /** Reserves {@code bytes} of disk, or fails with 53400 and reserves nothing. */
+  void reserveSpillSpace(long bytes) {
+    if (spillBytes.addAndGet(bytes) / SPILL_FACTOR > capacityBytes) {
+      spillBytes.addAndGet(-bytes);
+      throw new MuroException(
+          SqlState.CONFIGURATION_LIMIT_EXCEEDED,
+          "spill files on this node exceed their limit of "
+              + SPILL_FACTOR * capacityBytes
+              + " bytes");
+    }
+    totalSpilledBytes.addAndGet(bytes);
+  }
+
+  void releaseSpillSpace(long bytes) {
+    spillBytes.addAndGet(-bytes);
   }
 }

@@ -1,115 +1,210 @@
 package dev.muro.exec.operator;
 
-import dev.muro.catalog.StorageKeys;
-import dev.muro.common.Bytes;
+import dev.muro.exec.column.ColumnBatch;
+import dev.muro.exec.column.Vector;
 import dev.muro.exec.plan.PlanNode;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Merges two inputs in storage key order. It buffers only the build rows that match the current
- * probe row, so its memory does not depend on the size of the tables.
+ * Merges two inputs in storage key order. The build rows that match one probe row are a group. Only
+ * a group that reaches the end of a batch is copied, so memory does not depend on the table sizes.
+ *
+ * <p>The entries of {@code pairs} refer to the current batches, so a step that replaces a batch
+ * first returns to have them flushed.
  */
-final class PathJoinOperator implements Operator {
-  private static final long BUILD_ROW_BYTES = 24;
-
+final class PathJoinOperator implements ColumnOperator {
   private final TaskContext context;
-  private final RowIterator probe;
-  private final RowIterator build;
-  private final int probeKeyColumn;
+  private final PathInput probe;
+  private final PathInput build;
+  private final boolean preservesBuildSide;
+  private final JoinPairs pairs;
+  private final MemoryReservation memory;
+
+  /** Holds the group instead of the build batch while {@code isGroupCopied}. */
+  private final ColumnBatch groupCopy;
+
   private final int buildKeyColumn;
-  private final JoinMatcher matcher;
+  private boolean isGroupCopied;
+  private boolean hasGroup;
 
-  /** The probe key that {@code group} matches; null if there is no group. */
-  private @Nullable Bytes groupKey;
+  /** The group's rows, which may include some with a NULL key, and the next candidate. */
+  private int groupStart;
 
-  private @Nullable BuildRow group;
-  private long groupBytes;
+  private int groupEnd;
+  private int candidate;
 
-  PathJoinOperator(
-      TaskContext context,
-      Operator probe,
-      Operator build,
-      PlanNode.PathJoin node,
-      JoinMatcher matcher) {
+  /** The parent's key, which is the shorter one and identifies the group. */
+  private byte[] groupKey = new byte[64];
+
+  private int groupKeyLength;
+
+  PathJoinOperator(TaskContext context, PlanNode.PathJoin node, Operator probe, Operator build) {
     this.context = context;
-    this.probe = new RowIterator(probe);
-    this.build = new RowIterator(build);
-    this.probeKeyColumn = node.probeKeyColumn();
-    this.buildKeyColumn = node.buildKeyColumn();
-    this.matcher = matcher;
-  }
-
-  /**
-   * Compares the suffixes of two storage keys up to the length of the shorter one. Key values are
-   * self-delimiting, so the result is 0 exactly when one row is an ancestor of the other.
-   */
-  private static int compareSuffixes(Bytes left, Bytes right) {
-    int length = Math.min(left.length(), right.length());
-    for (int index = StorageKeys.KEY_SPACE_BYTES; index < length; index++) {
-      int order = Byte.compareUnsigned(left.get(index), right.get(index));
-      if (order != 0) {
-        return order;
-      }
-    }
-    return 0;
+    this.probe = new PathInput(probe, node.probeKeyColumn());
+    this.build = new PathInput(build, node.buildKeyColumn());
+    buildKeyColumn = node.buildKeyColumn();
+    preservesBuildSide = node.specification().kind().preservesBuildSide();
+    pairs = new JoinPairs(node.specification(), context.evaluation());
+    memory = new MemoryReservation(context.memory());
+    groupCopy = new ColumnBatch(node.specification().buildWidth());
   }
 
   @Override
-  public @Nullable RowBatch nextBatch() {
-    RowBatch output = new RowBatch();
-    while (!output.isFull() && probe.hasRow()) {
-      if (!(probe.peekRow()[probeKeyColumn] instanceof Bytes probeKey)) {
-        matcher.joinProbeRow(probe.takeRow(), null, output);
-      } else if (matchesGroup(probeKey) || loadGroup(probeKey, output)) {
-        matcher.joinProbeRow(probe.takeRow(), group, output);
+  public @Nullable ColumnBatch nextColumns() {
+    while (true) {
+      boolean canAdvance = true;
+      while (canAdvance && !pairs.isFull()) {
+        canAdvance = advanceMerge();
+      }
+      if (pairs.isEmpty()) {
+        memory.resize(0);
+        return null;
+      }
+      context.checkpoint();
+      ColumnBatch output = pairs.flushEntries(probe.batch, isGroupCopied ? groupCopy : build.batch);
+      if (output != null) {
+        return output;
       }
     }
-    if (!output.isFull()) {
-      finishGroup(output);
-      while (matcher.getKind().preservesBuildSide() && !output.isFull() && build.hasRow()) {
-        matcher.finishBuildRows(new BuildRow(build.takeRow(), null), output);
-      }
-    }
-    return output.isEmpty() ? null : output;
   }
 
-  private boolean matchesGroup(Bytes probeKey) {
-    return groupKey != null && compareSuffixes(probeKey, groupKey) == 0;
-  }
-
-  /** Buffers the build rows for {@code probeKey}; returns false if {@code output} fills first. */
-  private boolean loadGroup(Bytes probeKey, RowBatch output) {
-    finishGroup(output);
-    while (build.hasRow()) {
-      @Nullable Object[] row = build.peekRow();
-      Bytes buildKey = (Bytes) row[buildKeyColumn];
-      int order = buildKey == null ? -1 : compareSuffixes(buildKey, probeKey);
-      if (order > 0) {
-        break;
-      }
-      if (buildKey != null && order == 0) {
-        group = new BuildRow(build.takeRow(), group);
-        // The parent's key is the shorter one, and identifies the group.
-        groupKey = buildKey.length() < probeKey.length() ? buildKey : probeKey;
-        long bytes = BUILD_ROW_BYTES + MemoryAccount.estimateRowBytes(row);
-        groupBytes += bytes;
-        context.memory().allocate(bytes);
-      } else if (output.isFull() && group == null) {
+  /** Takes one step. Returns false at the end, or if the entries must be flushed first. */
+  private boolean advanceMerge() {
+    if (probe.needsBatch()) {
+      if (!pairs.isEmpty()) {
         return false;
-      } else if (matcher.getKind().preservesBuildSide()) {
-        matcher.finishBuildRows(new BuildRow(build.takeRow(), null), output);
-      } else {
-        build.takeRow();
       }
+      probe.readBatch();
     }
+    if (!probe.isFinished && probe.hasNullKey(probe.row)) {
+      pairs.finishProbeRow(probe.row++);
+      return true;
+    }
+    if (!hasGroup) {
+      return findGroup();
+    }
+    if (!probe.isFinished && probe.compareKey(probe.row, groupKey, groupKeyLength) == 0) {
+      joinGroup();
+      return true;
+    }
+    return finishGroup();
+  }
+
+  private boolean findGroup() {
+    if (probe.isFinished && (!preservesBuildSide || build.isFinished)) {
+      return false;
+    }
+    if (build.needsBatch()) {
+      if (!pairs.isEmpty()) {
+        return false;
+      }
+      build.readBatch();
+      pairs.resetBuildRows(build.batch.getRowCount());
+      return true;
+    }
+    int order = build.isFinished ? 1 : -1;
+    for (; build.row < build.batch.getRowCount() && !pairs.isFull(); build.row++) {
+      if (!probe.isFinished && !build.hasNullKey(build.row)) {
+        order = build.compareKey(build.row, probe.keyBytes, probe.keySlices[probe.row]);
+        if (order >= 0) {
+          break;
+        }
+      }
+      pairs.finishBuildRow(build.row);
+    }
+    if (order > 0) {
+      pairs.finishProbeRow(probe.row++);
+    }
+    return order != 0 || openGroup();
+  }
+
+  private boolean openGroup() {
+    long probeKey = probe.keySlices[probe.row];
+    groupKeyLength =
+        Math.min(
+            Vector.getSliceLength(probeKey), Vector.getSliceLength(build.keySlices[build.row]));
+    if (groupKey.length < groupKeyLength) {
+      groupKey = new byte[groupKeyLength];
+    }
+    System.arraycopy(probe.keyBytes, Vector.getSliceOffset(probeKey), groupKey, 0, groupKeyLength);
+    groupStart = build.row;
+    groupEnd = findGroupEnd(build.row + 1);
+    if (groupEnd < build.batch.getRowCount()) {
+      build.row = groupEnd;
+    } else if (pairs.isEmpty()) {
+      copyGroup();
+    } else {
+      return false;
+    }
+    hasGroup = true;
+    candidate = groupStart;
+    joinGroup();
     return true;
   }
 
-  private void finishGroup(RowBatch output) {
-    matcher.finishBuildRows(group, output);
-    group = null;
-    groupKey = null;
-    context.memory().free(groupBytes);
-    groupBytes = 0;
+  private int findGroupEnd(int start) {
+    int end = start;
+    while (end < build.batch.getRowCount()
+        && (build.hasNullKey(end) || build.compareKey(end, groupKey, groupKeyLength) == 0)) {
+      end++;
+    }
+    return end;
+  }
+
+  private void copyGroup() {
+    groupCopy.clear();
+    while (true) {
+      for (int end = findGroupEnd(build.row); build.row < end; build.row++) {
+        groupCopy.appendFrom(build.batch, build.row);
+      }
+      memory.resize(groupCopy.estimateHeapBytes());
+      if (!build.needsBatch()) {
+        break;
+      }
+      build.readBatch();
+    }
+    isGroupCopied = true;
+    groupStart = 0;
+    groupEnd = groupCopy.getRowCount();
+    pairs.resetBuildRows(groupEnd);
+  }
+
+  /** Adds the candidates of the probe row, and of the following rows that repeat its key. */
+  private void joinGroup() {
+    Vector keys = (isGroupCopied ? groupCopy : build.batch).getColumn(buildKeyColumn);
+    long probeKey = probe.keySlices[probe.row];
+    do {
+      while (candidate < groupEnd) {
+        if (pairs.isFull()) {
+          return;
+        }
+        candidate =
+            keys.isNull(candidate) || pairs.addPair(probe.row, candidate)
+                ? candidate + 1
+                : groupEnd;
+      }
+      pairs.finishProbeRow(probe.row++);
+      candidate = groupStart;
+    } while (probe.row < probe.batch.getRowCount()
+        && probe.keySlices[probe.row] == probeKey
+        && !probe.hasNullKey(probe.row));
+  }
+
+  private boolean finishGroup() {
+    while (preservesBuildSide && groupStart < groupEnd) {
+      if (pairs.isFull()) {
+        return false;
+      }
+      pairs.finishBuildRow(groupStart++);
+    }
+    if (isGroupCopied) {
+      if (!pairs.isEmpty()) {
+        return false;
+      }
+      isGroupCopied = false;
+      pairs.resetBuildRows(build.batch.getRowCount());
+    }
+    hasGroup = false;
+    return true;
   }
 }

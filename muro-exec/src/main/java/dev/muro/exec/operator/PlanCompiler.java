@@ -3,6 +3,7 @@ package dev.muro.exec.operator;
 import dev.muro.exec.plan.PlanNode;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.expr.Evaluator;
+import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.ExpressionCompiler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -82,9 +83,16 @@ public final class PlanCompiler {
       case PlanNode.LookupJoin node -> compileLookupJoin(node);
       case PlanNode.Aggregate node -> {
         OperatorFactory input = compileCounted(node.input());
-        AggregationOperator.Factory aggregation = new AggregationOperator.Factory(node);
+        List<Expression> inputs = AggregationOperator.listInputs(node);
         yield context ->
-            new AggregationOperator(context, input.createOperator(context), aggregation);
+            new AggregationOperator(
+                context,
+                node,
+                ColumnMapper.createProjection(
+                    ColumnOperator.from(input.createOperator(context)),
+                    inputs,
+                    context.evaluation()),
+                0);
       }
       case PlanNode.Sort node -> compileSort(node);
       case PlanNode.Limit node -> compileLimit(node);
@@ -124,18 +132,23 @@ public final class PlanCompiler {
   private OperatorFactory compileFilter(PlanNode.Filter node) {
     OperatorFactory input = compileCounted(node.input());
     Evaluator condition = ExpressionCompiler.compile(node.condition());
-    return context ->
-        mapBatches(
-            input.createOperator(context),
-            batch -> {
-              RowBatch output = new RowBatch();
-              for (@Nullable Object[] row : batch) {
-                if (condition.isTrue(row, context.evaluation())) {
-                  output.add(row);
-                }
+    return context -> {
+      Operator operator = input.createOperator(context);
+      if (operator instanceof ColumnOperator columns) {
+        return ColumnMapper.createFilter(columns, node.condition(), context.evaluation());
+      }
+      return mapBatches(
+          operator,
+          batch -> {
+            RowBatch output = new RowBatch();
+            for (@Nullable Object[] row : batch) {
+              if (condition.isTrue(row, context.evaluation())) {
+                output.add(row);
               }
-              return output;
-            });
+            }
+            return output;
+          });
+    };
   }
 
   private OperatorFactory compileProject(PlanNode.Project node) {
@@ -144,45 +157,37 @@ public final class PlanCompiler {
     if (projector.computesStrings()) {
       return context -> new ProjectOperator(context, input.createOperator(context), projector);
     }
-    return context ->
-        mapBatches(
-            input.createOperator(context),
-            batch -> {
-              RowBatch output = new RowBatch(new ArrayList<>(batch.size()));
-              for (@Nullable Object[] row : batch) {
-                output.add(projector.project(row, context.evaluation()));
-              }
-              return output;
-            });
+    return context -> {
+      Operator operator = input.createOperator(context);
+      if (operator instanceof ColumnOperator columns) {
+        return ColumnMapper.createProjection(columns, node.expressions(), context.evaluation());
+      }
+      return mapBatches(
+          operator,
+          batch -> {
+            RowBatch output = new RowBatch(new ArrayList<>(batch.size()));
+            for (@Nullable Object[] row : batch) {
+              output.add(projector.project(row, context.evaluation()));
+            }
+            return output;
+          });
+    };
   }
 
   private OperatorFactory compileHashJoin(PlanNode.HashJoin node) {
     OperatorFactory probe = compileCounted(node.probe());
     OperatorFactory build = compileCounted(node.build());
-    RowProjector probeKeys = new RowProjector(node.probeKeys());
-    RowProjector buildKeys = new RowProjector(node.buildKeys());
-    JoinMatcher.Factory matcher = new JoinMatcher.Factory(node.specification());
     return context ->
         new HashJoinOperator(
-            context,
-            probe.createOperator(context),
-            probeKeys,
-            build.createOperator(context),
-            buildKeys,
-            new JoinMatcher(matcher, context.evaluation()));
+            context, node, probe.createOperator(context), build.createOperator(context), 0);
   }
 
   private OperatorFactory compilePathJoin(PlanNode.PathJoin node) {
     OperatorFactory probe = compileCounted(node.probe());
     OperatorFactory build = compileCounted(node.build());
-    JoinMatcher.Factory matcher = new JoinMatcher.Factory(node.specification());
     return context ->
         new PathJoinOperator(
-            context,
-            probe.createOperator(context),
-            build.createOperator(context),
-            node,
-            new JoinMatcher(matcher, context.evaluation()));
+            context, node, probe.createOperator(context), build.createOperator(context));
   }
 
   private OperatorFactory compileLookupJoin(PlanNode.LookupJoin node) {
@@ -207,6 +212,7 @@ public final class PlanCompiler {
         new SortOperator(
             context,
             input.createOperator(context),
+            node.keys(),
             comparator,
             keptRows.evaluateInputRowCount(context.evaluation()));
   }
@@ -230,6 +236,10 @@ public final class PlanCompiler {
     return context -> {
       Deque<Operator> remaining = new ArrayDeque<>();
       inputs.forEach(input -> remaining.add(input.createOperator(context)));
+      if (remaining.stream().anyMatch(ColumnOperator.class::isInstance)) {
+        return new ConcatenationOperator(
+            inputs.size(), _ -> ColumnOperator.from(remaining.remove()));
+      }
       return () -> {
         for (; !remaining.isEmpty(); remaining.remove()) {
           RowBatch batch = remaining.element().nextBatch();

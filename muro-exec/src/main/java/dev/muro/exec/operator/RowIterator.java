@@ -27,11 +27,6 @@ public final class RowIterator {
     return true;
   }
 
-  /** Returns whether {@link #hasRow} would return true without blocking. */
-  boolean hasBufferedRow() {
-    return position < batch.size();
-  }
-
   /** Returns the current row. {@link #hasRow} must have returned true. */
   @Nullable Object[] peekRow() {
     return batch.get(position);

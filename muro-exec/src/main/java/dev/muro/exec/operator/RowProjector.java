@@ -55,17 +55,4 @@ public final class RowProjector {
   public int getWidth() {
     return evaluators.length;
   }
-
-  @Nullable Object evaluateColumn(int index, @Nullable Object[] row, EvaluationContext context) {
-    return evaluators[index].evaluate(row, context);
-  }
-
-  /** Returns a hash key that is equal for equal projections, or null if a value is NULL. */
-  @Nullable Object computeJoinKey(@Nullable Object[] row, EvaluationContext context) {
-    if (evaluators.length == 1) {
-      return Values.toEqualityKey(evaluators[0].evaluate(row, context));
-    }
-    @Nullable Object[] values = project(row, context);
-    return Rows.containsNull(values) ? null : Rows.toGroupKey(values);
-  }
 }

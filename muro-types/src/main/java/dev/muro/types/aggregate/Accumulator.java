@@ -15,4 +15,9 @@ public interface Accumulator {
 
   /** Returns the final result. */
   @Nullable Object getResult();
+
+  /** Merges {@code inputCount} inputs whose sum, minimum or maximum is {@code combinedValue}. */
+  default void mergeInputs(@Nullable Object combinedValue, long inputCount) {
+    mergePartialState(combinedValue);
+  }
 }

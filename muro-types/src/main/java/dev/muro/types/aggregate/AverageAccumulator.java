@@ -34,8 +34,13 @@ final class AverageAccumulator implements Accumulator {
   @Override
   public void mergePartialState(@Nullable Object partialState) {
     @Nullable Object[] fields = RowCodec.decode((Bytes) Objects.requireNonNull(partialState));
-    sum.mergePartialState(fields[0]);
-    count += (Long) Objects.requireNonNull(fields[1]);
+    mergeInputs(fields[0], (Long) Objects.requireNonNull(fields[1]));
+  }
+
+  @Override
+  public void mergeInputs(@Nullable Object combinedValue, long inputCount) {
+    sum.mergePartialState(combinedValue);
+    count += inputCount;
   }
 
   @Override

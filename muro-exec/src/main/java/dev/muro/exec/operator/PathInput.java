@@ -1,0 +1,88 @@
+package dev.muro.exec.operator;
+
+import dev.muro.catalog.StorageKeys;
+import dev.muro.common.Bytes;
+import dev.muro.common.BytesWriter;
+import dev.muro.exec.column.ColumnBatch;
+import dev.muro.exec.column.Vector;
+import dev.muro.exec.column.VectorKind;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** A position in one input of a path join, with the storage keys of the current batch. */
+final class PathInput {
+  private static final ColumnBatch NO_ROWS = new ColumnBatch(0);
+
+  private final ColumnOperator input;
+  private final int keyColumn;
+
+  ColumnBatch batch = NO_ROWS;
+  int row;
+  boolean isFinished;
+  byte[] keyBytes = {};
+  long[] keySlices = {};
+  private boolean @Nullable [] keyNulls;
+
+  PathInput(Operator input, int keyColumn) {
+    this.input = ColumnOperator.from(input);
+    this.keyColumn = keyColumn;
+  }
+
+  /**
+   * Compares the suffixes of two storage keys up to the length of the shorter one. Key values are
+   * self-delimiting, so the result is 0 exactly when one row is an ancestor of the other.
+   */
+  static int compareSuffixes(byte[] left, long leftSlice, byte[] right, long rightSlice) {
+    int length =
+        Math.min(Vector.getSliceLength(leftSlice), Vector.getSliceLength(rightSlice))
+            - StorageKeys.KEY_SPACE_BYTES;
+    int leftStart = Vector.getSliceOffset(leftSlice) + StorageKeys.KEY_SPACE_BYTES;
+    int rightStart = Vector.getSliceOffset(rightSlice) + StorageKeys.KEY_SPACE_BYTES;
+    return Arrays.compareUnsigned(
+        left, leftStart, leftStart + length, right, rightStart, rightStart + length);
+  }
+
+  /** Returns whether the batch is used up and the input may have another. */
+  boolean needsBatch() {
+    return row == batch.getRowCount() && !isFinished;
+  }
+
+  boolean hasNullKey(int keyRow) {
+    return keyNulls != null && keyNulls[keyRow];
+  }
+
+  /** Compares the key at {@code keyRow}, which is not NULL, with another. */
+  int compareKey(int keyRow, byte[] otherBytes, long otherSlice) {
+    return compareSuffixes(keyBytes, keySlices[keyRow], otherBytes, otherSlice);
+  }
+
+  /** Moves to the start of the next batch, which invalidates the current one. */
+  void readBatch() {
+    ColumnBatch next = input.nextColumns();
+    isFinished = next == null;
+    batch = next == null ? NO_ROWS : next;
+    row = 0;
+    if (next != null) {
+      Vector keys = next.getColumn(keyColumn);
+      keyNulls = keys.getNulls();
+      keyBytes = keys.getBytes();
+      keySlices = keys.getLongs();
+      if (keys.getKind() == VectorKind.OBJECT) {
+        flattenKeys(keys);
+      }
+    }
+  }
+
+  /** Very long keys arrive as objects. */
+  private void flattenKeys(Vector keys) {
+    BytesWriter writer = new BytesWriter();
+    keySlices = new long[batch.getRowCount()];
+    for (int index = 0; index < keySlices.length; index++) {
+      if (keys.getValue(index) instanceof Bytes key) {
+        keySlices[index] = Vector.createSlice(writer.size(), key.length());
+        writer.writeRaw(key);
+      }
+    }
+    keyBytes = writer.toBytes().unwrap();
+  }
+}
