@@ -5,10 +5,12 @@ import dev.muro.common.SqlState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -79,21 +81,32 @@ public record Catalog(long version, int nextKeySpaceId, Map<Integer, TableDescri
     return putTable(new TableFactory(this).createTable(definition, tableSize));
   }
 
-  /**
-   * Adds the constraints of {@code additions} to the table of that name. A new primary key gives
-   * the table new, empty key spaces. The caller must move the rows, fill new indexes and validate.
-   */
-  public Catalog addConstraints(
-      TableDefinition additions, ToDoubleFunction<TableDescriptor> tableSize) {
-    TableDescriptor table = getTable(additions.name());
-    Catalog result =
-        additions.primaryKey() == null
-            ? this
-            : replaceTable(
-                table.id(),
-                new TableFactory(this).addPrimaryKey(table, additions.primaryKey(), tableSize));
-    return result.putTable(
-        new TableFactory(result).addConstraints(result.getTable(table.name()), additions));
+  /** Returns the catalog that a rewrite for {@code alteration} leads to. */
+  public Catalog alterTable(
+      TableAlteration alteration, ToDoubleFunction<TableDescriptor> tableSize) {
+    return new TableAlterer(this).alterTable(alteration, tableSize);
+  }
+
+  /** Returns the catalog that a rewrite for {@code change} leads to, or fails with 22023. */
+  public Catalog applyLayoutChange(LayoutChange change) {
+    return switch (change) {
+      case LayoutChange.Fragment fragment ->
+          applyFragmentation(getIdleTable(change.tableName()), fragment);
+      case LayoutChange.Recluster recluster -> new TableAlterer(this).reclusterTable(recluster);
+    };
+  }
+
+  Catalog applyFragmentation(TableDescriptor table, LayoutChange.Fragment change) {
+    return replaceTable(table.id(), new TableFactory(this).fragmentTable(table, change, true));
+  }
+
+  /** As {@link #getTable(String)}, but fails with 55006 if the table is being rewritten. */
+  public TableDescriptor getIdleTable(String name) {
+    TableDescriptor table = getTable(name);
+    if (table.shadow() != null) {
+      throw new RewriteInProgressException(name, table.shadow().rewriteId());
+    }
+    return table;
   }
 
   /**
@@ -104,7 +117,7 @@ public record Catalog(long version, int nextKeySpaceId, Map<Integer, TableDescri
     List<String> truncated = new ArrayList<>(names);
     Catalog result = this;
     for (int position = 0; position < truncated.size(); position++) {
-      TableDescriptor table = result.getTable(truncated.get(position));
+      TableDescriptor table = result.getIdleTable(truncated.get(position));
       for (TableDescriptor source : result.tables.values()) {
         if (truncated.contains(source.name())
             || source.foreignKeys().stream()
@@ -124,42 +137,21 @@ public record Catalog(long version, int nextKeySpaceId, Map<Integer, TableDescri
     return result;
   }
 
-  /** Adds a complete index, as the last one of its table. The caller must fill it. */
+  /** Adds an index, as the last one of its table. The caller must fill it. */
   public Catalog createIndex(IndexDefinition definition) {
-    return putTable(new TableFactory(this).addIndex(getTable(definition.tableName()), definition));
-  }
-
-  /** Adds an index as the last pending one of its table. Fill it, then {@link #publishIndex}. */
-  public Catalog createPendingIndex(IndexDefinition definition) {
-    TableDescriptor table = getTable(definition.tableName());
-    List<IndexDescriptor> pending = new ArrayList<>(table.pendingIndexes());
-    pending.add(new TableFactory(this).addIndex(table, definition).indexes().getLast());
-    return putTable(table.withIndexes(table.indexes(), List.copyOf(pending)));
-  }
-
-  /** Returns the index called {@code name} if it is not complete yet. */
-  public Optional<IndexDescriptor> findPendingIndex(String name) {
-    return findIndex(name).filter(index -> getOwner(index).pendingIndexes().contains(index));
-  }
-
-  /** Lets readers use the pending {@code index}. */
-  public Catalog publishIndex(IndexDescriptor index) {
-    TableDescriptor table = getOwner(index);
-    List<IndexDescriptor> complete = new ArrayList<>(table.indexes());
-    complete.add(index);
     return putTable(
-        table.withIndexes(List.copyOf(complete), removeIndex(table.pendingIndexes(), index)));
+        new TableFactory(this).addIndex(getIdleTable(definition.tableName()), definition));
   }
 
   /** Removes {@code index}, or fails with 2BP01 if a constraint needs it. */
   public Catalog dropIndex(IndexDescriptor index) {
-    TableDescriptor table = getOwner(index);
-    List<IndexDescriptor> remainingIndexes = removeIndex(table.indexes(), index);
+    TableDescriptor table = getIdleTable(getOwner(index).name());
     // The clustered index is a constraint, so a table never loses it.
     TableDescriptor remainder =
         index.constraint()
             ? table
-            : table.withIndexes(remainingIndexes, removeIndex(table.pendingIndexes(), index));
+            : table.withIndexes(
+                table.indexes().stream().filter(other -> !other.equals(index)).toList());
     boolean isRequired =
         index.constraint()
             || listForeignKeysTo(table).stream()
@@ -203,12 +195,12 @@ public record Catalog(long version, int nextKeySpaceId, Map<Integer, TableDescri
     return new Catalog(version + 1, nextKeySpaceId, tables);
   }
 
-  /** Returns the complete or pending index called {@code name}. */
+  /** Returns the index called {@code name}, which may belong to a shadow. */
   public Optional<IndexDescriptor> findIndex(String name) {
     return streamIndexes().filter(index -> index.name().equals(name)).findFirst();
   }
 
-  /** Returns the complete or pending index that is stored in {@code keySpaceId}. */
+  /** Returns the index that is stored in {@code keySpaceId}. */
   public Optional<IndexDescriptor> findIndex(int keySpaceId) {
     return streamIndexes().filter(index -> index.keySpaceId() == keySpaceId).findFirst();
   }
@@ -226,23 +218,22 @@ public record Catalog(long version, int nextKeySpaceId, Map<Integer, TableDescri
 
   /** Returns whether a table or an index is called {@code name}. */
   public boolean containsName(String name) {
-    return findTable(name).isPresent() || findIndex(name).isPresent();
+    return findTable(name).isPresent()
+        || findIndex(name).isPresent()
+        || tables.values().stream()
+            .anyMatch(
+                table -> table.shadow() != null && table.shadow().table().name().equals(name));
   }
 
   private Stream<IndexDescriptor> streamIndexes() {
     return tables.values().stream().flatMap(table -> table.listStoredIndexes().stream());
   }
 
-  private List<ForeignKey> listForeignKeysTo(TableDescriptor target) {
+  List<ForeignKey> listForeignKeysTo(TableDescriptor target) {
     return tables.values().stream()
         .flatMap(table -> table.foreignKeys().stream())
         .filter(key -> key.referencedTableId() == target.id())
         .toList();
-  }
-
-  private static List<IndexDescriptor> removeIndex(
-      List<IndexDescriptor> indexes, IndexDescriptor removed) {
-    return indexes.stream().filter(index -> !index.equals(removed)).toList();
   }
 
   void checkNameIsFree(String name) {
@@ -255,37 +246,38 @@ public record Catalog(long version, int nextKeySpaceId, Map<Integer, TableDescri
     return new MuroException(SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists");
   }
 
-  private Catalog putTable(TableDescriptor table) {
+  Catalog putTable(TableDescriptor table) {
     return replaceTable(table.id(), table);
   }
 
   /**
    * Adds {@code table}, or substitutes it for {@code oldId} in the schema and in all foreign keys.
    */
-  private Catalog replaceTable(int oldId, TableDescriptor table) {
+  Catalog replaceTable(int oldId, TableDescriptor table) {
     Map<Integer, TableDescriptor> oldTables = new LinkedHashMap<>(tables);
     oldTables.put(oldId, table);
     Map<Integer, TableDescriptor> newTables = new LinkedHashMap<>();
     oldTables
         .values()
-        .forEach(each -> newTables.put(each.id(), each.redirectForeignKeys(oldId, table.id())));
-    int lastKeySpaceId =
-        table.listStoredIndexes().stream()
-            .mapToInt(IndexDescriptor::keySpaceId)
-            .max()
-            .orElseThrow();
+        .forEach(
+            each -> newTables.put(each.id(), each.redirectForeignKeys(Map.of(oldId, table.id()))));
+    int lastKeySpaceId = Collections.max(table.listKeySpaces());
     return new Catalog(
         version + 1,
         Math.max(nextKeySpaceId, lastKeySpaceId + 1),
         Collections.unmodifiableMap(newTables));
   }
 
+  /** A shadow with the same suffixes is included, so that it is cut and moved with its rows. */
   private List<Integer> listFamilyKeySpaces(TableDescriptor table) {
-    List<Integer> keySpaceIds = new ArrayList<>();
-    table.indexes().stream()
-        .filter(index -> index.kind() != IndexDescriptor.Kind.GLOBAL)
-        .forEach(index -> keySpaceIds.add(index.keySpaceId()));
+    Set<Integer> keySpaceIds = new LinkedHashSet<>(table.listKeySpaces());
+    if (table.shadow() != null && !table.shadow().changesPath()) {
+      keySpaceIds.addAll(table.shadow().table().listKeySpaces());
+    }
+    table.listStoredIndexes().stream()
+        .filter(index -> index.kind() == IndexDescriptor.Kind.GLOBAL)
+        .forEach(index -> keySpaceIds.remove(index.keySpaceId()));
     listChildren(table).forEach(child -> keySpaceIds.addAll(listFamilyKeySpaces(child)));
-    return keySpaceIds;
+    return List.copyOf(keySpaceIds);
   }
 }

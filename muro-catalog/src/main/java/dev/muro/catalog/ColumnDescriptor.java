@@ -7,11 +7,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * A column of a table.
  *
- * @param hidden whether it is the generated key of a table without a primary key
+ * @param hidden whether statements can't name it: it is dropped, still being added, or the
+ *     generated key of a table without a primary key
  */
 public record ColumnDescriptor(
-    String name,
-    SqlType type,
-    boolean notNull,
-    @Nullable Expression defaultValue,
-    boolean hidden) {}
+    String name, SqlType type, boolean notNull, @Nullable Expression defaultValue, boolean hidden) {
+  public ColumnDescriptor withNotNull(boolean isNotNull) {
+    return new ColumnDescriptor(name, type, isNotNull, defaultValue, hidden);
+  }
+}

@@ -31,6 +31,10 @@ public final class ConstraintViolationException extends MuroException {
     return tableName;
   }
 
+  String getObjectName() {
+    return objectName;
+  }
+
   public @Nullable String getColumnName() {
     return getSqlState() == SqlState.NOT_NULL_VIOLATION ? objectName : null;
   }

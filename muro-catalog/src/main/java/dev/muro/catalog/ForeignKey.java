@@ -9,4 +9,8 @@ import java.util.List;
  * @param referencedColumns the columns of the referenced unique index, in its order
  */
 public record ForeignKey(
-    String name, List<Integer> columns, int referencedTableId, List<Integer> referencedColumns) {}
+    String name, List<Integer> columns, int referencedTableId, List<Integer> referencedColumns) {
+  ForeignKey withTarget(int tableId) {
+    return new ForeignKey(name, columns, tableId, referencedColumns);
+  }
+}

@@ -36,4 +36,16 @@ public record IndexDescriptor(
   public Span getSpan() {
     return StorageKeys.createSpan(keySpaceId);
   }
+
+  IndexDescriptor withKeySpace(int newKeySpaceId) {
+    return new IndexDescriptor(
+        newKeySpaceId,
+        name,
+        kind,
+        columns,
+        descending,
+        requiredEqualityColumns,
+        unique,
+        constraint);
+  }
 }

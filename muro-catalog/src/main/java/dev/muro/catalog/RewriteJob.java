@@ -1,5 +1,6 @@
 package dev.muro.catalog;
 
+import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
 import dev.muro.common.SqlState;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,8 @@ public record RewriteJob(
     DELETE_ONLY,
     /** Writers write both forms, and the backfill copies the other rows. */
     BACKFILLING,
+    /** Writers stop filling in an added column, before clients can set it to NULL. */
+    BACKFILLED,
     /** Readers use the new form. Writers still write both. */
     SWITCHED,
     /** Writers delete the unused form. From here on the rewrite can't be cancelled. */
@@ -44,9 +47,58 @@ public record RewriteJob(
   }
 
   /** The error that a statement which waits for the rewrite reports. */
-  public record Failure(SqlState sqlState, String message) {}
+  public record Failure(SqlState sqlState, String message, @Nullable Violation violation) {
+    /** The further fields of a {@link ConstraintViolationException}. */
+    public record Violation(String detail, String tableName, String objectName) {}
+
+    public static Failure of(MuroException error) {
+      Violation violation =
+          error instanceof ConstraintViolationException e
+              ? new Violation(e.getDetail(), e.getTableName(), e.getObjectName())
+              : null;
+      return new Failure(error.getSqlState(), String.valueOf(error.getMessage()), violation);
+    }
+
+    public MuroException toException() {
+      return violation == null
+          ? new MuroException(sqlState, message)
+          : new ConstraintViolationException(
+              sqlState, message, violation.detail(), violation.tableName(), violation.objectName());
+    }
+  }
 
   public boolean isFinished() {
     return phase == Phase.FINISHED;
+  }
+
+  public RewriteJob withPhase(Phase newPhase, long version) {
+    return new RewriteJob(
+        id, tableName, reason, isAutomatic, coordinator, newPhase, version, failure, copiedBytes);
+  }
+
+  public RewriteJob withFailure(Failure newFailure) {
+    return new RewriteJob(
+        id,
+        tableName,
+        reason,
+        isAutomatic,
+        coordinator,
+        phase,
+        phaseVersion,
+        newFailure,
+        copiedBytes);
+  }
+
+  public RewriteJob addCopiedBytes(long byteCount) {
+    return new RewriteJob(
+        id,
+        tableName,
+        reason,
+        isAutomatic,
+        coordinator,
+        phase,
+        phaseVersion,
+        failure,
+        copiedBytes + byteCount);
   }
 }

@@ -43,6 +43,24 @@ public final class StorageKeys {
     return new Span(createKey(keySpaceId, suffixes.start()), createKey(keySpaceId, suffixes.end()));
   }
 
+  /**
+   * Returns the keys with the suffixes of {@code keys} in the key space {@code keySpaceId}, to its
+   * end if they reach the end of theirs.
+   */
+  public static Span translateSpan(Span keys, int keySpaceId) {
+    int endKeySpaceId = keySpaceId + getKeySpaceId(keys.end()) - getKeySpaceId(keys.start());
+    return new Span(
+        createKey(keySpaceId, getSuffix(keys.start())),
+        createKey(endKeySpaceId, getSuffix(keys.end())));
+  }
+
+  /** Returns the suffixes of {@code keys}, which lie in one key space and may end with it. */
+  public static Span getSuffixes(Span keys) {
+    boolean endsInside = keys.end().startsWith(keys.start().slice(0, KEY_SPACE_BYTES));
+    Bytes end = endsInside ? getSuffix(keys.end()) : ALL_SUFFIXES.end();
+    return new Span(Bytes.min(getSuffix(keys.start()), end), end);
+  }
+
   /** Returns the first {@code depth} values of {@code suffix}, or all of a shorter one. */
   public static Bytes truncateSuffix(Bytes suffix, int depth) {
     int offset = 0;

@@ -1,10 +1,16 @@
 package dev.muro.catalog;
 
 import dev.muro.common.Span;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -15,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  *     key-only fragment whose rows have just the key columns and the slice column
  * @param parentKey the foreign key that derives its clustering path; null for a root table
  * @param suffixDepth the number of values in a row's suffix
- * @param indexes the complete indexes; the first is the clustered one
- * @param pendingIndexes indexes that are being filled: writers maintain them, readers ignore them
+ * @param indexes the first is the clustered one
+ * @param shadow its other form during an online rewrite, which readers ignore
  */
 public record TableDescriptor(
     int id,
@@ -26,10 +32,11 @@ public record TableDescriptor(
     @Nullable ForeignKey parentKey,
     int suffixDepth,
     List<IndexDescriptor> indexes,
-    List<IndexDescriptor> pendingIndexes,
     List<ForeignKey> foreignKeys,
     List<CheckConstraint> checks,
-    TableLayout layout) {
+    TableLayout layout,
+    @Nullable Shadow shadow) {
+
   public IndexDescriptor getClusteredIndex() {
     return indexes.getFirst();
   }
@@ -42,25 +49,28 @@ public record TableDescriptor(
         .findFirst();
   }
 
-  /** Returns the indexes that a writer must maintain. */
+  /** Returns the indexes of the table and of its shadow. */
   public List<IndexDescriptor> listStoredIndexes() {
-    return pendingIndexes.isEmpty()
+    return shadow == null
         ? indexes
-        : Stream.concat(indexes.stream(), pendingIndexes.stream()).toList();
+        : Stream.concat(indexes.stream(), shadow.table().indexes.stream()).distinct().toList();
   }
 
-  /** Returns the key spaces of all parts and stored indexes. */
+  /** Returns the key spaces of all indexes and parts, without those of the shadow. */
   public List<Integer> listKeySpaces() {
     return Stream.concat(
-            listStoredIndexes().stream().map(IndexDescriptor::keySpaceId),
-            layout.listKeySpaces().stream())
+            indexes.stream().map(IndexDescriptor::keySpaceId), layout.listKeySpaces().stream())
         .distinct()
         .toList();
   }
 
-  /** Returns the keys of all parts and stored indexes. */
+  /** Returns all keys of the table and of its shadow. */
   public List<Span> listSpans() {
-    return listKeySpaces().stream().map(StorageKeys::createSpan).toList();
+    return Stream.concat(
+            listKeySpaces().stream().map(StorageKeys::createSpan),
+            shadow == null ? Stream.empty() : shadow.table().listSpans().stream())
+        .distinct()
+        .toList();
   }
 
   /**
@@ -68,7 +78,7 @@ public record TableDescriptor(
    * which a reader must skip.
    */
   public boolean isBeingRewritten() {
-    return !pendingIndexes.isEmpty();
+    return shadow != null;
   }
 
   /** Returns whether a row's suffix is just its primary key. */
@@ -76,7 +86,137 @@ public record TableDescriptor(
     return parentKey == null && getClusteredIndex().columns().equals(primaryKey);
   }
 
-  TableDescriptor withLayout(TableLayout newLayout) {
+  /** Returns the number of values that its parent's suffix contributes to a row's suffix. */
+  public int getParentDepth() {
+    IndexDescriptor clustered = getClusteredIndex();
+    return suffixDepth - clustered.columns().size() + clustered.requiredEqualityColumns();
+  }
+
+  /** Returns the columns that are being added with a default, which older rows still lack. */
+  public List<Integer> listUnfilledColumns() {
+    if (shadow == null || shadow.mode() != Shadow.Mode.FILLED) {
+      return List.of();
+    }
+    List<ColumnDescriptor> newColumns = shadow.table().columns;
+    return IntStream.range(0, columns.size())
+        .filter(column -> columns.get(column).hidden() && !newColumns.get(column).hidden())
+        .filter(column -> columns.get(column).defaultValue() != null)
+        .boxed()
+        .toList();
+  }
+
+  /** Returns whether the primary key is a hidden column that inserts must generate. */
+  public boolean hasGeneratedKey() {
+    return columns.get(primaryKey.getFirst()).hidden();
+  }
+
+  /**
+   * Returns the columns that are valid in the key space {@code keySpaceId}, of which it may have
+   * none.
+   */
+  public List<Integer> listStoredColumns(int keySpaceId) {
+    if (layout.isSliced() && keySpaceId == id) {
+      return Stream.concat(getClusteredIndex().columns().stream(), Stream.of(layout.sliceColumn()))
+          .distinct()
+          .toList();
+    }
+    for (TableLayout.Slice slice : layout.slices()) {
+      if (slice.keySpaceIds().contains(keySpaceId)) {
+        return layout.columnGroups().get(slice.keySpaceIds().indexOf(keySpaceId));
+      }
+    }
+    return List.of();
+  }
+
+  /**
+   * Returns whether an update that reads and assigns only {@code usedColumns}, and assigns no key,
+   * changes nothing but the row's entry in the clustered index.
+   */
+  public boolean isUpdatableInPlace(BitSet usedColumns) {
+    return !layout.isSliced()
+        && layout.listGroups(usedColumns).size() == 1
+        && (shadow == null
+            || shadow.mode() == Shadow.Mode.UNMAINTAINED
+            || (shadow.table().id == id
+                && shadow.table().columns.equals(columns)
+                && shadow.table().layout.equals(layout)
+                && shadow.table().foreignKeys.equals(foreignKeys)
+                && shadow.table().checks.equals(checks)));
+  }
+
+  /**
+   * Returns the columns that an update must read: whole column groups, with all that its indexes
+   * and constraints need.
+   *
+   * @param referenced the columns of its new values and of RETURNING
+   */
+  public BitSet computeUpdateColumns(Set<Integer> assigned, BitSet referenced) {
+    BitSet needed = (BitSet) referenced.clone();
+    assigned.forEach(needed::set);
+    if (shadow != null
+        || assigned.contains(layout.sliceColumn())
+        || !Collections.disjoint(assigned, getClusteredIndex().columns())) {
+      needed.set(0, columns.size());
+    }
+    Stream.of(
+            indexes.stream().map(IndexDescriptor::columns),
+            foreignKeys.stream().map(ForeignKey::columns),
+            checks.stream().map(CheckConstraint::listColumns))
+        .flatMap(stream -> stream)
+        .filter(related -> !Collections.disjoint(related, assigned))
+        .forEach(related -> related.forEach(needed::set));
+    BitSet result = new BitSet();
+    layout
+        .listGroups(needed)
+        .forEach(group -> layout.columnGroups().get(group).forEach(result::set));
+    return result;
+  }
+
+  TableDescriptor withIndexes(List<IndexDescriptor> newIndexes) {
+    return withStorage(newIndexes, layout);
+  }
+
+  TableDescriptor withStorage(List<IndexDescriptor> newIndexes, TableLayout newLayout) {
+    return new TableDescriptor(
+        newIndexes.getFirst().keySpaceId(),
+        name,
+        columns,
+        primaryKey,
+        parentKey,
+        suffixDepth,
+        List.copyOf(newIndexes),
+        foreignKeys,
+        checks,
+        newLayout,
+        shadow);
+  }
+
+  /** Columns beyond the present ones join column group 0. */
+  TableDescriptor withColumns(String newName, List<ColumnDescriptor> newColumns) {
+    List<List<Integer>> groups = new ArrayList<>(layout.columnGroups());
+    groups.set(
+        0,
+        Stream.concat(
+                groups.getFirst().stream(),
+                IntStream.range(columns.size(), newColumns.size()).boxed())
+            .toList());
+    TableLayout newLayout =
+        new TableLayout(List.copyOf(groups), layout.sliceColumn(), layout.slices());
+    return new TableDescriptor(
+        id,
+        newName,
+        List.copyOf(newColumns),
+        primaryKey,
+        parentKey,
+        suffixDepth,
+        indexes,
+        foreignKeys,
+        checks,
+        newLayout,
+        shadow);
+  }
+
+  TableDescriptor withShadow(@Nullable Shadow newShadow) {
     return new TableDescriptor(
         id,
         name,
@@ -85,33 +225,19 @@ public record TableDescriptor(
         parentKey,
         suffixDepth,
         indexes,
-        pendingIndexes,
         foreignKeys,
         checks,
-        newLayout);
+        layout,
+        newShadow);
   }
 
-  TableDescriptor withIndexes(List<IndexDescriptor> complete, List<IndexDescriptor> pending) {
-    return new TableDescriptor(
-        complete.getFirst().keySpaceId(),
-        name,
-        columns,
-        primaryKey,
-        parentKey,
-        suffixDepth,
-        complete,
-        pending,
-        foreignKeys,
-        checks,
-        layout);
-  }
-
-  TableDescriptor redirectForeignKeys(int oldTableId, int newTableId) {
+  /**
+   * Replaces each referenced table identifier that is a key of {@code newIds}, in the shadow too.
+   */
+  TableDescriptor redirectForeignKeys(Map<Integer, Integer> newIds) {
     UnaryOperator<ForeignKey> redirect =
         key ->
-            key.referencedTableId() == oldTableId
-                ? new ForeignKey(key.name(), key.columns(), newTableId, key.referencedColumns())
-                : key;
+            key.withTarget(newIds.getOrDefault(key.referencedTableId(), key.referencedTableId()));
     return new TableDescriptor(
         id,
         name,
@@ -120,10 +246,10 @@ public record TableDescriptor(
         parentKey == null ? null : redirect.apply(parentKey),
         suffixDepth,
         indexes,
-        pendingIndexes,
         foreignKeys.stream().map(redirect).toList(),
         checks,
-        layout);
+        layout,
+        shadow == null ? null : shadow.withTable(shadow.table().redirectForeignKeys(newIds)));
   }
 
   TableDescriptor withConstraints(List<ForeignKey> keys, List<CheckConstraint> newChecks) {
@@ -135,10 +261,20 @@ public record TableDescriptor(
         parentKey,
         suffixDepth,
         indexes,
-        pendingIndexes,
-        keys,
+        List.copyOf(keys),
         // PostgreSQL evaluates checks in the order of their names.
         newChecks.stream().sorted(Comparator.comparing(CheckConstraint::name)).toList(),
-        layout);
+        layout,
+        shadow);
+  }
+
+  /** Returns the foreign keys that {@code other}, another form of this table, does not have. */
+  public List<ForeignKey> listForeignKeysNotIn(TableDescriptor other) {
+    return foreignKeys.stream()
+        .filter(
+            key ->
+                !other.foreignKeys.contains(
+                    key.referencedTableId() == id ? key.withTarget(other.id) : key))
+        .toList();
   }
 }

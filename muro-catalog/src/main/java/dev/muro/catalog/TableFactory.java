@@ -48,36 +48,71 @@ final class TableFactory {
               : catalog.getTable(key.referencedTable());
       foreignKeys.add(resolveForeignKey(columns, key, target));
     }
+    checkNameIsFree(definition.name(), primaryKey.name());
     TableDescriptor table =
-        clusterTable(definition.name(), columns, primaryKey, foreignKeys, tableSize);
+        clusterTable(
+            definition.name(),
+            columns,
+            primaryKey,
+            foreignKeys,
+            chooseParentKey(columns, foreignKeys, tableSize),
+            List.of());
     return appendUniqueKeys(table, definition).withConstraints(foreignKeys, definition.checks());
   }
 
   /**
-   * Returns {@code table}, which has a generated key, with {@code primaryKey} in new key spaces.
+   * Returns {@code table}, which has a generated key, with {@code primaryKey} in new key spaces. It
+   * is unfragmented, so that its clustered index can tell rows with equal keys apart.
    */
   TableDescriptor addPrimaryKey(
       TableDescriptor table,
       TableDefinition.KeyDefinition primaryKey,
       ToDoubleFunction<TableDescriptor> tableSize) {
-    int generatedColumn = table.columns().size() - 1;
-    List<ColumnDescriptor> columns = new ArrayList<>(table.columns().subList(0, generatedColumn));
-    for (int index : primaryKey.columns()) {
-      ColumnDescriptor column = columns.get(index);
-      columns.set(
-          index,
-          new ColumnDescriptor(column.name(), column.type(), true, column.defaultValue(), false));
-    }
+    checkNameIsFree(table.name(), primaryKey.name());
+    ForeignKey parentKey = chooseParentKey(table.columns(), table.foreignKeys(), tableSize);
+    return rebuildTable(table, primaryKey, parentKey, List.of());
+  }
+
+  /** Returns {@code table} with another path, or with its parent's new one, in new key spaces. */
+  TableDescriptor reclusterTable(
+      TableDescriptor table, @Nullable ForeignKey parentKey, List<Integer> leadingColumns) {
+    String keyName = table.findUniqueIndex(table.primaryKey()).orElseThrow().name();
     TableDescriptor result =
-        clusterTable(table.name(), columns, primaryKey, table.foreignKeys(), tableSize);
+        rebuildTable(
+            table,
+            new TableDefinition.KeyDefinition(keyName, table.primaryKey()),
+            parentKey,
+            leadingColumns);
+    return fragmentTable(result, LayoutChange.Fragment.of(table), true);
+  }
+
+  TableDescriptor fragmentTable(
+      TableDescriptor table, LayoutChange.Fragment change, boolean reusesKeySpaces) {
+    return new LayoutFactory(table, reusesKeySpaces, () -> nextKeySpaceId++).fragmentTable(change);
+  }
+
+  private TableDescriptor rebuildTable(
+      TableDescriptor table,
+      TableDefinition.KeyDefinition primaryKey,
+      @Nullable ForeignKey parentKey,
+      List<Integer> leadingColumns) {
+    TableDescriptor result =
+        clusterTable(
+            table.name(),
+            table.columns(),
+            primaryKey,
+            table.foreignKeys(),
+            parentKey,
+            leadingColumns);
+    IndexDescriptor oldKeyIndex = table.findUniqueIndex(table.primaryKey()).orElseThrow();
     for (IndexDescriptor index : table.indexes().subList(1, table.indexes().size())) {
       List<Integer> declared =
-          index.columns().stream().filter(column -> column != generatedColumn).toList();
+          index.columns().stream().filter(column -> !table.columns().get(column).hidden()).toList();
       Set<Integer> descending =
           declared.stream()
               .filter(column -> index.descending().get(index.columns().indexOf(column)))
               .collect(Collectors.toSet());
-      if (!declared.isEmpty()) {
+      if (!index.equals(oldKeyIndex)) {
         result =
             appendIndex(
                 result, index.name(), declared, descending, index.unique(), index.constraint());
@@ -101,26 +136,13 @@ final class TableFactory {
         foreignKeys, Stream.concat(table.checks().stream(), additions.checks().stream()).toList());
   }
 
-  /** Pending indexes are dropped, which fails the statements that are filling them. */
   TableDescriptor assignNewKeySpaces(TableDescriptor table) {
-    List<IndexDescriptor> indexes = new ArrayList<>();
-    for (IndexDescriptor index : table.indexes()) {
-      indexes.add(
-          new IndexDescriptor(
-              nextKeySpaceId++,
-              index.name(),
-              index.kind(),
-              index.columns(),
-              index.descending(),
-              index.requiredEqualityColumns(),
-              index.unique(),
-              index.constraint()));
+    TableDescriptor result = fragmentTable(table, LayoutChange.Fragment.of(table), false);
+    List<IndexDescriptor> indexes = new ArrayList<>(result.indexes());
+    for (int position = 1; position < indexes.size(); position++) {
+      indexes.set(position, indexes.get(position).withKeySpace(nextKeySpaceId++));
     }
-    return table
-        .withIndexes(List.copyOf(indexes), List.of())
-        .withLayout(
-            TableLayout.createUnfragmented(
-                table.columns().size(), indexes.getFirst().keySpaceId()));
+    return result.withIndexes(indexes);
   }
 
   /** Returns a table without checks, and with only the indexes that its primary key needs. */
@@ -129,11 +151,11 @@ final class TableFactory {
       List<ColumnDescriptor> columns,
       TableDefinition.KeyDefinition primaryKey,
       List<ForeignKey> foreignKeys,
-      ToDoubleFunction<TableDescriptor> tableSize) {
-    checkNameIsFree(name, primaryKey.name());
-    ForeignKey parentKey = chooseParentKey(columns, foreignKeys, tableSize);
+      @Nullable ForeignKey parentKey,
+      List<Integer> leadingColumns) {
     List<Integer> parentColumns = parentKey == null ? List.of() : parentKey.columns();
-    List<Integer> keyColumns = concatDistinct(parentColumns, primaryKey.columns());
+    List<Integer> keyColumns =
+        concatDistinct(parentKey == null ? leadingColumns : parentColumns, primaryKey.columns());
     boolean enforcesPrimaryKey = keyColumns.size() == primaryKey.columns().size();
     int parentDepth =
         parentKey == null ? 0 : catalog.getTable(parentKey.referencedTableId()).suffixDepth();
@@ -156,10 +178,10 @@ final class TableFactory {
             parentKey,
             parentDepth + keyColumns.size() - parentColumns.size(),
             List.of(clustered),
-            List.of(),
             foreignKeys,
             List.of(),
-            TableLayout.createUnfragmented(columns.size(), clustered.keySpaceId()));
+            TableLayout.createUnfragmented(columns.size(), clustered.keySpaceId()),
+            null);
     return enforcesPrimaryKey
         ? table
         : appendIndex(table, primaryKey.name(), primaryKey.columns(), Set.of(), true, true);
@@ -222,7 +244,7 @@ final class TableFactory {
             isLocal ? parentColumns.size() : 0,
             unique,
             constraint));
-    return table.withIndexes(List.copyOf(indexes), table.pendingIndexes());
+    return table.withIndexes(indexes);
   }
 
   private void checkNameIsFree(String tableName, String indexName) {
@@ -238,9 +260,7 @@ final class TableFactory {
       ToDoubleFunction<TableDescriptor> tableSize) {
     Function<ForeignKey, TableDescriptor> target = key -> catalog.getTable(key.referencedTableId());
     return foreignKeys.stream()
-        .filter(key -> catalog.tables().containsKey(key.referencedTableId()))
-        .filter(key -> key.columns().stream().allMatch(column -> columns.get(column).notNull()))
-        .filter(key -> key.referencedColumns().equals(target.apply(key).primaryKey()))
+        .filter(key -> canDerivePath(columns, key))
         .max(
             Comparator.comparing(
                 target,
@@ -248,6 +268,13 @@ final class TableFactory {
                     .thenComparingInt(TableDescriptor::suffixDepth)
                     .thenComparingInt(TableDescriptor::id)))
         .orElse(null);
+  }
+
+  boolean canDerivePath(List<ColumnDescriptor> columns, ForeignKey key) {
+    TableDescriptor target = catalog.tables().get(key.referencedTableId());
+    return target != null
+        && key.columns().stream().allMatch(column -> columns.get(column).notNull())
+        && key.referencedColumns().equals(target.primaryKey());
   }
 
   private ForeignKey resolveForeignKey(
@@ -323,7 +350,7 @@ final class TableFactory {
                     SqlState.UNDEFINED_COLUMN, "column \"" + name + "\" does not exist"));
   }
 
-  private static List<Integer> concatDistinct(List<Integer> first, List<Integer> second) {
+  static List<Integer> concatDistinct(List<Integer> first, List<Integer> second) {
     return Stream.concat(first.stream(), second.stream()).distinct().toList();
   }
 }

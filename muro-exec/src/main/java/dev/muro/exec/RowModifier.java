@@ -12,6 +12,7 @@ import dev.muro.types.EvaluationContext;
 import dev.muro.types.expr.Expression;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -32,13 +33,16 @@ public final class RowModifier {
   private final RowProjector assignedValues;
   private final RowProjector returning;
   private final boolean mayRepeatRows;
+  private final @Nullable BitSet loadedColumns;
 
   private RowModifier(
       Kind kind,
       TableDescriptor table,
       List<BoundStatement.Assignment> assignments,
       List<Expression> returning,
-      boolean mayRepeatRows) {
+      boolean mayRepeatRows,
+      @Nullable BitSet loadedColumns) {
+    this.loadedColumns = loadedColumns;
     this.kind = kind;
     this.table = table;
     this.assignedColumns =
@@ -51,23 +55,24 @@ public final class RowModifier {
 
   /** Compiles {@code insert}. */
   public static RowModifier of(BoundStatement.Insert insert) {
-    return new RowModifier(Kind.INSERT, insert.table(), List.of(), insert.returning(), false);
+    return new RowModifier(Kind.INSERT, insert.table(), List.of(), insert.returning(), false, null);
   }
 
-  /** Compiles {@code update}. */
-  public static RowModifier of(BoundStatement.Update update) {
+  /** Compiles {@code update}, whose source has only {@code loadedColumns} unless that is null. */
+  public static RowModifier of(BoundStatement.Update update, @Nullable BitSet loadedColumns) {
     return new RowModifier(
         Kind.UPDATE,
         update.table(),
         update.assignments(),
         update.returning(),
-        update.mayRepeatRows());
+        update.mayRepeatRows(),
+        loadedColumns);
   }
 
   /** Compiles {@code delete}. */
   public static RowModifier of(BoundStatement.Delete delete) {
     return new RowModifier(
-        Kind.DELETE, delete.table(), List.of(), delete.returning(), delete.mayRepeatRows());
+        Kind.DELETE, delete.table(), List.of(), delete.returning(), delete.mayRepeatRows(), null);
   }
 
   public boolean isInsert() {
@@ -95,7 +100,7 @@ public final class RowModifier {
         for (@Nullable Object[] row : sourceRows) {
           resultRows.add(accountRow(assignValues(row, evaluation), context));
         }
-        writer.updateRows(table, toTableRows(sourceRows), toTableRows(resultRows));
+        writer.updateRows(table, toTableRows(sourceRows), toTableRows(resultRows), loadedColumns);
       }
       case DELETE -> writer.deleteRows(table, toTableRows(sourceRows));
     }

@@ -15,5 +15,6 @@ public enum Service {
   RELAY,
   SHIPPED_READ,
   STATEMENTS,
-  STATISTICS
+  STATISTICS,
+  REWRITE
 }

@@ -145,8 +145,11 @@ public final class QueryEngine implements AutoCloseable {
           case BoundStatement.Query query -> new Parts(query.plan(), null, query.locksRows());
           case BoundStatement.Insert insert ->
               new Parts(insert.source(), RowModifier.of(insert), true);
-          case BoundStatement.Update update ->
-              new Parts(update.source(), RowModifier.of(update), true);
+          case BoundStatement.Update update -> {
+            UpdateProjection projection = UpdateProjection.of(update);
+            yield new Parts(
+                projection.source(), RowModifier.of(update, projection.loadedColumns()), true);
+          }
           case BoundStatement.Delete delete ->
               new Parts(delete.source(), RowModifier.of(delete), true);
           default -> throw new IllegalArgumentException("statement has no plan: " + action);
@@ -158,7 +161,13 @@ public final class QueryEngine implements AutoCloseable {
     // The statement's own action, since EXPLAIN must show and measure the ordinary execution.
     DeferredUpdate deferredUpdate =
         statement.action() instanceof BoundStatement.Update update
-            ? UpdateDeferral.compileUpdate(catalog, update, physical.root())
+            ? UpdateDeferral.compileUpdate(
+                catalog,
+                update,
+                (update.source().equals(parts.source())
+                        ? physical
+                        : PhysicalPlanner.plan(update.source(), environment, false, evaluation))
+                    .root())
             : null;
     return new StatementPlan(
         environment, physical, parts.modifier(), deferredUpdate, output, evaluation);

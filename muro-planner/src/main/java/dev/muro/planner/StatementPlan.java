@@ -1,6 +1,7 @@
 package dev.muro.planner;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.SliceRange;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Span;
@@ -15,6 +16,7 @@ import dev.muro.planner.physical.PlanningEnvironment;
 import dev.muro.planner.shipping.ShippablePlan;
 import dev.muro.table.DeferredUpdate;
 import dev.muro.types.EvaluationContext;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -146,6 +148,12 @@ public final class StatementPlan {
   private boolean addKeySpaces(
       TableRead read, @Nullable IndexAccess access, Set<Integer> keySpaceIds) {
     keySpaceIds.add(read.table().id());
+    BitSet columns = read.listReadColumns();
+    if (access != null) {
+      // A hint is verified against the row.
+      access.index().columns().forEach(columns::set);
+    }
+    keySpaceIds.addAll(read.table().layout().listKeySpaces(columns, SliceRange.ALL));
     if (access != null) {
       keySpaceIds.add(access.index().keySpaceId());
     }
@@ -154,7 +162,7 @@ public final class StatementPlan {
         && !access.keys().getFirst().isEmpty()) {
       // A seek finds the suffix of its parent through the primary keys of its ancestors.
       for (TableDescriptor ancestor = catalog.findParent(read.table());
-          ancestor != null && ancestor.parentKey() != null;
+          ancestor != null && !ancestor.isKeyedByPrimaryKey();
           ancestor = catalog.findParent(ancestor)) {
         keySpaceIds.add(ancestor.id());
         keySpaceIds.add(ancestor.findUniqueIndex(ancestor.primaryKey()).orElseThrow().keySpaceId());

@@ -10,12 +10,15 @@ import dev.muro.common.Environment;
 import dev.muro.net.Transport;
 import dev.muro.replica.host.ReplicaManager;
 import dev.muro.server.schema.CatalogCache;
+import dev.muro.server.schema.CatalogStore;
+import dev.muro.server.schema.RewriteService;
 import dev.muro.server.schema.SystemKeys;
 import dev.muro.server.status.StatusService;
 import dev.muro.storage.Store;
 import dev.muro.table.RowTransformer;
 import dev.muro.txn.TxnNode;
 import dev.muro.txn.api.KvClient;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /** The services that run on the node loop: replication, transactions and allocation. */
@@ -25,16 +28,23 @@ public record DataServices(
     AllocatorNode allocator,
     AllocatorControl allocatorControl,
     AllocatorStore moves,
-    StatusService status) {
+    StatusService status,
+    CatalogStore catalogStore,
+    RewriteService rewrites) {
 
-  /** Recovers the stored replicas and starts all services. Call it on the node loop. */
+  /**
+   * Recovers the stored replicas and starts all services, whose blocking work runs on {@code
+   * executor}. Call it on the node loop.
+   */
   public static DataServices start(
       Environment environment,
       ClusterTopology topology,
       Transport transport,
       Store store,
       CatalogCache catalog,
-      Supplier<NodeResources> resources) {
+      Supplier<NodeResources> resources,
+      Executor executor,
+      int backfillBatchRows) {
     ReplicaManager replicas = new ReplicaManager(environment, topology, transport, store);
     AllocatorNode allocator = new AllocatorNode(environment, topology, transport);
     TxnNode transactions =
@@ -42,6 +52,17 @@ public record DataServices(
             environment, topology, transport, allocator.getObserver(), new RowTransformer());
     transactions.start(replicas.getDirectory());
     replicas.start(transactions.getStateMachineFactory());
+    CatalogStore catalogStore =
+        new CatalogStore(transactions.getClient(), catalog, topology, transport, executor);
+    RewriteService rewrites =
+        new RewriteService(
+            environment,
+            transport,
+            transactions.getClient(),
+            catalogStore,
+            replicas,
+            executor,
+            backfillBatchRows);
     AllocatorStore moves = new AllocatorStore(transactions.getClient(), SystemKeys.MOVE_PREFIX);
     AllocatorControl allocatorControl =
         allocator.start(
@@ -57,6 +78,8 @@ public record DataServices(
         allocator,
         allocatorControl,
         moves,
-        new StatusService(environment, transport, replicas));
+        new StatusService(environment, transport, replicas),
+        catalogStore,
+        rewrites);
   }
 }

@@ -29,6 +29,7 @@ import dev.muro.server.engine.EngineServices;
 import dev.muro.server.engine.SqlEngine;
 import dev.muro.server.schema.CatalogCache;
 import dev.muro.server.schema.CatalogStore;
+import dev.muro.server.schema.RewriteService;
 import dev.muro.server.schema.SchemaChanger;
 import dev.muro.server.schema.StatisticsCache;
 import dev.muro.server.status.HttpEndpoints;
@@ -153,7 +154,14 @@ public final class MuroNode implements AutoCloseable {
             CompletableFuture.supplyAsync(
                 () ->
                     DataServices.start(
-                        environment, topology, transport, store, catalog, this::measureResources),
+                        environment,
+                        topology,
+                        transport,
+                        store,
+                        catalog,
+                        this::measureResources,
+                        background,
+                        RewriteService.DEFAULT_BATCH_ROWS),
                 loop));
     resources.push(() -> CompletableFuture.runAsync(data.replicas()::stop, loop).join());
     resources.push(background::shutdownNow);
@@ -185,8 +193,7 @@ public final class MuroNode implements AutoCloseable {
   private SqlEngine createEngine(
       Environment environment, Transport transport, DataServices data, CatalogCache catalog) {
     GroupDirectory groups = data.replicas().getDirectory();
-    CatalogStore catalogStore =
-        new CatalogStore(data.client(), catalog, topology, transport, background);
+    CatalogStore catalogStore = data.catalogStore();
     StatisticsCache statistics =
         new StatisticsCache(catalog, data.replicas().getAdmin(), data.client());
     HintDirectory hints =
@@ -216,13 +223,15 @@ public final class MuroNode implements AutoCloseable {
             ExecutionLimits.createDefault());
     register(queries);
     scheduleRefresh("catalog", catalogStore::refreshCache);
+    scheduleRefresh("rewrites", data.rewrites()::resumeRewrites);
     scheduleRefresh("statistics", statistics::refreshStatistics);
     return new SqlEngine(
         new EngineServices(
             data.client(),
             groups,
             catalogStore,
-            new SchemaChanger(data.client(), catalogStore, statistics::getWholeMebibytes),
+            new SchemaChanger(catalogStore, data.rewrites(), statistics::getWholeMebibytes),
+            data.rewrites(),
             queries,
             statements,
             hints,

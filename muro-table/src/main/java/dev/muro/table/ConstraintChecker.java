@@ -5,6 +5,7 @@ import dev.muro.catalog.CheckConstraint;
 import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.IndexDescriptor;
+import dev.muro.catalog.Shadow;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
@@ -18,6 +19,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks NOT NULL, CHECK and foreign key constraints within a transaction. */
@@ -40,14 +42,29 @@ final class ConstraintChecker {
   }
 
   void checkValues(TableDescriptor table, List<@Nullable Object[]> rows) {
+    checkValues(table, rows, null);
+  }
+
+  /** Checks the constraints within {@code loadedColumns}, or all if that is null. */
+  void checkValues(
+      TableDescriptor table, List<@Nullable Object[]> rows, @Nullable BitSet loadedColumns) {
+    List<CheckConstraint> checks =
+        loadedColumns == null
+            ? table.checks()
+            : table.checks().stream()
+                .filter(check -> check.listColumns().stream().allMatch(loadedColumns::get))
+                .toList();
     for (@Nullable Object[] row : rows) {
       for (int column = 0; column < table.columns().size(); column++) {
         ColumnDescriptor descriptor = table.columns().get(column);
-        if (row[column] == null && descriptor.notNull() && !descriptor.hidden()) {
+        if (row[column] == null
+            && descriptor.notNull()
+            && !descriptor.hidden()
+            && (loadedColumns == null || loadedColumns.get(column))) {
           throw violations.createNotNullViolation(table, descriptor, row);
         }
       }
-      for (CheckConstraint check : table.checks()) {
+      for (CheckConstraint check : checks) {
         Evaluator condition =
             conditions.computeIfAbsent(check, key -> ExpressionCompiler.compile(key.condition()));
         if (condition.evaluate(row, evaluation) instanceof Boolean result && !result) {
@@ -73,11 +90,36 @@ final class ConstraintChecker {
     return suffixes;
   }
 
+  /**
+   * Returns the foreign keys that only the written shadow of {@code table} has, and that a complete
+   * index supports.
+   */
+  List<ForeignKey> listShadowForeignKeys(TableDescriptor table) {
+    Shadow shadow = table.shadow();
+    if (shadow == null || !shadow.isWritten()) {
+      return List.of();
+    }
+    return shadow.table().listForeignKeysNotIn(table).stream()
+        .filter(key -> catalog.tables().containsKey(key.referencedTableId()))
+        .filter(
+            key ->
+                catalog
+                    .getTable(key.referencedTableId())
+                    .findUniqueIndex(key.referencedColumns())
+                    .isPresent())
+        .toList();
+  }
+
   /** Checks that no row references a key of {@code oldRows} that {@code newRows} do not have. */
   void checkUnreferenced(
       TableDescriptor table, List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows) {
     for (TableDescriptor source : catalog.tables().values()) {
-      for (ForeignKey key : source.foreignKeys()) {
+      List<ForeignKey> keys =
+          source.shadow() == null
+              ? source.foreignKeys()
+              : Stream.concat(source.foreignKeys().stream(), listShadowForeignKeys(source).stream())
+                  .toList();
+      for (ForeignKey key : keys) {
         if (key.referencedTableId() == table.id()) {
           Map<Bytes, @Nullable Object[]> removedRows = new LinkedHashMap<>();
           selectRowsWithKey(oldRows, key.referencedColumns())

@@ -19,6 +19,7 @@ import dev.muro.types.function.Volatility;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -100,7 +101,18 @@ public final class DeferredUpdate {
                 table.listStoredIndexes().stream().map(index -> index.columns()),
                 table.foreignKeys().stream().map(foreignKey -> foreignKey.columns()))
             .anyMatch(columns -> !Collections.disjoint(columns, assignments.keySet()));
-    if (changesKey || !key.keySet().equals(Set.copyOf(table.primaryKey()))) {
+    BitSet usedColumns = Expressions.getReferencedColumns(filter);
+    assignments.forEach(
+        (column, value) -> {
+          usedColumns.set(column);
+          usedColumns.or(Expressions.getReferencedColumns(value));
+        });
+    table.checks().stream()
+        .filter(check -> isAffected(check.condition(), assignments.keySet()))
+        .forEach(check -> check.listColumns().forEach(usedColumns::set));
+    if (changesKey
+        || !table.isUpdatableInPlace(usedColumns)
+        || !key.keySet().equals(Set.copyOf(table.primaryKey()))) {
       return null;
     }
     List<Expression> arguments = new ArrayList<>();

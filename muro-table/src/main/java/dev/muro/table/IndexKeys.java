@@ -75,9 +75,13 @@ final class IndexKeys {
     return (Bytes) Objects.requireNonNull(row[row.length - 1], "storage key");
   }
 
+  static Bytes getSuffix(@Nullable Object[] row) {
+    return StorageKeys.getSuffix(getStorageKey(row));
+  }
+
   /** Returns the suffixes of {@code row} and of its descendants. */
   static Span getDescendantSuffixes(@Nullable Object[] row) {
-    return Span.ofPrefix(StorageKeys.getSuffix(getStorageKey(row)));
+    return Span.ofPrefix(getSuffix(row));
   }
 
   private static Bytes appendValue(Bytes prefix, @Nullable Object value, boolean descending) {

@@ -1,11 +1,13 @@
 package dev.muro.table;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
-import java.util.Collections;
+import dev.muro.types.KeyCodec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,18 +24,21 @@ record KeyPredictor(Catalog catalog, KeyHints hints) {
   @Nullable Bytes predictKey(TableDescriptor table, @Nullable Object[] row) {
     IndexDescriptor clustered = table.getClusteredIndex();
     TableDescriptor parent = catalog.findParent(table);
-    if (parent == null) {
-      return IndexKeys.encodeEntry(table, clustered, Bytes.EMPTY, row);
-    }
     List<Integer> parentColumns =
         clustered.columns().subList(0, clustered.requiredEqualityColumns());
-    if (table.primaryKey().containsAll(parentColumns)) {
-      Bytes parentKey = predictKey(parent, IndexKeys.selectValues(row, parentColumns));
+    int pathLength = clustered.columns().size() - table.primaryKey().size();
+    if (pathLength == 0 && parent == null) {
+      return IndexKeys.encodeEntry(table, clustered, Bytes.EMPTY, row);
+    }
+    if (pathLength == 0) {
+      Bytes parentKey =
+          predictKey(requireNonNull(parent), IndexKeys.selectValues(row, parentColumns));
       return parentKey == null
           ? null
           : IndexKeys.encodeEntry(table, clustered, StorageKeys.getSuffix(parentKey), row);
     }
-    if (!Collections.disjoint(table.primaryKey(), parentColumns)) {
+    List<Integer> ownColumns = clustered.columns().subList(pathLength, clustered.columns().size());
+    if (!ownColumns.equals(table.primaryKey()) || pathLength < parentColumns.size()) {
       return null;
     }
     IndexDescriptor index = table.findUniqueIndex(table.primaryKey()).orElseThrow();
@@ -41,12 +46,10 @@ record KeyPredictor(Catalog catalog, KeyHints hints) {
     if (hint == null) {
       return null;
     }
-    // Only the parent's part comes from the hint, so a wrong hint can't name another row.
-    Bytes parentSuffix = StorageKeys.truncateSuffix(hint, parent.suffixDepth());
-    Bytes key =
-        IndexKeys.encodePrefix(
-            clustered, parentSuffix, IndexKeys.selectValues(row, clustered.columns()));
-    return StorageKeys.getSuffix(key).equals(hint) ? key : null;
+    // Only the path comes from the hint, so a wrong hint can't name another row.
+    Bytes path = StorageKeys.truncateSuffix(hint, table.suffixDepth() - ownColumns.size());
+    Bytes suffix = path.concat(KeyCodec.encode(IndexKeys.selectValues(row, ownColumns).toArray()));
+    return suffix.equals(hint) ? StorageKeys.createKey(table.id(), suffix) : null;
   }
 
   /** Returns the probable storage key for {@code values}, in the order of the primary key. */

@@ -4,15 +4,10 @@ import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
-import dev.muro.common.Futures;
 import dev.muro.common.Span;
 import dev.muro.txn.api.GroupUnavailableException;
-import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.KvSnapshot;
-import dev.muro.txn.api.ReadRequest;
-import dev.muro.txn.api.ReadResult;
 import java.util.BitSet;
-import java.util.List;
 import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,10 +16,10 @@ import org.slf4j.LoggerFactory;
  * Derives the entries of a global index from the rows that this site stores. A site that is cut off
  * from the index can then still find its own rows.
  */
-record SiteHintLoader(KvSnapshot snapshot, TableDescriptor table, IndexDescriptor index) {
+record SiteHintLoader(
+    TableReader reader, KvSnapshot snapshot, TableDescriptor table, IndexDescriptor index) {
   private static final Logger LOG = LoggerFactory.getLogger(SiteHintLoader.class);
   private static final int PAGE_ROWS = 16_384;
-  private static final int PAGE_BYTES = 512 * 1024;
 
   /** Passes each row's index key and suffix to {@code sink}. */
   void scanRows(BiConsumer<Bytes, Bytes> sink) {
@@ -44,17 +39,14 @@ record SiteHintLoader(KvSnapshot snapshot, TableDescriptor table, IndexDescripto
     BitSet projection = new BitSet();
     index.columns().forEach(projection::set);
     table.primaryKey().forEach(projection::set);
-    TableScan scan = new TableScan(table, index, projection, false, false);
-    Span remaining = span;
-    while (remaining != null) {
-      ReadRequest page = new ReadRequest.Scan(remaining, false, PAGE_ROWS, PAGE_BYTES);
-      ReadResult result = Futures.await(snapshot.read(List.of(page))).getFirst();
-      for (KeyValue row : result.rows()) {
+    TableScan scan = new TableScan(table, table.getClusteredIndex(), projection, false, false);
+    TableCursor cursor = reader.scanSuffixes(scan, StorageKeys.getSuffixes(span));
+    for (var page = cursor.readNext(PAGE_ROWS); page != null; page = cursor.readNext(PAGE_ROWS)) {
+      for (TableCursor.Match match : page) {
         sink.accept(
-            IndexKeys.encodeEntry(table, index, Bytes.EMPTY, scan.decodeRow(row)),
-            StorageKeys.getSuffix(row.key()));
+            IndexKeys.encodeEntry(table, index, Bytes.EMPTY, match.getRow()),
+            IndexKeys.getSuffix(match.getRow()));
       }
-      remaining = result.resumeSpan();
     }
   }
 }

@@ -10,6 +10,7 @@ import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
@@ -38,12 +39,21 @@ public final class TableCursor {
     }
   }
 
-  /** The unread keys of one range. A point range has only its start key. */
-  record Pending(int rangeIndex, Span span, boolean isPoint) {}
+  /**
+   * The unread keys of one range. A point range has only its start key.
+   *
+   * @param parts reads the range instead, if its rows are assembled from several key spaces
+   */
+  record Pending(int rangeIndex, Span span, boolean isPoint, @Nullable PartReader parts) {
+    Pending(int rangeIndex, Span span, boolean isPoint) {
+      this(rangeIndex, span, isPoint, null);
+    }
+  }
 
   private static final int ROUND_BYTES = 512 * 1024;
   private static final int MIN_SCAN_BYTES = 4096;
   private static final int MIN_SCAN_ROWS = 8;
+  private static final int PAGE_ROWS = 1024;
 
   private final TableReader reader;
   private final TableScan scan;
@@ -62,7 +72,7 @@ public final class TableCursor {
     this.hintedParents = hintedParents;
     this.reader = reader;
     this.scan = scan;
-    this.pending = pending;
+    this.pending = attachPartReaders(pending);
     this.readyMatches = readyMatches;
   }
 
@@ -75,6 +85,7 @@ public final class TableCursor {
     }
     List<Pending> current = pending;
     List<ReadRequest> requests = buildRequests(rowCount);
+    int rangeRequestCount = requests.size();
     HintedParents unverified = hintedParents;
     hintedParents = null;
     if (unverified != null) {
@@ -84,14 +95,29 @@ public final class TableCursor {
     SortedMap<Integer, IndexRange> wrongRanges =
         unverified == null
             ? Collections.emptySortedMap()
-            : unverified.findWrongRanges(results.subList(current.size(), results.size()));
-    pending = wrongRanges.isEmpty() ? new ArrayList<>() : reader.resolveRanges(scan, wrongRanges);
+            : unverified.findWrongRanges(results.subList(rangeRequestCount, results.size()));
+    pending =
+        wrongRanges.isEmpty()
+            ? new ArrayList<>()
+            : attachPartReaders(reader.resolveRanges(scan, wrongRanges));
     List<Integer> entryRanges = new ArrayList<>();
-    List<ReadRequest> rowRequests = new ArrayList<>();
-    for (int position = 0; position < current.size(); position++) {
-      ReadResult result = results.get(position);
-      int rangeIndex = current.get(position).rangeIndex();
-      if (wrongRanges.containsKey(rangeIndex)) {
+    List<KeyValue> entries = new ArrayList<>();
+    Iterator<ReadResult> unread = results.iterator();
+    for (Pending range : current) {
+      int rangeIndex = range.rangeIndex();
+      boolean isWrong = wrongRanges.containsKey(rangeIndex);
+      if (range.parts() != null) {
+        range
+            .parts()
+            .consumeResults(
+                unread, isWrong ? _ -> {} : row -> matches.add(new Match(rangeIndex, row)));
+        if (!isWrong && !range.parts().isDone()) {
+          pending.add(range);
+        }
+        continue;
+      }
+      ReadResult result = unread.next();
+      if (isWrong) {
         continue;
       }
       if (result.resumeSpan() != null) {
@@ -102,27 +128,56 @@ public final class TableCursor {
           matches.add(new Match(rangeIndex, scan.decodeRow(entry)));
           continue;
         }
-        if (current.get(position).isPoint() && scan.index().kind() == IndexDescriptor.Kind.GLOBAL) {
+        if (range.isPoint() && scan.index().kind() == IndexDescriptor.Kind.GLOBAL) {
           reader.getHints().recordSuffix(entry.key(), entry.value());
         }
         entryRanges.add(rangeIndex);
-        rowRequests.add(
-            new ReadRequest.Get(StorageKeys.createKey(scan.table().id(), entry.value())));
+        entries.add(entry);
       }
     }
-    List<ReadResult> rows = reader.read(rowRequests, scan.forUpdate());
+    addIndexedRows(entries, entryRanges, matches);
+    return matches;
+  }
+
+  /** Reads the cursor to its end. */
+  List<@Nullable Object[]> readAllRows() {
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    for (var page = readNext(PAGE_ROWS); page != null; page = readNext(PAGE_ROWS)) {
+      page.forEach(match -> rows.add(match.getRow()));
+    }
+    return rows;
+  }
+
+  private void addIndexedRows(
+      List<KeyValue> entries, List<Integer> entryRanges, List<Match> matches) {
+    List<@Nullable Object @Nullable []> rows = reader.readRows(scan, entries, true);
     for (int position = 0; position < rows.size(); position++) {
-      if (rows.get(position).rows().isEmpty()) {
+      @Nullable Object[] row = rows.get(position);
+      if (row == null) {
         // Only a transaction that has lost its locks can see an entry without its row.
         throw new MuroException(
             SqlState.SERIALIZATION_FAILURE,
             "index " + scan.index().name() + " changed concurrently");
       }
-      matches.add(
-          new Match(
-              entryRanges.get(position), scan.decodeRow(rows.get(position).rows().getFirst())));
+      matches.add(new Match(entryRanges.get(position), row));
     }
-    return matches;
+  }
+
+  private List<Pending> attachPartReaders(List<Pending> ranges) {
+    if (scan.index().kind() != IndexDescriptor.Kind.CLUSTERED || !scan.readsParts()) {
+      return ranges;
+    }
+    PartSelection selection = new PartSelection(scan);
+    List<Pending> result = new ArrayList<>(ranges.size());
+    for (Pending range : ranges) {
+      PartReader parts =
+          range.isPoint()
+              ? new PartLookup(
+                  selection, StorageKeys.getSuffix(range.span().start()), PartLookup.UNKNOWN_SLICE)
+              : new PartMerger(selection, range.span());
+      result.add(new Pending(range.rangeIndex(), range.span(), range.isPoint(), parts));
+    }
+    return result;
   }
 
   private List<ReadRequest> buildRequests(int rowCount) {
@@ -130,6 +185,10 @@ public final class TableCursor {
     int maxBytes = Math.max(MIN_SCAN_BYTES, ROUND_BYTES / pending.size());
     List<ReadRequest> requests = new ArrayList<>(pending.size());
     for (Pending range : pending) {
+      if (range.parts() != null) {
+        range.parts().appendRequests(requests, maxRows, maxBytes);
+        continue;
+      }
       requests.add(
           range.isPoint()
               ? new ReadRequest.Get(range.span().start())

@@ -17,8 +17,11 @@ import dev.muro.txn.api.ReadResult;
 import dev.muro.types.KeyCodec;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -51,7 +54,7 @@ public final class TableReader {
     if (parent == null) {
       // An unrestricted range covers all parents, whose common suffix prefix is empty.
       parentSuffixes = Collections.nCopies(ranges.size(), Bytes.EMPTY);
-    } else if (recentRows == null || parent.parentKey() == null) {
+    } else if (recentRows == null || parent.isKeyedByPrimaryKey()) {
       parentSuffixes = findParentSuffixes(parent, ranges);
     } else {
       hintedParents = new HintedParents(parent, hints);
@@ -90,6 +93,16 @@ public final class TableReader {
   /** Returns the suffix of the row with each key of the unique {@code columns}, or null. */
   List<@Nullable Bytes> findSuffixes(
       TableDescriptor table, List<Integer> columns, List<List<Object>> keys) {
+    List<@Nullable Bytes> suffixes = new ArrayList<>(keys.size());
+    for (@Nullable Object[] row : findRows(table, columns, keys, new BitSet())) {
+      suffixes.add(row == null ? null : IndexKeys.getSuffix(row));
+    }
+    return suffixes;
+  }
+
+  /** Returns the row with each key of the unique {@code columns}, or null. */
+  List<@Nullable Object @Nullable []> findRows(
+      TableDescriptor table, List<Integer> columns, List<List<Object>> keys, BitSet projection) {
     IndexDescriptor index = table.findUniqueIndex(columns).orElseThrow();
     Map<List<Object>, Integer> rangeIndexes = new HashMap<>();
     List<IndexRange> ranges = new ArrayList<>();
@@ -100,17 +113,62 @@ public final class TableReader {
                 index.columns().stream().map(column -> key.get(columns.indexOf(column))).toList()));
       }
     }
-    @Nullable Bytes[] found = new Bytes[ranges.size()];
-    TableCursor cursor = seek(new TableScan(table, index, new BitSet(), false, false), ranges);
+    @Nullable Object[] @Nullable [] found = new Object[ranges.size()][];
+    TableCursor cursor = seek(new TableScan(table, index, projection, false, false), ranges);
     for (var matches = cursor.readNext(1); matches != null; matches = cursor.readNext(1)) {
       for (TableCursor.Match match : matches) {
-        found[match.getRangeIndex()] =
-            StorageKeys.getSuffix(IndexKeys.getStorageKey(match.getRow()));
+        found[match.getRangeIndex()] = match.getRow();
       }
     }
-    List<@Nullable Bytes> suffixes = new ArrayList<>(keys.size());
-    keys.forEach(key -> suffixes.add(found[Objects.requireNonNull(rangeIndexes.get(key))]));
-    return suffixes;
+    List<@Nullable Object @Nullable []> rows = new ArrayList<>(keys.size());
+    keys.forEach(key -> rows.add(found[Objects.requireNonNull(rangeIndexes.get(key))]));
+    return rows;
+  }
+
+  /**
+   * Returns the row, or null, that each of {@code entries} names. Their values are suffixes.
+   *
+   * @param hasIndexKeys whether their keys were read from the scan's index, and so tell the truth
+   */
+  List<@Nullable Object @Nullable []> readRows(
+      TableScan scan, List<KeyValue> entries, boolean hasIndexKeys) {
+    List<@Nullable Object @Nullable []> rows = new ArrayList<>(entries.size());
+    if (entries.isEmpty() || !scan.readsParts()) {
+      List<ReadRequest> requests = new ArrayList<>(entries.size());
+      entries.forEach(
+          entry ->
+              requests.add(
+                  new ReadRequest.Get(StorageKeys.createKey(scan.table().id(), entry.value()))));
+      for (ReadResult result : read(requests, scan.forUpdate())) {
+        rows.add(result.rows().isEmpty() ? null : scan.decodeRow(result.rows().getFirst()));
+      }
+      return rows;
+    }
+    PartSelection selection = new PartSelection(scan);
+    Map<Integer, PartLookup> lookups = new LinkedHashMap<>();
+    for (KeyValue entry : entries) {
+      int slice =
+          hasIndexKeys
+              ? PartLookup.findSlice(scan.table(), scan.index(), entry.key())
+              : PartLookup.UNKNOWN_SLICE;
+      lookups.put(rows.size(), new PartLookup(selection, entry.value(), slice));
+      rows.add(null);
+    }
+    while (!lookups.isEmpty()) {
+      List<ReadRequest> requests = new ArrayList<>();
+      lookups.values().forEach(lookup -> lookup.appendRequests(requests, 1, 1));
+      Iterator<ReadResult> results = read(requests, scan.forUpdate()).iterator();
+      lookups.forEach(
+          (position, lookup) -> lookup.consumeResults(results, row -> rows.set(position, row)));
+      lookups.values().removeIf(PartLookup::isDone);
+    }
+    return rows;
+  }
+
+  /** Locks {@code keys} exclusively, and returns the entries that exist. */
+  List<KeyValue> lockEntries(Collection<Bytes> keys) {
+    List<ReadRequest> requests = keys.stream().<ReadRequest>map(ReadRequest.Get::new).toList();
+    return read(requests, true).stream().flatMap(result -> result.rows().stream()).toList();
   }
 
   List<ReadResult> read(List<ReadRequest> requests, boolean forUpdate) {
@@ -173,7 +231,7 @@ public final class TableReader {
         ranges.stream()
             .map(range -> range.values().subList(0, parent.primaryKey().size()))
             .toList();
-    if (parent.parentKey() == null) {
+    if (parent.isKeyedByPrimaryKey()) {
       return keys.stream().map(key -> KeyCodec.encode(key.toArray())).toList();
     }
     return findSuffixes(parent, parent.primaryKey(), keys);
@@ -202,7 +260,7 @@ public final class TableReader {
     } catch (GroupUnavailableException unavailable) {
       hints.loadFromRows(
           scan.index().keySpaceId(),
-          new SiteHintLoader(snapshot, scan.table(), scan.index())::scanRows);
+          new SiteHintLoader(this, snapshot, scan.table(), scan.index())::scanRows);
       if (!readHintedRows(scan, ranges, matches).isEmpty()) {
         throw unavailable;
       }
@@ -251,25 +309,25 @@ public final class TableReader {
       TableScan scan, List<TableCursor.Pending> ranges, List<TableCursor.Match> matches) {
     List<TableCursor.Pending> unresolved = new ArrayList<>();
     List<TableCursor.Pending> hinted = new ArrayList<>();
-    List<ReadRequest> requests = new ArrayList<>();
+    List<KeyValue> entries = new ArrayList<>();
     for (TableCursor.Pending range : ranges) {
       Bytes suffix = range.isPoint() ? hints.findSuffix(range.span().start()) : null;
       if (suffix == null) {
         unresolved.add(range);
       } else {
         hinted.add(range);
-        requests.add(new ReadRequest.Get(StorageKeys.createKey(scan.table().id(), suffix)));
+        entries.add(new KeyValue(range.span().start(), suffix));
       }
     }
     BitSet projection = (BitSet) scan.projection().clone();
     scan.index().columns().forEach(projection::set);
     scan.table().primaryKey().forEach(projection::set);
-    TableScan verification = new TableScan(scan.table(), scan.index(), projection, false, false);
-    List<ReadResult> results = read(requests, scan.forUpdate());
-    for (int position = 0; position < results.size(); position++) {
+    TableScan verification =
+        new TableScan(scan.table(), scan.index(), projection, false, scan.forUpdate());
+    List<@Nullable Object @Nullable []> rows = readRows(verification, entries, false);
+    for (int position = 0; position < rows.size(); position++) {
       TableCursor.Pending range = hinted.get(position);
-      List<KeyValue> rows = results.get(position).rows();
-      @Nullable Object[] row = rows.isEmpty() ? null : verification.decodeRow(rows.getFirst());
+      @Nullable Object[] row = rows.get(position);
       if (row != null
           && IndexKeys.encodeEntry(scan.table(), scan.index(), Bytes.EMPTY, row)
               .equals(range.span().start())) {

@@ -1,7 +1,9 @@
 package dev.muro.table;
 
 import dev.muro.catalog.IndexDescriptor;
+import dev.muro.catalog.SliceRange;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.TableLayout;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.types.RowCodec;
 import java.util.BitSet;
@@ -12,13 +14,49 @@ import org.jspecify.annotations.Nullable;
  *
  * @param projection the columns to decode; the storage key is always present
  * @param forUpdate whether to take exclusive locks, which needs a transaction
+ * @param slices the slices outside of which the caller needs no row; it may still get some
  */
 public record TableScan(
     TableDescriptor table,
     IndexDescriptor index,
     BitSet projection,
     boolean reverse,
-    boolean forUpdate) {
+    boolean forUpdate,
+    SliceRange slices) {
+
+  /** Creates a scan of all slices. */
+  public TableScan(
+      TableDescriptor table,
+      IndexDescriptor index,
+      BitSet projection,
+      boolean reverse,
+      boolean forUpdate) {
+    this(table, index, projection, reverse, forUpdate, SliceRange.ALL);
+  }
+
+  /** Returns a scan of all columns, in the order of the clustered index. */
+  public static TableScan ofWholeRows(TableDescriptor table, boolean forUpdate) {
+    BitSet allColumns = new BitSet();
+    allColumns.set(0, table.columns().size());
+    return new TableScan(table, table.getClusteredIndex(), allColumns, false, forUpdate);
+  }
+
+  public TableScan withSlices(SliceRange range) {
+    return new TableScan(table, index, projection, reverse, forUpdate, range);
+  }
+
+  /** Returns whether the entries of the clustered index do not suffice, or are the longer way. */
+  boolean readsParts() {
+    TableLayout layout = table.layout();
+    if (!layout.isSliced()) {
+      return layout.isFragmented() && layout.listGroups(projection).size() > 1;
+    }
+    // A row's lock is its entry in column group 0.
+    return forUpdate
+        || !slices.equals(SliceRange.ALL)
+        || !projection.stream().allMatch(table.listStoredColumns(table.id())::contains);
+  }
+
   @Nullable Object[] decodeRow(KeyValue entry) {
     @Nullable Object[] row = new Object[table.columns().size() + 1];
     RowCodec.decodeInto(entry.value(), projection, row);

@@ -1,35 +1,33 @@
 package dev.muro.table;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ConstraintViolationException;
 import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.IndexDescriptor;
+import dev.muro.catalog.Shadow;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
-import dev.muro.common.BytesWriter;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
-import dev.muro.common.SqlState;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.KvTransaction;
-import dev.muro.txn.api.ReadRequest;
 import dev.muro.types.EvaluationContext;
-import dev.muro.types.RowCodec;
+import dev.muro.types.expr.Evaluator;
+import dev.muro.types.expr.ExpressionCompiler;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,15 +38,16 @@ public final class TableWriter {
   /** Readers hold a few copies of a row outside their memory accounts, in a small heap. */
   static final int MAX_ROW_BYTES = 4 << 20;
 
-  /** Keys are also held in lock tables, hints and group boundaries. */
-  private static final int MAX_KEY_BYTES = 16 << 10;
-
   private final Catalog catalog;
   private final KvTransaction transaction;
   private final TableReader reader;
   private final ConstraintChecker checker;
   private final ViolationFactory violations;
   private final DeferredChecks deferredChecks;
+  private final EvaluationContext evaluation;
+
+  /** By rewrite. Null until a shadow is written. */
+  private @Nullable Map<Long, ShadowWriter> shadowWriters;
 
   /** Creates a writer. A deferred check fails the commit with {@code ConditionFailedException}. */
   public TableWriter(
@@ -63,6 +62,7 @@ public final class TableWriter {
     this.violations = new ViolationFactory(catalog, evaluation.getTimeZone());
     this.checker = new ConstraintChecker(catalog, reader, evaluation, violations);
     this.deferredChecks = deferredChecks;
+    this.evaluation = evaluation;
   }
 
   /** Returns the 23505 error for the duplicate storage key {@code key}. */
@@ -77,10 +77,19 @@ public final class TableWriter {
 
   /** Inserts {@code rows}, and fills in their generated column and their storage key. */
   public void insertRows(TableDescriptor table, List<@Nullable Object[]> rows) {
-    if (table.columns().getLast().hidden()) {
-      rows.forEach(row -> row[table.columns().size() - 1] = UUID.randomUUID());
-    }
     checker.checkValues(table, rows);
+    insertCheckedRows(table, rows);
+  }
+
+  /** As {@link #insertRows}, for rows that have passed {@link #checkRow}. */
+  public void insertCheckedRows(TableDescriptor table, List<@Nullable Object[]> rows) {
+    TableDescriptor keyed =
+        table.shadow() != null && table.shadow().table().hasGeneratedKey()
+            ? table.shadow().table()
+            : table;
+    if (keyed.hasGeneratedKey()) {
+      rows.forEach(row -> row[keyed.primaryKey().getFirst()] = UUID.randomUUID());
+    }
     try {
       assignStorageKeys(table, rows);
     } catch (ConstraintViolationException missingParent) {
@@ -93,12 +102,27 @@ public final class TableWriter {
         resolveReferences(table, key, rows);
       }
     }
+    replaceShadowRows(table, List.of(), rows);
   }
 
   /** Replaces each of {@code oldRows} with the corresponding one of {@code newRows}. */
   public void updateRows(
       TableDescriptor table, List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows) {
-    checker.checkValues(table, newRows);
+    updateRows(table, oldRows, newRows, null);
+  }
+
+  /**
+   * Replaces rows that have only {@code loadedColumns}, a result of {@link
+   * TableDescriptor#computeUpdateColumns}. The other column groups are not touched. Null stands for
+   * all columns.
+   */
+  public void updateRows(
+      TableDescriptor table,
+      List<@Nullable Object[]> oldRows,
+      List<@Nullable Object[]> newRows,
+      @Nullable BitSet loadedColumns) {
+    fillAddedColumns(table, newRows);
+    checker.checkValues(table, newRows, loadedColumns);
     assignStorageKeys(table, selectChanged(oldRows, newRows, table.getClusteredIndex().columns()));
     replaceEntries(table, oldRows, newRows);
     for (ForeignKey key : table.foreignKeys()) {
@@ -107,85 +131,74 @@ public final class TableWriter {
       }
     }
     checker.checkUnreferenced(table, oldRows, newRows);
-    moveChildren(table, oldRows, newRows);
-  }
-
-  /**
-   * Copies all rows of {@code source} into {@code target}, which lacks only its generated column.
-   */
-  public void copyRows(TableDescriptor source, TableDescriptor target, Runnable cancellationCheck) {
-    visitRows(
-        source,
-        sourceRows -> {
-          cancellationCheck.run();
-          List<@Nullable Object[]> rows = new ArrayList<>();
-          sourceRows.forEach(row -> rows.add(Arrays.copyOf(row, target.columns().size() + 1)));
-          checker.checkValues(target, rows);
-          assignStorageKeys(target, rows);
-          replaceEntries(target, List.of(), rows);
-        });
-  }
-
-  /** Checks all rows of {@code table} against its checks and foreign keys, and share-locks them. */
-  public void validateRows(TableDescriptor table, Runnable cancellationCheck) {
-    visitRows(
-        table,
-        rows -> {
-          cancellationCheck.run();
-          checker.checkValues(table, rows);
-          table.foreignKeys().forEach(key -> checker.resolveReferences(table, key, rows));
-        });
-  }
-
-  private void visitRows(TableDescriptor table, Consumer<List<@Nullable Object[]>> batchVisitor) {
-    TableCursor cursor =
-        reader.scanSuffixes(createFullScan(table, false), StorageKeys.ALL_SUFFIXES);
-    for (var rows = cursor.readNext(8192); rows != null; rows = cursor.readNext(8192)) {
-      batchVisitor.accept(rows.stream().map(TableCursor.Match::getRow).toList());
+    Map<TableDescriptor, List<@Nullable Object[]>> movedRows = new LinkedHashMap<>(0);
+    moveChildren(table, oldRows, newRows, movedRows);
+    replaceShadowRows(table, oldRows, newRows);
+    if (table.shadow() != null || !selectMoved(oldRows, newRows).isEmpty()) {
+      moveShadowRows(table, oldRows, newRows, movedRows);
     }
-  }
-
-  private static TableScan createFullScan(TableDescriptor table, boolean forUpdate) {
-    BitSet allColumns = new BitSet();
-    allColumns.set(0, table.columns().size());
-    return new TableScan(table, table.getClusteredIndex(), allColumns, false, forUpdate);
   }
 
   /** Deletes {@code rows}. */
   public void deleteRows(TableDescriptor table, List<@Nullable Object[]> rows) {
     replaceEntries(table, rows, List.of());
     checker.checkUnreferenced(table, rows, List.of());
+    replaceShadowRows(table, rows, List.of());
+  }
+
+  ShadowWriter getShadowWriter(Shadow shadow) {
+    if (shadowWriters == null) {
+      shadowWriters = new HashMap<>();
+    }
+    return shadowWriters.computeIfAbsent(
+        shadow.rewriteId(),
+        id ->
+            new ShadowWriter(catalog, id, transaction, reader, checker, evaluation.getTimeZone()));
+  }
+
+  private void replaceShadowRows(
+      TableDescriptor table, List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows) {
+    Shadow shadow = table.shadow();
+    if (shadow != null && shadow.mode() != Shadow.Mode.UNMAINTAINED) {
+      getShadowWriter(shadow).replaceRows(table, oldRows, newRows);
+    }
   }
 
   /**
-   * Writes the entries of the pending {@code index} for about {@code rowCount} rows from {@code
-   * startSuffix} on. Concurrent writers may have written some of them already.
-   *
-   * @return the suffix at which to continue, or null after the table's last row
+   * Adapts the shadows with another path to an update, which has moved {@code movedDescendants}.
    */
-  public @Nullable Bytes fillIndex(
-      TableDescriptor table, IndexDescriptor index, Bytes startSuffix, int rowCount) {
-    BitSet projection = new BitSet();
-    index.columns().forEach(projection::set);
-    table.primaryKey().forEach(projection::set);
-    TableCursor cursor =
-        reader.scanSuffixes(
-            new TableScan(table, table.getClusteredIndex(), projection, false, false),
-            new Span(startSuffix, StorageKeys.ALL_SUFFIXES.end()));
-    List<TableCursor.Match> matches = List.of();
-    while (matches.isEmpty()) {
-      matches = cursor.readNext(rowCount);
-      if (matches == null) {
-        return null;
-      }
+  private void moveShadowRows(
+      TableDescriptor table,
+      List<@Nullable Object[]> oldRows,
+      List<@Nullable Object[]> newRows,
+      Map<TableDescriptor, List<@Nullable Object[]>> movedDescendants) {
+    catalog.tables().values().stream()
+        .map(TableDescriptor::shadow)
+        .filter(
+            shadow ->
+                shadow != null && shadow.changesPath() && shadow.mode() != Shadow.Mode.UNMAINTAINED)
+        .map(this::getShadowWriter)
+        .distinct()
+        .forEach(writer -> writer.moveDescendants(table, oldRows, newRows));
+    movedDescendants.put(table, selectMoved(newRows, oldRows));
+    // A row may have moved from ahead of the backfill to behind it.
+    movedDescendants.forEach(
+        (moved, rows) -> {
+          Shadow shadow = moved.shadow();
+          if (shadow != null && shadow.changesPath() && shadow.isWritten()) {
+            getShadowWriter(shadow).copyRows(moved, rows);
+          }
+        });
+  }
+
+  private void fillAddedColumns(TableDescriptor table, List<@Nullable Object[]> rows) {
+    for (int column : table.listUnfilledColumns()) {
+      Evaluator value =
+          ExpressionCompiler.compile(requireNonNull(table.columns().get(column).defaultValue()));
+      rows.stream()
+          .filter(row -> row[column] == null)
+          .forEach(row -> row[column] = value.evaluate(row, evaluation));
     }
-    List<@Nullable Object[]> rows = matches.stream().map(TableCursor.Match::getRow).toList();
-    Map<Bytes, Bytes> entries = encodeEntries(table, index, rows);
-    if (index.unique()) {
-      checkUnique(entries, entry -> entry.value().equals(entries.get(entry.key())));
-    }
-    entries.forEach(transaction::put);
-    return StorageKeys.getSuffix(IndexKeys.getStorageKey(rows.getLast())).successor();
   }
 
   /**
@@ -198,7 +211,7 @@ public final class TableWriter {
         Map<Bytes, Bytes> entries = new LinkedHashMap<>();
         rows.forEach(
             row -> entries.put(IndexKeys.encodeEntry(table, index, Bytes.EMPTY, row), Bytes.EMPTY));
-        checkUnique(entries, _ -> false);
+        checkAbsent(entries.keySet());
       }
     }
     table.foreignKeys().stream()
@@ -255,11 +268,7 @@ public final class TableWriter {
   private void replaceEntries(
       TableDescriptor table, List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows) {
     Map<Bytes, Bytes> newUniqueEntries = new LinkedHashMap<>();
-    for (IndexDescriptor index : table.listStoredIndexes()) {
-      if (index.unique() && table.pendingIndexes().contains(index)) {
-        newUniqueEntries.putAll(deletePendingEntries(table, index, oldRows, newRows));
-        continue;
-      }
+    for (IndexDescriptor index : table.indexes()) {
       Map<Bytes, Bytes> oldEntries = encodeEntries(table, index, oldRows);
       for (Map.Entry<Bytes, Bytes> entry : encodeEntries(table, index, newRows).entrySet()) {
         Bytes oldValue = oldEntries.remove(entry.getKey());
@@ -272,32 +281,26 @@ public final class TableWriter {
       oldEntries.keySet().forEach(transaction::delete);
     }
     putUniqueEntries(newUniqueEntries);
+    if (table.layout().isFragmented()) {
+      replaceParts(table, oldRows, newRows);
+    }
   }
 
-  /**
-   * Deletes the entries of {@code oldRows} in the pending unique {@code index} that {@code newRows}
-   * change, and returns the entries to add. Until the backfill has passed them, rows can share a
-   * key, so a stored entry is deleted only if it refers to the old row.
-   */
-  private Map<Bytes, Bytes> deletePendingEntries(
-      TableDescriptor table,
-      IndexDescriptor index,
-      List<@Nullable Object[]> oldRows,
-      List<@Nullable Object[]> newRows) {
-    Set<KeyValue> oldEntries = new LinkedHashSet<>();
-    oldRows.forEach(row -> oldEntries.add(encodeEntry(table, index, row)));
-    List<@Nullable Object[]> changedRows = new ArrayList<>();
-    for (@Nullable Object[] row : newRows) {
-      if (!oldEntries.remove(encodeEntry(table, index, row))) {
-        changedRows.add(row);
-      }
-    }
-    for (KeyValue stored : lockEntries(oldEntries.stream().map(KeyValue::key).toList())) {
-      if (oldEntries.contains(stored)) {
-        transaction.delete(stored.key());
-      }
-    }
-    return encodeEntries(table, index, changedRows);
+  /** Writes only the parts that change. A group that was not loaded is NULL in both rows. */
+  private void replaceParts(
+      TableDescriptor table, List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows) {
+    Map<Bytes, Bytes> oldEntries = RowEncoder.encodeParts(table, oldRows);
+    Set<Bytes> vacatedKeys = RowEncoder.listPartKeys(table, oldRows);
+    vacatedKeys.removeAll(RowEncoder.listPartKeys(table, newRows));
+    RowEncoder.encodeParts(table, newRows)
+        .forEach(
+            (key, value) -> {
+              if (!value.equals(oldEntries.remove(key))) {
+                transaction.put(key, value);
+              }
+            });
+    vacatedKeys.addAll(oldEntries.keySet());
+    vacatedKeys.forEach(transaction::delete);
   }
 
   private void putUniqueEntries(Map<Bytes, Bytes> entries) {
@@ -305,30 +308,23 @@ public final class TableWriter {
       entries.forEach(transaction::putIfAbsent);
       return;
     }
-    checkUnique(entries, _ -> false);
+    checkAbsent(entries.keySet());
     entries.forEach(transaction::put);
   }
 
-  /** Locks the keys of {@code entries}, and fails on a stored one that is not {@code allowed}. */
-  private void checkUnique(Map<Bytes, Bytes> entries, Predicate<KeyValue> allowed) {
-    for (KeyValue stored : lockEntries(entries.keySet())) {
-      if (!allowed.test(stored)) {
-        throw createUniqueViolation(stored.key());
-      }
+  /** Locks {@code keys}, and fails if one is stored. */
+  private void checkAbsent(Collection<Bytes> keys) {
+    List<KeyValue> stored = reader.lockEntries(keys);
+    if (!stored.isEmpty()) {
+      throw createUniqueViolation(stored.getFirst().key());
     }
-  }
-
-  /** Locks {@code keys} exclusively, and returns the entries that exist. */
-  private List<KeyValue> lockEntries(Collection<Bytes> keys) {
-    List<ReadRequest> requests = keys.stream().<ReadRequest>map(ReadRequest.Get::new).toList();
-    return reader.read(requests, true).stream().flatMap(result -> result.rows().stream()).toList();
   }
 
   private Map<Bytes, Bytes> encodeEntries(
       TableDescriptor table, IndexDescriptor index, List<@Nullable Object[]> rows) {
     Map<Bytes, Bytes> entries = new LinkedHashMap<>();
     for (@Nullable Object[] row : rows) {
-      KeyValue entry = encodeEntry(table, index, row);
+      KeyValue entry = RowEncoder.encodeEntry(table, index, row);
       if (entries.put(entry.key(), entry.value()) != null) {
         throw createUniqueViolation(entry.key());
       }
@@ -336,47 +332,46 @@ public final class TableWriter {
     return entries;
   }
 
-  private KeyValue encodeEntry(
-      TableDescriptor table, IndexDescriptor index, @Nullable Object[] row) {
-    Bytes rowKey = IndexKeys.getStorageKey(row);
-    if (index.kind() == IndexDescriptor.Kind.CLUSTERED) {
-      BytesWriter writer = new BytesWriter();
-      RowCodec.writeRow(writer, row, row.length - 1);
-      return checkSize(index, new KeyValue(rowKey, writer.toBytes()));
-    }
-    TableDescriptor parent = catalog.findParent(table);
-    Bytes suffix = StorageKeys.getSuffix(rowKey);
-    Bytes parentSuffix =
-        StorageKeys.truncateSuffix(suffix, parent == null ? 0 : parent.suffixDepth());
-    return checkSize(
-        index, new KeyValue(IndexKeys.encodeEntry(table, index, parentSuffix, row), suffix));
-  }
-
-  /** Moves the children of each row whose suffix changed under the new suffix of their parent. */
+  /**
+   * Moves the children of each row whose suffix changed under the new suffix of their parent, and
+   * adds them to {@code movedRows}.
+   */
   private void moveChildren(
-      TableDescriptor table, List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows) {
-    List<Span> oldSpans = new ArrayList<>();
-    for (int position = 0; position < oldRows.size(); position++) {
-      Bytes oldKey = IndexKeys.getStorageKey(oldRows.get(position));
-      if (!oldKey.equals(IndexKeys.getStorageKey(newRows.get(position)))) {
-        oldSpans.add(IndexKeys.getDescendantSuffixes(oldRows.get(position)));
-      }
-    }
-    if (oldSpans.isEmpty()) {
+      TableDescriptor table,
+      List<@Nullable Object[]> oldRows,
+      List<@Nullable Object[]> newRows,
+      Map<TableDescriptor, List<@Nullable Object[]>> movedRows) {
+    List<@Nullable Object[]> vacated = selectMoved(oldRows, newRows);
+    if (vacated.isEmpty()) {
       return;
     }
+    List<Span> oldSpans = vacated.stream().map(IndexKeys::getDescendantSuffixes).toList();
     for (TableDescriptor child : catalog.listChildren(table)) {
-
-      List<@Nullable Object[]> children = new ArrayList<>();
-      TableCursor cursor = reader.scanSuffixes(createFullScan(child, true), oldSpans);
-      for (var rows = cursor.readNext(1024); rows != null; rows = cursor.readNext(1024)) {
-        rows.forEach(match -> children.add(match.getRow()));
-      }
+      List<@Nullable Object[]> children =
+          reader.scanSuffixes(TableScan.ofWholeRows(child, true), oldSpans).readAllRows();
       List<@Nullable Object[]> moved = children.stream().map(Object[]::clone).toList();
+      fillAddedColumns(child, moved);
       assignStorageKeys(child, moved);
       replaceEntries(child, children, moved);
-      moveChildren(child, children, moved);
+      if (child.shadow() != null && !child.shadow().changesPath()) {
+        replaceShadowRows(child, children, moved);
+      }
+      movedRows.put(child, moved);
+      moveChildren(child, children, moved, movedRows);
     }
+  }
+
+  /** Returns those of {@code rows} whose counterpart in {@code others} has another storage key. */
+  private static List<@Nullable Object[]> selectMoved(
+      List<@Nullable Object[]> rows, List<@Nullable Object[]> others) {
+    List<@Nullable Object[]> moved = new ArrayList<>(0);
+    for (int position = 0; position < rows.size(); position++) {
+      if (!IndexKeys.getStorageKey(rows.get(position))
+          .equals(IndexKeys.getStorageKey(others.get(position)))) {
+        moved.add(rows.get(position));
+      }
+    }
+    return moved;
   }
 
   private static List<@Nullable Object[]> selectChanged(
@@ -389,21 +384,5 @@ public final class TableWriter {
       }
     }
     return changed;
-  }
-
-  private static KeyValue checkSize(IndexDescriptor index, KeyValue entry) {
-    if (entry.key().length() > MAX_KEY_BYTES) {
-      throw new MuroException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "key size %d exceeds the maximum of %d bytes for index \"%s\""
-              .formatted(entry.key().length(), MAX_KEY_BYTES, index.name()));
-    }
-    if (entry.value().length() > MAX_ROW_BYTES) {
-      throw new MuroException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "row size %d exceeds the maximum of %d bytes"
-              .formatted(entry.value().length(), MAX_ROW_BYTES));
-    }
-    return entry;
   }
 }

@@ -21,6 +21,15 @@ final class MemoryTransaction implements KvTransaction {
         .toList();
   }
 
+  /** Returns the action that restores the present contents. */
+  Runnable createSavepoint() {
+    NavigableMap<Bytes, Bytes> saved = new TreeMap<>(values);
+    return () -> {
+      values.clear();
+      values.putAll(saved);
+    };
+  }
+
   @Override
   public void setSchemaVersion(long version) {}
 

@@ -7,9 +7,12 @@ import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.IndexDefinition;
 import dev.muro.catalog.IndexDescriptor;
+import dev.muro.catalog.Rewrites;
+import dev.muro.catalog.Shadow;
+import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDefinition;
 import dev.muro.catalog.TableDescriptor;
-import dev.muro.common.Bytes;
+import dev.muro.common.Span;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.SqlType;
 import java.util.Collections;
@@ -25,7 +28,8 @@ class PendingIndexTest {
   private TableDescriptor table;
   private IndexDescriptor index;
   private TableWriter writer;
-  private Bytes resumeSuffix;
+  private TableBackfill backfill;
+  private Span remainder;
 
   @BeforeEach
   void startBackfill() {
@@ -42,14 +46,17 @@ class PendingIndexTest {
                 List.of()),
             _ -> 0);
     createWriter(catalog).insertRows(catalog.getTable("items"), List.of(firstRow, secondRow));
-    catalog =
-        catalog.createPendingIndex(
+    Catalog target =
+        catalog.createIndex(
             new IndexDefinition(
                 "items_code", "items", List.of(new IndexDefinition.Column("code", false)), true));
+    catalog = Rewrites.begin(catalog, target, EvaluationContext.EMPTY);
+    catalog = Rewrites.setMode(catalog, catalog.version(), Shadow.Mode.FILLED);
     table = catalog.getTable("items");
-    index = table.pendingIndexes().getFirst();
+    index = table.listStoredIndexes().getLast();
     writer = createWriter(catalog);
-    resumeSuffix = writer.fillIndex(table, index, Bytes.EMPTY, 1);
+    backfill = new TableBackfill(catalog, table, TableBackfill.Pass.COPY);
+    remainder = copyOneRow(StorageKeys.ALL_SUFFIXES);
   }
 
   @Test
@@ -62,7 +69,7 @@ class PendingIndexTest {
   @Test
   void changingTheValueOfTheSecondRowLeavesAnEntryForEach() {
     updateSecondRow(2, 6);
-    writer.fillIndex(table, index, resumeSuffix, 1);
+    copyOneRow(remainder);
 
     assertThat(transaction.listEntries(index.getSpan())).hasSize(2);
   }
@@ -76,8 +83,7 @@ class PendingIndexTest {
   void backfillFindsTheDuplicateAfterAnUpdateThatKeepsItsEntry() {
     updateSecondRow(2, 5);
 
-    assertThatThrownBy(() -> writer.fillIndex(table, index, resumeSuffix, 1))
-        .hasMessageContaining("items_code");
+    assertThatThrownBy(() -> copyOneRow(remainder)).hasMessageContaining("items_code");
   }
 
   @Test
@@ -93,6 +99,10 @@ class PendingIndexTest {
         table, List.of(firstRow, secondRow), List.of(firstRow.clone(), secondRow.clone()));
 
     assertThat(transaction.listEntries(index.getSpan())).hasSize(1);
+  }
+
+  private Span copyOneRow(Span suffixes) {
+    return backfill.processBatch(transaction, EvaluationContext.EMPTY, suffixes, 1).remainder();
   }
 
   private void updateSecondRow(long id, long code) {

@@ -33,7 +33,10 @@ final class IndexSeekOperator implements Operator {
       context.checkpoint();
       if (cursor == null) {
         int end = Math.min(ranges.size(), nextRangeIndex + CompiledAccess.MAX_RANGES_PER_SEEK);
-        cursor = context.tableReader().seek(read.getScan(), ranges.subList(nextRangeIndex, end));
+        cursor =
+            context
+                .tableReader()
+                .seek(read.getScan(context.evaluation()), ranges.subList(nextRangeIndex, end));
         nextRangeIndex = end;
       }
       List<TableCursor.Match> matches = cursor.readNext(requestRowCount);

@@ -89,7 +89,9 @@ final class LookupJoinOperator implements Operator {
       }
     }
     probeRowsByRange = new ArrayList<>(ranges.values());
-    return context.tableReader().seek(read.getScan(), new ArrayList<>(ranges.keySet()));
+    return context
+        .tableReader()
+        .seek(read.getScan(context.evaluation()), new ArrayList<>(ranges.keySet()));
   }
 
   private void joinMatch(TableCursor.Match match, RowBatch output) {

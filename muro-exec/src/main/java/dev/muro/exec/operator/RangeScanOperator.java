@@ -26,7 +26,8 @@ final class RangeScanOperator implements Operator {
     while (cursor != null || ranges.hasNext()) {
       context.checkpoint();
       if (cursor == null) {
-        cursor = context.tableReader().scanSuffixes(read.getScan(), ranges.next());
+        cursor =
+            context.tableReader().scanSuffixes(read.getScan(context.evaluation()), ranges.next());
       }
       List<TableCursor.Match> matches = cursor.readNext(REQUEST_ROWS);
       if (matches != null) {

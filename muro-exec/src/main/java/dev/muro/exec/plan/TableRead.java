@@ -2,6 +2,8 @@ package dev.muro.exec.plan;
 
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.types.expr.Expression;
+import dev.muro.types.expr.Expressions;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -12,4 +14,12 @@ import java.util.List;
  * @param forUpdate whether rows are read under exclusive locks
  */
 public record TableRead(
-    TableDescriptor table, Expression filter, List<Integer> outputColumns, boolean forUpdate) {}
+    TableDescriptor table, Expression filter, List<Integer> outputColumns, boolean forUpdate) {
+  /** Returns a new set of the stored columns that the filter or the output needs. */
+  public BitSet listReadColumns() {
+    BitSet columns = Expressions.getReferencedColumns(filter);
+    outputColumns.forEach(columns::set);
+    columns.clear(table.columns().size());
+    return columns;
+  }
+}

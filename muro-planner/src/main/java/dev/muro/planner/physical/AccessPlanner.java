@@ -95,7 +95,7 @@ final class AccessPlanner {
         index.requiredEqualityColumns() > 0
             && !match.keys().isEmpty()
             && parent != null
-            && parent.parentKey() != null;
+            && !parent.isKeyedByPrimaryKey();
     boolean readsRows = index.kind() != IndexDescriptor.Kind.CLUSTERED;
     double seekCount = rangeCount * (readsParent ? 2 : 1) + (readsRows ? rowCount : 0);
     double batchCount =

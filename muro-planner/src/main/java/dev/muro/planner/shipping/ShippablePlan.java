@@ -128,7 +128,7 @@ public final class ShippablePlan {
     // A parent whose primary key is a global index is verified in the seek's own round.
     boolean readsParentFirst =
         parent != null
-            && parent.parentKey() != null
+            && !parent.isKeyedByPrimaryKey()
             && parent.findUniqueIndex(parent.primaryKey()).orElseThrow().kind()
                 != IndexDescriptor.Kind.GLOBAL;
     return readsParentFirst ? roundCount + 1 : roundCount;

@@ -11,6 +11,7 @@ import dev.muro.pgwire.engine.RetryTransactionException;
 import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.pgwire.engine.TransactionOptions;
 import dev.muro.replica.GroupRoute;
+import dev.muro.server.schema.OpenTransactions;
 import dev.muro.server.schema.StoredCatalog;
 import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.txn.api.StaleSchemaException;
@@ -26,6 +27,11 @@ abstract sealed class AbstractTransaction implements EngineTransaction
   /** The catalog of the first statement, with the changes of this transaction. */
   @Nullable StoredCatalog schema;
 
+  /**
+   * Makes rewrites wait for this transaction; null if a fence would only cause an unnoticed replay.
+   */
+  private OpenTransactions.@Nullable Registration registration;
+
   AbstractTransaction(EngineServices services, TransactionOptions options) {
     this.services = services;
     // Each attempt has a write buffer, so a chain of replays must not stay reachable.
@@ -35,10 +41,28 @@ abstract sealed class AbstractTransaction implements EngineTransaction
   /** Returns {@code prepared}, bound to this transaction's catalog. */
   final CompiledStatement pinSchema(PreparedStatement prepared) {
     CompiledStatement statement = (CompiledStatement) prepared;
-    if (schema == null) {
+    if (schema == null && options.singleStatement()) {
       schema = statement.getSchema();
     }
-    return statement.rebind(schema);
+    return statement.rebind(schema == null ? registerTransaction() : schema);
+  }
+
+  /**
+   * Moves this transaction, which has read nothing yet, to the newest catalog, and keeps rewrites
+   * from fencing that.
+   */
+  final StoredCatalog registerTransaction() {
+    if (registration == null) {
+      registration = services.rewrites().getOpenTransactions().register(options.readOnly());
+    }
+    schema = registration.getSchema();
+    return schema;
+  }
+
+  final void unregisterTransaction() {
+    if (registration != null) {
+      registration.close();
+    }
   }
 
   final StatementResult createResult(

@@ -87,7 +87,7 @@ final class CopyLoader implements CopySink {
   @Override
   public void finish() {
     try {
-      writer.insertRows(table, batch);
+      writer.insertCheckedRows(table, batch);
     } catch (MuroException e) {
       throw errorTranslator.apply(e);
     }

@@ -5,6 +5,7 @@ import dev.muro.planner.workload.StatementRegistry;
 import dev.muro.replica.GroupDirectory;
 import dev.muro.server.admin.SystemProcedures;
 import dev.muro.server.schema.CatalogStore;
+import dev.muro.server.schema.RewriteService;
 import dev.muro.server.schema.SchemaChanger;
 import dev.muro.sql.plan.SystemView;
 import dev.muro.table.KeyHints;
@@ -17,6 +18,7 @@ public record EngineServices(
     GroupDirectory directory,
     CatalogStore catalogStore,
     SchemaChanger schemaChanger,
+    RewriteService rewrites,
     QueryEngine queries,
     StatementRegistry statements,
     KeyHints hints,

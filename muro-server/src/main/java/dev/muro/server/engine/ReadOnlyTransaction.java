@@ -38,6 +38,10 @@ final class ReadOnlyTransaction extends AbstractTransaction {
 
   private ResultCursor openCursor(CompiledStatement statement, StatementContext context) {
     StatementPlan plan = statement.getPlan(false, context.getEvaluationContext());
+    if (options.singleStatement() && plan.needsFixedSnapshot()) {
+      statement = statement.rebind(registerTransaction());
+      plan = statement.getPlan(false, context.getEvaluationContext());
+    }
     Runnable cancellationCheck = context.getCancellation()::throwIfCancelled;
     if (plan.getReadSpans().isEmpty()
         || (options.singleStatement() && options.maxStaleness().isZero())) {
@@ -86,6 +90,7 @@ final class ReadOnlyTransaction extends AbstractTransaction {
 
   @Override
   public void rollback() {
+    unregisterTransaction();
     if (snapshot != null) {
       snapshot.close();
     }

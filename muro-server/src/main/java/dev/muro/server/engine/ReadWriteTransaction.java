@@ -1,6 +1,7 @@
 package dev.muro.server.engine;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.RewriteInProgressException;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.pgwire.engine.CopySink;
@@ -9,6 +10,7 @@ import dev.muro.pgwire.engine.RetryTransactionException;
 import dev.muro.pgwire.engine.StatementContext;
 import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.pgwire.engine.TransactionOptions;
+import dev.muro.server.schema.SchemaChanger;
 import dev.muro.server.schema.SchemaTransaction;
 import dev.muro.sql.parser.SourceStatement;
 import dev.muro.sql.plan.BoundStatement;
@@ -79,10 +81,27 @@ final class ReadWriteTransaction extends AbstractTransaction {
     if (change instanceof BoundStatement.Maintenance(String commandTag)) {
       return commandTag;
     }
-    if (change instanceof BoundStatement.CreateIndex create && options.singleStatement()) {
-      services.schemaChanger().createIndexOnline(create, context);
-      return "CREATE INDEX";
+    try {
+      if (options.singleStatement() && SchemaChanger.canRunOnline(change)) {
+        services
+            .schemaChanger()
+            .changeOnline(
+                stored -> (BoundStatement.TableRewrite) statement.bindTo(stored).getAction(),
+                change.getCommandTag(),
+                context);
+      } else {
+        changeOwnSchema(statement, context);
+      }
+    } catch (RewriteInProgressException e) {
+      // The rewrite needs the catalog's lock to go on.
+      rollback();
+      services.rewrites().awaitConflictingJob(e.getRewriteId(), context.getCancellation());
+      throw new RetryTransactionException(String.valueOf(e.getMessage()));
     }
+    return change.getCommandTag();
+  }
+
+  private void changeOwnSchema(CompiledStatement statement, StatementContext context) {
     boolean isFirstStatement = transaction == null;
     KvTransaction current = beginStatement(statement, context);
     SchemaTransaction changes = schemaChanges;
@@ -96,9 +115,8 @@ final class ReadWriteTransaction extends AbstractTransaction {
       schemaChanges = changes;
     }
     BoundStatement.Action action = statement.bindTo(changes.getSchema()).getAction();
-    String commandTag = changes.applyChange((BoundStatement.SchemaChange) action, context);
+    changes.applyChange((BoundStatement.SchemaChange) action, context);
     schema = changes.getSchema();
-    return commandTag;
   }
 
   @Override
@@ -113,6 +131,9 @@ final class ReadWriteTransaction extends AbstractTransaction {
 
   @Override
   public CopySink beginCopy(PreparedStatement prepared, StatementContext context) {
+    if (schema == null) {
+      registerTransaction();
+    }
     CompiledStatement statement = pinSchema(prepared);
     Catalog catalog = statement.getSchema().catalog();
 
@@ -159,21 +180,22 @@ final class ReadWriteTransaction extends AbstractTransaction {
 
   @Override
   public void commit() {
-    if (transaction != null) {
-      try {
-        if (schemaChanges == null) {
-          Futures.await(transaction.commit());
-        } else {
-          schemaChanges.commit();
-        }
-      } catch (MuroException e) {
-        throw translateError(e);
+    try {
+      if (schemaChanges != null) {
+        schemaChanges.commit();
+      } else if (transaction != null) {
+        Futures.await(transaction.commit());
       }
+    } catch (MuroException e) {
+      throw translateError(e);
+    } finally {
+      unregisterTransaction();
     }
   }
 
   @Override
   public void rollback() {
+    unregisterTransaction();
     if (transaction != null) {
       transaction.rollback();
     }

@@ -42,7 +42,7 @@ public final class CatalogStore {
   private final CatalogCache cache;
   private final ClusterTopology topology;
   private final Transport transport;
-  private final Executor executor;
+
   private final SingleFlight versionFetch = new SingleFlight();
 
   /** Creates a store that applies other nodes' announcements on threads of {@code executor}. */
@@ -56,7 +56,7 @@ public final class CatalogStore {
     this.cache = cache;
     this.topology = topology;
     this.transport = transport;
-    this.executor = executor;
+
     transport.register(
         Service.CATALOG,
         (_, _, message) ->
@@ -164,16 +164,9 @@ public final class CatalogStore {
     }
   }
 
-  /** Runs {@code cleanup} on another thread, and only logs its failure. */
-  void startCleanup(Runnable cleanup) {
-    executor.execute(
-        () -> {
-          try {
-            cleanup.run();
-          } catch (MuroException e) {
-            LOG.warn("cannot clean up after a failed schema change: {}", e.getMessage());
-          }
-        });
+  /** Fails with 57P03 unless every group of {@code spans} can commit. */
+  void checkWritable(List<Span> spans) {
+    Futures.await(client.checkWritable(spans, client.begin(KvClient.ANY_SCHEMA_VERSION, null)));
   }
 
   /** Deletes the data of {@code spans}, whose key spaces the committed catalog no longer has. */
@@ -188,7 +181,7 @@ public final class CatalogStore {
     }
   }
 
-  private Transactions.Committed<Optional<Bytes>> readFresh(Bytes key) {
+  Transactions.Committed<Optional<Bytes>> readFresh(Bytes key) {
     try (KvSnapshot snapshot = client.beginAdaptiveSnapshot(KvClient.ANY_SCHEMA_VERSION)) {
       Bytes value =
           Futures.await(snapshot.read(List.of(new ReadRequest.Get(key)))).getFirst().getValue();

@@ -1,30 +1,21 @@
 package dev.muro.server.schema;
 
 import dev.muro.catalog.Catalog;
-import dev.muro.catalog.IndexDefinition;
-import dev.muro.catalog.IndexDescriptor;
-import dev.muro.catalog.TableDefinition;
+import dev.muro.catalog.Rewrites;
+import dev.muro.catalog.Shadow;
+import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
-import dev.muro.common.Bytes;
 import dev.muro.common.Futures;
-import dev.muro.common.MuroException;
 import dev.muro.common.Span;
-import dev.muro.common.SqlState;
 import dev.muro.pgwire.engine.StatementContext;
 import dev.muro.sql.plan.BoundStatement;
-import dev.muro.table.DeferredChecks;
-import dev.muro.table.KeyHints;
-import dev.muro.table.TableWriter;
+import dev.muro.table.TableBackfill;
 import dev.muro.txn.api.KvTransaction;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The schema changes of one transaction, which take effect atomically with its writes.
@@ -62,49 +53,28 @@ public final class SchemaTransaction {
     return current;
   }
 
-  /** Applies {@code change}, which is bound to {@link #getSchema}, and returns its command tag. */
-  public String applyChange(BoundStatement.SchemaChange change, StatementContext context) {
-    Catalog catalog = current.catalog();
-    return switch (change) {
-      case BoundStatement.CreateTable(TableDefinition definition, boolean ifNotExists) -> {
-        if (!(ifNotExists && reportIfExisting(catalog, definition.name(), context))) {
-          setCatalog(catalog.createTable(definition, tableSizes));
-        }
-        yield "CREATE TABLE";
-      }
-      case BoundStatement.CreateIndex(IndexDefinition definition, boolean ifNotExists) -> {
-        // An interrupted online build was reported as not applied.
-        Optional.ofNullable(definition.name())
-            .flatMap(catalog::findPendingIndex)
-            .ifPresent(unfinished -> setCatalog(catalog.dropIndex(unfinished)));
-        if (!(ifNotExists && reportIfExisting(current.catalog(), definition.name(), context))) {
-          setCatalog(current.catalog().createIndex(definition));
-          updateStoredData(catalog.getTable(definition.tableName()), context);
-        }
-        yield "CREATE INDEX";
-      }
-      case BoundStatement.AddConstraints(TableDefinition additions) -> {
-        setCatalog(catalog.addConstraints(additions, tableSizes));
-        updateStoredData(catalog.getTable(additions.name()), context);
-        yield "ALTER TABLE";
-      }
-      case BoundStatement.Truncate truncate -> {
-        setCatalog(catalog.truncateTables(truncate.tableNames(), truncate.cascade()));
-        yield "TRUNCATE TABLE";
-      }
-      case BoundStatement.DropTable drop -> {
-        List<TableDescriptor> tables =
-            resolveNames("table", drop.tableNames(), catalog::findTable, drop.ifExists(), context);
-        setCatalog(catalog.dropTables(tables, drop.cascade()));
-        yield "DROP TABLE";
-      }
-      case BoundStatement.DropIndex drop -> {
-        resolveNames("index", drop.indexNames(), catalog::findIndex, drop.ifExists(), context)
-            .forEach(index -> setCatalog(current.catalog().dropIndex(index)));
-        yield "DROP INDEX";
-      }
-      case BoundStatement.Maintenance maintenance -> maintenance.commandTag();
-    };
+  /** Applies {@code change}, which is bound to {@link #getSchema}. */
+  public void applyChange(BoundStatement.SchemaChange change, StatementContext context) {
+    if (change instanceof BoundStatement.AlterTable(var alteration, var notices)
+        && alteration.needsTwoSteps()) {
+      applyChange(new BoundStatement.AlterTable(alteration.withoutForeignKeys(), notices), context);
+      applyChange(
+          new BoundStatement.AlterTable(alteration.selectForeignKeys(current.catalog()), List.of()),
+          context);
+      return;
+    }
+    Catalog target =
+        new CatalogEditor(
+                current.catalog(),
+                tableSizes,
+                notice -> context.reportNotice(notice.sqlState().getCode(), notice.message()))
+            .applyChange(change);
+    if (change instanceof BoundStatement.TableRewrite) {
+      rewriteTables(target, context);
+    } else {
+      Rewrites.checkNoConflict(current.catalog(), target);
+      setCatalog(target);
+    }
   }
 
   /** Fences the affected tables, commits the transaction, and deletes the dropped data. */
@@ -155,70 +125,36 @@ public final class SchemaTransaction {
     current = current.withCatalog(catalog);
   }
 
-  /** Makes the rows and index entries of {@code oldTable} agree with its current descriptor. */
-  private void updateStoredData(TableDescriptor oldTable, StatementContext context) {
-    TableDescriptor table = current.catalog().getTable(oldTable.name());
-    TableWriter writer =
-        new TableWriter(
-            current.catalog(),
-            transaction,
-            KeyHints.NONE,
-            context.getEvaluationContext(),
-            DeferredChecks.NONE);
-    Runnable cancellationCheck = context.getCancellation()::throwIfCancelled;
-    if (table.id() != oldTable.id()) {
-      writer.copyRows(oldTable, table, cancellationCheck);
-    } else {
-      for (IndexDescriptor index :
-          table.indexes().subList(oldTable.indexes().size(), table.indexes().size())) {
-        Bytes suffix = Bytes.EMPTY;
-        while (suffix != null) {
-          cancellationCheck.run();
-          suffix = writer.fillIndex(table, index, suffix, FILL_BATCH_ROWS);
-        }
-      }
-    }
-    if (table.foreignKeys().size() > oldTable.foreignKeys().size()
-        || table.checks().size() > oldTable.checks().size()) {
-      writer.validateRows(table, cancellationCheck);
-    }
-  }
-
   /**
-   * Returns whether a relation is called {@code name}, and sends the notice of IF NOT EXISTS if so.
+   * Runs the phases of a rewrite that touch data. No other transaction sees the states between
+   * them.
    */
-  static boolean reportIfExisting(
-      Catalog catalog, @Nullable String name, StatementContext context) {
-    boolean exists = name != null && catalog.containsName(name);
-    if (exists) {
-      context.reportNotice(
-          SqlState.DUPLICATE_TABLE.getCode(), "relation \"" + name + "\" already exists, skipping");
-    }
-    return exists;
+  private void rewriteTables(Catalog target, StatementContext context) {
+    setCatalog(Rewrites.begin(current.catalog(), target, context.getEvaluationContext()));
+    long rewriteId = current.catalog().version();
+    setCatalog(Rewrites.setMode(current.catalog(), rewriteId, Shadow.Mode.FILLED));
+    runPass(rewriteId, TableBackfill.Pass.COPY, context);
+    setCatalog(
+        Rewrites.setMode(
+            Rewrites.switchForms(current.catalog(), rewriteId),
+            rewriteId,
+            Shadow.Mode.DELETE_ONLY));
+    runPass(rewriteId, TableBackfill.Pass.TRIM, context);
+    setCatalog(Rewrites.finish(current.catalog(), rewriteId));
   }
 
-  private <T> List<T> resolveNames(
-      String kind,
-      List<String> names,
-      Function<String, Optional<T>> finder,
-      boolean ifExists,
-      StatementContext context) {
-    List<T> found = new ArrayList<>();
-    for (String name : names) {
-      Optional<T> match = finder.apply(name);
-      String message = kind + " \"" + name + "\" does not exist";
-      if (match.isPresent()) {
-        found.add(match.get());
-      } else if (current.catalog().containsName(name)) {
-        throw new MuroException(
-            SqlState.WRONG_OBJECT_TYPE, "relation \"" + name + "\" is not of the kind " + kind);
-      } else if (ifExists) {
-        context.reportNotice(SqlState.SUCCESSFUL_COMPLETION.getCode(), message + ", skipping");
-      } else {
-        throw new MuroException(
-            kind.equals("table") ? SqlState.UNDEFINED_TABLE : SqlState.UNDEFINED_OBJECT, message);
+  private void runPass(long rewriteId, TableBackfill.Pass pass, StatementContext context) {
+    for (TableDescriptor table : Rewrites.listTables(current.catalog(), rewriteId)) {
+      TableBackfill backfill = new TableBackfill(current.catalog(), table, pass);
+      Span suffixes = backfill.findSourceKeySpace().isPresent() ? StorageKeys.ALL_SUFFIXES : null;
+      while (suffixes != null) {
+        context.getCancellation().throwIfCancelled();
+        suffixes =
+            backfill
+                .processBatch(
+                    transaction, context.getEvaluationContext(), suffixes, FILL_BATCH_ROWS)
+                .remainder();
       }
     }
-    return found;
   }
 }

@@ -1,12 +1,16 @@
 package dev.muro.server.schema;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.RewriteJob;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
 import dev.muro.common.BytesWriter;
 import dev.muro.common.Codec;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A catalog as the system group and each node's cache store it.
@@ -14,9 +18,13 @@ import dev.muro.common.SqlState;
  * @param minimumTimestamp at least the commit timestamp of the newest index backfill, and in a
  *     cache also of this version. A snapshot below it could find an index incomplete or a truncated
  *     table empty too early
+ * @param rewrites the running jobs and the most recently finished ones, least recently changed
+ *     first
  */
-public record StoredCatalog(Catalog catalog, long minimumTimestamp) {
-  static final StoredCatalog EMPTY = new StoredCatalog(Catalog.EMPTY, 0);
+public record StoredCatalog(Catalog catalog, long minimumTimestamp, List<RewriteJob> rewrites) {
+  static final StoredCatalog EMPTY = new StoredCatalog(Catalog.EMPTY, 0, List.of());
+
+  private static final int MAX_FINISHED_REWRITES = 32;
 
   private static final int FORMAT_VERSION = 1;
   private static final Codec<StoredCatalog> CODEC = Codec.of(StoredCatalog.class);
@@ -39,10 +47,24 @@ public record StoredCatalog(Catalog catalog, long minimumTimestamp) {
   }
 
   StoredCatalog raiseMinimumTimestamp(long timestamp) {
-    return new StoredCatalog(catalog, Math.max(minimumTimestamp, timestamp));
+    return new StoredCatalog(catalog, Math.max(minimumTimestamp, timestamp), rewrites);
   }
 
   StoredCatalog withCatalog(Catalog newCatalog) {
-    return new StoredCatalog(newCatalog, minimumTimestamp);
+    return new StoredCatalog(newCatalog, minimumTimestamp, rewrites);
+  }
+
+  @Nullable RewriteJob findRewrite(long rewriteId) {
+    return rewrites.stream().filter(job -> job.id() == rewriteId).findFirst().orElse(null);
+  }
+
+  /** Adds {@code job}, or replaces its earlier state. */
+  StoredCatalog withRewrite(RewriteJob job) {
+    List<RewriteJob> jobs = new ArrayList<>(rewrites);
+    jobs.removeIf(other -> other.id() == job.id());
+    jobs.add(job);
+    List<RewriteJob> finished = jobs.stream().filter(RewriteJob::isFinished).toList();
+    jobs.removeAll(finished.subList(0, Math.max(0, finished.size() - MAX_FINISHED_REWRITES)));
+    return new StoredCatalog(catalog, minimumTimestamp, List.copyOf(jobs));
   }
 }

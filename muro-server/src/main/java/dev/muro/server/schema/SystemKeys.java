@@ -15,4 +15,9 @@ public final class SystemKeys {
   static final Bytes CATALOG_VERSION = StorageKeys.createKey(1, Bytes.ofUtf8("version"));
 
   private SystemKeys() {}
+
+  /** Returns the key of the progress of a rewrite's pass. */
+  static Bytes createCheckpointKey(long rewriteId) {
+    return StorageKeys.createKey(1, Bytes.ofUtf8("checkpoint " + rewriteId));
+  }
 }

@@ -10,6 +10,7 @@ import dev.muro.allocator.FragmentView;
 import dev.muro.allocator.moves.AllocatorStore;
 import dev.muro.allocator.moves.MoveRecord;
 import dev.muro.allocator.policy.AllocatorPolicy;
+import dev.muro.catalog.RewriteJob;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Futures;
 import dev.muro.server.schema.CatalogCache;
@@ -24,7 +25,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Defines {@code muro.fragments}, {@code muro.moves} and the views of the allocator's policy. */
+/** Defines the views of fragments, moves, rewrites and the allocator's policy. */
 final class LayoutViews {
   private LayoutViews() {}
 
@@ -83,6 +84,16 @@ final class LayoutViews {
             .addColumn("operations_per_second", FLOAT8, AllocatorPolicy.Peak::operationsPerSecond)
             .addColumn("starts_at", TIMESTAMPTZ, peak -> toInstant(peak.startNanos()))
             .addColumn("ends_at", TIMESTAMPTZ, peak -> toInstant(peak.endNanos())));
+  }
+
+  static ViewDefinition<RewriteJob> defineRewrites(CatalogCache cache) {
+    return new ViewDefinition<>("rewrites", () -> cache.getCurrent().rewrites())
+        .addColumn("rewrite_id", INT8, RewriteJob::id)
+        .addColumn("table_name", TEXT, RewriteJob::tableName)
+        .addColumn("phase", TEXT, job -> job.phase().name().toLowerCase(Locale.ROOT))
+        .addColumn("reason", TEXT, RewriteJob::reason)
+        .addColumn("bytes_copied", INT8, RewriteJob::copiedBytes)
+        .addColumn("failure", TEXT, job -> job.failure() == null ? null : job.failure().message());
   }
 
   private static @Nullable Instant toInstant(long epochNanos) {

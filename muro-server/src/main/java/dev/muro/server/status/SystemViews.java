@@ -26,6 +26,7 @@ public final class SystemViews implements SystemViewSource {
         List.of(
             LayoutViews.defineFragments(fragments, catalog),
             LayoutViews.defineMoves(moves),
+            LayoutViews.defineRewrites(catalog),
             nodeViews.defineNodes(),
             nodeViews.defineLinks(),
             statements.defineStatements()));

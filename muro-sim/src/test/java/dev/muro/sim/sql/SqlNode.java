@@ -67,9 +67,11 @@ final class SqlNode {
             transport,
             new MemoryStore(environment.disk()),
             cache,
-            () -> NodeResources.DEFAULT);
+            () -> NodeResources.DEFAULT,
+            executor,
+            BACKFILL_BATCH_ROWS);
     GroupDirectory groups = data.replicas().getDirectory();
-    CatalogStore store = new CatalogStore(data.client(), cache, topology, transport, executor);
+    CatalogStore store = data.catalogStore();
     StatisticsCache statistics =
         new StatisticsCache(cache, data.replicas().getAdmin(), data.client());
     HintDirectory hints = new HintDirectory(data.client(), executor, HINT_BYTES);
@@ -90,19 +92,21 @@ final class SqlNode {
     // Stops the platform threads of distributed queries. No statement here is distributed.
     queries.close();
     SchemaChanger changer =
-        new SchemaChanger(data.client(), store, statistics::getWholeMebibytes, BACKFILL_BATCH_ROWS);
+        new SchemaChanger(store, data.rewrites(), statistics::getWholeMebibytes);
     services =
         new EngineServices(
             data.client(),
             groups,
             store,
             changer,
+            data.rewrites(),
             queries,
             new StatementRegistry(),
             hints,
             new SystemProcedures(topology, groups, data.allocatorControl(), store),
             List.of());
     scheduleRefresh(store::refreshCache);
+    scheduleRefresh(data.rewrites()::resumeRewrites);
     scheduleRefresh(statistics::refreshStatistics);
   }
 

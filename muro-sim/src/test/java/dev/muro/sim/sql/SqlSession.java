@@ -82,7 +82,7 @@ final class SqlSession implements StatementContext {
       return new Result(catalog, rows);
     } catch (MuroException e) {
       // Only a schema change commits during its statement.
-      if (!statements.getFirst().matches("(CREATE|DROP) .*")) {
+      if (!statements.getFirst().matches("(CREATE|ALTER|DROP) .*")) {
         assertThat(e.getSqlState())
             .as("error before the commit: %s", e)
             .isNotEqualTo(SqlState.STATEMENT_COMPLETION_UNKNOWN);

@@ -1,6 +1,7 @@
 package dev.muro.sql.ast;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One parsed SQL statement. Instances are immutable, so sessions may share them. */
@@ -77,8 +78,11 @@ public sealed interface Statement {
   record DropTable(List<QualifiedName> names, boolean ifExists, boolean cascade)
       implements SchemaStatement {}
 
-  /** ALTER TABLE with one or more ADD CONSTRAINT clauses. */
-  record AddConstraints(QualifiedName table, List<TableConstraint> constraints)
+  /** ALTER TABLE. */
+  record AlterTable(QualifiedName table, List<TableAction> actions) implements SchemaStatement {}
+
+  /** {@code ALTER TABLE ... SET (name = value, ...)}. */
+  record SetTableParameters(QualifiedName table, Map<String, String> parameters)
       implements SchemaStatement {}
 
   /** TRUNCATE. */

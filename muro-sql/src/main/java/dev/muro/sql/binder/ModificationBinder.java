@@ -214,7 +214,7 @@ final class ModificationBinder {
     return List.copyOf(indexes);
   }
 
-  private static int resolveColumn(TableDescriptor table, String name) {
+  static int resolveColumn(TableDescriptor table, String name) {
     for (int i = 0; i < table.columns().size(); i++) {
       ColumnDescriptor column = table.columns().get(i);
       if (column.name().equals(name) && !column.hidden()) {

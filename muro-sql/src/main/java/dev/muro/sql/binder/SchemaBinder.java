@@ -6,11 +6,11 @@ import dev.muro.catalog.IndexDefinition;
 import dev.muro.catalog.TableDefinition;
 import dev.muro.catalog.TableDefinition.ForeignKeyDefinition;
 import dev.muro.catalog.TableDefinition.KeyDefinition;
-import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.ColumnSpecification;
+import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.ast.TableConstraint;
@@ -48,8 +48,13 @@ final class SchemaBinder {
           new BoundStatement.CreateTable(bindTable(create), create.ifNotExists());
       case Statement.CreateIndex create ->
           new BoundStatement.CreateIndex(bindIndex(create), create.ifNotExists());
-      case Statement.AddConstraints alter ->
-          new BoundStatement.AddConstraints(bindAdditions(alter));
+      case Statement.AlterTable alter ->
+          new AlterTableBinder(this, context.getRelations().resolveTable(alter.table()))
+              .bindActions(alter.actions());
+      case Statement.SetTableParameters set ->
+          new BoundStatement.SetLayout(
+              new LayoutBinder(context.getRelations().resolveTable(set.table()), set.parameters())
+                  .bindChange());
       case Statement.Truncate truncate ->
           new BoundStatement.Truncate(getNames(truncate.names()), truncate.cascade());
       case Statement.Maintenance maintenance -> {
@@ -89,19 +94,41 @@ final class SchemaBinder {
     return bindConstraints(table, columns, primaryKey, create.constraints());
   }
 
-  private TableDefinition bindAdditions(Statement.AddConstraints alter) {
-    TableDescriptor table = context.getRelations().resolveTable(alter.table());
-    List<ColumnDescriptor> columns =
-        table.columns().stream().filter(column -> !column.hidden()).toList();
-    columns.forEach(column -> columnNames.add(column.name()));
-    table.foreignKeys().forEach(key -> constraintNames.add(key.name()));
-    table.checks().forEach(check -> constraintNames.add(check.name()));
-    collectConstraintNames(alter.constraints());
-    KeyDefinition primaryKey = bindPrimaryKey(table.name(), alter.constraints());
-    if (primaryKey != null && !table.columns().getLast().hidden()) {
-      throw createSecondPrimaryKeyError(table.name());
+  /**
+   * Binds {@code constraints} that are added to a table with {@code columns} and constraints of
+   * {@code usedNames}.
+   */
+  TableDefinition bindAdditions(
+      String table,
+      List<ColumnDescriptor> columns,
+      Set<String> usedNames,
+      List<TableConstraint> constraints) {
+    columnNames.addAll(listVisibleNames(columns));
+    constraintNames.addAll(usedNames);
+    collectConstraintNames(constraints);
+    KeyDefinition primaryKey = bindPrimaryKey(table, constraints);
+    List<ColumnDescriptor> keyedColumns = new ArrayList<>(columns);
+    if (primaryKey != null) {
+      primaryKey
+          .columns()
+          .forEach(index -> keyedColumns.set(index, columns.get(index).withNotNull(true)));
     }
-    return bindConstraints(table.name(), columns, primaryKey, alter.constraints());
+    return bindConstraints(table, keyedColumns, primaryKey, constraints);
+  }
+
+  /**
+   * Returns a name for each of {@code columns}; that of a hidden one is empty, which no identifier
+   * is.
+   */
+  static List<String> listVisibleNames(List<ColumnDescriptor> columns) {
+    return columns.stream().map(column -> column.hidden() ? "" : column.name()).toList();
+  }
+
+  static void checkColumnCount(int columnCount) {
+    if (columnCount > MAX_COLUMN_COUNT) {
+      throw new MuroException(
+          SqlState.TOO_MANY_COLUMNS, "tables can have at most " + MAX_COLUMN_COUNT + " columns");
+    }
   }
 
   private TableDefinition bindConstraints(
@@ -145,10 +172,7 @@ final class SchemaBinder {
   }
 
   private void collectNames(Statement.CreateTable create) {
-    if (create.columns().size() > MAX_COLUMN_COUNT) {
-      throw new MuroException(
-          SqlState.TOO_MANY_COLUMNS, "tables can have at most " + MAX_COLUMN_COUNT + " columns");
-    }
+    checkColumnCount(create.columns().size());
     for (ColumnSpecification column : create.columns()) {
       if (columnNames.contains(column.name())) {
         throw SqlErrors.createDuplicateColumn(column.name());
@@ -182,30 +206,35 @@ final class SchemaBinder {
     return primaryKey;
   }
 
-  private static MuroException createSecondPrimaryKeyError(String table) {
+  static MuroException createSecondPrimaryKeyError(String table) {
     return new MuroException(
         SqlState.INVALID_TABLE_DEFINITION,
         "multiple primary keys for table \"" + table + "\" are not allowed");
   }
 
-  private ColumnDescriptor bindColumn(ColumnSpecification column, boolean isPrimaryKey) {
+  ColumnDescriptor bindColumn(ColumnSpecification column, boolean isPrimaryKey) {
     SqlType type = SqlType.resolveName(column.type().name(), column.type().modifiers());
-    Expression defaultValue = null;
-    if (column.defaultValue() != null) {
-      List<NamedValue> columns =
-          columnNames.stream()
-              .map(name -> new NamedValue(name, context.createColumn(type)))
-              .toList();
-      Expression value =
-          new ExpressionBinder(context, Scope.EMPTY.createChild(columns), "DEFAULT expressions")
-              .bindWithoutSubquery(column.defaultValue());
-      if (!BindContext.collectColumns(List.of(value)).isEmpty()) {
-        throw SqlErrors.createUnsupported("column reference in a DEFAULT expression");
-      }
-      defaultValue = context.getBuilder().coerceForAssignment(value, type, column.name());
-    }
     return new ColumnDescriptor(
-        column.name(), type, column.notNull() || isPrimaryKey, defaultValue, false);
+        column.name(),
+        type,
+        column.notNull() || isPrimaryKey,
+        bindDefault(column.defaultValue(), type, column.name()),
+        false);
+  }
+
+  @Nullable Expression bindDefault(@Nullable Expr defaultValue, SqlType type, String columnName) {
+    if (defaultValue == null) {
+      return null;
+    }
+    List<NamedValue> columns =
+        columnNames.stream().map(name -> new NamedValue(name, context.createColumn(type))).toList();
+    Expression value =
+        new ExpressionBinder(context, Scope.EMPTY.createChild(columns), "DEFAULT expressions")
+            .bindWithoutSubquery(defaultValue);
+    if (!BindContext.collectColumns(List.of(value)).isEmpty()) {
+      throw SqlErrors.createUnsupported("column reference in a DEFAULT expression");
+    }
+    return context.getBuilder().coerceForAssignment(value, type, columnName);
   }
 
   private CheckConstraint bindCheck(

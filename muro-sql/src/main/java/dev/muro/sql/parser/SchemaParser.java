@@ -65,23 +65,10 @@ final class SchemaParser {
     if (tokens.isAt("if", "exists")) {
       throw SqlErrors.createUnsupported("ALTER TABLE IF EXISTS");
     }
-    return new Statement.AddConstraints(parseTableName(), tokens.parseList(this::parseAddition));
+    return new AlterTableParser(tokens, expressions, this).parseAlteration(parseTableName());
   }
 
-  private TableConstraint parseAddition() {
-    if (!tokens.accept("add") || !isAtTableConstraint()) {
-      throw SqlErrors.createUnsupported("ALTER TABLE other than ADD CONSTRAINT");
-    }
-    String name = parseConstraintName();
-    tokens.rejectUnsupported("exclude");
-    tokens.rejectUnsupported("unique", "using");
-    tokens.rejectUnsupported("primary", "key", "using");
-    TableConstraint constraint = parseConstraint(name, null);
-    tokens.rejectUnsupported("not", "valid");
-    return constraint;
-  }
-
-  private boolean isAtTableConstraint() {
+  boolean isAtTableConstraint() {
     return Stream.of("constraint", "primary", "unique", "check", "foreign")
         .anyMatch(tokens.peek()::is);
   }
@@ -128,13 +115,13 @@ final class SchemaParser {
   }
 
   /** Parses a column definition and appends its constraints to {@code constraints}. */
-  private ColumnSpecification parseColumn(List<TableConstraint> constraints) {
+  ColumnSpecification parseColumn(List<TableConstraint> constraints) {
     String name = tokens.parseIdentifier();
     TypeName type = TypeParser.parseType(tokens);
     boolean notNull = false;
     boolean nullable = false;
     Expr defaultValue = null;
-    while (!tokens.isAt(",") && !tokens.isAt(")")) {
+    while (!tokens.isAt(",") && !tokens.isAt(")") && !tokens.isAtStatementEnd()) {
       String constraintName = parseConstraintName();
       tokens.rejectUnsupported("generated");
       tokens.rejectUnsupported("collate");
@@ -155,12 +142,12 @@ final class SchemaParser {
     return new ColumnSpecification(name, type, notNull, defaultValue);
   }
 
-  private @Nullable String parseConstraintName() {
+  @Nullable String parseConstraintName() {
     return tokens.accept("constraint") ? tokens.parseIdentifier() : null;
   }
 
   /** Parses a constraint on {@code column}, or a table constraint if {@code column} is null. */
-  private TableConstraint parseConstraint(@Nullable String name, @Nullable String column) {
+  TableConstraint parseConstraint(@Nullable String name, @Nullable String column) {
     TableConstraint constraint;
     if (tokens.accept("primary", "key")) {
       constraint = new TableConstraint.PrimaryKey(name, parseConstraintColumns(column));

@@ -1,8 +1,11 @@
 package dev.muro.sql.plan;
 
 import dev.muro.catalog.IndexDefinition;
+import dev.muro.catalog.LayoutChange;
+import dev.muro.catalog.TableAlteration;
 import dev.muro.catalog.TableDefinition;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.SqlState;
 import dev.muro.sql.ast.CopyOptions;
 import dev.muro.types.SqlType;
 import dev.muro.types.expr.Expression;
@@ -26,7 +29,19 @@ public record BoundStatement(
   public sealed interface Action {}
 
   /** A schema change. The binder checks names and types; existence is checked at execution. */
-  public sealed interface SchemaChange extends Action {}
+  public sealed interface SchemaChange extends Action {
+    default String getCommandTag() {
+      return switch (this) {
+        case CreateTable _ -> "CREATE TABLE";
+        case CreateIndex _ -> "CREATE INDEX";
+        case AlterTable _, SetLayout _ -> "ALTER TABLE";
+        case Truncate _ -> "TRUNCATE TABLE";
+        case DropTable _ -> "DROP TABLE";
+        case DropIndex _ -> "DROP INDEX";
+        case Maintenance maintenance -> maintenance.commandTag();
+      };
+    }
+  }
 
   /**
    * A query.
@@ -97,8 +112,18 @@ public record BoundStatement(
   public record DropTable(List<String> tableNames, boolean ifExists, boolean cascade)
       implements SchemaChange {}
 
-  /** ALTER TABLE. {@code additions} has the table's columns, and only the new constraints. */
-  public record AddConstraints(TableDefinition additions) implements SchemaChange {}
+  /** A schema change that may have to check or copy the rows of existing tables. */
+  public sealed interface TableRewrite extends SchemaChange {}
+
+  /** A message for the client, such as that of IF EXISTS. */
+  public record Notice(SqlState sqlState, String message) {}
+
+  /** ALTER TABLE. */
+  public record AlterTable(TableAlteration alteration, List<Notice> notices)
+      implements TableRewrite {}
+
+  /** ALTER TABLE with the parameters of a layout. */
+  public record SetLayout(LayoutChange change) implements TableRewrite {}
 
   /** TRUNCATE. */
   public record Truncate(List<String> tableNames, boolean cascade) implements SchemaChange {}
@@ -110,8 +135,8 @@ public record BoundStatement(
 
   /** CREATE INDEX. */
   public record CreateIndex(IndexDefinition definition, boolean ifNotExists)
-      implements SchemaChange {}
+      implements TableRewrite {}
 
   /** DROP INDEX. */
-  public record DropIndex(List<String> indexNames, boolean ifExists) implements SchemaChange {}
+  public record DropIndex(List<String> indexNames, boolean ifExists) implements TableRewrite {}
 }

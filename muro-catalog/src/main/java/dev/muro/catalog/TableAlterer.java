@@ -1,0 +1,181 @@
+package dev.muro.catalog;
+
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiPredicate;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes the catalog after ALTER TABLE or a new clustering path. A rewrite then adapts the data.
+ */
+final class TableAlterer {
+  private Catalog catalog;
+
+  TableAlterer(Catalog catalog) {
+    this.catalog = catalog;
+  }
+
+  /** Drops first, then changes the columns, then adds constraints, as PostgreSQL does. */
+  Catalog alterTable(TableAlteration alteration, ToDoubleFunction<TableDescriptor> tableSize) {
+    TableDefinition result = alteration.result();
+    TableDescriptor original = catalog.getIdleTable(alteration.tableName());
+    if (!result.name().equals(original.name())) {
+      catalog.checkNameIsFree(result.name());
+    }
+    TableDescriptor table =
+        dropConstraints(
+            original.withColumns(result.name(), result.columns()),
+            original,
+            alteration.droppedConstraints());
+    catalog = catalog.putTable(table);
+    dropDependentKeys(table, alteration.cascade());
+    if (!hasValidPath(table)) {
+      setPath(catalog.getTable(table.id()), null, List.of());
+    }
+    table = catalog.getTable(result.name());
+    if (table.layout().isSliced() && isDropped(table, original, table.layout().sliceColumn())) {
+      catalog =
+          catalog.applyFragmentation(
+              table, LayoutChange.Fragment.of(table).withSlices(TableLayout.UNSLICED, List.of()));
+      table = catalog.getTable(result.name());
+    }
+    if (result.primaryKey() != null) {
+      catalog =
+          catalog.replaceTable(
+              table.id(),
+              new TableFactory(catalog).addPrimaryKey(table, result.primaryKey(), tableSize));
+    }
+    return catalog.putTable(
+        new TableFactory(catalog).addConstraints(catalog.getTable(result.name()), result));
+  }
+
+  Catalog reclusterTable(LayoutChange.Recluster change) {
+    TableDescriptor table = catalog.getIdleTable(change.tableName());
+    ForeignKey parentKey =
+        change.parentKeyName() == null ? null : findParentKey(table, change.parentKeyName());
+    if (parentKey != null && !change.leadingColumns().isEmpty()) {
+      throw LayoutFactory.createInvalidLayoutError(table, "a derived path has no leading columns");
+    }
+    for (int column : change.leadingColumns()) {
+      if (column < 0
+          || column >= table.columns().size()
+          || !table.columns().get(column).notNull()) {
+        throw LayoutFactory.createInvalidLayoutError(
+            table, "the columns of a clustering path must be NOT NULL");
+      }
+    }
+    List<Integer> keyColumns =
+        TableFactory.concatDistinct(
+            parentKey == null ? change.leadingColumns() : parentKey.columns(), table.primaryKey());
+    if (!Objects.equals(parentKey, table.parentKey())
+        || !keyColumns.equals(table.getClusteredIndex().columns())) {
+      setPath(table, parentKey, change.leadingColumns());
+    }
+    return catalog;
+  }
+
+  private ForeignKey findParentKey(TableDescriptor table, String name) {
+    ForeignKey key =
+        table.foreignKeys().stream()
+            .filter(candidate -> candidate.name().equals(name))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    LayoutFactory.createInvalidLayoutError(
+                        table, "there is no foreign key \"" + name + "\""));
+    if (!new TableFactory(catalog).canDerivePath(table.columns(), key)) {
+      throw LayoutFactory.createInvalidLayoutError(
+          table, "foreign key \"" + name + "\" must be NOT NULL and reference a primary key");
+    }
+    for (TableDescriptor ancestor = catalog.getTable(key.referencedTableId());
+        ancestor != null;
+        ancestor = catalog.findParent(ancestor)) {
+      if (ancestor.id() == table.id()) {
+        throw LayoutFactory.createInvalidLayoutError(
+            table, "foreign key \"" + name + "\" references the table or one of its descendants");
+      }
+    }
+    return key;
+  }
+
+  /** Gives {@code table} and all its descendants new suffixes and key spaces. */
+  private void setPath(
+      TableDescriptor table, @Nullable ForeignKey parentKey, List<Integer> leadingColumns) {
+    List<String> childNames =
+        catalog.listChildren(table).stream().map(TableDescriptor::name).toList();
+    catalog =
+        catalog.replaceTable(
+            table.id(), new TableFactory(catalog).reclusterTable(table, parentKey, leadingColumns));
+    for (String name : childNames) {
+      TableDescriptor child = catalog.getTable(name);
+      setPath(child, child.parentKey(), List.of());
+    }
+  }
+
+  private static boolean hasValidPath(TableDescriptor table) {
+    return (table.parentKey() == null || table.foreignKeys().contains(table.parentKey()))
+        && table.getClusteredIndex().columns().stream()
+            .allMatch(column -> table.columns().get(column).notNull());
+  }
+
+  private static boolean isDropped(TableDescriptor table, TableDescriptor original, int column) {
+    return table.columns().get(column).hidden() && !original.columns().get(column).hidden();
+  }
+
+  /** Removes the constraints in {@code names}, and all that use a dropped column. */
+  private static TableDescriptor dropConstraints(
+      TableDescriptor table, TableDescriptor original, List<String> names) {
+    BiPredicate<String, List<Integer>> isKept =
+        (name, columns) ->
+            !names.contains(name)
+                && columns.stream().noneMatch(column -> isDropped(table, original, column));
+    if (!isKept.test(
+        table.findUniqueIndex(table.primaryKey()).orElseThrow().name(), table.primaryKey())) {
+      throw new MuroException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "dropping the primary key of table \"" + table.name() + "\" is not supported");
+    }
+    return table
+        .withIndexes(
+            table.indexes().stream()
+                .filter(
+                    index ->
+                        index.kind() == IndexDescriptor.Kind.CLUSTERED
+                            || isKept.test(index.constraint() ? index.name() : "", index.columns()))
+                .toList())
+        .withConstraints(
+            table.foreignKeys().stream()
+                .filter(key -> isKept.test(key.name(), key.columns()))
+                .toList(),
+            table.checks().stream()
+                .filter(check -> isKept.test(check.name(), check.listColumns()))
+                .toList());
+  }
+
+  /**
+   * Drops the foreign keys whose unique index {@code target} has lost. No parent key is among them.
+   */
+  private void dropDependentKeys(TableDescriptor target, boolean cascade) {
+    for (TableDescriptor source : List.copyOf(catalog.tables().values())) {
+      List<ForeignKey> kept =
+          source.foreignKeys().stream()
+              .filter(
+                  key ->
+                      key.referencedTableId() != target.id()
+                          || target.findUniqueIndex(key.referencedColumns()).isPresent())
+              .toList();
+      if (kept.size() < source.foreignKeys().size()) {
+        if (!cascade) {
+          throw new MuroException(
+              SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+              "cannot drop a unique key of table %s because a foreign key of table %s depends on it"
+                  .formatted(target.name(), source.name()));
+        }
+        catalog = catalog.putTable(source.withConstraints(kept, source.checks()));
+      }
+    }
+  }
+}

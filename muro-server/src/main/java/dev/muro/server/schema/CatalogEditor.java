@@ -1,0 +1,95 @@
+package dev.muro.server.schema;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.IndexDefinition;
+import dev.muro.catalog.IndexDescriptor;
+import dev.muro.catalog.LayoutChange;
+import dev.muro.catalog.TableDefinition;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.sql.plan.BoundStatement;
+import dev.muro.sql.plan.BoundStatement.Notice;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Computes the catalog that a schema statement leads to. It touches no data. */
+record CatalogEditor(
+    Catalog catalog, ToDoubleFunction<TableDescriptor> tableSizes, Consumer<Notice> notices) {
+
+  Catalog applyChange(BoundStatement.SchemaChange change) {
+    return switch (change) {
+      case BoundStatement.CreateTable(TableDefinition definition, boolean ifNotExists) ->
+          ifNotExists && reportIfExisting(definition.name())
+              ? catalog
+              : catalog.createTable(definition, tableSizes);
+      case BoundStatement.CreateIndex(IndexDefinition definition, boolean ifNotExists) -> {
+        // An index that is being built may still fail, and so does not count as existing.
+        catalog.getIdleTable(definition.tableName());
+        yield ifNotExists && reportIfExisting(definition.name())
+            ? catalog
+            : catalog.createIndex(definition);
+      }
+      case BoundStatement.AlterTable alter -> {
+        alter.notices().forEach(notices);
+        yield catalog.alterTable(alter.alteration(), tableSizes);
+      }
+      case BoundStatement.SetLayout(LayoutChange layoutChange) ->
+          catalog.applyLayoutChange(layoutChange);
+      case BoundStatement.Truncate truncate ->
+          catalog.truncateTables(truncate.tableNames(), truncate.cascade());
+      case BoundStatement.DropTable drop ->
+          catalog.dropTables(
+              resolveNames("table", drop.tableNames(), catalog::findTable, drop.ifExists()),
+              drop.cascade());
+      case BoundStatement.DropIndex drop -> {
+        Catalog result = catalog;
+        for (IndexDescriptor index :
+            resolveNames("index", drop.indexNames(), catalog::findIndex, drop.ifExists())) {
+          result = result.dropIndex(index);
+        }
+        yield result;
+      }
+      case BoundStatement.Maintenance _ -> catalog;
+    };
+  }
+
+  /**
+   * Returns whether a relation is called {@code name}, and sends the notice of IF NOT EXISTS if so.
+   */
+  private boolean reportIfExisting(@Nullable String name) {
+    boolean exists = name != null && catalog.containsName(name);
+    if (exists) {
+      notices.accept(
+          new Notice(
+              SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists, skipping"));
+    }
+    return exists;
+  }
+
+  private <T> List<T> resolveNames(
+      String kind, List<String> names, Function<String, Optional<T>> finder, boolean ifExists) {
+    List<T> found = new ArrayList<>();
+    for (String name : names) {
+      Optional<T> match = finder.apply(name);
+      String message = kind + " \"" + name + "\" does not exist";
+      if (match.isPresent()) {
+        found.add(match.get());
+      } else if (catalog.containsName(name)) {
+        throw new MuroException(
+            SqlState.WRONG_OBJECT_TYPE, "relation \"" + name + "\" is not of the kind " + kind);
+      } else if (ifExists) {
+        notices.accept(new Notice(SqlState.SUCCESSFUL_COMPLETION, message + ", skipping"));
+      } else {
+        throw new MuroException(
+            kind.equals("table") ? SqlState.UNDEFINED_TABLE : SqlState.UNDEFINED_OBJECT, message);
+      }
+    }
+    return found;
+  }
+}

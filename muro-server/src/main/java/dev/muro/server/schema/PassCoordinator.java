@@ -1,0 +1,187 @@
+package dev.muro.server.schema;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.RewriteJob;
+import dev.muro.catalog.Rewrites;
+import dev.muro.catalog.StorageKeys;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.Bytes;
+import dev.muro.common.Codec;
+import dev.muro.common.Futures;
+import dev.muro.common.NodeId;
+import dev.muro.replica.Layout;
+import dev.muro.server.schema.RewriteProtocol.Chunk;
+import dev.muro.server.schema.RewriteProtocol.PassProgress;
+import dev.muro.server.schema.RewriteProtocol.RunPass;
+import dev.muro.table.TableBackfill;
+import dev.muro.txn.api.KvClient;
+import dev.muro.txn.api.KvTransaction;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one pass of a rewrite over all rows. In each round, every node that leads unprocessed rows
+ * works on one chunk of them. A checkpoint in the system group lets another node resume the pass.
+ */
+final class PassCoordinator {
+  /** A worker answers after about a second, unless it waits for a lock. */
+  private static final Duration WORK_TIMEOUT = Duration.ofSeconds(4);
+
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(300);
+  private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(3);
+
+  /** The outcome of a pass. One that was cancelled or failed is incomplete. */
+  record Result(long writtenBytes, long timestamp, RewriteJob.@Nullable Failure failure) {
+    static final Result EMPTY = new Result(0, 0, null);
+  }
+
+  private record Checkpoint(
+      long phaseVersion, List<Chunk> chunks, long writtenBytes, long timestamp) {
+    static final Codec<Checkpoint> CODEC = Codec.of(Checkpoint.class);
+  }
+
+  private final RewriteContext context;
+  private final RewriteJob job;
+  private final TableBackfill.Pass pass;
+  private final Bytes checkpointKey;
+
+  /** By table: the key space at whose leaders its rows are processed. */
+  private final Map<Integer, Integer> sourceKeySpaces = new LinkedHashMap<>();
+
+  private List<Chunk> chunks = new ArrayList<>();
+  private long writtenBytes;
+  private long timestamp;
+  private RewriteJob.@Nullable Failure failure;
+
+  PassCoordinator(
+      RewriteContext context, Catalog catalog, RewriteJob job, TableBackfill.Pass pass) {
+    this.context = context;
+    this.job = job;
+    this.pass = pass;
+    this.checkpointKey = SystemKeys.createCheckpointKey(job.id());
+    for (TableDescriptor table : Rewrites.listTables(catalog, job.id())) {
+      new TableBackfill(catalog, table, pass)
+          .findSourceKeySpace()
+          .ifPresent(source -> sourceKeySpaces.put(table.id(), source));
+    }
+    sourceKeySpaces
+        .keySet()
+        .forEach(tableId -> chunks.add(new Chunk(tableId, StorageKeys.ALL_SUFFIXES)));
+  }
+
+  /** Blocks. */
+  Result runPass() {
+    if (chunks.isEmpty()) {
+      return Result.EMPTY;
+    }
+    boolean hasCheckpoint = loadCheckpoint();
+    long checkpointNanos = context.getNowNanos();
+    while (!chunks.isEmpty() && failure == null && !isObsolete()) {
+      if (context.getNowNanos() - checkpointNanos > CHECKPOINT_INTERVAL.toNanos()) {
+        Bytes checkpoint =
+            Checkpoint.CODEC.encode(
+                new Checkpoint(job.phaseVersion(), chunks, writtenBytes, timestamp));
+        writeSystemKey(transaction -> transaction.put(checkpointKey, checkpoint));
+        hasCheckpoint = true;
+        checkpointNanos = context.getNowNanos();
+      }
+      runRound();
+    }
+    if (hasCheckpoint) {
+      writeSystemKey(transaction -> transaction.delete(checkpointKey));
+    }
+    if (failure != null && pass == TableBackfill.Pass.TRIM) {
+      // Without the shadow, readers would no longer skip the rows that are left.
+      throw failure.toException();
+    }
+    return new Result(writtenBytes, timestamp, failure);
+  }
+
+  private void runRound() {
+    Layout layout = context.directory().getLayout();
+    Map<NodeId, Chunk> assigned = new LinkedHashMap<>();
+    List<Chunk> remaining = new ArrayList<>();
+    for (Chunk chunk : chunks) {
+      int source = requireNonNull(sourceKeySpaces.get(chunk.tableId()));
+      for (Layout.Segment segment :
+          layout.partitionSpan(StorageKeys.createSpan(source, chunk.suffixes()))) {
+        Chunk piece = new Chunk(chunk.tableId(), StorageKeys.getSuffixes(segment.span()));
+        if (assigned.putIfAbsent(segment.route().leader(), piece) != null) {
+          remaining.add(piece);
+        }
+      }
+    }
+    Map<Chunk, CompletableFuture<Optional<PassProgress>>> calls = new LinkedHashMap<>();
+    assigned.forEach(
+        (node, chunk) ->
+            calls.put(
+                chunk,
+                context.callNode(
+                    node,
+                    new RunPass(job.id(), job.phaseVersion(), pass, chunk),
+                    PassProgress.class,
+                    WORK_TIMEOUT)));
+    boolean hasAdvanced = calls.isEmpty();
+    for (Map.Entry<Chunk, CompletableFuture<Optional<PassProgress>>> call : calls.entrySet()) {
+      Chunk chunk = call.getKey();
+      PassProgress progress =
+          Futures.await(call.getValue()).orElse(new PassProgress(chunk.suffixes(), 0, 0, null));
+      writtenBytes += progress.writtenBytes();
+      timestamp = Math.max(timestamp, progress.timestamp());
+      failure = failure == null ? progress.failure() : failure;
+      hasAdvanced |= !chunk.suffixes().equals(progress.remainder());
+      if (progress.remainder() != null) {
+        remaining.addFirst(new Chunk(chunk.tableId(), progress.remainder()));
+      }
+    }
+    chunks = remaining;
+    if (!hasAdvanced && failure == null) {
+      context.sleepFor(RETRY_INTERVAL);
+      // Fails with 57P03 if the lack of progress is a lost majority, and not a lock wait.
+      context
+          .store()
+          .checkWritable(sourceKeySpaces.values().stream().map(StorageKeys::createSpan).toList());
+    }
+  }
+
+  /** Returns whether the job has left this phase, or needs no more copies because it is undone. */
+  private boolean isObsolete() {
+    RewriteJob current = context.store().getCache().getCurrent().findRewrite(job.id());
+    return current == null
+        || current.phaseVersion() != job.phaseVersion()
+        || (pass == TableBackfill.Pass.COPY && current.failure() != null);
+  }
+
+  private boolean loadCheckpoint() {
+    Optional<Checkpoint> stored =
+        context.store().readFresh(checkpointKey).value().map(Checkpoint.CODEC::decode);
+    stored
+        .filter(checkpoint -> checkpoint.phaseVersion() == job.phaseVersion())
+        .ifPresent(
+            checkpoint -> {
+              chunks = checkpoint.chunks();
+              writtenBytes = checkpoint.writtenBytes();
+              timestamp = checkpoint.timestamp();
+            });
+    return stored.isPresent();
+  }
+
+  private void writeSystemKey(Consumer<KvTransaction> write) {
+    Transactions.runWithRetries(
+        context.client(),
+        KvClient.ANY_SCHEMA_VERSION,
+        transaction -> {
+          write.accept(transaction);
+          return true;
+        });
+  }
+}

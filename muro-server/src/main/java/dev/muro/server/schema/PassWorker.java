@@ -1,0 +1,146 @@
+package dev.muro.server.schema;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.RewriteJob;
+import dev.muro.common.Bytes;
+import dev.muro.common.MuroException;
+import dev.muro.common.Span;
+import dev.muro.common.SqlState;
+import dev.muro.server.schema.RewriteProtocol.PassProgress;
+import dev.muro.server.schema.RewriteProtocol.RunPass;
+import dev.muro.table.TableBackfill;
+import dev.muro.txn.api.KvSnapshot;
+import dev.muro.txn.api.StaleSchemaException;
+import dev.muro.types.EvaluationContext;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the batches of a pass at the node that leads their rows, and paces them. */
+final class PassWorker {
+  private static final Logger LOG = LoggerFactory.getLogger(PassWorker.class);
+  private static final Duration WORK_DURATION = Duration.ofSeconds(1);
+
+  /** Each follower receives what a node writes, so this is about half of the slowest link. */
+  private static final long MAX_BYTES_PER_SECOND = 6 << 20;
+
+  /** A worker pauses for a batch's duration divided by this, which lets queued tellers finish. */
+  private static final int PAUSE_DIVISOR = 4;
+
+  private final RewriteContext context;
+  private final Executor executor;
+  private final int maxBatchRows;
+
+  /** A coordinator repeats a request that waits for a lock, and then joins its first execution. */
+  private final Map<RunPass, CompletableFuture<RewriteProtocol.Response>> runningRequests =
+      new ConcurrentHashMap<>();
+
+  /** Halved after a conflict, so that a batch can commit between the tellers of busy rows. */
+  private volatile int batchRows;
+
+  PassWorker(RewriteContext context, Executor executor, int maxBatchRows) {
+    this.context = context;
+    this.executor = executor;
+    this.maxBatchRows = maxBatchRows;
+    this.batchRows = maxBatchRows;
+  }
+
+  CompletableFuture<RewriteProtocol.Response> handleRequest(RunPass request) {
+    return runningRequests
+        .computeIfAbsent(
+            request, _ -> CompletableFuture.supplyAsync(() -> runBatches(request), executor))
+        .whenComplete((_, _) -> runningRequests.remove(request));
+  }
+
+  private PassProgress runBatches(RunPass request) {
+    PassProgress progress = new PassProgress(request.chunk().suffixes(), 0, 0, null);
+    long deadlineNanos = context.getNowNanos() + WORK_DURATION.toNanos();
+    while (progress.remainder() != null && context.getNowNanos() < deadlineNanos) {
+      try {
+        context.store().awaitVersion(request.phaseVersion());
+        StoredCatalog stored = context.store().getCache().getCurrent();
+        RewriteJob job = stored.findRewrite(request.rewriteId());
+        if (job == null || job.phaseVersion() != request.phaseVersion()) {
+          break;
+        }
+        Catalog catalog = stored.catalog();
+        progress =
+            runBatch(
+                new TableBackfill(
+                    catalog, catalog.getTable(request.chunk().tableId()), request.pass()),
+                progress);
+      } catch (StaleSchemaException e) {
+        context.store().awaitVersion(e.getMinimumVersion());
+      } catch (MuroException e) {
+        if (!isTransient(e)) {
+          return new PassProgress(
+              progress.remainder(),
+              progress.writtenBytes(),
+              progress.timestamp(),
+              RewriteJob.Failure.of(e));
+        }
+        LOG.debug("a batch of rewrite {} failed: {}", request.rewriteId(), e.getMessage());
+        if (e.getSqlState() != SqlState.SERIALIZATION_FAILURE) {
+          break;
+        }
+      }
+    }
+    return progress;
+  }
+
+  private PassProgress runBatch(TableBackfill backfill, PassProgress before) {
+    long startNanos = context.getNowNanos();
+    Span suffixes = requireNonNull(before.remainder());
+    long version = backfill.catalog().version();
+    Bytes end;
+    // A locked scan locks all of its span, however few rows it returns.
+    try (KvSnapshot snapshot = context.client().beginAdaptiveSnapshot(version)) {
+      end = backfill.findBatchEnd(snapshot, suffixes, batchRows);
+    }
+    int[] attemptCount = {0};
+    Transactions.Committed<TableBackfill.Batch> committed =
+        Transactions.runWithRetries(
+            context.client(),
+            version,
+            transaction -> {
+              batchRows =
+                  attemptCount[0]++ == 0
+                      ? Math.min(maxBatchRows, batchRows + batchRows / 4 + 1)
+                      : Math.max(1, batchRows / 2);
+              return backfill.processBatch(
+                  transaction,
+                  EvaluationContext.EMPTY,
+                  new Span(suffixes.start(), end),
+                  batchRows + 1);
+            });
+    TableBackfill.Batch batch = committed.value();
+    Bytes next = batch.remainder() == null ? end : batch.remainder().start();
+    boolean isLast = next.compareTo(suffixes.end()) >= 0;
+    if (!isLast) {
+      long elapsedNanos = context.getNowNanos() - startNanos;
+      long linkNanos =
+          Duration.ofSeconds(batch.writtenBytes()).dividedBy(MAX_BYTES_PER_SECOND).toNanos();
+      context.sleepFor(
+          Duration.ofNanos(Math.max(elapsedNanos / PAUSE_DIVISOR, linkNanos - elapsedNanos)));
+    }
+    return new PassProgress(
+        isLast ? null : new Span(next, suffixes.end()),
+        before.writtenBytes() + batch.writtenBytes(),
+        Math.max(before.timestamp(), committed.timestamp()),
+        null);
+  }
+
+  /**
+   * Conflicts, unknown outcomes, outages and exhausted resources pass; errors in the data do not.
+   */
+  private static boolean isTransient(MuroException error) {
+    return Stream.of("40", "53", "57").anyMatch(error.getSqlState().getCode()::startsWith);
+  }
+}

@@ -1,0 +1,51 @@
+package dev.muro.server.schema;
+
+import dev.muro.catalog.RewriteJob;
+import dev.muro.common.Span;
+import dev.muro.table.TableBackfill;
+import org.jspecify.annotations.Nullable;
+
+/** The messages between the node that drives a rewrite and the others. */
+final class RewriteProtocol {
+  private RewriteProtocol() {}
+
+  sealed interface Request {}
+
+  sealed interface Response {}
+
+  /**
+   * The receiver fetches {@code endVersion}, and counts its transactions from {@code startVersion}
+   * up to it.
+   */
+  record CountTransactions(long startVersion, long endVersion) implements Request {}
+
+  record TransactionCounts(OpenTransactions.Counts counts) implements Response {}
+
+  /**
+   * Runs the pass of the phase that began at {@code phaseVersion} on {@code chunk}, for about a
+   * second.
+   */
+  record RunPass(long rewriteId, long phaseVersion, TableBackfill.Pass pass, Chunk chunk)
+      implements Request {}
+
+  /**
+   * The work that was committed.
+   *
+   * @param remainder the suffixes that are left, or null
+   * @param timestamp the highest commit timestamp
+   * @param failure why the pass can never succeed, or null
+   */
+  record PassProgress(
+      @Nullable Span remainder,
+      long writtenBytes,
+      long timestamp,
+      RewriteJob.@Nullable Failure failure)
+      implements Response {}
+
+  record ProbeDriver(long rewriteId) implements Request {}
+
+  record DriverState(boolean isRunning) implements Response {}
+
+  /** Some rows of a table. */
+  record Chunk(int tableId, Span suffixes) {}
+}

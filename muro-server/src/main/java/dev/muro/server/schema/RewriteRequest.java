@@ -1,0 +1,6 @@
+package dev.muro.server.schema;
+
+/**
+ * The components of the same names of a {@link dev.muro.catalog.RewriteJob} that is to be started.
+ */
+record RewriteRequest(String tableName, String reason, boolean isAutomatic) {}

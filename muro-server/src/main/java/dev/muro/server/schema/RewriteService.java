@@ -1,0 +1,301 @@
+package dev.muro.server.schema;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.LayoutChange;
+import dev.muro.catalog.LayoutRewriter;
+import dev.muro.catalog.RewriteJob;
+import dev.muro.catalog.Rewrites;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.Codec;
+import dev.muro.common.Environment;
+import dev.muro.common.Futures;
+import dev.muro.common.MuroException;
+import dev.muro.common.NodeId;
+import dev.muro.common.SqlState;
+import dev.muro.net.Rpc;
+import dev.muro.net.Service;
+import dev.muro.net.Transport;
+import dev.muro.pgwire.engine.Cancellation;
+import dev.muro.replica.host.ReplicaManager;
+import dev.muro.server.schema.CatalogStore.Change;
+import dev.muro.server.schema.RewriteProtocol.CountTransactions;
+import dev.muro.server.schema.RewriteProtocol.DriverState;
+import dev.muro.server.schema.RewriteProtocol.ProbeDriver;
+import dev.muro.server.schema.RewriteProtocol.RunPass;
+import dev.muro.txn.api.KvClient;
+import dev.muro.types.EvaluationContext;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Starts, resumes, cancels and awaits the online rewrites, and serves those that other nodes drive.
+ * Thread-safe.
+ */
+public final class RewriteService implements LayoutRewriter {
+  /** The rows that a backfill transaction locks against writers, for about one commit. */
+  public static final int DEFAULT_BATCH_ROWS = 4096;
+
+  private static final Logger LOG = LoggerFactory.getLogger(RewriteService.class);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+  private static final int POLLS_PER_REFRESH = 50;
+
+  private final RewriteContext context;
+  private final CatalogStore store;
+  private final Executor executor;
+  private final PassWorker worker;
+  private final OpenTransactions openTransactions;
+  private final Map<Long, RewriteDriver> drivers = new ConcurrentHashMap<>();
+
+  /** Starts to answer other nodes. Drivers and batches block threads of {@code executor}. */
+  public RewriteService(
+      Environment environment,
+      Transport transport,
+      KvClient client,
+      CatalogStore store,
+      ReplicaManager replicas,
+      Executor executor,
+      int batchRows) {
+    Rpc<RewriteProtocol.Request, RewriteProtocol.Response> rpc =
+        new Rpc<>(
+            environment,
+            transport,
+            Service.REWRITE,
+            Codec.of(RewriteProtocol.Request.class),
+            Codec.of(RewriteProtocol.Response.class));
+    this.context =
+        new RewriteContext(
+            environment,
+            transport,
+            client.withoutSampling(),
+            store,
+            replicas.getDirectory(),
+            replicas.getAdmin(),
+            rpc);
+    this.store = store;
+    this.executor = executor;
+    this.worker = new PassWorker(context, executor, batchRows);
+    this.openTransactions = new OpenTransactions(store.getCache());
+    rpc.serve((_, request) -> handleRequest(request));
+  }
+
+  public OpenTransactions getOpenTransactions() {
+    return openTransactions;
+  }
+
+  @Override
+  public CompletableFuture<Long> startRewrite(LayoutChange change, String reason) {
+    return runBlocking(
+        () ->
+            startJob(
+                    stored -> stored.catalog().applyLayoutChange(change),
+                    EvaluationContext.EMPTY,
+                    reason,
+                    true)
+                .orElseThrow(
+                    () ->
+                        new MuroException(
+                            SqlState.INVALID_PARAMETER_VALUE,
+                            "table \"" + change.tableName() + "\" already has this layout")));
+  }
+
+  @Override
+  public List<RewriteJob> listRewrites() {
+    return store.getCache().getCurrent().rewrites();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> cancelRewrite(long rewriteId) {
+    return runBlocking(() -> cancelJob(rewriteId, "the rewrite was cancelled"));
+  }
+
+  /** Drives the jobs whose coordinator has stopped, if this node leads the system group. Blocks. */
+  public void resumeRewrites() {
+    NodeId self = context.environment().nodeId();
+    boolean leadsSystemGroup =
+        context.directory().getLayout().locateKey(SystemKeys.CATALOG).leader().equals(self);
+    for (RewriteJob job : listRewrites()) {
+      if (!job.isFinished() && leadsSystemGroup && !isDrivenAt(job.coordinator(), job.id())) {
+        startDriver(job.id());
+      }
+    }
+  }
+
+  /**
+   * Starts the job that leads to the catalog which {@code change} computes under the catalog's
+   * lock. Blocks.
+   *
+   * @return its identifier, or empty if no table changes
+   */
+  Optional<Long> startJob(
+      Function<StoredCatalog, Catalog> change,
+      EvaluationContext evaluation,
+      String reason,
+      boolean isAutomatic) {
+    AtomicReference<Optional<Long>> rewriteId = new AtomicReference<>(Optional.empty());
+    store.changeCatalog(
+        stored -> {
+          Catalog target = change.apply(stored);
+          List<TableDescriptor> changed = Rewrites.listChangedTables(stored.catalog(), target);
+          if (changed.isEmpty()) {
+            rewriteId.set(Optional.empty());
+            return new Change(stored, List.of());
+          }
+          RewriteRequest request =
+              new RewriteRequest(changed.getFirst().name(), reason, isAutomatic);
+          StoredCatalog result =
+              RewriteSteps.beginJob(
+                  stored, target, evaluation, request, context.environment().nodeId());
+          long id = result.catalog().version();
+          // A job that a lost majority would stall from its start is refused instead.
+          store.checkWritable(Rewrites.listUsedSpans(result.catalog(), id));
+          rewriteId.set(Optional.of(id));
+          return new Change(result, List.of());
+        });
+    Optional<Long> started = requireNonNull(rewriteId.get());
+    started.ifPresent(this::startDriver);
+    return started;
+  }
+
+  /**
+   * Blocks until the job, which this node has started, has finished, and throws its failure. If
+   * {@code cancellation} is triggered, the job is undone unless that is too late.
+   */
+  void awaitOwnJob(long rewriteId, Cancellation cancellation) {
+    boolean isCancelled = false;
+    try {
+      for (RewriteDriver driver = drivers.get(rewriteId);
+          driver != null;
+          driver = drivers.get(rewriteId)) {
+        MuroException obstacle = driver.getObstacle();
+        if (obstacle != null) {
+          throw obstacle;
+        }
+        if (cancellation.isCancelled() && !isCancelled) {
+          isCancelled = true;
+          if (cancelJob(rewriteId, "canceling statement due to user request")) {
+            break;
+          }
+        }
+        context.sleepFor(POLL_INTERVAL);
+      }
+    } catch (MuroException e) {
+      throw new MuroException(
+          SqlState.STATEMENT_COMPLETION_UNKNOWN,
+          "rewrite %d continues in the background once it can: %s"
+              .formatted(rewriteId, e.getMessage()),
+          e);
+    }
+    RewriteJob job = store.getCache().getCurrent().findRewrite(rewriteId);
+    if (job != null && job.failure() != null) {
+      throw job.failure().toException();
+    }
+    if (job == null || !job.isFinished()) {
+      throw new MuroException(
+          SqlState.STATEMENT_COMPLETION_UNKNOWN,
+          "the outcome of rewrite " + rewriteId + " is unknown; see muro.rewrites");
+    }
+  }
+
+  /**
+   * Blocks until a job that is in the way of a client's schema change has ended. An automatic one
+   * is cancelled.
+   */
+  public void awaitConflictingJob(long rewriteId, Cancellation cancellation) {
+    for (int poll = 0; ; poll++) {
+      if (poll % POLLS_PER_REFRESH == 0) {
+        store.refreshCache();
+      }
+      RewriteJob job = store.getCache().getCurrent().findRewrite(rewriteId);
+      if (job == null || job.isFinished()) {
+        return;
+      }
+      if (poll == 0 && job.isAutomatic()) {
+        cancelJob(rewriteId, "a schema change needed its table");
+      }
+      cancellation.throwIfCancelled();
+      context.sleepFor(POLL_INTERVAL);
+    }
+  }
+
+  private boolean cancelJob(long rewriteId, String message) {
+    RewriteJob.Failure failure =
+        RewriteJob.Failure.of(new MuroException(SqlState.QUERY_CANCELED, message));
+    RewriteJob result =
+        store
+            .changeCatalog(
+                stored -> {
+                  RewriteJob job = stored.findRewrite(rewriteId);
+                  return new Change(
+                      job == null
+                              || job.failure() != null
+                              || !RewriteSteps.isReversible(stored.catalog(), job)
+                          ? stored
+                          : stored
+                              .withCatalog(stored.catalog().incrementVersion())
+                              .withRewrite(job.withFailure(failure)),
+                      List.of());
+                })
+            .result()
+            .findRewrite(rewriteId);
+    return result != null && result.failure() != null;
+  }
+
+  private void startDriver(long rewriteId) {
+    RewriteDriver driver = new RewriteDriver(context, rewriteId);
+    if (drivers.putIfAbsent(rewriteId, driver) == null) {
+      LOG.info("{} drives rewrite {}", context.environment().nodeId(), rewriteId);
+      executor.execute(
+          () -> {
+            try {
+              driver.runJob();
+            } finally {
+              drivers.remove(rewriteId);
+            }
+          });
+    }
+  }
+
+  private boolean isDrivenAt(NodeId node, long rewriteId) {
+    return Futures.await(
+            context.callNode(node, new ProbeDriver(rewriteId), DriverState.class, PROBE_TIMEOUT))
+        .map(DriverState::isRunning)
+        .orElse(false);
+  }
+
+  private CompletableFuture<RewriteProtocol.Response> handleRequest(
+      RewriteProtocol.Request request) {
+    return switch (request) {
+      case RunPass pass -> worker.handleRequest(pass);
+      case ProbeDriver(long rewriteId) -> {
+        // A driver that is cut off from a group must not keep another node from trying.
+        RewriteDriver driver = drivers.get(rewriteId);
+        yield CompletableFuture.completedFuture(
+            new DriverState(driver != null && driver.getObstacle() == null));
+      }
+      case CountTransactions(long startVersion, long endVersion) ->
+          runBlocking(
+              () -> {
+                store.awaitVersion(endVersion);
+                return new RewriteProtocol.TransactionCounts(
+                    openTransactions.countTransactions(startVersion, endVersion));
+              });
+    };
+  }
+
+  private <T> CompletableFuture<T> runBlocking(Supplier<T> task) {
+    return CompletableFuture.supplyAsync(task, executor);
+  }
+}

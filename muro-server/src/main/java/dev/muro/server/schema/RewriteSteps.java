@@ -1,0 +1,110 @@
+package dev.muro.server.schema;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.RewriteJob;
+import dev.muro.catalog.RewriteJob.Phase;
+import dev.muro.catalog.Rewrites;
+import dev.muro.catalog.Shadow;
+import dev.muro.common.NodeId;
+import dev.muro.types.EvaluationContext;
+
+/** The transitions of a {@link RewriteJob}, as functions of the stored catalog. */
+final class RewriteSteps {
+  private RewriteSteps() {}
+
+  /** Adds the job that turns the catalog of {@code stored} into {@code target}. */
+  static StoredCatalog beginJob(
+      StoredCatalog stored,
+      Catalog target,
+      EvaluationContext evaluation,
+      RewriteRequest request,
+      NodeId coordinator) {
+    Catalog catalog = Rewrites.begin(stored.catalog(), target, evaluation);
+    long id = catalog.version();
+    Phase phase =
+        Rewrites.listShadowSpans(catalog, id).isEmpty() ? Phase.BACKFILLING : Phase.PLACING;
+    RewriteJob job =
+        new RewriteJob(
+            id,
+            request.tableName(),
+            request.reason(),
+            request.isAutomatic(),
+            coordinator,
+            phase,
+            id,
+            null,
+            0);
+    return enterPhase(stored, catalog, job, phase);
+  }
+
+  /** Returns whether a cancellation of {@code job} can still undo it. */
+  static boolean isReversible(Catalog catalog, RewriteJob job) {
+    if (job.phase() != Phase.SWITCHED) {
+      return job.phase().compareTo(Phase.SWITCHED) < 0;
+    }
+    // A dropped foreign key may have lost the index that enforced it.
+    return Rewrites.listTables(catalog, job.id()).stream()
+        .allMatch(
+            table ->
+                requireNonNull(table.shadow()).table().foreignKeys().size()
+                    <= table.foreignKeys().size());
+  }
+
+  /**
+   * Ends the phase of {@code job}, whose work is done and whose version no transaction precedes.
+   */
+  static StoredCatalog finishPhase(StoredCatalog stored, RewriteJob job) {
+    Catalog catalog = stored.catalog();
+    boolean isUndone = job.failure() != null;
+    Phase next =
+        switch (job.phase()) {
+          case PLACING -> isUndone ? Phase.FINISHED : Phase.DELETE_ONLY;
+          case DELETE_ONLY -> isUndone ? Phase.CLEARING : Phase.BACKFILLING;
+          case BACKFILLING ->
+              isUndone
+                  ? choosePhaseAfterWrites(catalog, job)
+                  : hasUnfilledColumns(catalog, job) ? Phase.BACKFILLED : Phase.SWITCHED;
+          case BACKFILLED -> isUndone ? choosePhaseAfterWrites(catalog, job) : Phase.SWITCHED;
+          case SWITCHED -> isUndone ? Phase.BACKFILLED : choosePhaseAfterWrites(catalog, job);
+          case RETIRED -> Phase.CLEARING;
+          case CLEARING, FINISHED -> Phase.FINISHED;
+        };
+    boolean switches = next == Phase.SWITCHED || (job.phase() == Phase.SWITCHED && isUndone);
+    return enterPhase(
+        stored, switches ? Rewrites.switchForms(catalog, job.id()) : catalog, job, next);
+  }
+
+  /** A shadow that differs only in its constraints or names has no data to remove. */
+  private static Phase choosePhaseAfterWrites(Catalog catalog, RewriteJob job) {
+    boolean hasOwnData =
+        !Rewrites.listShadowSpans(catalog, job.id()).isEmpty()
+            || Rewrites.listTables(catalog, job.id()).stream()
+                .anyMatch(
+                    table ->
+                        !table.layout().equals(requireNonNull(table.shadow()).table().layout()));
+    return hasOwnData ? Phase.RETIRED : Phase.FINISHED;
+  }
+
+  private static boolean hasUnfilledColumns(Catalog catalog, RewriteJob job) {
+    return Rewrites.listTables(catalog, job.id()).stream()
+        .anyMatch(table -> !table.listUnfilledColumns().isEmpty());
+  }
+
+  private static StoredCatalog enterPhase(
+      StoredCatalog stored, Catalog catalog, RewriteJob job, Phase phase) {
+    Catalog result =
+        switch (phase) {
+          case PLACING, CLEARING -> Rewrites.setMode(catalog, job.id(), Shadow.Mode.UNMAINTAINED);
+          case DELETE_ONLY, RETIRED -> Rewrites.setMode(catalog, job.id(), Shadow.Mode.DELETE_ONLY);
+          case BACKFILLING -> Rewrites.setMode(catalog, job.id(), Shadow.Mode.FILLED);
+          case BACKFILLED, SWITCHED -> Rewrites.setMode(catalog, job.id(), Shadow.Mode.WRITTEN);
+          case FINISHED -> Rewrites.finish(catalog, job.id());
+        };
+    long version = stored.catalog().version() + 1;
+    return stored
+        .withCatalog(new Catalog(version, result.nextKeySpaceId(), result.tables()))
+        .withRewrite(job.withPhase(phase, version));
+  }
+}

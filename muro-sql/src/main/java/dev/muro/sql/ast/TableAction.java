@@ -1,0 +1,33 @@
+package dev.muro.sql.ast;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One clause of ALTER TABLE. */
+public sealed interface TableAction {
+  /** ADD COLUMN, with the constraints that are written on the column. */
+  record AddColumn(
+      ColumnSpecification column, List<TableConstraint> constraints, boolean ifNotExists)
+      implements TableAction {}
+
+  /** DROP COLUMN. */
+  record DropColumn(String name, boolean ifExists, boolean cascade) implements TableAction {}
+
+  /** RENAME COLUMN. */
+  record RenameColumn(String name, String newName) implements TableAction {}
+
+  /** RENAME TO. */
+  record RenameTable(String newName) implements TableAction {}
+
+  /** SET DEFAULT, or DROP DEFAULT if {@code value} is null. */
+  record SetDefault(String column, @Nullable Expr value) implements TableAction {}
+
+  /** SET NOT NULL or DROP NOT NULL. */
+  record SetNotNull(String column, boolean notNull) implements TableAction {}
+
+  /** ADD CONSTRAINT. */
+  record AddConstraint(TableConstraint constraint) implements TableAction {}
+
+  /** DROP CONSTRAINT. */
+  record DropConstraint(String name, boolean ifExists, boolean cascade) implements TableAction {}
+}

@@ -1,0 +1,136 @@
+package dev.muro.table;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.ForeignKey;
+import dev.muro.catalog.Rewrites;
+import dev.muro.catalog.Shadow;
+import dev.muro.catalog.StorageKeys;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.Bytes;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Computes the storage keys that rows have in the shadows of one rewrite. */
+final class ShadowPaths {
+  private final Catalog catalog;
+  private final Catalog switched;
+  private final TableReader reader;
+
+  /**
+   * Creates a resolver that reads ancestors through {@code reader}, in the forms that readers use.
+   */
+  ShadowPaths(Catalog catalog, long rewriteId, TableReader reader) {
+    this.catalog = catalog;
+    this.switched = Rewrites.switchForms(catalog, rewriteId);
+    this.reader = reader;
+  }
+
+  /** Returns the catalog in which the shadows are the tables. */
+  Catalog getSwitchedCatalog() {
+    return switched;
+  }
+
+  /**
+   * Returns copies of {@code rows}, which belong to {@code table}, with their keys in its shadow. A
+   * row whose parent there is missing is omitted: a constraint fails, or the shadow is retired.
+   */
+  List<@Nullable Object[]> toShadowRows(TableDescriptor table, List<@Nullable Object[]> rows) {
+    Shadow shadow = requireNonNull(table.shadow());
+    List<@Nullable Bytes> suffixes = computeSuffixes(table, rows);
+    List<@Nullable Object[]> shadowRows = new ArrayList<>(rows.size());
+    for (int position = 0; position < rows.size(); position++) {
+      Bytes suffix = suffixes.get(position);
+      if (suffix != null) {
+        @Nullable Object[] row = rows.get(position).clone();
+        row[row.length - 1] = StorageKeys.createKey(shadow.table().id(), suffix);
+        shadowRows.add(row);
+      }
+    }
+    return shadowRows;
+  }
+
+  /**
+   * Returns the suffix of each of {@code rows} in the switched catalog, or null without a parent.
+   */
+  List<@Nullable Bytes> computeSuffixes(TableDescriptor table, List<@Nullable Object[]> rows) {
+    List<@Nullable Bytes> suffixes = new ArrayList<>(rows.size());
+    if (!hasOtherPath(table)) {
+      rows.forEach(row -> suffixes.add(IndexKeys.getSuffix(row)));
+      return suffixes;
+    }
+    TableDescriptor form = getSwitchedForm(table);
+    Map<Bytes, Bytes> parentSuffixes = findParentSuffixes(form, rows);
+    for (@Nullable Object[] row : rows) {
+      ForeignKey key = form.parentKey();
+      Bytes prefix =
+          key == null
+              ? Bytes.EMPTY
+              : parentSuffixes.get(ConstraintChecker.encodeKey(row, key.columns()));
+      suffixes.add(
+          prefix == null
+              ? null
+              : StorageKeys.getSuffix(
+                  IndexKeys.encodeEntry(form, form.getClusteredIndex(), prefix, row)));
+    }
+    return suffixes;
+  }
+
+  /** Returns the form that {@code table} has in the switched catalog. */
+  TableDescriptor getSwitchedForm(TableDescriptor table) {
+    TableDescriptor sameId = switched.tables().get(table.id());
+    return sameId != null ? sameId : switched.getTable(requireNonNull(table.shadow()).table().id());
+  }
+
+  /** Returns the table whose form in the switched catalog is {@code form}. */
+  TableDescriptor getReadForm(TableDescriptor form) {
+    TableDescriptor sameId = catalog.tables().get(form.id());
+    return sameId != null ? sameId : catalog.getTable(requireNonNull(form.shadow()).table().id());
+  }
+
+  boolean hasOtherPath(TableDescriptor table) {
+    return table.shadow() != null
+        && table.shadow().changesPath()
+        && !switched.tables().containsKey(table.id());
+  }
+
+  /** Returns the switched suffixes of the parents of {@code rows}, by encoded primary key. */
+  private Map<Bytes, Bytes> findParentSuffixes(
+      TableDescriptor form, List<@Nullable Object[]> rows) {
+    Map<Bytes, Bytes> suffixesByKey = new HashMap<>();
+    ForeignKey key = form.parentKey();
+    if (key == null || rows.isEmpty()) {
+      return suffixesByKey;
+    }
+    TableDescriptor parentForm = switched.getTable(key.referencedTableId());
+    TableDescriptor parent = getReadForm(parentForm);
+    BitSet projection = new BitSet();
+    parentForm.getClusteredIndex().columns().forEach(projection::set);
+    List<@Nullable Object[]> parentRows =
+        reader
+            .findRows(
+                parent,
+                parent.primaryKey(),
+                ConstraintChecker.selectKeys(rows, key.columns()),
+                projection)
+            .stream()
+            .filter(Objects::nonNull)
+            .distinct()
+            .toList();
+    List<@Nullable Bytes> suffixes = computeSuffixes(parent, parentRows);
+    for (int position = 0; position < parentRows.size(); position++) {
+      Bytes suffix = suffixes.get(position);
+      if (suffix != null) {
+        suffixesByKey.put(
+            ConstraintChecker.encodeKey(parentRows.get(position), parent.primaryKey()), suffix);
+      }
+    }
+    return suffixesByKey;
+  }
+}

@@ -1,0 +1,271 @@
+package dev.muro.table;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.IndexDescriptor;
+import dev.muro.catalog.Shadow;
+import dev.muro.catalog.StorageKeys;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.Bytes;
+import dev.muro.common.Span;
+import dev.muro.txn.api.KeyValue;
+import dev.muro.txn.api.KvTransaction;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Maintains the shadows of one rewrite within a transaction, after the same rows were written in
+ * the forms that readers use. Rows must be complete.
+ *
+ * <p>Until the backfill has passed, a shadow may lack any row. So a row's entries are written
+ * without comparing them with the old ones, and a key that is unique only in the shadow may belong
+ * to another row.
+ */
+final class ShadowWriter {
+  private final KvTransaction transaction;
+  private final TableReader reader;
+  private final ConstraintChecker checker;
+  private final ShadowPaths paths;
+  private final ViolationFactory violations;
+  private long writtenBytes;
+
+  ShadowWriter(
+      Catalog catalog,
+      long rewriteId,
+      KvTransaction transaction,
+      TableReader reader,
+      ConstraintChecker checker,
+      ZoneId timeZone) {
+    this.transaction = transaction;
+    this.reader = reader;
+    this.checker = checker;
+    this.paths = new ShadowPaths(catalog, rewriteId, reader);
+    this.violations = new ViolationFactory(paths.getSwitchedCatalog(), timeZone);
+  }
+
+  long getWrittenBytes() {
+    return writtenBytes;
+  }
+
+  /** Repeats in the shadow of {@code table} that {@code newRows} have replaced {@code oldRows}. */
+  void replaceRows(
+      TableDescriptor table, List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows) {
+    Shadow shadow = requireNonNull(table.shadow());
+    if (shadow.isWritten()) {
+      checkConstraints(table, newRows);
+    }
+    replaceEntries(
+        table,
+        paths.toShadowRows(table, oldRows),
+        shadow.isWritten() ? paths.toShadowRows(table, newRows) : List.of(),
+        newRows);
+  }
+
+  /** Checks {@code rows} and writes all their entries, some of which writers may have written. */
+  void copyRows(TableDescriptor table, List<@Nullable Object[]> rows) {
+    replaceRows(table, List.of(), rows);
+  }
+
+  /**
+   * Moves the shadow rows that descend from rows of {@code table} whose switched suffix changed.
+   */
+  void moveDescendants(
+      TableDescriptor table, List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows) {
+    List<@Nullable Bytes> oldSuffixes = paths.computeSuffixes(table, oldRows);
+    List<@Nullable Bytes> newSuffixes = paths.computeSuffixes(table, newRows);
+    List<Span> oldSpans = new ArrayList<>();
+    for (int position = 0; position < oldSuffixes.size(); position++) {
+      Bytes suffix = oldSuffixes.get(position);
+      if (suffix != null && !suffix.equals(newSuffixes.get(position))) {
+        oldSpans.add(Span.ofPrefix(suffix));
+      }
+    }
+    if (!oldSpans.isEmpty()) {
+      moveDescendants(paths.getSwitchedForm(table), oldSpans);
+    }
+  }
+
+  private void moveDescendants(TableDescriptor parentForm, List<Span> oldSpans) {
+    for (TableDescriptor form : paths.getSwitchedCatalog().listChildren(parentForm)) {
+      TableDescriptor table = paths.getReadForm(form);
+      if (paths.hasOtherPath(table)) {
+        List<@Nullable Object[]> rows =
+            new TableReader(paths.getSwitchedCatalog(), transaction, KeyHints.NONE)
+                .scanSuffixes(TableScan.ofWholeRows(form, true), oldSpans)
+                .readAllRows();
+        boolean isWritten = requireNonNull(table.shadow()).isWritten();
+        replaceEntries(
+            table, rows, isWritten ? paths.toShadowRows(table, rows) : List.of(), List.of());
+      }
+      moveDescendants(form, oldSpans);
+    }
+  }
+
+  private void checkConstraints(TableDescriptor table, List<@Nullable Object[]> rows) {
+    TableDescriptor form = requireNonNull(table.shadow()).table();
+    checker.checkValues(form, rows);
+    checker
+        .listShadowForeignKeys(table)
+        .forEach(key -> checker.resolveReferences(table, key, rows));
+  }
+
+  /**
+   * Replaces shadow rows. {@code readRows} are the new rows as {@code table} itself stores them.
+   */
+  private void replaceEntries(
+      TableDescriptor table,
+      List<@Nullable Object[]> oldRows,
+      List<@Nullable Object[]> newRows,
+      List<@Nullable Object[]> readRows) {
+    Shadow shadow = requireNonNull(table.shadow());
+    TableDescriptor form = shadow.table();
+    List<@Nullable Object[]> removed = new ArrayList<>(oldRows);
+    List<@Nullable Object[]> added = new ArrayList<>(newRows);
+    if (shadow.isWritten() && table.hasGeneratedKey() && !form.hasGeneratedKey()) {
+      selectStoredRows(table, form, removed, added);
+    }
+    if (!form.layout().equals(table.layout()) || form.id() != table.id()) {
+      replaceParts(table, form, removed, added, shadow.changesPath() ? List.of() : readRows);
+    }
+    for (IndexDescriptor index : form.indexes().subList(1, form.indexes().size())) {
+      if (!table.indexes().contains(index)) {
+        replaceIndexEntries(table, index, removed, added);
+      }
+    }
+  }
+
+  /**
+   * Where both forms store a row in one key space, the entry of the form with more columns counts.
+   */
+  private void replaceParts(
+      TableDescriptor table,
+      TableDescriptor form,
+      List<@Nullable Object[]> oldRows,
+      List<@Nullable Object[]> newRows,
+      List<@Nullable Object[]> readRows) {
+    Set<Bytes> readKeys = encodeRows(table, readRows).keySet();
+    Map<Bytes, Bytes> newEntries = encodeRows(form, newRows);
+    Set<Bytes> oldKeys = RowEncoder.listPartKeys(form, oldRows);
+    oldRows.forEach(row -> oldKeys.add(IndexKeys.getStorageKey(row)));
+    oldKeys.stream()
+        .filter(key -> !newEntries.containsKey(key) && !readKeys.contains(key))
+        .forEach(transaction::delete);
+    newEntries.forEach(
+        (key, value) -> {
+          int keySpaceId = StorageKeys.getKeySpaceId(key);
+          if (!readKeys.contains(key)
+              || !table
+                  .listStoredColumns(keySpaceId)
+                  .containsAll(form.listStoredColumns(keySpaceId))) {
+            putEntry(key, value);
+          }
+        });
+  }
+
+  private static Map<Bytes, Bytes> encodeRows(
+      TableDescriptor table, List<@Nullable Object[]> rows) {
+    Map<Bytes, Bytes> entries = RowEncoder.encodeParts(table, rows);
+    for (@Nullable Object[] row : rows) {
+      KeyValue entry = RowEncoder.encodeEntry(table, table.getClusteredIndex(), row);
+      entries.put(entry.key(), entry.value());
+    }
+    return entries;
+  }
+
+  private void replaceIndexEntries(
+      TableDescriptor table,
+      IndexDescriptor index,
+      List<@Nullable Object[]> oldRows,
+      List<@Nullable Object[]> newRows) {
+    Shadow shadow = requireNonNull(table.shadow());
+    boolean needsCheck = shadow.isWritten() && index.unique() && !isUniqueIn(table, index);
+    Set<KeyValue> oldEntries = new LinkedHashSet<>();
+    oldRows.forEach(row -> oldEntries.add(RowEncoder.encodeEntry(shadow.table(), index, row)));
+    Map<Bytes, Bytes> newEntries = new LinkedHashMap<>();
+    for (@Nullable Object[] row : newRows) {
+      KeyValue entry = RowEncoder.encodeEntry(shadow.table(), index, row);
+      // The backfill writes an unchanged entry, but a moved descendant's is found only by its row.
+      boolean isSkipped = oldEntries.remove(entry) && (needsCheck || !shadow.changesPath());
+      if (!isSkipped && newEntries.put(entry.key(), entry.value()) != null) {
+        throw violations.createUniqueViolation(entry.key());
+      }
+    }
+    List<Bytes> oldKeys = oldEntries.stream().map(KeyValue::key).toList();
+    if (needsCheck) {
+      reader.lockEntries(oldKeys).stream()
+          .filter(oldEntries::contains)
+          .map(KeyValue::key)
+          .forEach(transaction::delete);
+      for (KeyValue stored : reader.lockEntries(newEntries.keySet())) {
+        if (!stored.value().equals(newEntries.get(stored.key()))) {
+          throw violations.createUniqueViolation(stored.key());
+        }
+      }
+    } else {
+      oldKeys.forEach(transaction::delete);
+    }
+    newEntries.forEach(this::putEntry);
+  }
+
+  /** Returns whether the keys of {@code table} already keep those of {@code index} distinct. */
+  private static boolean isUniqueIn(TableDescriptor table, IndexDescriptor index) {
+    return table.indexes().stream()
+        .anyMatch(other -> other.unique() && index.columns().containsAll(other.columns()));
+  }
+
+  /**
+   * For a new primary key, which several rows may share: removes the rows that the shadow does not
+   * store and that keep their key, and fails if an added row's key belongs to another row.
+   */
+  private void selectStoredRows(
+      TableDescriptor table,
+      TableDescriptor form,
+      List<@Nullable Object[]> removed,
+      List<@Nullable Object[]> added) {
+    Function<@Nullable Object[], KeyValue> toOwner =
+        row ->
+            new KeyValue(
+                IndexKeys.getStorageKey(row), ConstraintChecker.encodeKey(row, table.primaryKey()));
+    Map<Bytes, KeyValue> owners = new HashMap<>();
+    List<Bytes> keys =
+        Stream.concat(removed.stream(), added.stream())
+            .map(IndexKeys::getStorageKey)
+            .distinct()
+            .toList();
+    TableScan scan = TableScan.ofWholeRows(form, true);
+    reader
+        .lockEntries(keys)
+        .forEach(entry -> owners.put(entry.key(), toOwner.apply(scan.decodeRow(entry))));
+    Set<KeyValue> unstored =
+        removed.stream()
+            .map(toOwner)
+            .filter(owner -> !owner.equals(owners.get(owner.key())))
+            .collect(Collectors.toSet());
+    removed.removeIf(row -> unstored.contains(toOwner.apply(row)));
+    added.removeIf(row -> unstored.contains(toOwner.apply(row)));
+    removed.forEach(row -> owners.remove(IndexKeys.getStorageKey(row)));
+    for (@Nullable Object[] row : added) {
+      KeyValue owner = toOwner.apply(row);
+      KeyValue previous = owners.put(owner.key(), owner);
+      if (previous != null && !previous.equals(owner)) {
+        throw violations.createUniqueViolation(owner.key());
+      }
+    }
+  }
+
+  private void putEntry(Bytes key, Bytes value) {
+    writtenBytes += key.length() + value.length();
+    transaction.put(key, value);
+  }
+}

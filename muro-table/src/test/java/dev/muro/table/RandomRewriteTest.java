@@ -1,0 +1,318 @@
+package dev.muro.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.ColumnDescriptor;
+import dev.muro.catalog.ConstraintViolationException;
+import dev.muro.catalog.IndexDefinition;
+import dev.muro.catalog.IndexDescriptor;
+import dev.muro.catalog.LayoutChange;
+import dev.muro.catalog.Rewrites;
+import dev.muro.catalog.Shadow;
+import dev.muro.catalog.StorageKeys;
+import dev.muro.catalog.TableDefinition;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.TableLayout;
+import dev.muro.common.Bytes;
+import dev.muro.common.Span;
+import dev.muro.types.EvaluationContext;
+import dev.muro.types.KeyCodec;
+import dev.muro.types.SqlType;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Interleaves random writes with the phases and batches of random rewrites. Each write uses either
+ * of the two catalog versions that can be live, and is repeated on tables that are never rewritten.
+ */
+class RandomRewriteTest {
+  private static final int VALUE_COUNT = 6;
+  private static final List<String> TABLE_NAMES =
+      List.of("regions", "branches", "customers", "accounts", "entries");
+
+  private final Random random = new Random();
+  private final MemoryTransaction store = new MemoryTransaction();
+  private final MemoryTransaction referenceStore = new MemoryTransaction();
+  private final Catalog referenceCatalog = createCatalog();
+  private Catalog catalog = referenceCatalog;
+
+  /** The version before {@code catalog}, or {@code catalog} once that version is fenced. */
+  private Catalog previousCatalog = catalog;
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, Integer.getInteger("muro.rewriteSeeds", 12));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void rewrittenTablesEqualTheReference(int seed) {
+    random.setSeed(seed);
+    writeRandomRows(300);
+    for (int step = 0; step < 25; step++) {
+      Catalog target = catalog.applyLayoutChange(createRandomChange());
+      if (!Rewrites.listChangedTables(catalog, target).isEmpty()) {
+        runRewrite(target, random.nextInt(4) == 0);
+        checkNoLeftovers();
+      }
+    }
+  }
+
+  private void runRewrite(Catalog target, boolean isCancelled) {
+    Catalog begun = Rewrites.begin(catalog, target, EvaluationContext.EMPTY);
+    long rewriteId = begun.version();
+    enterPhase(begun);
+    enterPhase(Rewrites.setMode(catalog, rewriteId, Shadow.Mode.DELETE_ONLY));
+    enterPhase(Rewrites.setMode(catalog, rewriteId, Shadow.Mode.WRITTEN));
+    runPass(rewriteId, TableBackfill.Pass.COPY);
+    for (int switchCount = isCancelled ? 2 * random.nextInt(2) : 1;
+        switchCount > 0;
+        switchCount--) {
+      enterPhase(Rewrites.switchForms(catalog, rewriteId));
+    }
+    enterPhase(Rewrites.setMode(catalog, rewriteId, Shadow.Mode.DELETE_ONLY));
+    runPass(rewriteId, TableBackfill.Pass.TRIM);
+    enterPhase(Rewrites.setMode(catalog, rewriteId, Shadow.Mode.UNMAINTAINED));
+    Rewrites.listShadowSpans(catalog, rewriteId)
+        .forEach(span -> store.listEntries(span).forEach(entry -> store.delete(entry.key())));
+    enterPhase(Rewrites.finish(catalog, rewriteId));
+  }
+
+  private void enterPhase(Catalog next) {
+    catalog = next;
+    writeRandomRows(12);
+    checkTables(previousCatalog);
+    checkTables(catalog);
+    previousCatalog = catalog;
+  }
+
+  private void runPass(long rewriteId, TableBackfill.Pass pass) {
+    for (TableDescriptor table : Rewrites.listTables(catalog, rewriteId)) {
+      TableBackfill backfill = new TableBackfill(catalog, table, pass);
+      Span suffixes = backfill.findSourceKeySpace().isPresent() ? StorageKeys.ALL_SUFFIXES : null;
+      while (suffixes != null) {
+        suffixes = backfill.processBatch(store, EvaluationContext.EMPTY, suffixes, 2).remainder();
+        writeRandomRows(4);
+      }
+    }
+  }
+
+  private LayoutChange createRandomChange() {
+    TableDescriptor table =
+        catalog.getTable(TABLE_NAMES.get(random.nextInt(1, TABLE_NAMES.size())));
+    int columnCount = table.columns().size();
+    LayoutChange.Fragment same = LayoutChange.Fragment.of(table);
+    List<Bytes> bounds =
+        LongStream.range(1, VALUE_COUNT)
+            .filter(_ -> random.nextBoolean())
+            .mapToObj(bound -> KeyCodec.encode(bound))
+            .toList();
+    List<List<Integer>> groups =
+        List.copyOf(
+            IntStream.range(0, columnCount)
+                .boxed()
+                .filter(_ -> random.nextInt(3) > 0)
+                .collect(Collectors.groupingBy(_ -> random.nextInt(2)))
+                .values());
+    return switch (random.nextInt(7)) {
+      case 0 ->
+          new LayoutChange.Recluster(
+              table.name(),
+              table.foreignKeys().get(random.nextInt(table.foreignKeys().size())).name(),
+              List.of());
+      case 1 ->
+          new LayoutChange.Recluster(
+              table.name(), null, random.nextBoolean() ? List.of() : List.of(1));
+      case 2 -> same.withColumnGroups(groups);
+      case 3 -> same.withColumnGroups(groups).withSlices(random.nextInt(columnCount), bounds);
+      case 4 -> same.withSlices(TableLayout.UNSLICED, List.of());
+      default ->
+          same.withSlices(table.layout().isSliced() ? same.sliceColumn() : columnCount - 2, bounds);
+    };
+  }
+
+  private void writeRandomRows(int writeCount) {
+    for (int count = 0; count < writeCount; count++) {
+      String name = TABLE_NAMES.get(random.nextInt(TABLE_NAMES.size()));
+      long seed = random.nextLong();
+      String expected = runWrite(referenceCatalog, referenceStore, name, new Random(seed));
+      String actual =
+          runWrite(random.nextBoolean() ? catalog : previousCatalog, store, name, new Random(seed));
+      assertThat(actual).isEqualTo(expected);
+    }
+  }
+
+  /**
+   * Returns whether it was applied. Which of several violations is reported depends on the path.
+   */
+  private static String runWrite(
+      Catalog catalog, MemoryTransaction store, String name, Random random) {
+    TableDescriptor table = catalog.getTable(name);
+    int columnCount = table.columns().size();
+    TableWriter writer =
+        new TableWriter(
+            catalog, store, KeyHints.NONE, EvaluationContext.EMPTY, DeferredChecks.NONE);
+    Object[] values =
+        IntStream.rangeClosed(0, columnCount)
+            .mapToObj(
+                column ->
+                    column >= 3 && random.nextBoolean()
+                        ? null
+                        : (Long) random.nextLong(VALUE_COUNT))
+            .toArray();
+    int assigned = random.nextInt(columnCount);
+    int kind = random.nextInt(8);
+    BitSet loaded =
+        kind == 3
+            ? TableScan.ofWholeRows(table, true).projection()
+            : table.computeUpdateColumns(Set.of(assigned), new BitSet());
+    List<Object[]> rows =
+        new ArrayList<>(
+            new TableReader(catalog, store, KeyHints.NONE)
+                .scanSuffixes(
+                    new TableScan(table, table.getClusteredIndex(), loaded, false, true),
+                    StorageKeys.ALL_SUFFIXES)
+                .readAllRows());
+    rows.removeIf(row -> !row[0].equals(values[0]));
+    Runnable rollback = store.createSavepoint();
+    try {
+      switch (kind) {
+        case 0, 1, 2 -> writer.insertRows(table, Collections.singletonList(values));
+        case 3 -> writer.deleteRows(table, rows);
+        default -> {
+          List<Object[]> updated = rows.stream().map(Object[]::clone).toList();
+          Object value = assigned == 0 ? (Long) random.nextLong(VALUE_COUNT) : values[assigned];
+          updated.forEach(row -> row[assigned] = value);
+          writer.updateRows(table, rows, updated, loaded);
+        }
+      }
+      return "applied";
+    } catch (ConstraintViolationException _) {
+      rollback.run();
+      return "refused";
+    }
+  }
+
+  private void checkTables(Catalog readCatalog) {
+    TableReader reader = new TableReader(readCatalog, store, KeyHints.NONE);
+    for (String name : TABLE_NAMES) {
+      List<List<Object>> expected =
+          toValues(
+              new TableReader(referenceCatalog, referenceStore, KeyHints.NONE)
+                  .scanSuffixes(
+                      TableScan.ofWholeRows(referenceCatalog.getTable(name), false),
+                      StorageKeys.ALL_SUFFIXES)
+                  .readAllRows());
+      TableDescriptor table = readCatalog.getTable(name);
+      for (IndexDescriptor index : table.indexes()) {
+        TableScan scan =
+            new TableScan(
+                table, index, TableScan.ofWholeRows(table, false).projection(), false, false);
+        assertThat(toValues(reader.scanSuffixes(scan, StorageKeys.ALL_SUFFIXES).readAllRows()))
+            .as("scan of %s", index)
+            .isEqualTo(expected);
+        List<List<Object>> keyed =
+            expected.stream()
+                .filter(row -> index.columns().stream().allMatch(column -> row.get(column) != null))
+                .toList();
+        List<IndexRange> ranges =
+            keyed.stream()
+                .map(row -> IndexRange.of(index.columns().stream().map(row::get).toList()))
+                .toList();
+        assertThat(toValues(reader.seek(scan, ranges).readAllRows()))
+            .as("seeks in %s", index)
+            .isEqualTo(keyed);
+      }
+    }
+  }
+
+  /** Every stored key must be one that a row can have. */
+  private void checkNoLeftovers() {
+    Set<Bytes> keys = new HashSet<>();
+    for (TableDescriptor table : catalog.tables().values()) {
+      List<Object[]> rows =
+          new TableReader(catalog, store, KeyHints.NONE)
+              .scanSuffixes(TableScan.ofWholeRows(table, false), StorageKeys.ALL_SUFFIXES)
+              .readAllRows();
+      keys.addAll(RowEncoder.listPartKeys(table, rows));
+      table
+          .indexes()
+          .forEach(
+              index ->
+                  rows.forEach(row -> keys.add(RowEncoder.encodeEntry(table, index, row).key())));
+    }
+    assertThat(store.listEntries(Span.USER))
+        .filteredOn(entry -> !keys.contains(entry.key()))
+        .isEmpty();
+  }
+
+  private static List<List<Object>> toValues(List<Object[]> rows) {
+    return rows.stream()
+        .map(row -> Arrays.asList(row).subList(0, row.length - 1))
+        .sorted(Comparator.comparing(Object::toString))
+        .toList();
+  }
+
+  /**
+   * Each table has five columns. The first three are NOT NULL, and those after the first may
+   * reference a table.
+   */
+  private static Catalog createCatalog() {
+    Catalog result = addTable(Catalog.EMPTY, "regions", List.of(0));
+    result = addTable(result, "branches", List.of(0), "regions");
+    result = addTable(result, "customers", List.of(0), "regions");
+    result = addTable(result, "accounts", List.of(0), "customers", "branches");
+    result = addTable(result, "entries", List.of(1, 0), "accounts");
+    result = addIndex(result, "accounts", true, "c3");
+    result = addIndex(result, "accounts", false, "c1", "c4");
+    return addIndex(result, "entries", false, "c1", "c3");
+  }
+
+  private static Catalog addTable(
+      Catalog catalog, String name, List<Integer> primaryKey, String... parents) {
+    return catalog.createTable(
+        new TableDefinition(
+            name,
+            IntStream.range(0, 5)
+                .mapToObj(
+                    column ->
+                        new ColumnDescriptor("c" + column, SqlType.INT8, column < 3, null, false))
+                .toList(),
+            new TableDefinition.KeyDefinition(name + "_pkey", primaryKey),
+            List.of(),
+            IntStream.range(0, parents.length)
+                .mapToObj(
+                    index ->
+                        new TableDefinition.ForeignKeyDefinition(
+                            parents[index] + "_fkey",
+                            List.of(index + 1),
+                            parents[index],
+                            List.of()))
+                .toList(),
+            List.of()),
+        _ -> 0);
+  }
+
+  private static Catalog addIndex(
+      Catalog catalog, String table, boolean unique, String... columns) {
+    return catalog.createIndex(
+        new IndexDefinition(
+            null,
+            table,
+            Stream.of(columns).map(column -> new IndexDefinition.Column(column, !unique)).toList(),
+            unique));
+  }
+}
