@@ -129,6 +129,50 @@ class DeferredUpdateTest extends ClusterTestBase {
   }
 
   @Test
+  void openTransactionsShareARowForDeltasAndForeignKeys() throws SQLException {
+    try (Connection other = cluster.connect(3)) {
+      executeSql(
+          "BEGIN",
+          "UPDATE wallets SET funds = funds - 4 WHERE id = 1 AND funds >= 4",
+          "UPDATE wallets SET note = 'a' WHERE id = 2");
+      // A lock wait would never end, because this thread also runs the open transaction.
+      TestCluster.executeSql(
+          other,
+          "SET statement_timeout = '20s'",
+          "BEGIN",
+          "UPDATE wallets SET funds = funds - 1 WHERE id = 1",
+          "INSERT INTO entries VALUES (1, 1), (2, 1)",
+          "COMMIT",
+          "UPDATE wallets SET funds = 0.5 + funds WHERE id = 1");
+      assertThat(TestCluster.executeSql(other, "SELECT funds FROM wallets WHERE id = 1"))
+          .containsExactly("9.50");
+      assertThat(executeSql("SELECT funds FROM wallets WHERE id = 1")).containsExactly("5.50");
+      executeSql("COMMIT");
+    }
+    assertThat(executeSql("SELECT funds FROM wallets WHERE id = 1")).containsExactly("5.50");
+  }
+
+  @Test
+  void interactiveDeltasReportTheirOwnResults() throws SQLException {
+    executeSql("BEGIN");
+    assertThat(countUpdatedRows("UPDATE wallets SET funds = funds - 1 WHERE id = 1 AND funds > 50"))
+        .isZero();
+    assertThat(countUpdatedRows("UPDATE zones SET visits = visits + 1 WHERE id = 3")).isZero();
+    assertThat(countUpdatedRows("UPDATE wallets SET funds = funds - 6 WHERE id = 2")).isOne();
+    assertSqlState("23514", "UPDATE wallets SET funds = funds - 6 WHERE id = 2");
+    executeSql("ROLLBACK", "BEGIN");
+    assertSqlState("22003", "UPDATE wallets SET funds = funds + 990 WHERE id = 1");
+    executeSql(
+        "ROLLBACK",
+        "BEGIN",
+        "UPDATE wallets SET funds = funds + 1 WHERE id = 1",
+        "DELETE FROM wallets WHERE id = 1");
+    assertSqlState("23503", "INSERT INTO entries VALUES (1, 1)");
+    executeSql("ROLLBACK");
+    assertThat(executeSql("SELECT sum(funds) FROM wallets")).containsExactly("20.00");
+  }
+
+  @Test
   void concurrentDebitsStopAtZero() throws Exception {
     List<Callable<Integer>> clients = new ArrayList<>();
     for (int client = 0; client < 8; client++) {

@@ -11,7 +11,10 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
-/** A transaction over a sorted map, without concurrency, deferred checks or reverse scans. */
+/**
+ * A transaction over a sorted map, without concurrency, deferred checks or reverse scans. It stores
+ * a delta as if it were a value.
+ */
 final class MemoryTransaction implements KvTransaction {
   private final NavigableMap<Bytes, Bytes> values = new TreeMap<>();
 
@@ -84,7 +87,8 @@ final class MemoryTransaction implements KvTransaction {
 
   @Override
   public boolean addDeltaAtCommit(Bytes key, Bytes delta) {
-    return false;
+    values.put(key, delta);
+    return true;
   }
 
   @Override

@@ -75,7 +75,8 @@ public sealed interface Operation {
   /**
    * An audit's result.
    *
-   * @param unbalancedAccountCount accounts whose balance is not the opening one plus their entries
+   * @param unbalancedAccountCount accounts whose balance is negative, or not the opening one plus
+   *     their entries
    */
   record Totals(
       long accountCount,

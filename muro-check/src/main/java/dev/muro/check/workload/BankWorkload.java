@@ -14,6 +14,12 @@ import java.util.random.RandomGenerator;
 /** Transfers between accounts, and audits of their totals. */
 final class BankWorkload {
   private static final int MAX_AMOUNT = 300;
+
+  /** All sites use the first account of this many regions. Its balance is often near zero. */
+  private static final int HOT_ACCOUNT_COUNT = 2;
+
+  private static final String SELECT_SOLVENT =
+      "SELECT count(*) FROM muro_check_accounts WHERE id = ? AND balance >= 0";
   private static final String UPDATE_BALANCE =
       "UPDATE muro_check_accounts SET balance = balance + ? WHERE id = ?";
   private static final String INSERT_ENTRY = "INSERT INTO muro_check_entries VALUES (?, ?, ?)";
@@ -27,7 +33,7 @@ final class BankWorkload {
       SELECT count(*) AS row_count FROM (
         SELECT a.id FROM muro_check_accounts a
         LEFT JOIN muro_check_entries e ON e.account_id = a.id
-        GROUP BY a.id, a.balance HAVING a.balance <> %d + coalesce(sum(e.amount), 0)) unbalanced
+        GROUP BY a.id, a.balance HAVING a.balance <> %d + coalesce(sum(e.amount), 0) OR a.balance < 0) unbalanced
       """
           .formatted(Schema.OPENING_BALANCE);
   private static final String SELECT_ALL_TOTALS =
@@ -51,6 +57,7 @@ final class BankWorkload {
             Request.of(INSERT_ENTRY, fromAccount, callId, -amount),
             Request.of(INSERT_ENTRY, toAccount, callId, amount));
     boolean isInteractive = random.nextInt(3) == 0;
+    boolean readsOwnUpdate = random.nextInt(3) == 0;
     Call call =
         session.runCall(
             callId,
@@ -60,6 +67,10 @@ final class BankWorkload {
                 session.execute(Request.of("BEGIN"));
                 for (Request request : requests) {
                   Session.requireRowCount(1, session.execute(request).getLong(0));
+                }
+                if (readsOwnUpdate) {
+                  Session.requireRowCount(
+                      1, session.execute(Request.of(SELECT_SOLVENT, fromAccount)).getLong(0));
                 }
                 session.commit();
               } else {
@@ -109,6 +120,9 @@ final class BankWorkload {
   }
 
   private static long chooseAccount(IntSupplier regions, RandomGenerator random) {
+    if (random.nextInt(5) == 0) {
+      return Schema.computeKey(random.nextInt(HOT_ACCOUNT_COUNT), 0);
+    }
     return Schema.computeKey(regions.getAsInt(), random.nextInt(Schema.ACCOUNTS_PER_REGION));
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,6 +26,11 @@ final class LedgerWorkload {
 
   /** Accounts after the permanent ones, which have no transfers and are opened and closed. */
   private static final int TEMPORARY_ACCOUNT_COUNT = 6;
+
+  /** Low enough for most transfers, and often reached by the account that all sites use. */
+  private static final int MIN_BALANCE = -300;
+
+  private static final int HOT_ACCOUNT = 0;
 
   /** So few that CREATE UNIQUE INDEX on the codes often meets a duplicate. */
   private static final int CODE_COUNT = 4;
@@ -51,7 +57,9 @@ final class LedgerWorkload {
             "CREATE TABLE regions (id int PRIMARY KEY)",
             "CREATE TABLE customers (id int PRIMARY KEY, region_id int NOT NULL REFERENCES regions)",
             "CREATE TABLE accounts (id int PRIMARY KEY, customer_id int NOT NULL REFERENCES customers,"
-                + " balance int NOT NULL DEFAULT 0, code int)",
+                + " balance int NOT NULL DEFAULT 0, code int, CHECK (balance >= "
+                + MIN_BALANCE
+                + "))",
             "CREATE TABLE transfers (id int PRIMARY KEY, source_id int NOT NULL REFERENCES accounts,"
                 + " target_id int NOT NULL, amount int NOT NULL)",
             formatInsert("regions", SqlCluster.SITE_COUNT, id -> "(%d)".formatted(id)),
@@ -75,7 +83,14 @@ final class LedgerWorkload {
   void startClients() {
     for (int site = 0; site < SqlCluster.SITE_COUNT; site++) {
       int home = site;
-      cluster.startClient(Duration.ofMillis(250), () -> transferMoney(home));
+      cluster.startClient(
+          Duration.ofMillis(250), () -> transferMoney(home, pickAccount(home), pickAccount(home)));
+      cluster.startClient(
+          Duration.ofMillis(500),
+          () ->
+              random.nextBoolean()
+                  ? transferMoney(home, HOT_ACCOUNT, pickAccount(home))
+                  : transferMoney(home, pickAccount(home), HOT_ACCOUNT));
       cluster.startClient(Duration.ofMillis(60), () -> readBalance(home));
       cluster.startClient(Duration.ofMillis(250), () -> readOwner(home));
       cluster.startClient(Duration.ofMillis(250), () -> changeRows(home));
@@ -104,21 +119,31 @@ final class LedgerWorkload {
         cluster.submitTask(site, node -> SqlSession.runTransaction(node, false, statements)));
   }
 
-  private CompletableFuture<?> transferMoney(int site) {
-    int source = pickAccount(site);
-    int target = pickAccount(site);
+  private CompletableFuture<?> transferMoney(int site, int source, int target) {
     int amount = random.nextInt(1, 100);
+    boolean isInteractive = random.nextInt(3) == 0;
     String update = "UPDATE accounts SET balance = balance + %d WHERE id = %d";
+    String lockingRead =
+        "SELECT balance FROM accounts WHERE id = " + (random.nextBoolean() ? source : HOT_ACCOUNT);
+    boolean reads = random.nextInt(8) == 0;
     return transfers.recordInsert(
-        id ->
-            runStatements(
-                "transfer",
-                site,
-                Set.of(),
-                update.formatted(-amount, source),
-                update.formatted(amount, target),
-                "INSERT INTO transfers VALUES (%d, %d, %d, %d)"
-                    .formatted(id, source, target, amount)));
+        id -> {
+          List<String> statements =
+              new ArrayList<>(
+                  List.of(
+                      update.formatted(-amount, source),
+                      update.formatted(amount, target),
+                      "INSERT INTO transfers VALUES (%d, %d, %d, %d)"
+                          .formatted(id, source, target, amount)));
+          if (reads) {
+            statements.add(1, lockingRead);
+          }
+          return countResult(
+              "transfer",
+              Set.of("23514"),
+              cluster.submitTask(
+                  site, node -> SqlSession.runWrites(node, isInteractive, statements)));
+        });
   }
 
   private CompletableFuture<?> readBalance(int site) {
@@ -219,6 +244,7 @@ final class LedgerWorkload {
     if (!contents.tables().containsKey("transfers") || (accounts.isEmpty() && !isFresh)) {
       return;
     }
+    assertThat(accounts).as("balances").allMatch(row -> row.get(2) >= MIN_BALANCE);
     Map<Long, Long> differences = new TreeMap<>();
     accounts.forEach(row -> differences.put(row.get(0), row.get(2)));
     assertThat(differences.keySet()).filteredOn(id -> id < ACCOUNT_COUNT).hasSize(ACCOUNT_COUNT);

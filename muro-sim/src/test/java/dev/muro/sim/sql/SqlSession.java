@@ -42,17 +42,26 @@ final class SqlSession implements StatementContext {
 
   /** Executes {@code statements} in one transaction. Blocks. */
   static Result runTransaction(SqlNode node, boolean readOnly, String... statements) {
-    return new SqlSession(node).runWithReplays(readOnly, List.of(statements));
+    return new SqlSession(node).runWithReplays(readOnly, true, List.of(statements));
   }
 
-  private Result runWithReplays(boolean readOnly, List<String> statements) {
+  /** As above. An interactive transaction defers nothing, since each statement is answered. */
+  static Result runWrites(SqlNode node, boolean isInteractive, List<String> statements) {
+    return new SqlSession(node).runWithReplays(false, !isInteractive, statements);
+  }
+
+  private Result runWithReplays(boolean readOnly, boolean mayDefer, List<String> statements) {
     engine.startBatch();
     EngineTransaction transaction = null;
     for (int attempt = 1; ; attempt++) {
       transaction =
           engine.begin(
               new TransactionOptions(
-                  readOnly, statements.size() == 1, attempt == 1, Duration.ZERO, transaction));
+                  readOnly,
+                  statements.size() == 1,
+                  mayDefer && attempt == 1,
+                  Duration.ZERO,
+                  transaction));
       try {
         Result result = executeStatements(transaction, statements);
         transaction.commit();
