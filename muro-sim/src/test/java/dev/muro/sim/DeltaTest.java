@@ -54,6 +54,8 @@ class DeltaTest {
               .thenApply(millis -> millis - baseline));
       if (index % 10 == 0) {
         readMillis.add(measureMillis(bank.readAccount(HOME_NEIGHBOR, HOME_ACCOUNT)));
+        readMillis.add(
+            measureMillis(bank.readInRounds(HOME_NEIGHBOR, HOME_ACCOUNT + 2, HOME_ACCOUNT)));
       }
       cluster.runFor(Duration.ofNanos(500_000));
     }

@@ -128,6 +128,11 @@ public final class BankWorkload {
         .thenApply(states -> states.get(account));
   }
 
+  /** Reads {@code first} and then {@code second} at {@code node} with one fresh snapshot. */
+  public CompletableFuture<?> readInRounds(NodeId node, int first, int second) {
+    return readAdaptively(cluster.getClient(node), List.of(List.of(first), List.of(second)));
+  }
+
   /** Scans the whole bank at {@code node} and checks the history against it. */
   public void checkFinalState(NodeId node) {
     KvSnapshot snapshot =

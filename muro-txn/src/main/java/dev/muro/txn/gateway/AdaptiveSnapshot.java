@@ -9,6 +9,7 @@ import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.SnapshotMode;
 import dev.muro.txn.routing.CallOptions;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -28,8 +29,14 @@ final class AdaptiveSnapshot extends Snapshot {
    */
   private static final int UNSETTLED_RESTART_COUNT = 2;
 
+  private static final int MAX_FRESH_REQUESTS = 16;
+
   private final Map<GroupId, Integer> restartCounts = new HashMap<>(0);
   private final Map<GroupId, Long> settledGenerations = new HashMap<>(0);
+
+  /** The first answered requests. Their keys are fresh at this and every higher timestamp. */
+  private final List<List<ReadRequest>> freshRequests = new ArrayList<>(2);
+
   private volatile long timestamp;
 
   /** Whether the caller holds rows that were read at the current timestamp. */
@@ -87,19 +94,21 @@ final class AdaptiveSnapshot extends Snapshot {
               .withCancellation(AdaptiveSnapshot.this::isClosed);
       Request.SnapshotRead request =
           new Request.SnapshotRead(
-              group, schemaVersion, chooseMode(route), readTimestamp, 0, reads);
+              group, schemaVersion, chooseMode(route, reads), readTimestamp, 0, reads);
       return gateway
           .callGroup(request, options)
-          .thenApply(response -> handleResponse(group, reads.size(), response));
+          .thenApply(response -> handleResponse(group, reads, response));
     }
 
-    private SnapshotMode chooseMode(GroupRoute route) {
+    private SnapshotMode chooseMode(GroupRoute route, List<ReadRequest> reads) {
       GroupId group = route.getGroupId();
       if (readTimestamp == 0) {
         return SnapshotMode.PICK;
       }
-      if (settledGenerations.getOrDefault(group, Response.Uncertain.UNSETTLED)
-          == route.descriptor().generation()) {
+      // A hot key always has a newer version, so checking it again would restart again.
+      if (freshRequests.contains(reads)
+          || settledGenerations.getOrDefault(group, Response.Uncertain.UNSETTLED)
+              == route.descriptor().generation()) {
         return SnapshotMode.EXACT;
       }
       return restartCounts.getOrDefault(group, 0) < UNSETTLED_RESTART_COUNT
@@ -107,23 +116,33 @@ final class AdaptiveSnapshot extends Snapshot {
           : SnapshotMode.CHECK_AND_SETTLE;
     }
 
-    private List<ReadResult> handleResponse(GroupId group, int readCount, Response response) {
+    private List<ReadResult> handleResponse(
+        GroupId group, List<ReadRequest> reads, Response response) {
+
       return switch (response) {
         case Response.SnapshotRows rows -> {
           adoptTimestamp(rows.timestamp());
+          recordFresh(reads, rows.timestamp());
           yield rows.results();
         }
         case Response.Uncertain answer -> {
           uncertain = true;
           timestamp = Math.max(timestamp, answer.freshTimestamp());
           restartCounts.merge(group, 1, Integer::sum);
+          recordFresh(reads, answer.freshTimestamp());
           settledGenerations.merge(group, answer.settledGeneration(), Math::max);
           // Placeholders: the round ends when every group has answered, and is then discarded.
-          yield Collections.nCopies(readCount, ReadResult.EMPTY);
+          yield Collections.nCopies(reads.size(), ReadResult.EMPTY);
         }
         case Response.WrongGroup _ -> List.of();
         default -> throw gateway.toException(group, response);
       };
+    }
+
+    private void recordFresh(List<ReadRequest> reads, long freshTimestamp) {
+      if (freshTimestamp <= timestamp && freshRequests.size() < MAX_FRESH_REQUESTS) {
+        freshRequests.add(reads);
+      }
     }
 
     private void adoptTimestamp(long picked) {

@@ -9,11 +9,19 @@ import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.state.UnresolvedPrepare;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 
 /** Serves lock-free reads at a leader, and the timestamps that let other copies serve them. */
 final class LeaderSnapshots {
+  private interface FreshnessListener {
+    /**
+     * Gets a timestamp that covers every commit that was decided when the request arrived.
+     *
+     * @param resolvedTimestamp the highest of those that were still prepares then, or 0
+     */
+    void accept(long freshTimestamp, long resolvedTimestamp);
+  }
+
   private final GroupContext group;
   private final LeaderGate gate;
   private final LeaderLog log;
@@ -35,34 +43,45 @@ final class LeaderSnapshots {
     if (!gate.admitRead(ranges, request.schemaVersion(), call, retry)) {
       return;
     }
-    LongConsumer readAtTimestamp =
-        timestamp ->
-            awaitClosed(
-                ranges,
-                timestamp,
-                call,
-                () -> {
-                  if (gate.admitRead(ranges, request.schemaVersion(), call, retry)) {
-                    executor.executeReads(
-                        request, mode, timestamp, call, () -> replyUncertain(mode, call));
-                  }
-                });
     if (mode == SnapshotMode.EXACT) {
-      readAtTimestamp.accept(request.timestamp());
+      readWhenClosed(request, mode, request.timestamp(), request.timestamp(), call, retry);
       return;
     }
-    long arrivalTimestamp = advancer.pickReadTimestamp();
-    awaitPresentPrepares(
+    awaitFreshTimestamp(
         ranges,
         call,
-        resolvedTimestamp -> {
+        (freshTimestamp, resolvedTimestamp) -> {
           if (mode == SnapshotMode.PICK) {
-            readAtTimestamp.accept(Math.max(arrivalTimestamp, resolvedTimestamp));
+            readWhenClosed(request, mode, freshTimestamp, freshTimestamp, call, retry);
           } else if (resolvedTimestamp > request.timestamp()) {
             // The store does not show this commit while a later prepare keeps its delta queued.
-            replyUncertain(mode, call);
+            replyUncertain(mode, freshTimestamp, call);
           } else {
-            readAtTimestamp.accept(request.timestamp());
+            readWhenClosed(request, mode, request.timestamp(), freshTimestamp, call, retry);
+          }
+        });
+  }
+
+  private void readWhenClosed(
+      Request.SnapshotRead request,
+      SnapshotMode mode,
+      long timestamp,
+      long freshTimestamp,
+      Call call,
+      Runnable retry) {
+    List<KeyRange> ranges = request.listRanges();
+    awaitClosed(
+        ranges,
+        timestamp,
+        call,
+        () -> {
+          if (gate.admitRead(ranges, request.schemaVersion(), call, retry)) {
+            executor.executeReads(
+                request,
+                timestamp >= freshTimestamp ? SnapshotMode.EXACT : mode,
+                timestamp,
+                call,
+                () -> replyUncertain(mode, freshTimestamp, call));
           }
         });
   }
@@ -73,12 +92,8 @@ final class LeaderSnapshots {
     if (!gate.admitRead(ranges, KvClient.ANY_SCHEMA_VERSION, call, retry)) {
       return;
     }
-    long arrivalTimestamp = advancer.pickReadTimestamp();
-    awaitPresentPrepares(
-        ranges,
-        call,
-        resolvedTimestamp ->
-            call.sendReply(reply.apply(Math.max(arrivalTimestamp, resolvedTimestamp))));
+    awaitFreshTimestamp(
+        ranges, call, (freshTimestamp, _) -> call.sendReply(reply.apply(freshTimestamp)));
   }
 
   /** Answers a follower with the index at which it has every write up to {@code timestamp}. */
@@ -93,7 +108,7 @@ final class LeaderSnapshots {
                     group.getGroupId(), timestamp, group.replica().getAppliedIndex(), 0)));
   }
 
-  private void replyUncertain(SnapshotMode mode, Call call) {
+  private void replyUncertain(SnapshotMode mode, long freshTimestamp, Call call) {
     if (mode == SnapshotMode.CHECK_AND_SETTLE) {
       long generation = group.replica().getDescriptor().generation();
       replyFreshTimestamp(
@@ -103,19 +118,17 @@ final class LeaderSnapshots {
     } else if (gate.isClosed()) {
       call.sendReply(group.createNotLeader());
     } else {
-      call.sendReply(
-          new Response.Uncertain(advancer.pickReadTimestamp(), Response.Uncertain.UNSETTLED));
+      call.sendReply(new Response.Uncertain(freshTimestamp, Response.Uncertain.UNSETTLED));
     }
   }
 
   /**
    * Waits for the applied prepares that write to {@code ranges} now. Their clients may have been
    * answered; those of later or unapplied prepares can't have been when the request arrived.
-   *
-   * @param next gets the highest timestamp of those that may have been decided by then, or 0. On a
-   *     hot key a read at any higher timestamp would have to wait for a second round of prepares
    */
-  private void awaitPresentPrepares(List<KeyRange> ranges, Call call, LongConsumer next) {
+  private void awaitFreshTimestamp(List<KeyRange> ranges, Call call, FreshnessListener next) {
+    // On a hot key, a timestamp from after the wait would meet a second round of prepares.
+    long arrivalTimestamp = advancer.pickReadTimestamp();
     List<UnresolvedPrepare> present = group.findPrepares(ranges, Long.MAX_VALUE);
     long arrivalNanos = group.node().getMonotonicNanos();
     awaitResolved(
@@ -130,7 +143,7 @@ final class LeaderSnapshots {
               highest = Math.max(highest, timestamp);
             }
           }
-          next.accept(highest);
+          next.accept(Math.max(arrivalTimestamp, highest), highest);
         });
   }
 
