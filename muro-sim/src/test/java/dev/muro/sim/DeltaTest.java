@@ -68,6 +68,16 @@ class DeltaTest {
   }
 
   @Test
+  void readDoesNotWaitForTheReplicationOfAnOutcome() {
+    cluster.await(bank.runTransfer(HOME_NEIGHBOR, HOME_ACCOUNT, NEAR_ACCOUNT, 7, Method.DELTA));
+
+    var read = bank.readAccount(HOME_NEIGHBOR, HOME_ACCOUNT);
+
+    assertThat(cluster.await(measureMillis(read))).isLessThan(2);
+    assertThat(read.join().balance()).isEqualTo(993);
+  }
+
+  @Test
   void debitWaitsForTheOutcomeOfAPendingDebit() {
     KvTransaction pending = reserveDelta(-600);
     var debit = bank.runTransfer(HOME_LEADER, HOME_ACCOUNT, NEAR_ACCOUNT, 600, Method.DELTA);

@@ -30,6 +30,7 @@ public final class TxnNode {
   private final NodeServices node;
   private final Clock clock;
   private final GroupCaller caller;
+  private final CommitResolver resolver;
   private final TxnServer server;
   private final Gateway gateway;
   private final WallClockSampler wallClockSampler;
@@ -44,7 +45,7 @@ public final class TxnNode {
     node = new NodeServices(environment, topology, transport);
     clock = environment.clock();
     caller = new GroupCaller(node);
-    CommitResolver resolver = new CommitResolver(caller);
+    resolver = new CommitResolver(caller);
     server = new TxnServer(node, environment, resolver, transformer);
     gateway = new Gateway(node, caller, resolver, observer, transformer);
     wallClockSampler = new WallClockSampler(node);
@@ -70,6 +71,7 @@ public final class TxnNode {
   private void runTick() {
     wallClockSampler.runTick();
     caller.abandonDeadAttempts();
+    resolver.runTick();
     server.runTick();
     gateway.runTick();
     node.schedule(Timeouts.TICK_NANOS, this::runTick);

@@ -9,6 +9,7 @@ import dev.muro.storage.StoreReader;
 import dev.muro.storage.WriteBatch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,14 +37,6 @@ public final class Mvcc {
     }
     return new GetResult(
         resolveValue(reader, key, newest, timestamp), VersionCodec.decodeTimestamp(newest));
-  }
-
-  /** Reads the newest version that {@code key} will have once {@code batch} is written. */
-  public static GetResult get(WriteBatch batch, Bytes key) {
-    Bytes newest = batch.get(VersionCodec.encodeNewestKey(key));
-    return newest == null
-        ? NEVER_WRITTEN
-        : new GetResult(VersionCodec.decodeValue(newest), VersionCodec.decodeTimestamp(newest));
   }
 
   /**
@@ -88,6 +81,30 @@ public final class Mvcc {
     writeVersion(batch, key, timestamp, value);
   }
 
+  /**
+   * Like {@link #put}, without its read. The key must be absent, with no version at or above {@code
+   * timestamp}. A tombstone that this replaces already has its history entry.
+   */
+  public static void insert(WriteBatch batch, Bytes key, long timestamp, Bytes value) {
+    batch.put(VersionCodec.encodeNewestKey(key), VersionCodec.encodeVersion(timestamp, value));
+  }
+
+  /**
+   * Writes what {@code updater} makes of the newest value, which may not be above {@code
+   * timestamp}.
+   */
+  public static void updateIfPresent(
+      WriteBatch batch, Bytes key, long timestamp, UnaryOperator<Bytes> updater) {
+    Bytes previous = batch.get(VersionCodec.encodeNewestKey(key));
+    Bytes value = previous == null ? null : VersionCodec.decodeValue(previous);
+    if (previous != null && value != null) {
+      Invariants.check(
+          VersionCodec.decodeTimestamp(previous) <= timestamp,
+          "an update is below a stored version");
+      replaceVersion(batch, key, timestamp, updater.apply(value), previous);
+    }
+  }
+
   /** Writes a tombstone at {@code timestamp}, under the same conditions as {@link #put}. */
   public static void delete(WriteBatch batch, Bytes key, long timestamp) {
     writeVersion(batch, key, timestamp, null);
@@ -105,10 +122,19 @@ public final class Mvcc {
 
   private static void writeVersion(
       WriteBatch batch, Bytes key, long timestamp, @Nullable Bytes value) {
+    replaceVersion(batch, key, timestamp, value, batch.get(VersionCodec.encodeNewestKey(key)));
+  }
+
+  private static void replaceVersion(
+      WriteBatch batch,
+      Bytes key,
+      long timestamp,
+      @Nullable Bytes value,
+      @Nullable Bytes previous) {
     Invariants.check(timestamp > 0, "timestamp must be positive");
     Bytes newestKey = VersionCodec.encodeNewestKey(key);
     Bytes version = VersionCodec.encodeVersion(timestamp, value);
-    Bytes previous = batch.get(newestKey);
+
     long previousTimestamp = previous == null ? 0 : VersionCodec.decodeTimestamp(previous);
     if (timestamp >= previousTimestamp) {
       batch.put(newestKey, version);

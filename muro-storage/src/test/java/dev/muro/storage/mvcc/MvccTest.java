@@ -18,6 +18,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -197,5 +198,22 @@ final class MvccTest {
 
   private static Bytes encodeNumber(long number) {
     return Bytes.wrap(ByteBuffer.allocate(Long.BYTES).putLong(number).array());
+  }
+
+  @Test
+  void insertOverATombstoneKeepsTheHistory() {
+    Bytes key = Bytes.of(1);
+    WriteBatch batch = store.createBatch();
+    Mvcc.insert(batch, key, 1, Bytes.of(10));
+    Mvcc.delete(batch, key, 2);
+    Mvcc.updateIfPresent(batch, key, 3, _ -> Bytes.of(30));
+    Mvcc.insert(batch, key, 4, Bytes.of(40));
+    Mvcc.updateIfPresent(batch, key, 5, value -> value.concat(value));
+    store.write(batch);
+
+    assertThat(
+            IntStream.rangeClosed(1, 5)
+                .mapToObj(timestamp -> Mvcc.get(store, key, timestamp).value()))
+        .containsExactly(Bytes.of(10), null, null, Bytes.of(40), Bytes.of(40, 40));
   }
 }

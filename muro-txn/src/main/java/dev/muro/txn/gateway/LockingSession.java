@@ -348,7 +348,7 @@ final class LockingSession {
         whole.writes().stream()
             .map(
                 write ->
-                    write.delta() || write.value() == null
+                    write.isDelta() || write.value() == null
                         ? write
                         : new Write(write.key(), Bytes.EMPTY))
             .toList();

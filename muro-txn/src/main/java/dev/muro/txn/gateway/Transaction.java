@@ -93,7 +93,7 @@ final class Transaction implements KvTransaction {
       return CompletableFuture.completedFuture(false);
     }
     return reservePart(
-        new CommitPart(List.of(new Write(key, delta, true)), List.of(), List.of()),
+        new CommitPart(List.of(new Write(key, delta, Write.Kind.DELTA)), List.of(), List.of()),
         () -> buffer.addDelta(key, delta));
   }
 

@@ -79,7 +79,7 @@ final class WriteBuffer {
     if (!acceptsOperation(key)) {
       return false;
     }
-    putWrite(new Write(key, delta, true));
+    putWrite(new Write(key, delta, Write.Kind.DELTA));
     operations.put(key, delta);
     return true;
   }

@@ -75,6 +75,12 @@ public final class LockTable {
 
   /** Queues {@code request}. Its callback runs inside this call if nothing conflicts. */
   public void requestLocks(LockHolder holder, LockRequest request) {
+    if (waiting.isEmpty()
+        && !evaluating
+        && heldLocks.findConflicts(holder, request.locks()).isEmpty()) {
+      request.onAvailable().run();
+      return;
+    }
     LockRequest displaced = stopWaiting(holder);
     holder.request = request;
     holder.mayWound = false;

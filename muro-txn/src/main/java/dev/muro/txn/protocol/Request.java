@@ -100,8 +100,8 @@ public sealed interface Request {
     public static final long ABORTED = 0;
   }
 
-  /** Reports that every participant has resolved {@code id}, so its outcome may expire. */
-  record Forget(GroupId group, CommitId id) implements ToGroup {}
+  /** Reports that every participant has resolved {@code ids}, so their outcomes may expire. */
+  record Forget(GroupId group, List<CommitId> ids) implements ToGroup {}
 
   /** Releases the locks of a transaction that has not prepared. */
   record Release(GroupId group, TransactionId transaction) implements ToGroup {}

@@ -5,15 +5,24 @@ import static java.util.Objects.requireNonNull;
 import dev.muro.common.Bytes;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A write of {@code key}. A null value deletes it.
- *
- * @param delta whether {@code value} is a delta for the key's value instead of a new value
- */
-public record Write(Bytes key, @Nullable Bytes value, boolean delta) {
-  /** Creates a write that is not a delta. */
+/** A write of {@code key}. A null value deletes it. */
+public record Write(Bytes key, @Nullable Bytes value, Kind kind) {
+  /** What the value means. */
+  public enum Kind {
+    REPLACE,
+    /** A new value for a key that the leader has found absent, so replicas need not read it. */
+    INSERT,
+    /** A delta for the key's value. */
+    DELTA
+  }
+
+  /** Creates a write that replaces any value. */
   public Write(Bytes key, @Nullable Bytes value) {
-    this(key, value, false);
+    this(key, value, Kind.REPLACE);
+  }
+
+  public boolean isDelta() {
+    return kind == Kind.DELTA;
   }
 
   /** Returns the value of a write that is a delta. */

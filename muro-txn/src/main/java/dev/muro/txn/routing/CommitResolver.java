@@ -5,6 +5,7 @@ import dev.muro.txn.protocol.CommitId;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -12,8 +13,17 @@ import java.util.Map;
 public final class CommitResolver {
   private final GroupCaller caller;
 
+  /** The commits that each group may forget. A leader logs that only once per tick anyway. */
+  private final Map<GroupId, List<CommitId>> resolvedCommits = new LinkedHashMap<>();
+
   public CommitResolver(GroupCaller caller) {
     this.caller = caller;
+  }
+
+  /** Sends each group the commits that all participants have resolved since the last call. */
+  public void runTick() {
+    resolvedCommits.forEach((group, ids) -> caller.notifyLeader(new Request.Forget(group, ids)));
+    resolvedCommits.clear();
   }
 
   /**
@@ -46,7 +56,8 @@ public final class CommitResolver {
             }
             if (timestamp != Request.Resolve.ABORTED
                 && answers.stream().allMatch(Response.Done.class::isInstance)) {
-              participants.forEach(other -> caller.notifyLeader(new Request.Forget(other, id)));
+              participants.forEach(
+                  other -> resolvedCommits.computeIfAbsent(other, _ -> new ArrayList<>()).add(id));
             }
             onFinished.run();
           });

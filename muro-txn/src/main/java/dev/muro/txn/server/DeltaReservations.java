@@ -73,7 +73,7 @@ final class DeltaReservations {
   /** Makes the deltas among {@code writes} pending. They must have just been admitted. */
   void reserveDeltas(LockHolder holder, List<Write> writes) {
     for (Write write : writes) {
-      if (write.delta() && !isReserved(holder, write)) {
+      if (write.isDelta() && !isReserved(holder, write)) {
         KeyEscrow pending =
             escrows.computeIfAbsent(
                 write.key(), _ -> new KeyEscrow(group.transformer().createEscrow()));

@@ -7,6 +7,7 @@ import dev.muro.txn.protocol.SnapshotMode;
 import dev.muro.txn.routing.KeyOwnership;
 import dev.muro.txn.routing.NodeServices;
 import dev.muro.txn.state.GroupLimits;
+import java.util.List;
 
 /** Serves lock-free reads without the leader's lease: under a read lease, or when closed. */
 final class FollowerSnapshots {
@@ -74,7 +75,7 @@ final class FollowerSnapshots {
     } else {
       // A revocation's answer carries this clock, so the next write is ordered after this read.
       group.node().getClock().observeTimestamp(timestamp);
-      executor.executeReads(request, mode, timestamp, call, () -> replyUncertain(call));
+      executor.executeReads(request, mode, timestamp, List.of(), call, () -> replyUncertain(call));
     }
   }
 

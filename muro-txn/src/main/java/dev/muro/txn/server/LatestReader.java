@@ -91,7 +91,10 @@ final class LatestReader {
       if ((value != null) != condition.present()) {
         return condition;
       }
-      if (value != null && condition.operation() != null) {
+      if (value == null) {
+        SortedWrites.selectRange(writes, KeyRange.ofKey(condition.key()))
+            .replaceAll(LatestReader::markInsert);
+      } else if (condition.operation() != null) {
         transformedBytes += value.length();
         Bytes result =
             transformedBytes > MAX_TRANSFORMED_BYTES
@@ -105,6 +108,10 @@ final class LatestReader {
       }
     }
     return null;
+  }
+
+  private static Write markInsert(Write write) {
+    return new Write(write.key(), write.value(), Write.Kind.INSERT);
   }
 
   /** Returns whether {@code read} would return the same now, whether or not its locks survived. */

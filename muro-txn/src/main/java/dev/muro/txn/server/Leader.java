@@ -35,7 +35,7 @@ final class Leader {
     this.term = term;
     gate = new LeaderGate(group, new CeilingWait(group, term, wakeListener));
     log = new LeaderLog(group);
-    prepares = new PrepareTracker(group, gate, log);
+    prepares = new PrepareTracker(group, gate, log, wakeListener);
     leases = new ReadLeaseGranter(group, wakeListener);
     advancer = new LimitAdvancer(group, log, leases, copy);
     locking = new LockingService(group, gate, log, prepares, leases, advancer);
@@ -62,7 +62,7 @@ final class Leader {
       case Request.QueryOutcome query -> prepares.queryOutcome(query.id(), call);
       case Request.Resolve resolve -> prepares.resolvePrepare(resolve, call);
       case Request.Forget forget -> {
-        advancer.forgetOutcome(forget.id());
+        forget.ids().forEach(advancer::forgetOutcome);
         call.sendReply(new Response.Done());
       }
       case Request.Release release -> {

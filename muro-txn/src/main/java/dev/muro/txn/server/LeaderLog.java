@@ -88,12 +88,12 @@ final class LeaderLog {
    * Appends the outcome of the prepare that has {@code writes}. The results become visible at once.
    * An abort has results too: it may let queued deltas into the store, which lacks them until then.
    */
-  boolean appendResolve(Command.Resolve resolve, List<Write> writes) {
+  boolean appendResolve(Command.Resolve resolve, List<Write> writes, Call call) {
     boolean committed = resolve.timestamp() != Request.Resolve.ABORTED;
     long timestamp = resolve.timestamp();
     List<Write> results = new ArrayList<>(writes.size());
     for (Write write : writes) {
-      Bytes value = write.delta() ? readLatestValue(write.key()) : null;
+      Bytes value = write.isDelta() ? readLatestValue(write.key()) : null;
       if (value != null) {
         // The value may include deltas with higher timestamps.
         timestamp =
@@ -104,11 +104,11 @@ final class LeaderLog {
             new Write(
                 write.key(),
                 committed ? group.transformer().applyDelta(value, write.getDelta()) : value));
-      } else if (committed && !write.delta()) {
+      } else if (committed && !write.isDelta()) {
         results.add(write);
       }
     }
-    return append(resolve, timestamp, results, null, null);
+    return append(resolve, timestamp, results, call, new Response.Done());
   }
 
   /** Returns the value of {@code key} after every commit whose outcome is in the log. */
@@ -118,7 +118,9 @@ final class LeaderLog {
       return overlay.writes().getFirst().value();
     }
     Bytes stored = Mvcc.get(group.replica().getStore(), key, Mvcc.MAX_TIMESTAMP).value();
-    return stored == null ? null : group.state().getDeltaQueues().applyQueued(key, stored);
+    return stored == null
+        ? null
+        : group.state().getDeltaQueues().applyQueued(key, stored, Mvcc.MAX_TIMESTAMP);
   }
 
   /** Appends a command that writes no versions. Returns false if it was rejected. */
@@ -179,7 +181,10 @@ final class LeaderLog {
   void abandonEntries() {
     for (Entry entry : entries) {
       if (entry.call() != null) {
-        entry.call().sendReply(new Response.Unknown());
+        // An outcome may be sent again, unlike a commit.
+        entry
+            .call()
+            .sendReply(entry.unacknowledged() ? new Response.Unknown() : group.createNotLeader());
       }
     }
     entries.clear();

@@ -1,5 +1,7 @@
 package dev.muro.txn.server;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.Request;
@@ -9,6 +11,7 @@ import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.state.UnresolvedPrepare;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 
 /** Serves lock-free reads at a leader, and the timestamps that let other copies serve them. */
@@ -17,7 +20,7 @@ final class LeaderSnapshots {
     /**
      * Gets a timestamp that covers every commit that was decided when the request arrived.
      *
-     * @param resolvedTimestamp the highest of those that were still prepares then, or 0
+     * @param resolvedTimestamp covers those of them that the store may lack; 0 if there is none
      */
     void accept(long freshTimestamp, long resolvedTimestamp);
   }
@@ -54,7 +57,7 @@ final class LeaderSnapshots {
           if (mode == SnapshotMode.PICK) {
             readWhenClosed(request, mode, freshTimestamp, freshTimestamp, call, retry);
           } else if (resolvedTimestamp > request.timestamp()) {
-            // The store does not show this commit while a later prepare keeps its delta queued.
+
             replyUncertain(mode, freshTimestamp, call);
           } else {
             readWhenClosed(request, mode, request.timestamp(), freshTimestamp, call, retry);
@@ -70,16 +73,19 @@ final class LeaderSnapshots {
       Call call,
       Runnable retry) {
     List<KeyRange> ranges = request.listRanges();
-    awaitClosed(
+    awaitDecided(
         ranges,
         timestamp,
         call,
-        () -> {
+        prepares -> {
           if (gate.admitRead(ranges, request.schemaVersion(), call, retry)) {
             executor.executeReads(
                 request,
                 timestamp >= freshTimestamp ? SnapshotMode.EXACT : mode,
                 timestamp,
+                prepares.isEmpty()
+                    ? List.of()
+                    : DecidedWrites.listOverrides(group, prepares, ranges, timestamp),
                 call,
                 () -> replyUncertain(mode, freshTimestamp, call));
           }
@@ -98,14 +104,27 @@ final class LeaderSnapshots {
 
   /** Answers a follower with the index at which it has every write up to {@code timestamp}. */
   void closeTimestamp(long timestamp, Call call) {
-    awaitClosed(
+    awaitDecided(
         group.listOwnedRanges(),
         timestamp,
         call,
-        () ->
-            call.sendReply(
-                new Response.Closed(
-                    group.getGroupId(), timestamp, group.replica().getAppliedIndex(), 0)));
+        prepares ->
+            group
+                .waitList()
+                .waitUntil(
+                    call,
+                    () ->
+                        prepares.stream()
+                            .allMatch(
+                                prepare ->
+                                    group.state().findPrepare(prepare.getCommand().id()) == null),
+                    () ->
+                        call.sendReply(
+                            new Response.Closed(
+                                group.getGroupId(),
+                                timestamp,
+                                group.replica().getAppliedIndex(),
+                                0))));
   }
 
   private void replyUncertain(SnapshotMode mode, long freshTimestamp, Call call) {
@@ -131,24 +150,29 @@ final class LeaderSnapshots {
     long arrivalTimestamp = advancer.pickReadTimestamp();
     List<UnresolvedPrepare> present = group.findPrepares(ranges, Long.MAX_VALUE);
     long arrivalNanos = group.node().getMonotonicNanos();
-    awaitResolved(
+    // These prepares may keep committed deltas out of the store.
+    long queuedTimestamp = present.isEmpty() ? 0 : group.getLimits().lastCommitTimestamp();
+    awaitOutcomes(
         present,
         call,
         () -> {
-          long highest = 0;
+          long highest = queuedTimestamp;
           for (UnresolvedPrepare prepare : present) {
-            if (prepare.mayHaveBeenDecidedAt(arrivalNanos)
-                && group.state().findOutcome(prepare.getCommand().id())
-                    instanceof Response.Committed(long timestamp)) {
-              highest = Math.max(highest, timestamp);
+            if (prepare.mayHaveBeenDecidedAt(arrivalNanos)) {
+              highest = Math.max(highest, requireNonNull(prepare.getOutcomeTimestamp()));
             }
           }
           next.accept(Math.max(arrivalTimestamp, highest), highest);
         });
   }
 
-  /** Waits until no write at or below {@code timestamp} can still appear in {@code ranges}. */
-  private void awaitClosed(List<KeyRange> ranges, long timestamp, Call call, Runnable next) {
+  /**
+   * Waits until every write to {@code ranges} at or below {@code timestamp} is known.
+   *
+   * @param next gets the prepares whose writes the store may still lack
+   */
+  private void awaitDecided(
+      List<KeyRange> ranges, long timestamp, Call call, Consumer<List<UnresolvedPrepare>> next) {
     advancer.requestCeiling(timestamp);
     group
         .waitList()
@@ -161,10 +185,13 @@ final class LeaderSnapshots {
             () ->
                 group.getLimits().ceiling() < timestamp
                     || isAnyStuck(group.findPrepares(ranges, timestamp)),
-            () -> awaitResolved(group.findPrepares(ranges, timestamp), call, next));
+            () -> {
+              List<UnresolvedPrepare> prepares = group.findPrepares(ranges, timestamp);
+              awaitOutcomes(prepares, call, () -> next.accept(prepares));
+            });
   }
 
-  private void awaitResolved(List<UnresolvedPrepare> prepares, Call call, Runnable next) {
+  private void awaitOutcomes(List<UnresolvedPrepare> prepares, Call call, Runnable next) {
     if (prepares.isEmpty()) {
       next.run();
       return;
@@ -176,20 +203,20 @@ final class LeaderSnapshots {
         .waitUntil(
             call,
             () -> {
-              while (!remaining.isEmpty() && isResolved(remaining.getLast())) {
+              while (!remaining.isEmpty() && hasOutcome(remaining.getLast())) {
                 remaining.removeLast();
               }
               return remaining.isEmpty();
             },
             () -> {
-              remaining.removeIf(this::isResolved);
+              remaining.removeIf(LeaderSnapshots::hasOutcome);
               return isAnyStuck(remaining);
             },
             next);
   }
 
-  private boolean isResolved(UnresolvedPrepare prepare) {
-    return group.state().findPrepare(prepare.getCommand().id()) == null;
+  private static boolean hasOutcome(UnresolvedPrepare prepare) {
+    return prepare.getOutcomeTimestamp() != null;
   }
 
   private boolean isAnyStuck(List<UnresolvedPrepare> prepares) {

@@ -147,8 +147,8 @@ final class LockingService {
       CommitPart part, LockHolder holder, @Nullable List<Write> results) {
     for (int index = 0; index < part.writes().size(); index++) {
       Write write = part.writes().get(index);
-      boolean reserved = write.delta() && reservations.isReserved(holder, write);
-      if (!write.delta() || (reserved && results == null)) {
+      boolean reserved = write.isDelta() && reservations.isReserved(holder, write);
+      if (!write.isDelta() || (reserved && results == null)) {
         continue;
       }
       Bytes value = log.readLatestValue(write.key());
@@ -171,7 +171,7 @@ final class LockingService {
   private @Nullable Lock findStrongerLock(CommitPart part, Bytes key, List<Lock> escalated) {
     List<Write> written = SortedWrites.selectRange(part.writes(), KeyRange.ofKey(key));
     boolean certain =
-        !written.isEmpty() && !(written.getFirst().delta() && reservations.hasPendingDeltas(key));
+        !written.isEmpty() && !(written.getFirst().isDelta() && reservations.hasPendingDeltas(key));
     Lock stronger = Lock.ofKey(key, written.isEmpty() ? LockMode.SHARED : LockMode.WRITE);
     return certain || escalated.contains(stronger) ? null : stronger;
   }
@@ -321,9 +321,11 @@ final class LockingService {
     if (results != null) {
       writes.replaceAll(
           write ->
-              write.delta()
+              write.isDelta()
                   ? new Write(
-                      write.key(), group.transformer().stripConditions(write.getDelta()), true)
+                      write.key(),
+                      group.transformer().stripConditions(write.getDelta()),
+                      Write.Kind.DELTA)
                   : write);
       if (log.appendCommit(new Command.Commit(request.id(), timestamp, writes), results, call)) {
         locks.releaseHolder(holder);

@@ -38,7 +38,7 @@ record PartLocks(List<Write> writes, List<KeyRange> readRanges, List<Bytes> pres
           read.range().end() == null
               ? SortedWrites.selectRange(part.writes(), read.range())
               : List.of();
-      if (written.isEmpty() || written.getFirst().delta()) {
+      if (written.isEmpty() || written.getFirst().isDelta()) {
         locks.readRanges.add(read.range());
       }
     }
@@ -53,7 +53,7 @@ record PartLocks(List<Write> writes, List<KeyRange> readRanges, List<Bytes> pres
     List<Lock> locks = new ArrayList<>(writes.size() + readRanges.size() + presentKeys.size());
     for (Write write : writes) {
       LockMode mode = write.value() == null ? LockMode.DELETE : LockMode.WRITE;
-      locks.add(Lock.ofKey(write.key(), write.delta() ? LockMode.DELTA : mode));
+      locks.add(Lock.ofKey(write.key(), write.isDelta() ? LockMode.DELTA : mode));
     }
     readRanges.forEach(range -> locks.add(new Lock(range, LockMode.SHARED)));
     presentKeys.forEach(key -> locks.add(Lock.ofKey(key, LockMode.PRESENCE)));

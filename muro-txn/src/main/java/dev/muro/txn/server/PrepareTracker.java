@@ -67,6 +67,7 @@ final class PrepareTracker {
   private final NodeServices node;
   private final LeaderGate gate;
   private final LeaderLog log;
+  private final Runnable wakeListener;
   private final DeltaReservations reservations;
   private final LockTable locks;
   private final Map<TransactionId, OpenPrepare> openPrepares = new LinkedHashMap<>();
@@ -78,7 +79,8 @@ final class PrepareTracker {
   private long lastRetainedSweepNanos;
 
   /** Creates a tracker that holds the locks of the prepares of earlier terms. */
-  PrepareTracker(GroupContext group, LeaderGate gate, LeaderLog log) {
+  PrepareTracker(GroupContext group, LeaderGate gate, LeaderLog log, Runnable wakeListener) {
+    this.wakeListener = wakeListener;
     this.group = group;
     this.node = group.node();
     this.gate = gate;
@@ -173,27 +175,32 @@ final class PrepareTracker {
 
       node.getClock().observeTimestamp(request.timestamp());
       if (!log.appendResolve(
-          new Command.Resolve(request.id(), request.timestamp()), prepare.command.writes())) {
+          new Command.Resolve(request.id(), request.timestamp()), prepare.command.writes(), call)) {
         call.sendReply(group.createNotLeader());
         return;
       }
       openPrepares.remove(transaction);
       UnresolvedPrepare applied = group.state().findPrepare(request.id());
-      if (applied != null && !prepare.queried) {
+      if (applied != null) {
         // The vote left after the prepare was applied.
-        applied.setUndecidedNanos(Timeouts.subtractDriftMargin(request.undecidedNanos()));
+        applied.recordOutcome(
+            request.timestamp(),
+            prepare.queried ? 0 : Timeouts.subtractDriftMargin(request.undecidedNanos()));
+        wakeListener.run();
       }
     }
     LockHolder holder = locks.findHolder(transaction);
     if (holder != null) {
       locks.releaseHolder(holder);
     }
-    group
-        .waitList()
-        .waitUntil(
-            call,
-            () -> group.state().findPrepare(request.id()) == null,
-            () -> call.sendReply(new Response.Done()));
+    if (prepare == null) {
+      group
+          .waitList()
+          .waitUntil(
+              call,
+              () -> group.state().findPrepare(request.id()) == null,
+              () -> call.sendReply(new Response.Done()));
+    }
   }
 
   /** Makes the commits of unprepared holders ask for the admission of their deltas again. */

@@ -8,6 +8,7 @@ import dev.muro.txn.api.ReadResult;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.SnapshotMode;
+import dev.muro.txn.protocol.Write;
 import java.util.List;
 import java.util.function.BiConsumer;
 
@@ -30,11 +31,14 @@ final class SnapshotExecutor {
   /**
    * Answers {@code call} with the rows at {@code timestamp}, or runs {@code onUncertain} if {@code
    * mode} checks for newer versions and there is one.
+   *
+   * @param overrides see {@link DecidedWrites}
    */
   void executeReads(
       Request.SnapshotRead request,
       SnapshotMode mode,
       long timestamp,
+      List<Write> overrides,
       Call call,
       Runnable onUncertain) {
     boolean checked = mode == SnapshotMode.CHECK || mode == SnapshotMode.CHECK_AND_SETTLE;
@@ -53,7 +57,9 @@ final class SnapshotExecutor {
           } else if (checked && reader.getNewestTimestamp() > timestamp) {
             onUncertain.run();
           } else {
-            call.sendReply(new Response.SnapshotRows(timestamp, results));
+            call.sendReply(
+                new Response.SnapshotRows(
+                    timestamp, DecidedWrites.overlayResults(request.reads(), results, overrides)));
           }
         };
     Store store = group.replica().getStore();

@@ -4,9 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
-import dev.muro.common.Invariants;
 import dev.muro.storage.WriteBatch;
-import dev.muro.storage.mvcc.GetResult;
 import dev.muro.storage.mvcc.Mvcc;
 import dev.muro.txn.api.ValueTransformer;
 import dev.muro.txn.protocol.Request;
@@ -55,13 +53,18 @@ public final class DeltaQueues {
     return queue == null ? 0 : queue.deltas.size();
   }
 
-  /** Returns {@code storedValue}, the newest version of {@code key}, with its queued deltas. */
-  public Bytes applyQueued(Bytes key, Bytes storedValue) {
+  /**
+   * Returns {@code storedValue}, the newest version of {@code key}, with its queued deltas up to
+   * {@code timestamp}.
+   */
+  public Bytes applyQueued(Bytes key, Bytes storedValue, long timestamp) {
     KeyQueue queue = queues.get(key);
     Bytes value = storedValue;
     if (queue != null) {
       for (QueuedDelta queued : queue.deltas) {
-        value = transformer.applyDelta(value, queued.delta());
+        if (queued.timestamp() <= timestamp) {
+          value = transformer.applyDelta(value, queued.delta());
+        }
       }
     }
     return value;
@@ -69,7 +72,7 @@ public final class DeltaQueues {
 
   void addPrepare(Command.Prepare prepare) {
     for (Write write : prepare.writes()) {
-      if (write.delta()) {
+      if (write.isDelta()) {
         queues
             .computeIfAbsent(write.key(), _ -> new KeyQueue())
             .prepareTimestamps
@@ -97,7 +100,7 @@ public final class DeltaQueues {
   /** Commits the deltas of {@code prepare} at {@code timestamp}, unless that is an abort. */
   void resolvePrepare(Command.Prepare prepare, long timestamp, WriteBatch batch) {
     for (Write write : prepare.writes()) {
-      if (!write.delta()) {
+      if (!write.isDelta()) {
         continue;
       }
       KeyQueue queue = requireNonNull(queues.get(write.key()));
@@ -127,12 +130,7 @@ public final class DeltaQueues {
   }
 
   private void writeVersion(Bytes key, long timestamp, Bytes delta, WriteBatch batch) {
-    GetResult newest = Mvcc.get(batch, key);
-    Invariants.check(newest.newestTimestamp() <= timestamp, "a delta is below a stored version");
-    Bytes value = newest.value();
     // The key is absent only if its span was cleared, as when its table is dropped.
-    if (value != null) {
-      Mvcc.put(batch, key, timestamp, transformer.applyDelta(value, delta));
-    }
+    Mvcc.updateIfPresent(batch, key, timestamp, value -> transformer.applyDelta(value, delta));
   }
 }

@@ -166,7 +166,7 @@ public final class GroupState {
       case Command.Commit commit -> {
         applyWrites(commit.id(), commit.timestamp(), commit.writes(), batch);
         for (Write write : commit.writes()) {
-          if (write.delta()) {
+          if (write.isDelta()) {
             deltaQueues.commitDelta(write, commit.timestamp(), batch);
           }
         }
@@ -276,7 +276,9 @@ public final class GroupState {
       Bytes value = write.value();
       if (value == null) {
         Mvcc.delete(batch, write.key(), timestamp);
-      } else if (!write.delta()) {
+      } else if (write.kind() == Write.Kind.INSERT) {
+        Mvcc.insert(batch, write.key(), timestamp, value);
+      } else if (!write.isDelta()) {
         Mvcc.put(batch, write.key(), timestamp, value);
       }
     }
@@ -293,6 +295,7 @@ public final class GroupState {
       return;
     }
     preparedKeys.removeWrites(prepare.getCommand().writes());
+    prepare.completeOutcome(resolve.timestamp());
     batch.delete(encodeCommitKey(PREPARE, id));
     deltaQueues.resolvePrepare(prepare.getCommand(), resolve.timestamp(), batch);
     if (resolve.timestamp() != Request.Resolve.ABORTED) {

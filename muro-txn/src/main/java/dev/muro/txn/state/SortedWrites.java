@@ -8,6 +8,7 @@ import dev.muro.txn.api.ReadResult;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.Write;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -21,7 +22,7 @@ public final class SortedWrites {
   public static List<Write> selectRange(List<Write> writes, KeyRange range) {
     int startIndex = findCeilingIndex(writes, range.start());
     if (startIndex == writes.size() || !range.containsKey(writes.get(startIndex).key())) {
-      return List.of();
+      return Collections.emptyList();
     }
     Bytes end = range.end();
     return writes.subList(startIndex, end == null ? startIndex + 1 : findCeilingIndex(writes, end));

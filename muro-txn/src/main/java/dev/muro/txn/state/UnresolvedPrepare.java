@@ -1,11 +1,14 @@
 package dev.muro.txn.state;
 
+import org.jspecify.annotations.Nullable;
+
 /** A prepare that a replica has applied, and whose outcome it has not. */
 public final class UnresolvedPrepare {
   private final Command.Prepare command;
   private final long index;
   private final long appliedNanos;
   private long undecidedNanos;
+  private @Nullable Long outcomeTimestamp;
 
   UnresolvedPrepare(Command.Prepare command, long index, long appliedNanos) {
     this.command = command;
@@ -27,9 +30,27 @@ public final class UnresolvedPrepare {
     return appliedNanos;
   }
 
-  /** Records that nobody knew the outcome until {@code nanos} after it was applied here. */
-  public void setUndecidedNanos(long nanos) {
+  /**
+   * Records the outcome that the leader has appended. It is final even if that entry is lost.
+   *
+   * @param timestamp the commit timestamp, or {@code Resolve.ABORTED}
+   * @param nanos for how long after the prepare was applied here nobody knew the outcome
+   */
+  public void recordOutcome(long timestamp, long nanos) {
+    outcomeTimestamp = timestamp;
     undecidedNanos = nanos;
+  }
+
+  /**
+   * Returns the commit timestamp, {@code Resolve.ABORTED}, or null while the outcome is unknown.
+   */
+  public @Nullable Long getOutcomeTimestamp() {
+    return outcomeTimestamp;
+  }
+
+  /** Records the outcome of an entry that is applied. */
+  void completeOutcome(long timestamp) {
+    outcomeTimestamp = timestamp;
   }
 
   /** Returns false only if nobody knew the outcome at the monotonic time {@code nanos}. */

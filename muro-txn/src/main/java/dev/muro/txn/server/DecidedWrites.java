@@ -1,0 +1,95 @@
+package dev.muro.txn.server;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.muro.common.Bytes;
+import dev.muro.storage.mvcc.Mvcc;
+import dev.muro.txn.api.ReadRequest;
+import dev.muro.txn.api.ReadResult;
+import dev.muro.txn.protocol.KeyRange;
+import dev.muro.txn.protocol.Request;
+import dev.muro.txn.protocol.Write;
+import dev.muro.txn.state.SortedWrites;
+import dev.muro.txn.state.UnresolvedPrepare;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Lets a leader's snapshot reads see prepares whose outcome is appended but not applied. That
+ * outcome is final, so waiting for its replication would only cost a round trip.
+ */
+final class DecidedWrites {
+  private DecidedWrites() {}
+
+  /**
+   * Returns the values at {@code timestamp} that the store lacks in {@code ranges}, sorted by key.
+   * The caller has waited for all unapplied commits, and for the outcomes of all prepares, up to
+   * that timestamp. A key then has either one such write or only deltas, since any other write to
+   * it would follow the outcome in the log.
+   */
+  static List<Write> listOverrides(
+      GroupContext group, List<UnresolvedPrepare> prepares, List<KeyRange> ranges, long timestamp) {
+    NavigableMap<Bytes, Write> overrides = new TreeMap<>();
+    for (UnresolvedPrepare prepare : prepares) {
+      if (group.state().findPrepare(prepare.getCommand().id()) == null) {
+        continue;
+      }
+      long outcome = requireNonNull(prepare.getOutcomeTimestamp());
+      boolean visible = outcome != Request.Resolve.ABORTED && outcome <= timestamp;
+      Set<Write> writes = new LinkedHashSet<>();
+      ranges.forEach(
+          range -> writes.addAll(SortedWrites.selectRange(prepare.getCommand().writes(), range)));
+      for (Write write : writes) {
+        if (write.isDelta()) {
+          Bytes value =
+              overrides
+                  .computeIfAbsent(write.key(), key -> readWithQueuedDeltas(group, key, timestamp))
+                  .value();
+          if (visible && value != null) {
+            overrides.put(
+                write.key(),
+                new Write(write.key(), group.transformer().applyDelta(value, write.getDelta())));
+          }
+        } else if (visible) {
+          overrides.put(write.key(), write);
+        }
+      }
+    }
+    return List.copyOf(overrides.values());
+  }
+
+  /**
+   * Returns {@code results}, one for each of {@code reads}, as they are after {@code overrides}.
+   */
+  static List<ReadResult> overlayResults(
+      List<ReadRequest> reads, List<ReadResult> results, List<Write> overrides) {
+    if (overrides.isEmpty()) {
+      return results;
+    }
+    List<ReadResult> merged = new ArrayList<>(results.size());
+    for (int index = 0; index < results.size(); index++) {
+      List<Write> writes = SortedWrites.selectRange(overrides, KeyRange.ofRead(reads.get(index)));
+      merged.add(
+          switch (reads.get(index)) {
+            case ReadRequest.Get get ->
+                writes.isEmpty()
+                    ? results.get(index)
+                    : ReadResult.ofValue(get.key(), writes.getFirst().value());
+            case ReadRequest.Scan scan ->
+                SortedWrites.overlayScan(scan, results.get(index), writes);
+          });
+    }
+    return merged;
+  }
+
+  private static Write readWithQueuedDeltas(GroupContext group, Bytes key, long timestamp) {
+    Bytes stored = Mvcc.get(group.replica().getStore(), key, timestamp).value();
+    return new Write(
+        key,
+        stored == null ? null : group.state().getDeltaQueues().applyQueued(key, stored, timestamp));
+  }
+}
