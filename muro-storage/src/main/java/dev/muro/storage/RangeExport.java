@@ -1,6 +1,7 @@
 package dev.muro.storage;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.Span;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,6 +9,14 @@ import org.jspecify.annotations.Nullable;
  * must not be called concurrently.
  */
 public interface RangeExport extends AutoCloseable {
+  /** Returns the store as it was when the export began. Valid until {@link #close}. */
+  StoreReader getReader();
+
+  /**
+   * Leaves out {@code range}, which lies within one exported range. Call it before the first chunk.
+   */
+  void excludeRange(Span range);
+
   /** Returns the next chunk, of about {@code maxBytes} at most, or null after the last one. */
   @Nullable Bytes readChunk(int maxBytes);
 

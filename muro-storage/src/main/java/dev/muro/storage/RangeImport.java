@@ -3,12 +3,28 @@ package dev.muro.storage;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import java.util.List;
+import java.util.NavigableMap;
 
 /**
  * Stages the chunks of a {@link RangeExport} and then makes them part of the store. Its methods are
  * blocking and must not be called concurrently.
+ *
+ * <p>The staged entries form <em>parts</em> with disjoint key ranges. Complete parts outlast {@link
+ * #close} and a crash, so that a later export can leave their ranges out.
  */
 public interface RangeImport extends AutoCloseable {
+  /** Returns the numbers of the parts that earlier imports of this name left. */
+  List<Integer> listParts();
+
+  /** Returns the entries of a part: at least one, and a few megabytes at most. */
+  NavigableMap<Bytes, Bytes> readPart(int part);
+
+  /**
+   * Replaces a part with {@code entries} from within its key range, or deletes it if there are
+   * none.
+   */
+  void replacePart(int part, NavigableMap<Bytes, Bytes> entries);
+
   /** Stages the next chunk. Chunks must be appended in the order they were read. */
   void appendChunk(Bytes chunk);
 
@@ -25,6 +41,9 @@ public interface RangeImport extends AutoCloseable {
   void commit(List<Span> clearedRanges);
 
   /** Deletes what is still staged. */
+  void discard();
+
+  /** Keeps the complete parts, unless they were committed. */
   @Override
   void close();
 }

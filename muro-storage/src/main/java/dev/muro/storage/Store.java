@@ -36,8 +36,11 @@ public interface Store extends StoreReader, AutoCloseable {
   /** Starts an export of the disjoint {@code ranges} as they are now. Does not block. */
   RangeExport openExport(List<Span> ranges);
 
-  /** Creates an empty staging area for the chunks of an export. Does not block. */
-  RangeImport openImport();
+  /** Opens the staging area {@code id}, which only one import may use at a time. Does not block. */
+  RangeImport openImport(long id);
+
+  /** Returns the staging areas that hold data. Blocking. */
+  List<Long> listImports();
 
   @Override
   void close();

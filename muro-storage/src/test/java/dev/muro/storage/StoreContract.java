@@ -7,6 +7,8 @@ import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -95,7 +97,7 @@ public abstract class StoreContract {
 
     try (StoreView before = target.openView();
         RangeExport export = source.openExport(exported);
-        RangeImport staged = target.openImport()) {
+        RangeImport staged = target.openImport(1)) {
       putKeys(source, "b3");
       copyChunks(export, staged, 100);
       assertThat(readAllKeys(target)).containsExactly("b0", "b1", "c0", "e0");
@@ -106,6 +108,37 @@ public abstract class StoreContract {
     assertThat(readAllKeys(target)).containsExactly("b1", "b2", "c0", "d1");
     assertThat(readAllKeys(closeAfterTest(openAfterCrash("target"))))
         .containsExactly("b1", "b2", "c0", "d1");
+  }
+
+  @Test
+  void completePartsOutlastACrashAndAreNotExportedAgain() {
+    Store source = closeAfterTest(openStore("source"));
+    putKeys(source, "b1", "b2", "d1", "f1");
+    List<Span> exported = List.of(createSpan("b", "c"), createSpan("d", "e"), createSpan("f", "g"));
+    try (RangeExport export = source.openExport(exported);
+        RangeImport staged = closeAfterTest(openStore("target")).openImport(7)) {
+      copyChunks(export, staged, 100);
+    }
+    putKeys(source, "b0", "b3");
+
+    Store target = closeAfterTest(openAfterCrash("target"));
+    assertThat(target.listImports()).containsExactly(7L);
+    try (RangeExport export = source.openExport(exported);
+        RangeImport staged = target.openImport(7)) {
+      List<Integer> parts = staged.listParts();
+      NavigableMap<Bytes, Bytes> first = staged.readPart(parts.get(0));
+      assertThat(first).containsOnlyKeys(encode("b1"), encode("b2"));
+      first.remove(encode("b2"));
+      staged.replacePart(parts.get(0), first);
+      staged.replacePart(parts.get(1), new TreeMap<>());
+      export.excludeRange(createSpan("b1", "b3"));
+      export.excludeRange(createSpan("f", "g"));
+      copyChunks(export, staged, 100);
+      staged.commit(exported);
+    }
+
+    assertThat(readAllKeys(target)).containsExactly("b0", "b1", "b3", "d1", "f1");
+    assertThat(target.listImports()).isEmpty();
   }
 
   protected static void copyChunks(RangeExport export, RangeImport staged, int chunkBytes) {

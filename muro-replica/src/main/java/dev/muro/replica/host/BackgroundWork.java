@@ -34,16 +34,14 @@ final class BackgroundWork {
         });
   }
 
-  /** Runs {@code cleanup} and only logs a failure, since a restart deletes all leftovers. */
-  void runCleanup(Runnable cleanup) {
-    var _ =
-        run(cleanup)
-            .whenComplete(
-                (_, failure) -> {
-                  if (failure != null) {
-                    LOG.warn("The cleanup of a snapshot transfer failed", failure);
-                  }
-                });
+  /** Runs {@code cleanup} and only logs a failure, since leftovers are deleted after a restart. */
+  CompletableFuture<?> runCleanup(Runnable cleanup) {
+    return run(cleanup)
+        .exceptionally(
+            failure -> {
+              LOG.warn("The cleanup of a snapshot transfer failed", failure);
+              return null;
+            });
   }
 
   /**

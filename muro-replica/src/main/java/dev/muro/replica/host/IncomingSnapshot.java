@@ -4,13 +4,16 @@ import dev.muro.common.Bytes;
 import dev.muro.common.DiskSpace;
 import dev.muro.replica.host.SnapshotProtocol.Accepted;
 import dev.muro.replica.host.SnapshotProtocol.Chunk;
+import dev.muro.replica.host.SnapshotProtocol.ChunkKind;
 import dev.muro.replica.host.SnapshotProtocol.Refused;
 import dev.muro.replica.host.SnapshotProtocol.Response;
 import dev.muro.storage.RangeImport;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -28,11 +31,14 @@ final class IncomingSnapshot {
   private final NodeContext context;
   private final StoredReplica snapshot;
   private final RangeImport staging;
-  private final NavigableMap<Long, Bytes> pendingChunks = new TreeMap<>();
+  private final NavigableMap<Long, Chunk> pendingChunks = new TreeMap<>();
   private final List<CompletableFuture<Response>> delayedResponses = new ArrayList<>();
 
   /** The last step on {@code staging}. Each step starts when the previous one has completed. */
-  private CompletableFuture<?> lastStep = CompletableFuture.completedFuture(null);
+  private CompletableFuture<?> lastStep;
+
+  /** The received part of the current patch. Confined to the steps. */
+  private final ByteArrayOutputStream patchBytes = new ByteArrayOutputStream();
 
   private long nextSequenceNumber;
   private long pendingBytes;
@@ -40,11 +46,33 @@ final class IncomingSnapshot {
   private long lastRequestNanos;
   private boolean finishing;
 
-  IncomingSnapshot(NodeContext context, StoredReplica snapshot) {
+  /** {@code released} completes when no earlier transfer uses the group's staging area. */
+  IncomingSnapshot(NodeContext context, StoredReplica snapshot, CompletableFuture<?> released) {
+    lastStep = released;
     this.context = context;
     this.snapshot = snapshot;
-    staging = context.store().openImport();
+    staging = context.store().openImport(snapshot.descriptor().groupId().value());
     lastRequestNanos = context.getNowNanos();
+  }
+
+  CompletableFuture<Response> listParts() {
+    return readStaging(() -> new SnapshotProtocol.Staged(staging.listParts()));
+  }
+
+  CompletableFuture<Response> describePart(int part) {
+    return readStaging(
+        () -> new SnapshotProtocol.Described(PartPatches.computeSignature(staging.readPart(part))));
+  }
+
+  private CompletableFuture<Response> readStaging(Callable<Response> read) {
+    lastRequestNanos = context.getNowNanos();
+    return awaitResponse(() -> context.background().call(read));
+  }
+
+  private CompletableFuture<Response> awaitResponse(Supplier<CompletableFuture<Response>> step) {
+    CompletableFuture<Response> result = appendStep(step);
+    lastStep = result;
+    return result.exceptionally(failure -> new Refused("staging failed: " + failure));
   }
 
   CompletableFuture<Response> receiveChunk(Chunk chunk) {
@@ -62,9 +90,9 @@ final class IncomingSnapshot {
     if (pendingBytes + writingBytes > MAX_BACKLOG_BYTES) {
       return respond(new Refused("the backlog exceeds " + MAX_BACKLOG_BYTES + " bytes"));
     }
-    pendingChunks.put(chunk.sequenceNumber(), chunk.data());
+    pendingChunks.put(chunk.sequenceNumber(), chunk);
     pendingBytes += chunk.data().length();
-    if (pendingBytes >= MIN_WRITE_BYTES) {
+    if (pendingBytes >= MIN_WRITE_BYTES || chunk.kind() == ChunkKind.END_OF_PATCH) {
       writeOrderedChunks();
     }
     if (pendingBytes + writingBytes <= SOFT_BACKLOG_BYTES) {
@@ -75,18 +103,18 @@ final class IncomingSnapshot {
   }
 
   private void writeOrderedChunks() {
-    List<Bytes> chunks = new ArrayList<>();
+    List<Chunk> chunks = new ArrayList<>();
     while (pendingChunks.containsKey(nextSequenceNumber)) {
       chunks.add(pendingChunks.remove(nextSequenceNumber++));
     }
     if (chunks.isEmpty()) {
       return;
     }
-    long byteCount = chunks.stream().mapToLong(Bytes::length).sum();
+    long byteCount = chunks.stream().mapToLong(chunk -> chunk.data().length()).sum();
     pendingBytes -= byteCount;
     writingBytes += byteCount;
     lastStep =
-        appendStep(() -> runBlocking(() -> chunks.forEach(staging::appendChunk)))
+        appendStep(() -> runBlocking(() -> chunks.forEach(this::stageChunk)))
             .whenComplete(
                 (_, _) -> {
                   writingBytes -= byteCount;
@@ -96,6 +124,19 @@ final class IncomingSnapshot {
                     responses.forEach(response -> response.complete(new Accepted()));
                   }
                 });
+  }
+
+  private void stageChunk(Chunk chunk) {
+    if (chunk.kind() == ChunkKind.EXPORT) {
+      staging.appendChunk(chunk.data());
+      return;
+    }
+    patchBytes.writeBytes(chunk.data().unwrap());
+    if (chunk.kind() == ChunkKind.END_OF_PATCH) {
+      PartPatches.applyPatch(
+          PartPatches.CODEC.decode(Bytes.wrap(patchBytes.toByteArray())), staging);
+      patchBytes.reset();
+    }
   }
 
   /** Ingests the snapshot into {@code replicas}, if nothing has come to prevent that. */
@@ -109,9 +150,7 @@ final class IncomingSnapshot {
       return respond(new Refused("chunk " + nextSequenceNumber + " is missing"));
     }
     lastStep = appendStep(() -> runBlocking(staging::finishStaging));
-    CompletableFuture<Response> result = appendStep(() -> ingest(replicas));
-    lastStep = result;
-    return result.exceptionally(failure -> new Refused("staging failed: " + failure));
+    return awaitResponse(() -> ingest(replicas));
   }
 
   private CompletableFuture<Response> ingest(ReplicaSet replicas) {
@@ -122,10 +161,17 @@ final class IncomingSnapshot {
     return replicas.ingestSnapshot(snapshot, staging).thenApply(_ -> new Accepted());
   }
 
-  /** Deletes the staged data once the running steps have completed. */
-  void close() {
+  /**
+   * Keeps the complete parts unless a step has failed. The future completes when they are released.
+   */
+  CompletableFuture<?> close() {
     delayedResponses.forEach(response -> response.complete(new Refused("the transfer has ended")));
-    var _ = lastStep.whenComplete((_, _) -> context.background().runCleanup(staging::close));
+    if (!finishing) {
+      writeOrderedChunks();
+    }
+    return lastStep
+        .<Runnable>handle((_, failure) -> failure == null ? staging::close : staging::discard)
+        .thenCompose(context.background()::runCleanup);
   }
 
   private <T> CompletableFuture<T> appendStep(Supplier<CompletableFuture<T>> step) {

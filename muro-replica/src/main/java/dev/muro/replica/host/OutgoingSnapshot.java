@@ -3,7 +3,6 @@ package dev.muro.replica.host;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.muro.common.Bytes;
 import dev.muro.common.NodeId;
 import dev.muro.net.Rpc;
 import dev.muro.net.TrafficClass;
@@ -12,13 +11,11 @@ import dev.muro.replica.host.SnapshotProtocol.Chunk;
 import dev.muro.replica.host.SnapshotProtocol.Refused;
 import dev.muro.replica.host.SnapshotProtocol.Request;
 import dev.muro.replica.host.SnapshotProtocol.Response;
-import dev.muro.storage.RangeExport;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,14 +27,15 @@ final class OutgoingSnapshot {
   /** A commit that queues behind one chunk waits 1.3 ms on a 100 Mbit/s link. */
   static final int CHUNK_BYTES = 16 << 10;
 
-  /** The bandwidth-delay product of 50 MB/s at 80 ms. */
-  static final int WINDOW_BYTES = 4 << 20;
+  /** The bandwidth-delay product of 100 MB/s at 80 ms. */
+  static final int WINDOW_BYTES = 8 << 20;
 
   /** Read ahead, so that the stream continues while the store builds its next file. */
   private static final int READ_AHEAD_CHUNKS = 128;
 
   private static final long REQUEST_TIMEOUT_NANOS = SECONDS.toNanos(3);
   private static final long FINISH_TIMEOUT_NANOS = SECONDS.toNanos(20);
+  private static final long DESCRIBE_TIMEOUT_NANOS = SECONDS.toNanos(8);
   private static final int MAX_CHUNK_ATTEMPTS = 3;
 
   private final NodeContext context;
@@ -49,9 +47,9 @@ final class OutgoingSnapshot {
   private final LongConsumer onBytesSent;
   private final long transferId;
   private final long startNanos;
-  private final RangeExport export;
+  private final ChunkSource source;
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
-  private final Deque<Bytes> readChunks = new ArrayDeque<>();
+  private final Deque<ChunkSource.Piece> readChunks = new ArrayDeque<>();
   private long nextSequenceNumber;
   private long inFlightBytes;
   private long sentBytes;
@@ -79,13 +77,34 @@ final class OutgoingSnapshot {
     transferId = context.environment().random().nextLong();
     startNanos = context.getNowNanos();
     GroupDescriptor descriptor = snapshot.descriptor();
-    export = context.store().openExport(StoredReplica.getStoreRanges(descriptor));
+    source = new ChunkSource(context, StoredReplica.getStoreRanges(descriptor), this::describePart);
   }
 
   /** Starts the transfer. The future completes normally when it has succeeded or failed. */
   CompletableFuture<Void> start() {
-    call(new SnapshotProtocol.Offer(transferId, snapshot), REQUEST_TIMEOUT_NANOS, this::advance);
+    call(
+        new SnapshotProtocol.Offer(transferId, snapshot),
+        REQUEST_TIMEOUT_NANOS,
+        response -> {
+          source.setStagedParts(((SnapshotProtocol.Staged) response).parts());
+          advance();
+        });
     return completion;
+  }
+
+  private CompletableFuture<PartPatches.Signature> describePart(int part) {
+    return rpc.call(
+            destination,
+            new SnapshotProtocol.DescribePart(transferId, part),
+            TrafficClass.BULK,
+            DESCRIBE_TIMEOUT_NANOS)
+        .thenApply(
+            response -> {
+              if (response instanceof SnapshotProtocol.Described described) {
+                return described.signature();
+              }
+              throw new IllegalStateException("part " + part + " was not described: " + response);
+            });
   }
 
   private void advance() {
@@ -104,45 +123,33 @@ final class OutgoingSnapshot {
     }
     if (exhausted && readChunks.isEmpty() && inFlightBytes == 0) {
       finishing = true;
-      call(new SnapshotProtocol.Finish(transferId), FINISH_TIMEOUT_NANOS, this::succeed);
+      call(new SnapshotProtocol.Finish(transferId), FINISH_TIMEOUT_NANOS, _ -> succeed());
     }
   }
 
   private void readAhead() {
     reading = true;
     var _ =
-        context
-            .background()
-            .call(this::readBatch)
+        source
+            .readPieces(READ_AHEAD_CHUNKS)
             .whenComplete(
                 (chunks, failure) -> {
                   reading = false;
                   if (completion.isDone()) {
-                    closeExport();
+                    source.close();
                   } else if (failure != null) {
                     abort("the export failed: " + failure);
                   } else {
-                    exhausted = chunks.size() < READ_AHEAD_CHUNKS;
+                    exhausted = chunks.isEmpty();
                     readChunks.addAll(chunks);
                     advance();
                   }
                 });
   }
 
-  private List<Bytes> readBatch() {
-    List<Bytes> chunks = new ArrayList<>();
-    while (chunks.size() < READ_AHEAD_CHUNKS) {
-      Bytes chunk = export.readChunk(CHUNK_BYTES);
-      if (chunk == null) {
-        break;
-      }
-      chunks.add(chunk);
-    }
-    return chunks;
-  }
-
   private void sendNextChunk() {
-    Chunk chunk = new Chunk(transferId, nextSequenceNumber++, readChunks.removeFirst());
+    ChunkSource.Piece piece = readChunks.removeFirst();
+    Chunk chunk = new Chunk(transferId, nextSequenceNumber++, piece.kind(), piece.data());
     inFlightBytes += chunk.data().length();
     long delayNanos = pacer.reserveDelayNanos(context.getNowNanos(), chunk.data().length());
     if (delayNanos == 0) {
@@ -196,7 +203,7 @@ final class OutgoingSnapshot {
     advance();
   }
 
-  private void call(Request request, long timeoutNanos, Runnable onAccepted) {
+  private void call(Request request, long timeoutNanos, Consumer<Response> onAccepted) {
     var _ =
         rpc.call(destination, request, TrafficClass.BULK, timeoutNanos)
             .whenComplete(
@@ -206,7 +213,7 @@ final class OutgoingSnapshot {
                   } else if (response instanceof Refused refused) {
                     abort(refused.reason());
                   } else {
-                    onAccepted.run();
+                    onAccepted.accept(response);
                   }
                 });
   }
@@ -241,12 +248,8 @@ final class OutgoingSnapshot {
   private void complete() {
     readChunks.clear();
     if (!reading) {
-      closeExport();
+      source.close();
     }
     completion.complete(null);
-  }
-
-  private void closeExport() {
-    context.background().runCleanup(export::close);
   }
 }

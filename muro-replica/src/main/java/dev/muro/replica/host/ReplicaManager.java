@@ -144,7 +144,7 @@ public final class ReplicaManager {
     if (context.directory().writeCache()) {
       context.flusher().scheduleFlush();
     }
-    snapshotReceiver.closeIdleTransfers();
+    snapshotReceiver.closeIdleTransfers(adminClient);
     reconciler.removeSurplusReplicas();
     reconciler.solicitMissingReplicas();
     reconciler.repairPostponedMerges();

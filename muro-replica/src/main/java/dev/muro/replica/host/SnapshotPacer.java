@@ -14,8 +14,8 @@ final class SnapshotPacer {
   /** Guarantees progress when delay has another cause. A quarter of the slowest link. */
   static final double MIN_BYTES_PER_SECOND = 3e6;
 
-  /** Leaves the foreground most of a two-core node, and half of the fastest link. */
-  static final double MAX_BYTES_PER_SECOND = 60e6;
+  /** Stays below the fastest link, where a queue could be detected only after it has formed. */
+  static final double MAX_BYTES_PER_SECOND = 110e6;
 
   /** The tolerated queueing delay. Scheduling noise would keep a lower target at the minimum. */
   private static final long TARGET_DELAY_NANOS = MILLISECONDS.toNanos(2);

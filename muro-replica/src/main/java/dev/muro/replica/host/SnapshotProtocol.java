@@ -2,10 +2,12 @@ package dev.muro.replica.host;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
+import java.util.List;
 
 /**
  * The messages of a snapshot transfer: one {@link Offer}, a window of {@link Chunk}s that may be
- * reordered or repeated, and one {@link Finish} or {@link Cancel}.
+ * reordered or repeated, and one {@link Finish} or {@link Cancel}. If an earlier transfer has left
+ * parts, the first chunks are their {@link PartPatches patches}.
  */
 final class SnapshotProtocol {
   private SnapshotProtocol() {}
@@ -15,7 +17,17 @@ final class SnapshotProtocol {
   record Offer(long transferId, StoredReplica snapshot) implements Request {}
 
   /** Chunks are numbered from 0. The receiver delays its response when its disk falls behind. */
-  record Chunk(long transferId, long sequenceNumber, Bytes data) implements Request {}
+  record Chunk(long transferId, long sequenceNumber, ChunkKind kind, Bytes data)
+      implements Request {}
+
+  enum ChunkKind {
+    EXPORT,
+    PATCH,
+    END_OF_PATCH
+  }
+
+  /** Asks for the signature of a part that the offer's answer has named. */
+  record DescribePart(long transferId, int part) implements Request {}
 
   /** Sent when all chunks are acknowledged. The response follows the ingestion. */
   record Finish(long transferId) implements Request {}
@@ -35,4 +47,9 @@ final class SnapshotProtocol {
   record Accepted() implements Response {}
 
   record Refused(String reason) implements Response {}
+
+  /** Accepts an offer, and names the parts that earlier transfers of the group have staged. */
+  record Staged(List<Integer> parts) implements Response {}
+
+  record Described(PartPatches.Signature signature) implements Response {}
 }

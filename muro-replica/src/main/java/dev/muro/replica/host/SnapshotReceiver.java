@@ -30,17 +30,25 @@ final class SnapshotReceiver {
   private final NodeContext context;
   private final ReplicaSet replicas;
   private final SnapshotSender sender;
+  private final SuspendedImports suspendedImports;
   private final Map<Long, IncomingSnapshot> transfers = new LinkedHashMap<>();
 
   SnapshotReceiver(NodeContext context, ReplicaSet replicas, SnapshotSender sender) {
     this.context = context;
     this.replicas = replicas;
     this.sender = sender;
+    suspendedImports = new SuspendedImports(context);
   }
 
   CompletableFuture<Response> handleRequest(NodeId source, Request request) {
     return switch (request) {
-      case Offer offer -> CompletableFuture.completedFuture(handleOffer(offer));
+      case Offer offer -> handleOffer(offer);
+      case SnapshotProtocol.DescribePart(long transferId, int part) -> {
+        IncomingSnapshot transfer = transfers.get(transferId);
+        yield transfer == null || transfer.isFinishing()
+            ? refuseUnknown(transferId)
+            : transfer.describePart(part);
+      }
       case Solicit solicit -> CompletableFuture.completedFuture(handleSolicit(source, solicit));
       case Chunk chunk -> {
         IncomingSnapshot transfer = transfers.get(chunk.transferId());
@@ -50,7 +58,9 @@ final class SnapshotReceiver {
         IncomingSnapshot transfer = transfers.get(transferId);
         yield transfer == null
             ? refuseUnknown(transferId)
-            : transfer.finish(replicas).whenComplete((_, _) -> closeTransfer(transferId));
+            : transfer
+                .finish(replicas)
+                .whenComplete((response, _) -> finishTransfer(transferId, response));
       }
       case Cancel(long transferId) -> {
         closeTransfer(transferId);
@@ -59,10 +69,10 @@ final class SnapshotReceiver {
     };
   }
 
-  private Response handleOffer(Offer offer) {
+  private CompletableFuture<Response> handleOffer(Offer offer) {
     String obstacle = replicas.findSnapshotObstacle(offer.snapshot());
     if (obstacle != null) {
-      return new Refused(obstacle);
+      return refuse(obstacle);
     }
     Map.Entry<Long, IncomingSnapshot> previous =
         findTransfer(offer.snapshot().descriptor().groupId());
@@ -70,15 +80,29 @@ final class SnapshotReceiver {
       IncomingSnapshot transfer = previous.getValue();
       long previousTerm = transfer.getSnapshot().metadata().term();
       if (transfer.isFinishing() || previousTerm > offer.snapshot().metadata().term()) {
-        return new Refused("another snapshot of the group is in transfer");
+        return refuse("another snapshot of the group is in transfer");
       }
       closeTransfer(previous.getKey());
     }
     if (transfers.size() >= MAX_TRANSFERS) {
-      return new Refused("the receiver has " + MAX_TRANSFERS + " transfers running");
+      return refuse("the receiver has " + MAX_TRANSFERS + " transfers running");
     }
-    transfers.put(offer.transferId(), new IncomingSnapshot(context, offer.snapshot()));
-    return new Accepted();
+    IncomingSnapshot transfer =
+        new IncomingSnapshot(
+            context,
+            offer.snapshot(),
+            suspendedImports.takeArea(offer.snapshot().descriptor().groupId()));
+    transfers.put(offer.transferId(), transfer);
+    return transfer.listParts();
+  }
+
+  private void finishTransfer(long transferId, Response response) {
+    if (response instanceof Accepted) {
+      // The ingestion has emptied the staging area.
+      transfers.remove(transferId);
+    } else {
+      closeTransfer(transferId);
+    }
   }
 
   private Response handleSolicit(NodeId source, Solicit solicit) {
@@ -94,8 +118,9 @@ final class SnapshotReceiver {
     return new Accepted();
   }
 
-  /** Drops the transfers whose senders have disappeared. */
-  void closeIdleTransfers() {
+  /** Suspends the transfers whose senders have disappeared, and deletes unneeded staged data. */
+  void closeIdleTransfers(AdminClient admin) {
+    suspendedImports.discardUnneeded(admin);
     for (Long transferId : List.copyOf(transfers.keySet())) {
       IncomingSnapshot transfer = transfers.get(transferId);
       if (transfer != null && transfer.getIdleNanos() > IDLE_TIMEOUT_NANOS) {
@@ -118,11 +143,15 @@ final class SnapshotReceiver {
   private void closeTransfer(long transferId) {
     IncomingSnapshot transfer = transfers.remove(transferId);
     if (transfer != null) {
-      transfer.close();
+      suspendedImports.addArea(transfer.getSnapshot().descriptor().groupId(), transfer.close());
     }
   }
 
   private static CompletableFuture<Response> refuseUnknown(long transferId) {
-    return CompletableFuture.completedFuture(new Refused("unknown transfer " + transferId));
+    return refuse("unknown transfer " + transferId);
+  }
+
+  private static CompletableFuture<Response> refuse(String reason) {
+    return CompletableFuture.completedFuture(new Refused(reason));
   }
 }

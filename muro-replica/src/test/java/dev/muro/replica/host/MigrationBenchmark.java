@@ -46,6 +46,10 @@ import org.rocksdb.Priority;
  */
 final class MigrationBenchmark {
   private static final int KEY_COUNT = Integer.getInteger("muro.keyCount", 10_000_000);
+
+  /** If positive, every group changes its leader, and so its sender, this long into the moves. */
+  private static final int INTERRUPT_SECONDS = Integer.getInteger("muro.interruptSeconds", 0);
+
   private static final int SITE_COUNT = 6;
   private static final int REGION_COUNT = 8;
   private static final int KEYS_PER_REGION = KEY_COUNT / REGION_COUNT;
@@ -117,10 +121,22 @@ final class MigrationBenchmark {
                           "  %s: %d MB after %.1f s%n",
                           voters, result.copiedBytes() / 1_000_000, getPhaseSeconds())));
     }
+    if (INTERRUPT_SECONDS > 0) {
+      Thread.sleep(1000L * INTERRUPT_SECONDS);
+      nodes.getFirst().loop().execute(() -> changeLeaders(groups));
+    }
     moves.forEach(CompletableFuture::join);
     reportPhase("moves and writes");
     writing = false;
     checkKeyCounts();
+  }
+
+  private void changeLeaders(List<GroupId> groups) {
+    for (int region = 0; region < REGION_COUNT; region++) {
+      HostedReplica leader =
+          (HostedReplica) nodes.getFirst().manager().findReplica(groups.get(region));
+      leader.getRaftGroup().transferLeadership(new NodeId(region < 4 ? 2 : 3));
+    }
   }
 
   /** Nodes 1 to 3 are 20 ms apart. Nodes 4, 5 and 6 are 20, 40 and 80 ms from lower ones. */

@@ -21,6 +21,7 @@ import dev.muro.simenv.Simulation;
 import dev.muro.storage.Direction;
 import dev.muro.storage.Store;
 import dev.muro.storage.StoreIterator;
+import dev.muro.storage.WriteBatch;
 import dev.muro.storage.memory.MemoryStore;
 import dev.muro.storage.mvcc.KeyValue;
 import dev.muro.storage.mvcc.Mvcc;
@@ -29,6 +30,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -183,6 +185,33 @@ final class SimulatedCluster {
         .anyMatch(machine -> machine.isServing(key));
   }
 
+  Store getStore(int node) {
+    return processes.get(new NodeId(node)).store();
+  }
+
+  /**
+   * Writes the same rows into every copy of the initial user group, outside the counters' regions.
+   */
+  void addBallast(int rowCount, int rowBytes) {
+    for (int node = 1; node <= 3; node++) {
+      WriteBatch batch = getStore(node).createBatch();
+      Random random = new Random(1);
+      for (int row = 0; row < rowCount; row++) {
+        byte[] value = new byte[rowBytes];
+        random.nextBytes(value);
+        Mvcc.put(
+            batch,
+            getRegion(REGION_COUNT)
+                .start()
+                .concat(Bytes.of(row >> 16, (row >> 8) & 0xFF, row & 0xFF)),
+            1,
+            Bytes.wrap(value));
+      }
+      getStore(node).write(batch);
+      getStore(node).flush();
+    }
+  }
+
   long getAcknowledgedCount() {
     return acknowledgedCounts.values().stream().mapToLong(Long::longValue).sum();
   }
@@ -209,6 +238,8 @@ final class SimulatedCluster {
       for (Span span : descriptor.spans()) {
         Mvcc.scan(leaderStore, span, Mvcc.MAX_TIMESTAMP, Direction.FORWARD, 1 << 30, 1 << 30)
             .rows()
+            .stream()
+            .filter(row -> !getRegion(REGION_COUNT).contains(row.key()))
             .forEach(row -> assertThat(values.put(row.key(), row.value())).isNull());
       }
     }

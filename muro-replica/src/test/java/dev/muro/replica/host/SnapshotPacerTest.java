@@ -16,7 +16,7 @@ final class SnapshotPacerTest {
   private record Acknowledgement(long sendNanos, long arrivalNanos) {}
 
   @ParameterizedTest
-  @CsvSource({"100, 80", "100, 20", "400, 50", "1000, 20"})
+  @CsvSource({"100, 80", "100, 20", "400, 50", "1000, 20", "1000, 80"})
   void usesMostOfLinkAndKeepsItsQueueShort(double rateMbitS, long roundTripMillis) {
     SnapshotPacer pacer = new SnapshotPacer(0);
     double linkBytesPerSecond = rateMbitS * 1e6 / 8;
@@ -38,8 +38,7 @@ final class SnapshotPacerTest {
     double bytesPerSecond =
         queueNanos.size() * (OutgoingSnapshot.CHUNK_BYTES * 1e9 / DURATION_NANOS);
     long p99Nanos = queueNanos.stream().sorted().toList().get(queueNanos.size() * 99 / 100);
-    assertThat(bytesPerSecond)
-        .isGreaterThan(0.6 * Math.min(linkBytesPerSecond, SnapshotPacer.MAX_BYTES_PER_SECOND));
+    assertThat(bytesPerSecond).isGreaterThan(0.6 * linkBytesPerSecond);
     assertThat(p99Nanos).isLessThan(8_000_000);
   }
 }

@@ -6,18 +6,17 @@ import dev.muro.common.Disk;
 import dev.muro.common.DiskFile;
 import dev.muro.common.Span;
 import dev.muro.storage.Direction;
+import dev.muro.storage.ExportRanges;
 import dev.muro.storage.RangeExport;
 import dev.muro.storage.RangeImport;
 import dev.muro.storage.Store;
 import dev.muro.storage.StoreException;
 import dev.muro.storage.StoreIterator;
+import dev.muro.storage.StoreReader;
 import dev.muro.storage.StoreView;
 import dev.muro.storage.WriteBatch;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,14 +47,10 @@ public final class MemoryStore implements Store {
     this.disk = disk;
     try {
       if (disk.list().contains(FILE_NAME)) {
-        try (DiskFile file = disk.open(FILE_NAME)) {
-          ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(file.size()));
-          file.read(0, content);
-          entries.putAll(IMAGE_CODEC.decode(Bytes.wrap(content.array())).entries());
-        }
+        entries.putAll(readImage(FILE_NAME));
       }
     } catch (IOException e) {
-      throw new StoreException("cannot read file " + FILE_NAME, e);
+      throw new StoreException("cannot list the files of the store", e);
     }
   }
 
@@ -104,15 +99,37 @@ public final class MemoryStore implements Store {
 
   @Override
   public synchronized void flush() {
+    writeImage(FILE_NAME, entries);
+  }
+
+  static Bytes encodeImage(Map<Bytes, Bytes> content) {
+    return IMAGE_CODEC.encode(new Image(content));
+  }
+
+  static Map<Bytes, Bytes> decodeImage(Bytes encoded) {
+    return IMAGE_CODEC.decode(encoded).entries();
+  }
+
+  Map<Bytes, Bytes> readImage(String name) {
+    try (DiskFile file = disk.open(name)) {
+      ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(file.size()));
+      file.read(0, content);
+      return decodeImage(Bytes.wrap(content.array()));
+    } catch (IOException e) {
+      throw new StoreException("cannot read file " + name, e);
+    }
+  }
+
+  synchronized void writeImage(String name, Map<Bytes, Bytes> content) {
     try {
       try (DiskFile file = disk.open(TEMPORARY_FILE_NAME)) {
         file.truncate(0);
-        file.write(0, ByteBuffer.wrap(IMAGE_CODEC.encode(new Image(entries)).unwrap()));
+        file.write(0, ByteBuffer.wrap(encodeImage(content).unwrap()));
         file.sync();
       }
-      disk.rename(TEMPORARY_FILE_NAME, FILE_NAME);
+      disk.rename(TEMPORARY_FILE_NAME, name);
     } catch (IOException e) {
-      throw new StoreException("cannot write file " + FILE_NAME, e);
+      throw new StoreException("cannot write file " + name, e);
     }
   }
 
@@ -131,21 +148,38 @@ public final class MemoryStore implements Store {
 
   @Override
   public synchronized RangeExport openExport(List<Span> ranges) {
-    Deque<Map.Entry<Bytes, Bytes>> remaining = new ArrayDeque<>();
-    for (Span range : ranges) {
-      getRange(range).forEach((key, value) -> remaining.add(Map.entry(key, value)));
-    }
+    NavigableMap<Bytes, Bytes> copy = new TreeMap<>();
+    ranges.forEach(range -> copy.putAll(getRange(range)));
+    ExportRanges remaining = new ExportRanges(ranges);
     return new RangeExport() {
       @Override
+      public StoreReader getReader() {
+        return new MapView(copy, () -> {});
+      }
+
+      @Override
+      public void excludeRange(Span range) {
+        remaining.excludeRange(range);
+      }
+
+      @Override
       public @Nullable Bytes readChunk(int maxBytes) {
-        Map<Bytes, Bytes> chunk = new LinkedHashMap<>();
-        long byteCount = 0;
-        while (byteCount < maxBytes && !remaining.isEmpty()) {
-          Map.Entry<Bytes, Bytes> entry = remaining.removeFirst();
-          chunk.put(entry.getKey(), entry.getValue());
-          byteCount += getSizeBytes(entry);
+        for (Span range = remaining.pollRange(); range != null; range = remaining.pollRange()) {
+          Map<Bytes, Bytes> chunk = new LinkedHashMap<>();
+          long byteCount = 0;
+          for (Map.Entry<Bytes, Bytes> entry : copy.subMap(range.start(), range.end()).entrySet()) {
+            if (byteCount >= maxBytes) {
+              remaining.addRange(new Span(entry.getKey(), range.end()));
+              break;
+            }
+            chunk.put(entry.getKey(), entry.getValue());
+            byteCount += getSizeBytes(entry);
+          }
+          if (!chunk.isEmpty()) {
+            return encodeImage(chunk);
+          }
         }
-        return chunk.isEmpty() ? null : IMAGE_CODEC.encode(new Image(chunk));
+        return null;
       }
 
       @Override
@@ -154,29 +188,13 @@ public final class MemoryStore implements Store {
   }
 
   @Override
-  public RangeImport openImport() {
-    List<Image> chunks = new ArrayList<>();
-    return new RangeImport() {
-      @Override
-      public void appendChunk(Bytes chunk) {
-        chunks.add(IMAGE_CODEC.decode(chunk));
-      }
+  public RangeImport openImport(long id) {
+    return new MemoryImport(this, disk, id);
+  }
 
-      @Override
-      public void finishStaging() {}
-
-      @Override
-      public void commit(List<Span> clearedRanges) {
-        WriteBatch batch = createBatch();
-        clearedRanges.forEach(batch::deleteRange);
-        chunks.forEach(chunk -> chunk.entries().forEach(batch::put));
-        write(batch);
-        flush();
-      }
-
-      @Override
-      public void close() {}
-    };
+  @Override
+  public List<Long> listImports() {
+    return MemoryImport.listIds(disk);
   }
 
   /** Does not flush, so that a simulated stop loses as much as a crash. */

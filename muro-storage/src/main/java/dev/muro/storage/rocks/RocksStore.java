@@ -224,8 +224,13 @@ public final class RocksStore implements Store {
   }
 
   @Override
-  public RangeImport openImport() {
-    return new SstImport(this, allocateTransferPath());
+  public RangeImport openImport(long id) {
+    return new SstImport(this, transferDirectory, id);
+  }
+
+  @Override
+  public List<Long> listImports() {
+    return SstImport.listIds(transferDirectory);
   }
 
   private Path allocateTransferPath() {

@@ -3,16 +3,16 @@ package dev.muro.storage.rocks;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.storage.Direction;
+import dev.muro.storage.ExportRanges;
 import dev.muro.storage.RangeExport;
 import dev.muro.storage.StoreException;
 import dev.muro.storage.StoreIterator;
+import dev.muro.storage.StoreReader;
 import dev.muro.storage.StoreView;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.EnvOptions;
@@ -34,7 +34,7 @@ final class SstExport implements RangeExport {
 
   private final RocksStore store;
   private final StoreView view;
-  private final Deque<Span> remainingRanges;
+  private final ExportRanges remainingRanges;
   private final Path path;
   private @Nullable InputStream currentFile;
   private long remainingFileBytes;
@@ -42,8 +42,18 @@ final class SstExport implements RangeExport {
   SstExport(RocksStore store, StoreView view, List<Span> ranges, Path path) {
     this.store = store;
     this.view = view;
-    this.remainingRanges = new ArrayDeque<>(ranges);
+    this.remainingRanges = new ExportRanges(ranges);
     this.path = path;
+  }
+
+  @Override
+  public StoreReader getReader() {
+    return view;
+  }
+
+  @Override
+  public void excludeRange(Span range) {
+    remainingRanges.excludeRange(range);
   }
 
   @Override
@@ -51,10 +61,11 @@ final class SstExport implements RangeExport {
     try {
       boolean startsFile = currentFile == null;
       while (currentFile == null) {
-        if (remainingRanges.isEmpty()) {
+        Span range = remainingRanges.pollRange();
+        if (range == null) {
           return null;
         }
-        if (writeFile(remainingRanges.removeFirst())) {
+        if (writeFile(range)) {
           remainingFileBytes = Files.size(path);
           currentFile = Files.newInputStream(path);
         }
@@ -88,7 +99,7 @@ final class SstExport implements RangeExport {
         do {
           Bytes key = iterator.getKey();
           if (byteCount >= MAX_FILE_BYTES) {
-            remainingRanges.addFirst(new Span(key, range.end()));
+            remainingRanges.addRange(new Span(key, range.end()));
             break;
           }
           Bytes value = iterator.getValue();

@@ -13,12 +13,19 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.EnvOptions;
+import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
+import org.rocksdb.SstFileReaderIterator;
 import org.rocksdb.SstFileWriter;
 
 /**
@@ -29,19 +36,46 @@ import org.rocksdb.SstFileWriter;
  * crash, an intent key means exactly that the ingestion must be repeated.
  */
 final class SstImport implements RangeImport {
+  private static final String DIRECTORY_PREFIX = "import-";
+  private static final String PART_SUFFIX = ".sst";
+
+  /** A file gets its part's name only once it is durable and verified. */
+  private static final String UNFINISHED_FILE_NAME = "unfinished";
+
+  private static final String INTENT_DELETION_FILE_NAME = "intent-deletion";
+
   private final RocksStore store;
   private final Path directory;
   private @Nullable OutputStream currentFile;
-  private int fileCount;
+  private int lastPart = -1;
   private boolean staged;
   private boolean intentWritten;
 
-  SstImport(RocksStore store, Path directory) {
+  SstImport(RocksStore store, Path transferDirectory, long id) {
     this.store = store;
-    this.directory = directory;
+    this.directory = transferDirectory.resolve(DIRECTORY_PREFIX + id);
   }
 
-  /** Repeats each interrupted ingestion, and deletes all other leftover transfer files. */
+  static List<Long> listIds(Path transferDirectory) {
+    return listFileNames(transferDirectory).stream()
+        .filter(name -> name.startsWith(DIRECTORY_PREFIX))
+        .map(name -> Long.valueOf(name.substring(DIRECTORY_PREFIX.length())))
+        .toList();
+  }
+
+  private static List<String> listFileNames(Path directory) {
+    try {
+      return Files.exists(directory)
+          ? TransferFiles.listSorted(directory).stream()
+              .map(path -> String.valueOf(path.getFileName()))
+              .toList()
+          : List.of();
+    } catch (IOException e) {
+      throw new StoreException("cannot list directory " + directory, e);
+    }
+  }
+
+  /** Repeats each interrupted ingestion, and deletes the leftover files of exports. */
   static void recoverAll(RocksStore store, Path transferDirectory) {
     store.runNative(
         "recovery of imports",
@@ -49,6 +83,8 @@ final class SstImport implements RangeImport {
           for (Path path : TransferFiles.listSorted(transferDirectory)) {
             if (store.get(encodeIntentKey(path)) != null) {
               store.ingestFiles(TransferFiles.listSorted(path));
+            } else if (String.valueOf(path.getFileName()).startsWith(DIRECTORY_PREFIX)) {
+              continue;
             }
             TransferFiles.deleteRecursively(path);
           }
@@ -61,12 +97,60 @@ final class SstImport implements RangeImport {
   }
 
   @Override
+  public List<Integer> listParts() {
+    return listFileNames(directory).stream()
+        .filter(name -> name.endsWith(PART_SUFFIX))
+        .map(name -> Integer.valueOf(name.substring(0, name.length() - PART_SUFFIX.length())))
+        .toList();
+  }
+
+  @Override
+  public NavigableMap<Bytes, Bytes> readPart(int part) {
+    NavigableMap<Bytes, Bytes> entries = new TreeMap<>();
+    readFile(
+        getFilePath(part),
+        reader -> {
+          try (ReadOptions options = new ReadOptions().setFillCache(false);
+              SstFileReaderIterator iterator = reader.newIterator(options)) {
+            for (iterator.seekToFirst(); iterator.isValid(); iterator.next()) {
+              entries.put(Bytes.wrap(iterator.key()), Bytes.wrap(iterator.value()));
+            }
+            iterator.status();
+          }
+        });
+    return entries;
+  }
+
+  @Override
+  public void replacePart(int part, NavigableMap<Bytes, Bytes> entries) {
+    store.runNative(
+        "staging in directory " + directory,
+        () -> {
+          if (entries.isEmpty()) {
+            Files.delete(getFilePath(part));
+          } else {
+            try (EnvOptions environment = new EnvOptions();
+                SstFileWriter writer = new SstFileWriter(environment, store.getOptions())) {
+              writer.open(prepareFile(UNFINISHED_FILE_NAME).toString());
+              for (Map.Entry<Bytes, Bytes> entry : entries.entrySet()) {
+                writer.put(entry.getKey().unwrap(), entry.getValue().unwrap());
+              }
+              writer.finish();
+            }
+            publishPart(part);
+          }
+          // A part that came back after a crash could overlap the ones that are staged next.
+          TransferFiles.sync(directory);
+        });
+  }
+
+  @Override
   public void appendChunk(Bytes chunk) {
     byte[] bytes = chunk.unwrap();
     try {
       if (bytes[0] == SstExport.FIRST_CHUNK_OF_FILE) {
         finishFile();
-        currentFile = Files.newOutputStream(allocateFile());
+        currentFile = Files.newOutputStream(prepareFile(UNFINISHED_FILE_NAME));
       }
       if (currentFile == null) {
         throw new IOException("the first chunk does not start a file");
@@ -77,13 +161,14 @@ final class SstImport implements RangeImport {
     }
   }
 
-  private Path allocateFile() throws IOException {
-    Files.createDirectories(directory);
-    return getFilePath(++fileCount);
+  private Path prepareFile(String name) throws IOException {
+    Path file = Files.createDirectories(directory).resolve(name);
+    Files.deleteIfExists(file);
+    return file;
   }
 
   private Path getFilePath(int index) {
-    return directory.resolve(String.format(Locale.ROOT, "%08d.sst", index));
+    return directory.resolve(String.format(Locale.ROOT, "%08d", index) + PART_SUFFIX);
   }
 
   /** Syncs each file as it ends, so that no single fsync has a whole snapshot to write. */
@@ -93,14 +178,30 @@ final class SstImport implements RangeImport {
     }
     currentFile.close();
     currentFile = null;
-    Path file = getFilePath(fileCount);
+    if (lastPart < 0) {
+      lastPart = listParts().stream().max(Comparator.naturalOrder()).orElse(0);
+    }
+    publishPart(++lastPart);
+  }
+
+  private void publishPart(int part) throws IOException {
+    Path file = directory.resolve(UNFINISHED_FILE_NAME);
     TransferFiles.sync(file);
+    readFile(file, SstFileReader::verifyChecksum);
+    Files.move(file, getFilePath(part), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private interface FileReading {
+    void read(SstFileReader reader) throws RocksDBException;
+  }
+
+  private void readFile(Path file, FileReading reading) {
     store.runNative(
         "verification of file " + file,
         () -> {
           try (SstFileReader reader = new SstFileReader(store.getOptions())) {
             reader.open(file.toString());
-            reader.verifyChecksum();
+            reading.read(reader);
           } catch (RocksDBException e) {
             // A damaged transfer is repeated. It must not count as corruption of the store.
             throw new IOException(e.getMessage(), e);
@@ -114,6 +215,7 @@ final class SstImport implements RangeImport {
         "staging in directory " + directory,
         () -> {
           finishFile();
+          Files.deleteIfExists(directory.resolve(UNFINISHED_FILE_NAME));
           writeIntentDeletion();
           TransferFiles.sync(directory);
           TransferFiles.sync(directory.resolve(".."));
@@ -124,7 +226,7 @@ final class SstImport implements RangeImport {
   private void writeIntentDeletion() throws IOException, RocksDBException {
     try (EnvOptions environment = new EnvOptions();
         SstFileWriter writer = new SstFileWriter(environment, store.getOptions())) {
-      writer.open(allocateFile().toString());
+      writer.open(prepareFile(INTENT_DELETION_FILE_NAME).toString());
       writer.delete(encodeIntentKey(directory).unwrap());
       writer.finish();
     }
@@ -135,6 +237,7 @@ final class SstImport implements RangeImport {
     writeIntent(clearedRanges);
     store.runNative("import", () -> store.ingestFiles(TransferFiles.listSorted(directory)));
     intentWritten = false;
+    discard();
   }
 
   /** The first step of {@link #commit}, after which a restart completes the import. */
@@ -156,16 +259,22 @@ final class SstImport implements RangeImport {
   }
 
   @Override
+  public void discard() {
+    close();
+    if (!intentWritten) {
+      store.runNative(
+          "deletion of directory " + directory, () -> TransferFiles.deleteRecursively(directory));
+    }
+  }
+
+  @Override
   public void close() {
     try {
       if (currentFile != null) {
         currentFile.close();
       }
-      if (!intentWritten) {
-        TransferFiles.deleteRecursively(directory);
-      }
     } catch (IOException e) {
-      throw new StoreException("cannot delete staging directory " + directory, e);
+      throw new StoreException("cannot close the file in staging directory " + directory, e);
     }
   }
 }

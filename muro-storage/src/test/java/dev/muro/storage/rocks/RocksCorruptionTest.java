@@ -116,7 +116,7 @@ final class RocksCorruptionTest {
   void damagedTransferIsRefusedAndNotReported() {
     try (Store store = openStore();
         RangeExport export = store.openExport(List.of(RANGE));
-        RangeImport staging = store.openImport()) {
+        RangeImport staging = store.openImport(1)) {
       byte[] chunk = export.readChunk(1 << 20).toByteArray();
       chunk[100] ^= 0x10;
       staging.appendChunk(Bytes.wrap(chunk));

@@ -88,13 +88,16 @@ final class RocksStoreTest extends StoreContract {
   }
 
   @Test
-  void restartDiscardsImportThatWasOnlyStaged() {
+  void restartKeepsButDoesNotIngestAnImportThatWasOnlyStaged() {
     Store target = closeAfterTest(openStore("target"));
     putKeys(target, "a", "b-old");
     target.flush();
-    try (RangeImport _ = stageKeys(target, "b-new")) {
-      assertThat(readAllKeys(closeAfterTest(openAfterCrash("target"))))
-          .containsExactly("a", "b-old");
+    try (RangeImport staged = stageKeys(target, "b-new")) {
+      Store restarted = closeAfterTest(openAfterCrash("target"));
+      assertThat(readAllKeys(restarted)).containsExactly("a", "b-old");
+      assertThat(restarted.listImports()).containsExactly(1L);
+      restarted.openImport(1).discard();
+      staged.discard();
     }
 
     assertThat(directory.resolve("target-crashed/transfers")).isEmptyDirectory();
@@ -106,7 +109,7 @@ final class RocksStoreTest extends StoreContract {
     Store source = closeAfterTest(openStore("source"));
     putKeys(source, "b1");
     try (RangeExport export = source.openExport(RANGES);
-        RangeImport staged = closeAfterTest(openStore("target")).openImport()) {
+        RangeImport staged = closeAfterTest(openStore("target")).openImport(1)) {
       byte[] chunk = Objects.requireNonNull(export.readChunk(1 << 20)).unwrap();
       chunk[5] ^= 1;
       staged.appendChunk(Bytes.wrap(chunk));
@@ -132,7 +135,7 @@ final class RocksStoreTest extends StoreContract {
   private RangeImport stageKeys(Store target, String... keys) {
     Store source = closeAfterTest(openStore("source"));
     putKeys(source, keys);
-    RangeImport staged = target.openImport();
+    RangeImport staged = target.openImport(1);
     try (RangeExport export = source.openExport(RANGES)) {
       copyChunks(export, staged, 100);
     }
