@@ -39,24 +39,26 @@ on the same simulator. Each run stopped at its first failure. Tests in bold were
 | txn | A scan is not validated after its locks were lost | Missed | **`insertIntoAScannedSpanFailsTheCommitAfterALeaderChange`** |
 | txn | A read of a lost write is valid under the next leader | Missed | **`transactionThatReadALostWriteDoesNotCommitUnderTheNextLeader`** |
 | txn | A fence does not wait for older prepares | Missed | **`fenceWaitsForPreparesOfOlderVersions`** |
-| txn | A leader reads moved spans while its split is in the log | Missed | **`leaderThatHasNotAppliedItsSplitServesNoReadOfTheMovedSpans`**, but see below |
+| txn | A leader reads moved spans while its split is in the log | Missed | **`readOfTheMovedSpansWaitsWhileTheSplitIsInTheLog`** |
 | txn | A write ignores the bound of an expired read lease | Missed | **`writeAfterAnExpiredReadLeaseIsAboveEveryTimestampThatItsHolderServed`** |
 | txn | An outcome expires while a participant is unresolved | Not run | **`outcomeOutlivesTheRetentionTimeWhileAParticipantIsUnresolved`** |
 | txn | A new leader writes below the inherited ceiling | Not run | `successorCommitsAboveEveryTimestampThatWasRead` |
 | txn | Locked reads always count as one snapshot | Not run | **`lockHolderInTheParentGroupDoesNotCoverKeysThatWereSplitOff`** |
 | txn | A lock holder covers keys that were split off | Not run | The same |
-| txn | A resolve does not raise the leader's clock | Missed | Missed |
-| txn | A poll's answer renews a lease after its revocation | Missed | Missed |
+| txn | A resolve does not raise the leader's clock | Missed | **`writeAfterARecoveredCommitIsAboveAPrepareTimestampThatNoLiveClockHasSeen`** |
+| txn | A poll's answer renews a lease after its revocation | Missed | **`pollAnswerThatARevocationOvertookRenewsNoLease`** |
 
-## What is still missed
+## The last three
 
-Raising the clock at a resolve is redundant: the message already carries a clock at or above the commit timestamp.
+Three bugs were at first missed by every test. Each now has one that fails with the rule removed.
 
-The last bug needs a poll's answer to arrive after a later revocation. Both are foreground messages on one link, which the
-simulator keeps in order. The rule has no test.
+Raising the clock at a resolve looked redundant, since the message carries its sender's clock. That was wrong: a new
+leader answers with the timestamp of an inherited prepare before its own clock has reached it.
 
-The test for reads of moved spans caught its bug until a leader with a hung disk began to transfer its leadership after
-1 s. That ends the window before the new group can elect a leader, so the test now passes without the rule.
+A poll's answer must arrive after a later revocation. The simulator kept one link in order, and can now delay messages.
+
+The first test for reads of moved spans went blind when a leader with a hung disk began to transfer its leadership after
+1 s, before the new group can elect one. The new test checks the rule itself: the read waits.
 
 ## Lessons
 

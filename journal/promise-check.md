@@ -117,3 +117,16 @@ unmarked counts were 120. The 167 marked counts were 0, 40, 80 (34 times) or 120
 Two changes to `muro-replica` followed those runs. At c80231b, which has them, `muro check --seconds 170 --seed 11` on
 5 sites × 1 node passed: 11 faults, 122,900 calls and 64 moves. The longest outage under a single-site fault was 2.18 s,
 the probe's own latency included.
+
+## The 40003 at a cut-off site
+
+The system was wrong, not the checker. The SQLSTATE table allows 40003 once a commit may have reached a log, but P4 says
+that a site which knows of its cut refuses writes. The gateway kept offering the commit to the site's own replica. It now
+sends no commit to a group whose majority it knows to be unreachable (`RefusalDeadlineTest`).
+
+Seed 10 on 3 × 2 nodes then had no such error and no late refusal: the slowest of 2,283 took 4.45 s. It failed on
+something new. `CREATE INDEX IF NOT EXISTS` found the index and succeeded 0.6 s after its site was cut off, under a valid
+lease. That is a fresh read, but the client sees a confirmed schema change. Such a statement now commits an entry too.
+
+A second reading of the checker's exception for idle connections, of its wait for the load, and of the fault rate in
+`FaultRun` (15 to 120 steps times 13/15) found nothing to change.

@@ -7,10 +7,13 @@ import static dev.muro.sim.BankFixture.NEAR_LEADER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The rows of a commit that a lost site left half done are writable again within 1.5 s. */
+/** After the loss of a site, even the rows of its unfinished commits are served within 1.5 s. */
 class FailoverTimeTest {
   @ParameterizedTest
   @ValueSource(ints = {15, 25, 35, 45, 55, 65})
@@ -27,5 +30,24 @@ class FailoverTimeTest {
 
     assertThat(cluster.measureDuration(transfer)).isLessThan(Duration.ofMillis(1500));
     cluster.await(transfer);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void readsAreServedAgainWheneverTheyStartDuringAFailover(int seed) {
+    BankFixture fixture = new BankFixture(seed);
+    KvCluster cluster = fixture.cluster;
+    cluster.setDetectionDelay(Duration.ofSeconds(2));
+    // The successor is 80 ms from the other voter, and rejects requests until it has its lease.
+    cluster.getNetwork().partition(KvCluster.listSiteNodes(3));
+    List<CompletableFuture<?>> reads = new ArrayList<>();
+    for (int step = 0; step < 75; step++) {
+      if (step < 60) {
+        reads.add(fixture.bank.readAccount(BankFixture.HOME_NEIGHBOR, BankFixture.FAR_ACCOUNT));
+      }
+      cluster.runFor(Duration.ofMillis(20));
+    }
+
+    assertThat(reads).allSatisfy(read -> assertThat(read).isCompleted());
   }
 }

@@ -1,5 +1,7 @@
 package dev.muro.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.common.Bytes;
 import dev.muro.common.Invariants;
 import dev.muro.common.Span;
@@ -24,7 +26,7 @@ public final class ExportRanges {
 
   /** Removes {@code range}, which must lie within one of the ranges. */
   public void excludeRange(Span range) {
-    Span outer = rangesByStart.remove(rangesByStart.floorKey(range.start()));
+    Span outer = requireNonNull(rangesByStart.remove(rangesByStart.floorKey(range.start())));
     Invariants.check(range.end().compareTo(outer.end()) <= 0, "range %s exceeds %s", range, outer);
     addRange(new Span(outer.start(), range.start()));
     addRange(new Span(range.end(), outer.end()));

@@ -126,6 +126,8 @@ public final class CatalogStore {
               Change change = operation.apply(previous);
               if (change.result().catalog().version() > previous.catalog().version()) {
                 writeChange(attempt, change);
+              } else {
+                requireMajority(attempt, previous);
               }
               return change;
             });
@@ -139,11 +141,22 @@ public final class CatalogStore {
     return decodeCatalog(Futures.await(transaction.readForUpdate(request)).getFirst().getValue());
   }
 
+  /**
+   * Makes a change that changes nothing commit an entry too, so that no cut-off site confirms it.
+   */
+  void requireMajority(KvTransaction transaction, StoredCatalog locked) {
+    writeVersion(transaction, locked.catalog().version());
+  }
+
+  private static void writeVersion(KvTransaction transaction, long version) {
+    transaction.put(SystemKeys.CATALOG_VERSION, new BytesWriter().writeLong(version).toBytes());
+  }
+
   /** Fences older versions and writes the new one. The caller must commit at once. */
   void writeChange(KvTransaction transaction, Change change) {
     long version = change.result().catalog().version();
     transaction.put(SystemKeys.CATALOG, change.result().encode());
-    transaction.put(SystemKeys.CATALOG_VERSION, new BytesWriter().writeLong(version).toBytes());
+    writeVersion(transaction, version);
     if (!change.fencedSpans().isEmpty()) {
       // A fenced group serves no statement until this transaction ends, so none is fenced while
       // another would stall the change.

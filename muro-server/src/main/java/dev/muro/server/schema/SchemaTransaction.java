@@ -83,6 +83,7 @@ public final class SchemaTransaction {
     Catalog after = current.catalog();
     if (after.nextKeySpaceId() == before.nextKeySpaceId()
         && after.tables().equals(before.tables())) {
+      store.requireMajority(transaction, original);
       store.announceCatalog(original, Futures.await(transaction.commit()));
       return;
     }

@@ -107,6 +107,10 @@ public final class GroupCaller {
     }
   }
 
+  private boolean isSilent(NodeId peer, long nowNanos) {
+    return nowNanos - silentSinceNanos.getOrDefault(peer, nowNanos) >= SILENT_NANOS;
+  }
+
   private void scheduleSweep() {
     node.execute(this::abandonSilentLeaders);
     if (!sweepScheduled) {
@@ -210,7 +214,7 @@ public final class GroupCaller {
       if (current != null
           && current.equals(knownLeader)
           && hasLeaderChanged()
-          && nowNanos - silentSinceNanos.getOrDefault(current, nowNanos) >= SILENT_NANOS) {
+          && isSilent(current, nowNanos)) {
         handleResponse(current, null);
       }
     }
@@ -234,7 +238,16 @@ public final class GroupCaller {
       }
       // The other voters know of a new leader before the announcement may arrive here.
       List<NodeId> voters = route.descriptor().voters().stream().filter(node::isReachable).toList();
-      return voters.isEmpty() ? null : voters.get(failureCount % voters.size());
+      // A replaced leader counts as reachable for 2 s, and an attempt there would take its full
+      // timeout.
+      List<NodeId> answering =
+          voters.stream()
+              .filter(
+                  voter ->
+                      voter.equals(route.leader()) || !isSilent(voter, node.getMonotonicNanos()))
+              .toList();
+      List<NodeId> candidates = answering.isEmpty() ? voters : answering;
+      return candidates.isEmpty() ? null : candidates.get(failureCount % candidates.size());
     }
 
     private void handleResponse(NodeId peer, @Nullable Response response) {

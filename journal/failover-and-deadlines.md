@@ -1,0 +1,46 @@
+# Failover time, and one deadline per statement
+
+## Problem
+
+Other sites were served again 1.5 to 2.3 s after a silent loss, and 57P03 took up to 7 s.
+
+## Failover
+
+Three waits overlap, so all had to fall together. They were changed in one step, and not measured one by one.
+
+| Wait | Before | Now |
+|---|---|---|
+| Election timeout, from a lease of 1,000 and now 800 ms | 1,140 ms | 910 ms |
+| The new leader's wait for the ceiling | Up to 1.6 s | Up to 1.2 s |
+| Release of a lost gateway's locks | 1.2–1.5 s | 0.85–1.15 s |
+
+`muro check --seed 10` on 3 × 2 nodes then showed 1.18 to 1.66 s for six faults of one site, and 2.02 s for a seventh.
+There, the times suggest that a read was rejected by the successor, which had no lease yet, and then tried the voters in
+turn, including the lost one. Calls now skip a silent voter. My first version also skipped a silent *leader*, so one lost
+message made a healthy group unavailable; `CommitFaultTest` caught that.
+
+Not changed: the new leader of a group with read leases holds writes for 1.1 s after its election.
+
+## The deadline
+
+Timeouts belonged to a transaction or a snapshot, so each retry, catalog fetch or shipped read could start another. The
+session's thread now owns one budget, which every batch restarts.
+
+A hard limit of 5 s from the start would fail every long audit that meets a failover at that moment. So the limit applies
+once a stall has lasted longer than a failover, or the majority is known to be unreachable.
+
+Lock holders that each wait 0.6 s for a lost group add up for those queued behind them. A group that was just refused is
+now refused after 0.1 s.
+
+## The age of a restarted replica
+
+It was dated by wall clocks, which P6 does not allow. Asking a neighbor for a proof fails because the neighbor has no copy
+of the group. Instead each proof is saved with readings of the uptime of up to three machines. Linux's monotonic clock
+outlasts a process, so the restart of a lone node needs no neighbor. The price: a cut-off site that loses power entirely
+serves no stale reads.
+
+## Former voters
+
+`FormerVoterTest` confirmed the suspected revival: two lease holders for one key. Recovery accepted answers from "all
+voters" of an obsolete configuration. It now asks nodes outside the group. A record of each move in the system group's log
+would need no assumption about them, but every full restart would then wait for that group; it was not built.
