@@ -126,6 +126,7 @@ public final class MuroNode implements AutoCloseable {
             RocksStore.open(
                 directory.getStoreDirectory(),
                 RocksStore.DEFAULT_BLOCK_CACHE_BYTES,
+                RocksStore.DEFAULT_ROW_CACHE_BYTES,
                 fatalErrors::restartIfRepairable));
     CatalogCache catalog = new CatalogCache(new FileDisk(directory.getCatalogDirectory()));
     NettyEventLoop loop =

@@ -9,6 +9,9 @@ public interface StoreReader {
   /** Returns the value of {@code key}, or null if the key is absent. */
   @Nullable Bytes get(Bytes key);
 
-  /** Opens an iterator that is positioned before the first entry of {@code range}. */
+  /**
+   * Opens an iterator that is positioned before the first entry of {@code range}. Only that of a
+   * view is isolated from later writes.
+   */
   StoreIterator openIterator(Span range, Direction direction);
 }

@@ -43,6 +43,7 @@ public final class JvmOptions {
     List<String> options = createCommon();
     options.addAll(
         List.of(
+            "--add-opens=java.base/java.lang=ALL-UNNAMED",
             "-Xms400m",
             "-Xmx400m",
             "-XX:MaxDirectMemorySize=160m",

@@ -8,8 +8,10 @@ import dev.muro.storage.RangeImport;
 import dev.muro.storage.Store;
 import dev.muro.storage.StoreException;
 import dev.muro.storage.StoreIterator;
+import dev.muro.storage.StoreReader;
 import dev.muro.storage.StoreView;
 import dev.muro.storage.WriteBatch;
+import dev.muro.storage.cache.RowCache;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,10 +34,11 @@ import org.rocksdb.WriteOptions;
  * The store on RocksDB, without RocksDB's write-ahead log. It uses one column family, whose
  * memtables become durable in order, so a crash leaves a prefix of the batches.
  *
- * <p>Native memory is the block cache plus at most 80 MiB of memtables.
+ * <p>Native memory is the block cache, the row cache and at most 80 MiB of memtables.
  */
 public final class RocksStore implements Store {
   public static final long DEFAULT_BLOCK_CACHE_BYTES = 96L << 20;
+  public static final long DEFAULT_ROW_CACHE_BYTES = 160L << 20;
 
   private static final String FORMAT_FILE_PREFIX = "format-";
 
@@ -51,24 +54,26 @@ public final class RocksStore implements Store {
   private final ReadOptions readOptions = new ReadOptions();
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
   private final ReferenceCount references = new ReferenceCount("the store", this::destroy);
+  private final RowCache rowCache;
   private final Path transferDirectory;
   private final AtomicLong nextTransferId = new AtomicLong();
 
   private RocksStore(
-      RocksDB database, RocksOptions tuning, Path transferDirectory, FailureReporter failures) {
+      RocksDB database,
+      RocksOptions tuning,
+      long rowCacheBytes,
+      Path transferDirectory,
+      FailureReporter failures) {
+    this.rowCache = new RowCache(new UncachedReader(), rowCacheBytes);
     this.failures = failures;
     this.database = database;
     this.tuning = tuning;
     this.transferDirectory = transferDirectory;
   }
 
-  /** Opens or creates a store in {@code directory} with the default block cache. Blocking. */
+  /** Opens or creates a store in {@code directory} with the default caches. Blocking. */
   public static RocksStore open(Path directory) {
-    return open(directory, DEFAULT_BLOCK_CACHE_BYTES);
-  }
-
-  public static RocksStore open(Path directory, long blockCacheBytes) {
-    return open(directory, blockCacheBytes, _ -> {});
+    return open(directory, DEFAULT_BLOCK_CACHE_BYTES, DEFAULT_ROW_CACHE_BYTES, _ -> {});
   }
 
   /**
@@ -78,7 +83,10 @@ public final class RocksStore implements Store {
    *     any thread
    */
   public static RocksStore open(
-      Path directory, long blockCacheBytes, Consumer<StoreException> corruptionListener) {
+      Path directory,
+      long blockCacheBytes,
+      long rowCacheBytes,
+      Consumer<StoreException> corruptionListener) {
     FailureReporter failures = new FailureReporter(corruptionListener);
     RocksDB.loadLibrary();
     RocksOptions tuning = new RocksOptions(blockCacheBytes);
@@ -90,7 +98,11 @@ public final class RocksStore implements Store {
       TransferFiles.sync(directory);
       store =
           new RocksStore(
-              RocksDB.open(tuning.getOptions(), tables.toString()), tuning, transfers, failures);
+              RocksDB.open(tuning.getOptions(), tables.toString()),
+              tuning,
+              rowCacheBytes,
+              transfers,
+              failures);
     } catch (IOException | RocksDBException e) {
       tuning.close();
       throw failures.reportFailure("cannot open the store in directory " + directory, e);
@@ -132,14 +144,26 @@ public final class RocksStore implements Store {
     }
   }
 
+  private final class UncachedReader implements StoreReader {
+    @Override
+    public @Nullable Bytes get(Bytes key) {
+      return readValue(database, failures, references, readOptions, key);
+    }
+
+    @Override
+    public StoreIterator openIterator(Span range, Direction direction) {
+      return new RocksRangeIterator(database, failures, references, readOptions, range, direction);
+    }
+  }
+
   @Override
   public @Nullable Bytes get(Bytes key) {
-    return readValue(database, failures, references, readOptions, key);
+    return rowCache.get(key);
   }
 
   @Override
   public StoreIterator openIterator(Span range, Direction direction) {
-    return new RocksRangeIterator(database, failures, references, readOptions, range, direction);
+    return rowCache.openIterator(range, direction);
   }
 
   @Override
@@ -163,6 +187,7 @@ public final class RocksStore implements Store {
             }
             database.write(writeOptions, nativeBatch);
           }
+          rowCache.recordWrite(batch);
         });
   }
 
@@ -250,6 +275,8 @@ public final class RocksStore implements Store {
           try (IngestExternalFileOptions options =
               new IngestExternalFileOptions().setMoveFiles(true).setWriteGlobalSeqno(false)) {
             database.ingestExternalFile(files.stream().map(Path::toString).toList(), options);
+          } finally {
+            rowCache.clear();
           }
         });
   }
@@ -278,6 +305,7 @@ public final class RocksStore implements Store {
   }
 
   private void destroy() {
+    rowCache.close();
     database.close();
     readOptions.close();
     writeOptions.close();

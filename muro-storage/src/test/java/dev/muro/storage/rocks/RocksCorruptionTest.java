@@ -46,7 +46,7 @@ final class RocksCorruptionTest {
   }
 
   private Store openStore() {
-    return RocksStore.open(directory, 1 << 20, reports::add);
+    return RocksStore.open(directory, 1 << 20, 1 << 20, reports::add);
   }
 
   private static Bytes encodeKey(int index) {

@@ -1,0 +1,131 @@
+package dev.muro.pgwire.io;
+
+import dev.muro.pgwire.protocol.ClientConnection;
+import dev.muro.pgwire.protocol.ConnectionClosedException;
+import java.io.IOException;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.CancelledKeyException;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.SocketChannel;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A client connection that parks its session's thread until the loop finds the socket ready. The
+ * interest in reading stays registered between requests, and a read is tried only after the loop
+ * has reported input, which saves two system calls per request.
+ */
+final class ChannelConnection implements ClientConnection {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ChannelConnection.class);
+
+  /** The JDK copies through a direct buffer of the transfer's size, which it keeps per carrier. */
+  private static final int MAX_TRANSFER_BYTES = 128 << 10;
+
+  private final SocketChannel channel;
+  private final SelectionKey key;
+
+  /** The thread that waits for the key's interest; the loop clears it when it unparks it. */
+  private volatile @Nullable Thread waiter;
+
+  private boolean mayHaveInput;
+
+  ChannelConnection(SocketChannel channel, SessionLoop loop) throws IOException {
+    this.channel = channel;
+    channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
+    channel.setOption(StandardSocketOptions.SO_KEEPALIVE, true);
+    channel.configureBlocking(false);
+    key = loop.registerChannel(channel, this::handleReadiness);
+  }
+
+  @Override
+  public int read(byte[] destination, int offset, int length, int timeoutMillis) {
+    ByteBuffer buffer = ByteBuffer.wrap(destination, offset, Math.min(length, MAX_TRANSFER_BYTES));
+    try {
+      int count = 0;
+      while (count == 0 && (mayHaveInput || awaitReadiness(SelectionKey.OP_READ, timeoutMillis))) {
+        count = channel.read(buffer);
+        mayHaveInput = !buffer.hasRemaining();
+      }
+      if (count < 0) {
+        throw new ConnectionClosedException();
+      }
+      return count;
+    } catch (IOException | CancelledKeyException _) {
+      throw new ConnectionClosedException();
+    }
+  }
+
+  @Override
+  public void write(byte[] source, int length) {
+    try {
+      for (int offset = 0; offset < length; ) {
+        int count =
+            channel.write(
+                ByteBuffer.wrap(source, offset, Math.min(length - offset, MAX_TRANSFER_BYTES)));
+        if (count == 0) {
+          awaitReadiness(SelectionKey.OP_WRITE, NO_TIMEOUT);
+        }
+        offset += count;
+      }
+    } catch (IOException | CancelledKeyException _) {
+      throw new ConnectionClosedException();
+    }
+  }
+
+  @Override
+  public void close() {
+    try {
+      channel.close();
+    } catch (IOException exception) {
+      LOGGER.debug("Closing the connection {} failed", channel, exception);
+    }
+    // The socket of a registered channel is closed by the next poll.
+    key.selector().wakeup();
+    LockSupport.unpark(waiter);
+  }
+
+  /** Returns false after {@code timeoutMillis}, and true if the channel is ready or closed. */
+  private boolean awaitReadiness(int interest, int timeoutMillis) {
+    waiter = Thread.currentThread();
+    if (key.interestOps() != interest) {
+      key.interestOps(interest);
+      key.selector().wakeup();
+    }
+    long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+    while (waiter != null && channel.isOpen()) {
+      if (timeoutMillis == NO_TIMEOUT) {
+        LockSupport.park();
+      } else if (deadlineNanos - System.nanoTime() > 0) {
+        LockSupport.parkNanos(deadlineNanos - System.nanoTime());
+      } else {
+        waiter = null;
+        return false;
+      }
+      if (Thread.currentThread().isInterrupted()) {
+        close();
+      }
+    }
+    return true;
+  }
+
+  /** Readiness that nobody waits for would be reported by every poll, so it ends the interest. */
+  private void handleReadiness() {
+    if (waiter == null) {
+      try {
+        key.interestOps(0);
+      } catch (CancelledKeyException _) {
+        return;
+      }
+    }
+    // Read again: a thread that began to wait meanwhile may have seen the old interest.
+    Thread thread = waiter;
+    if (thread != null) {
+      waiter = null;
+      LockSupport.unpark(thread);
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package dev.muro.pgwire.io;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.ClosedSelectorException;
+import java.nio.channels.SelectableChannel;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Polls sockets and carries their sessions' virtual threads on one platform thread, so that a
+ * request costs one wake-up and three system calls.
+ *
+ * <p>Virtual threads are not preempted. So a standby thread watches the carrier, and takes over the
+ * loop when one task has kept it for a whole interval. The old carrier ends with that task.
+ */
+final class SessionLoop implements AutoCloseable {
+  /** A shorter interval limits stalls better, and costs an active node more wake-ups. */
+  private static final long WATCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  /** The standby thread sleeps after this many intervals without a task. */
+  private static final int IDLE_INTERVAL_COUNT = 100;
+
+  /** Bounds the time between polls when sessions keep each other ready. */
+  private static final int MAX_TASKS_PER_POLL = 64;
+
+  private final Selector selector;
+
+  /** Holds at most one task per session. */
+  private final Queue<Runnable> readyTasks = new ConcurrentLinkedQueue<>();
+
+  private final AtomicBoolean isSelecting = new AtomicBoolean();
+
+  /** Odd while a task runs. Whichever thread then makes it even is the carrier. */
+  private final AtomicLong taskSequence = new AtomicLong();
+
+  /** The standby thread while it sleeps. */
+  private volatile @Nullable Thread sleepingStandby;
+
+  SessionLoop() {
+    try {
+      selector = Selector.open();
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot open a selector for SQL clients", e);
+    }
+    startThread(this::watchCarrier);
+    startThread(this::carryTasks);
+  }
+
+  /** Registers {@code channel} without interests. {@code listener} must not block. */
+  SelectionKey registerChannel(SelectableChannel channel, Runnable listener) throws IOException {
+    return channel.register(selector, 0, listener);
+  }
+
+  /** Queues {@code task}. Thread-safe. */
+  void submitTask(Runnable task) {
+    readyTasks.add(task);
+    if (isSelecting.get() && isSelecting.compareAndSet(true, false)) {
+      selector.wakeup();
+    }
+  }
+
+  @Override
+  public void close() {
+    try {
+      selector.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot close the selector for SQL clients", e);
+    }
+    LockSupport.unpark(sleepingStandby);
+  }
+
+  private static Thread startThread(Runnable body) {
+    return Thread.ofPlatform().name("sql-loop").daemon().start(body);
+  }
+
+  private void carryTasks() {
+    try {
+      while (runReadyTasks()) {
+        pollChannels();
+      }
+    } catch (ClosedSelectorException _) {
+      // The server has stopped.
+    } catch (IOException e) {
+      throw new UncheckedIOException("polling the sockets of SQL clients failed", e);
+    }
+  }
+
+  /** Returns false if the standby thread has taken over. */
+  private boolean runReadyTasks() {
+    Runnable task;
+    for (int count = 0; count < MAX_TASKS_PER_POLL && (task = readyTasks.poll()) != null; count++) {
+      long sequence = taskSequence.incrementAndGet();
+      LockSupport.unpark(sleepingStandby);
+      task.run();
+      if (!taskSequence.compareAndSet(sequence, sequence + 1)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void pollChannels() throws IOException {
+    isSelecting.set(true);
+    if (readyTasks.isEmpty()) {
+      selector.select(this::handleReadyKey);
+    } else {
+      isSelecting.set(false);
+      selector.selectNow(this::handleReadyKey);
+    }
+    isSelecting.set(false);
+  }
+
+  private void handleReadyKey(SelectionKey key) {
+    isSelecting.set(false);
+    ((Runnable) key.attachment()).run();
+  }
+
+  private void watchCarrier() {
+    int idleIntervalCount = 0;
+    while (selector.isOpen()) {
+      long sequence = taskSequence.get();
+      LockSupport.parkNanos(WATCH_INTERVAL_NANOS);
+      if (sequence % 2 == 1 && taskSequence.compareAndSet(sequence, sequence + 1)) {
+        startThread(this::watchCarrier);
+        carryTasks();
+        return;
+      }
+      idleIntervalCount = taskSequence.get() == sequence ? idleIntervalCount + 1 : 0;
+      if (idleIntervalCount >= IDLE_INTERVAL_COUNT) {
+        sleepingStandby = Thread.currentThread();
+        if (taskSequence.get() == sequence && selector.isOpen()) {
+          LockSupport.park();
+        }
+        sleepingStandby = null;
+      }
+    }
+  }
+}

@@ -1,0 +1,130 @@
+package dev.muro.pgwire.io;
+
+import dev.muro.pgwire.protocol.ClientConnection;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Accepts clients, and serves each on a virtual thread of one of the session loops. */
+public final class SocketListener implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SocketListener.class);
+  private static final int BACKLOG = 4096;
+
+  /** Avoids a busy loop while the process is out of file descriptors. */
+  private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(100);
+
+  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+
+  /** Its threads end when they are idle, so it needs no shutdown. */
+  private final Executor pool = Executors.newWorkStealingPool(Math.max(2, CORE_COUNT));
+
+  private final ServerSocketChannel serverChannel;
+  private final InetSocketAddress address;
+  private final List<SessionLoop> loops;
+  private final Set<ClientConnection> connections = ConcurrentHashMap.newKeySet();
+  private final int maxConnectionCount;
+  private final Consumer<ClientConnection> server;
+  private final Consumer<ClientConnection> rejecter;
+
+  /**
+   * Binds {@code bindAddress}.
+   *
+   * @param server serves a connection until it ends
+   * @param rejecter gets each connection beyond {@code maxConnectionCount}, and must not block
+   */
+  public SocketListener(
+      InetSocketAddress bindAddress,
+      int maxConnectionCount,
+      Consumer<ClientConnection> server,
+      Consumer<ClientConnection> rejecter) {
+    SessionScheduler.checkSupported();
+    this.maxConnectionCount = maxConnectionCount;
+    this.server = server;
+    this.rejecter = rejecter;
+    try {
+      serverChannel = ServerSocketChannel.open();
+      serverChannel.setOption(StandardSocketOptions.SO_REUSEADDR, true);
+      serverChannel.bind(bindAddress, BACKLOG);
+      address = (InetSocketAddress) serverChannel.getLocalAddress();
+    } catch (IOException exception) {
+      throw new UncheckedIOException("cannot listen for SQL clients on " + bindAddress, exception);
+    }
+    // The other half of the cores is for the node loop, the store and analytic queries.
+    loops = Stream.generate(SessionLoop::new).limit(Math.max(1, CORE_COUNT / 2)).toList();
+    Thread.ofPlatform().name("sql-listener").daemon().start(this::acceptConnections);
+  }
+
+  public InetSocketAddress getAddress() {
+    return address;
+  }
+
+  /** Closes the port and all connections. The loops end after the last session. */
+  @Override
+  public void close() {
+    try {
+      serverChannel.close();
+    } catch (IOException exception) {
+      LOGGER.warn("Closing the SQL port {} failed", address, exception);
+    }
+    connections.forEach(ClientConnection::close);
+  }
+
+  private void acceptConnections() {
+    for (long count = 0; serverChannel.isOpen(); count++) {
+      try {
+        startSession(serverChannel.accept(), loops.get((int) (count % loops.size())));
+      } catch (IOException exception) {
+        if (serverChannel.isOpen()) {
+          LOGGER.warn("Accepting a client on {} failed", address, exception);
+          LockSupport.parkNanos(ACCEPT_RETRY_DELAY.toNanos());
+        }
+      }
+    }
+    while (!connections.isEmpty()) {
+      connections.forEach(ClientConnection::close);
+      LockSupport.parkNanos(ACCEPT_RETRY_DELAY.toNanos());
+    }
+    loops.forEach(SessionLoop::close);
+  }
+
+  private void startSession(SocketChannel channel, SessionLoop loop) throws IOException {
+    ClientConnection connection;
+    try {
+      connection = new ChannelConnection(channel, loop);
+    } catch (IOException exception) {
+      channel.close();
+      throw exception;
+    }
+    if (connections.size() >= maxConnectionCount) {
+      rejecter.accept(connection);
+      connection.close();
+      return;
+    }
+    connections.add(connection);
+    SessionScheduler.startSession(
+        loop,
+        pool,
+        () -> {
+          try {
+            server.accept(connection);
+          } finally {
+            connection.close();
+            connections.remove(connection);
+          }
+        });
+  }
+}
