@@ -16,5 +16,6 @@ public enum Service {
   SHIPPED_READ,
   STATEMENTS,
   STATISTICS,
-  REWRITE
+  REWRITE,
+  HINTS
 }

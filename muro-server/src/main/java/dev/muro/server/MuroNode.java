@@ -59,8 +59,8 @@ public final class MuroNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(MuroNode.class);
   private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(5);
 
-  /** Hints may take the heap's size divided by this. */
-  private static final int HINT_HEAP_DIVISOR = 6;
+  /** Hints may take the heap's size divided by this, outside the heap. */
+  private static final int HINT_HEAP_DIVISOR = 2;
 
   private final NodeConfig config;
   private final ClusterTopology topology;
@@ -199,7 +199,11 @@ public final class MuroNode implements AutoCloseable {
         new StatisticsCache(catalog, data.replicas().getAdmin(), data.client());
     HintDirectory hints =
         new HintDirectory(
-            data.client(), background, Runtime.getRuntime().maxMemory() / HINT_HEAP_DIVISOR);
+            environment,
+            transport,
+            data.client(),
+            background,
+            Runtime.getRuntime().maxMemory() / HINT_HEAP_DIVISOR);
     SystemViews views =
         new SystemViews(
             topology,
@@ -223,6 +227,7 @@ public final class MuroNode implements AutoCloseable {
             views,
             ExecutionLimits.createDefault());
     register(queries);
+    scheduleRefresh("hints", () -> hints.retainIndexes(catalog.getCatalog()));
     scheduleRefresh("catalog", catalogStore::refreshCache);
     scheduleRefresh("rewrites", data.rewrites()::resumeRewrites);
     scheduleRefresh("statistics", statistics::refreshStatistics);

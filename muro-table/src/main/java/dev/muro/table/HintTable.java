@@ -17,7 +17,7 @@ final class HintTable {
   private static final int SHARD_COUNT = 1024;
 
   private static final int BYTES_PER_MAP_ENTRY = 20;
-  private static final int MAX_SUFFIX_BYTES = Byte.MAX_VALUE;
+  static final int MAX_SUFFIX_BYTES = Byte.MAX_VALUE;
   private static final long FNV_PRIME = 0x100000001b3L;
 
   private final Shard[] shards =
@@ -33,23 +33,19 @@ final class HintTable {
     return getShard(hash).findSuffix(hash);
   }
 
-  /**
-   * Stores an entry. When its shard is full, {@code mayEvict} says whether to empty the shard or to
-   * drop the entry.
-   *
-   * @return false if the entry was dropped for lack of memory
-   */
-  boolean putSuffix(Bytes key, Bytes suffix, boolean mayEvict) {
+  /** Stores an entry. A full shard is emptied first. */
+  void putSuffix(Bytes key, Bytes suffix) {
     long hash = hashKey(key);
-    return suffix.length() > MAX_SUFFIX_BYTES
-        || getShard(hash).putSuffix(hash, suffix, maxShardBytes, mayEvict);
+    if (suffix.length() <= MAX_SUFFIX_BYTES) {
+      getShard(hash).putSuffix(hash, suffix, maxShardBytes);
+    }
   }
 
   private Shard getShard(long hash) {
     return shards[Math.floorMod(hash >>> Integer.SIZE, SHARD_COUNT)];
   }
 
-  private static long hashKey(Bytes key) {
+  static long hashKey(Bytes key) {
     long hash = key.length();
     for (byte value : key.unwrap()) {
       hash = (hash ^ (value & 0xff)) * FNV_PRIME;
@@ -73,21 +69,17 @@ final class HintTable {
       return Bytes.wrap(suffix);
     }
 
-    synchronized boolean putSuffix(long hash, Bytes suffix, long maxBytes, boolean mayEvict) {
+    synchronized void putSuffix(long hash, Bytes suffix, long maxBytes) {
       if (suffix.equals(findSuffix(hash))) {
-        return true;
+        return;
       }
       if ((long) offsets.size() * BYTES_PER_MAP_ENTRY + suffixes.size() > maxBytes) {
-        if (!mayEvict) {
-          return false;
-        }
         offsets.clear();
         suffixes.clear();
       }
       offsets.put(hash, suffixes.size());
       suffixes.add((byte) suffix.length());
       suffixes.addElements(suffixes.size(), suffix.unwrap());
-      return true;
     }
   }
 }

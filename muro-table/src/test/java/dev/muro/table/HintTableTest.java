@@ -2,7 +2,10 @@ package dev.muro.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.muro.common.Span;
+import dev.muro.txn.api.KeyValue;
 import dev.muro.types.KeyCodec;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -10,11 +13,31 @@ class HintTableTest {
   private static final long KEY_COUNT = 100_000;
 
   @Test
+  void copiedSegmentFindsNearlyEveryKey() {
+    List<KeyValue> entries =
+        LongStream.range(0, KEY_COUNT)
+            .mapToObj(key -> new KeyValue(KeyCodec.encode(key), KeyCodec.encode(1L, key)))
+            .toList();
+    HintSegment segment = HintSegment.build(Span.USER, 1, entries).encode().decode();
+
+    assertThat(
+            entries.stream()
+                .filter(entry -> !entry.value().equals(segment.findSuffix(entry.key())))
+                .count())
+        .isLessThan(KEY_COUNT / 5_000);
+    assertThat(
+            LongStream.range(KEY_COUNT, 2 * KEY_COUNT)
+                .filter(key -> segment.findSuffix(KeyCodec.encode(key)) != null)
+                .count())
+        .isLessThan(KEY_COUNT / 2_500);
+  }
+
+  @Test
   void returnsTheNewestSuffixOfEachKey() {
     HintTable table = new HintTable(16 << 20);
     for (long round = 0; round < 2; round++) {
       for (long key = 0; key < KEY_COUNT; key++) {
-        table.putSuffix(KeyCodec.encode(key), KeyCodec.encode(round, key), true);
+        table.putSuffix(KeyCodec.encode(key), KeyCodec.encode(round, key));
       }
     }
 
@@ -27,7 +50,7 @@ class HintTableTest {
   void staysWithinItsMemory() {
     HintTable table = new HintTable(512 << 10);
     for (long key = 0; key < KEY_COUNT; key++) {
-      assertThat(table.putSuffix(KeyCodec.encode(key), KeyCodec.encode(key), true)).isTrue();
+      table.putSuffix(KeyCodec.encode(key), KeyCodec.encode(key));
     }
 
     long storedCount =

@@ -34,9 +34,9 @@ public final class JvmOptions {
   }
 
   /**
-   * Returns the options for 1 GiB of resident memory: 400 MiB of heap, at most 160 MiB of network
-   * buffers and about 200 MiB for the JVM itself; the rest is for RocksDB. The environment variable
-   * MURO_NODE_JAVA_OPTIONS is appended, so it overrides these.
+   * Returns the options for 1 GiB of resident memory: 400 MiB of heap, and about 200 MiB for the
+   * JVM itself; the rest is for RocksDB. The environment variable MURO_NODE_JAVA_OPTIONS is
+   * appended, so it overrides these.
    */
   static List<String> createForNode() {
     int coreCount = Math.min(CORES_PER_NODE, Runtime.getRuntime().availableProcessors());
@@ -46,7 +46,7 @@ public final class JvmOptions {
             "--add-opens=java.base/java.lang=ALL-UNNAMED",
             "-Xms400m",
             "-Xmx400m",
-            "-XX:MaxDirectMemorySize=160m",
+            "-XX:MaxDirectMemorySize=384m",
             "-XX:ReservedCodeCacheSize=96m",
             "-XX:+UseCompactObjectHeaders",
             "-XX:MaxGCPauseMillis=10",

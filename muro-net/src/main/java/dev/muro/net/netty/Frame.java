@@ -18,6 +18,9 @@ record Frame(byte type, Bytes payload) {
   /** Returns a ping's payload. */
   static final byte PONG = -3;
 
+  /** Names a node that has stopped answering the sender. */
+  static final byte SUSPICION = -4;
+
   int getWireBytes() {
     return HEADER_BYTES + payload.length();
   }

@@ -1,6 +1,7 @@
 package dev.muro.net.netty;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.Codec;
 import dev.muro.common.Invariants;
 import dev.muro.common.NodeId;
 import dev.muro.net.LinkStatistics;
@@ -44,6 +45,12 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private static final long REDIAL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long REJECTION_LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
+  private static final int MIN_PING_INTERVAL_TICKS = 2;
+  private static final int CONTROL_PINGS_PER_TICK = 3;
+  private static final int DATA_PING_INTERVAL_FACTOR = 6;
+
+  /** No node announces a suspicion that it has announced or heard within this time. */
+  private static final int SUSPICION_INTERVAL_TICKS = 20;
 
   private final NettyEventLoop loop;
   private final NodeId localNode;
@@ -60,6 +67,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private final Set<PeerConnection> connections = new LinkedHashSet<>();
   private final Channel serverChannel;
   private long lastRejectionLogNanos = System.nanoTime() - REJECTION_LOG_INTERVAL_NANOS;
+  private long tickCount;
+  private final Map<NodeId, Long> suspicionTicks = new HashMap<>();
   private volatile boolean closed;
 
   /**
@@ -77,14 +86,20 @@ public final class NettyTransport implements Transport, AutoCloseable {
       throws IOException {
     this.loop = loop;
     this.localNode = localNode;
-    serverTls = tlsFiles.createContext(true);
-    clientTls = tlsFiles.createContext(false);
+    serverTls = tlsFiles.createContext(true, SslContext.defaultServerProvider());
+    clientTls = tlsFiles.createContext(false, SslContext.defaultClientProvider());
     for (NodeId peer : members) {
       if (!peer.equals(localNode)) {
         linksByPeer.put(
             peer,
             Arrays.stream(TrafficClass.values())
-                .map(trafficClass -> new PeerLink(peer, trafficClass, loop))
+                .map(
+                    trafficClass ->
+                        new PeerLink(
+                            peer,
+                            trafficClass,
+                            loop,
+                            computePingIntervalTicks(trafficClass, members.size())))
                 .toList());
       }
     }
@@ -235,12 +250,48 @@ public final class NettyTransport implements Transport, AutoCloseable {
     loop.schedule(REDIAL_DELAY_NANOS, () -> dialPeer(peer, link));
   }
 
+  /** A node sends about the same number of pings per second in a cluster of any size. */
+  private static int computePingIntervalTicks(TrafficClass trafficClass, int nodeCount) {
+    int controlTicks = Math.max(MIN_PING_INTERVAL_TICKS, nodeCount / CONTROL_PINGS_PER_TICK);
+    return trafficClass == TrafficClass.CONTROL
+        ? controlTicks
+        : controlTicks * DATA_PING_INTERVAL_FACTOR;
+  }
+
+  /** Probes {@code suspect}, since with rare pings this node may not notice its failure soon. */
+  void handleSuspicion(NodeId suspect) {
+    if (linksByPeer.containsKey(suspect)) {
+      suspicionTicks.put(suspect, tickCount);
+      getLink(suspect, TrafficClass.CONTROL).probePeer();
+    }
+  }
+
+  private void tickPeer(NodeId peer) {
+    PeerLink control = getLink(peer, TrafficClass.CONTROL);
+    for (PeerLink link : linksByPeer.getOrDefault(peer, List.of())) {
+      link.tick();
+      if (link.isProbeDue()) {
+        control.probePeer();
+      }
+    }
+    Long lastTick = suspicionTicks.get(peer);
+    if (control.hasBecomeSuspect()
+        && (lastTick == null || tickCount - lastTick > SUSPICION_INTERVAL_TICKS)) {
+      suspicionTicks.put(peer, tickCount);
+      Frame suspicion = new Frame(Frame.SUSPICION, Codec.of(NodeId.class).encode(peer));
+      linksByPeer
+          .keySet()
+          .forEach(other -> getLink(other, TrafficClass.CONTROL).sendFrame(suspicion));
+    }
+  }
+
   private void tick() {
     if (closed) {
       return;
     }
     List.copyOf(connections).forEach(PeerConnection::tick);
-    linksByPeer.values().forEach(links -> links.forEach(PeerLink::tick));
+    tickCount++;
+    linksByPeer.keySet().forEach(this::tickPeer);
     loop.schedule(TICK_NANOS, this::tick);
   }
 

@@ -27,7 +27,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(PeerConnection.class);
   private static final int PROTOCOL_VERSION = 1;
 
-  /** Also limits the handshake. Both ends ping, so a live connection is never silent this long. */
+  /** Also limits the handshake. An idle connection stays open until it fails a ping. */
   private static final int CLOSE_AFTER_SILENT_TICKS = 20;
 
   private static final List<Service> SERVICES = List.of(Service.values());
@@ -63,7 +63,8 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   }
 
   void tick() {
-    if (++silentTickCount >= CLOSE_AFTER_SILENT_TICKS) {
+    if (++silentTickCount >= CLOSE_AFTER_SILENT_TICKS
+        && (link == null || !link.isAttached(this) || link.isOverdue())) {
       LOG.debug("Closing the silent connection {}", channel);
       abort();
     }
@@ -113,6 +114,9 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object message) throws IOException {
     ByteBuf input = (ByteBuf) message;
     silentTickCount = 0;
+    if (link != null) {
+      link.recordInput();
+    }
     try {
       for (Frame frame; !failed && (frame = decoder.decodeFrame(input)) != null; ) {
         handleFrame(frame);
@@ -129,6 +133,8 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
       link.sendFrame(new Frame(Frame.PONG, frame.payload()));
     } else if (frame.type() == Frame.PONG) {
       link.recordPong(new BytesReader(frame.payload()).readLong());
+    } else if (frame.type() == Frame.SUSPICION) {
+      transport.handleSuspicion(Codec.of(NodeId.class).decode(frame.payload()));
     } else if (frame.type() >= 0 && frame.type() < SERVICES.size()) {
       transport.deliverMessage(
           link.peer, SERVICES.get(frame.type()), link.trafficClass, frame.payload());

@@ -22,9 +22,14 @@ final class PeerLink {
   private static final int MAX_WRITE_BYTES = 64 << 10;
 
   // Timeouts count ticks, not time, so that a pause of this process does not expire them.
-  private static final int CONTROL_PING_INTERVAL_TICKS = 2;
-  private static final int DATA_PING_INTERVAL_TICKS = 6;
-  private static final int UNREACHABLE_AFTER_TICKS = 8;
+  private static final int PROBE_INTERVAL_TICKS = 2;
+  private static final int UNREACHABLE_AFTER_SILENT_TICKS = 8;
+  private static final int SUSPECT_AFTER_UNANSWERED_TICKS = 4;
+
+  /** Silence counts against a peer only if something sent this long ago is unanswered. */
+  private static final int OVERDUE_AFTER_UNANSWERED_TICKS = 6;
+
+  private static final int NOTHING_UNANSWERED = -1;
 
   /** A message waits at most this long for a connection; its sender has timed out by then. */
   private static final int MAX_DISCONNECTED_QUEUE_TICKS = 8;
@@ -38,6 +43,11 @@ final class PeerLink {
   private final long[] rttSamplesNanos = new long[RTT_SAMPLE_COUNT];
   private long pongCount;
   private long tickCount;
+  private final int pingIntervalTicks;
+
+  /** The ticks since the first frame that was sent after the last one received. */
+  private int unansweredTickCount = NOTHING_UNANSWERED;
+
   private @Nullable PeerConnection connection;
   private boolean flushScheduled;
   private boolean overflowLogged;
@@ -46,7 +56,10 @@ final class PeerLink {
   private volatile long rttNanos;
   private volatile boolean reachable;
 
-  PeerLink(NodeId peer, TrafficClass trafficClass, NettyEventLoop loop) {
+  PeerLink(NodeId peer, TrafficClass trafficClass, NettyEventLoop loop, int pingIntervalTicks) {
+    this.pingIntervalTicks = pingIntervalTicks;
+    // Spreads the pings of a node over the interval.
+    tickCount = (long) peer.value() + trafficClass.ordinal();
     this.peer = peer;
     this.trafficClass = trafficClass;
     this.loop = loop;
@@ -56,6 +69,9 @@ final class PeerLink {
   }
 
   void sendFrame(Frame frame) {
+    if (frame.type() != Frame.PONG && frame.type() != Frame.SUSPICION) {
+      unansweredTickCount = Math.max(0, unansweredTickCount);
+    }
     if (queue.offerFrame(frame)) {
       scheduleFlush();
     } else if (!overflowLogged) {
@@ -81,9 +97,8 @@ final class PeerLink {
     }
     Channel channel = connection.getChannel();
     while (queue.getPendingBytes() > 0 && channel.isWritable()) {
-      // The JDK's TLS engine works on arrays, so a direct buffer would add a copy.
       ByteBuf buffer =
-          channel.alloc().heapBuffer((int) Math.min(queue.getPendingBytes(), MAX_WRITE_BYTES));
+          channel.alloc().directBuffer((int) Math.min(queue.getPendingBytes(), MAX_WRITE_BYTES));
       queue.drainTo(buffer);
       bytesSent.addAndGet(buffer.readableBytes());
       channel.write(buffer);
@@ -99,8 +114,13 @@ final class PeerLink {
       previous.abort();
     }
     connection = newConnection;
+    recordInput();
     sendPing();
     scheduleFlush();
+  }
+
+  boolean isAttached(PeerConnection candidate) {
+    return candidate.equals(connection);
   }
 
   void detachConnection(PeerConnection closedConnection) {
@@ -115,19 +135,44 @@ final class PeerLink {
     tickCount++;
     overflowLogged &= queue.getPendingBytes() > 0;
     if (connection == null) {
+      recordInput();
       if (tickCount % MAX_DISCONNECTED_QUEUE_TICKS == 0) {
         queue.clear();
       }
       return;
     }
-    if (connection.getSilentTickCount() >= UNREACHABLE_AFTER_TICKS) {
+    if (unansweredTickCount != NOTHING_UNANSWERED) {
+      unansweredTickCount++;
+    }
+    if (isOverdue() && connection.getSilentTickCount() >= UNREACHABLE_AFTER_SILENT_TICKS) {
       setReachable(false);
     }
-    if (tickCount
-            % (trafficClass == TrafficClass.CONTROL
-                ? CONTROL_PING_INTERVAL_TICKS
-                : DATA_PING_INTERVAL_TICKS)
-        == 0) {
+    if (tickCount % pingIntervalTicks == 0 || isProbeDue()) {
+      sendPing();
+    }
+  }
+
+  void recordInput() {
+    unansweredTickCount = NOTHING_UNANSWERED;
+  }
+
+  /** Returns whether the peer has left a frame unanswered for another probe interval. */
+  boolean isProbeDue() {
+    return unansweredTickCount > 0 && unansweredTickCount % PROBE_INTERVAL_TICKS == 0;
+  }
+
+  /** Returns true once for each period in which the peer leaves a probe unanswered. */
+  boolean hasBecomeSuspect() {
+    return unansweredTickCount == SUSPECT_AFTER_UNANSWERED_TICKS;
+  }
+
+  boolean isOverdue() {
+    return unansweredTickCount >= OVERDUE_AFTER_UNANSWERED_TICKS;
+  }
+
+  /** Sends a ping, unless an answer is awaited anyway. */
+  void probePeer() {
+    if (connection != null && unansweredTickCount == NOTHING_UNANSWERED) {
       sendPing();
     }
   }

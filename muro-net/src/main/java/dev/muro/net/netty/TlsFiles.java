@@ -37,7 +37,7 @@ public record TlsFiles(Path caCertificate, Path certificate, Path privateKey) {
     return "CN=node-" + node.value();
   }
 
-  SslContext createContext(boolean forServer) throws IOException {
+  SslContext createContext(boolean forServer, SslProvider provider) throws IOException {
     try {
       X509Certificate[] chain = readCertificates(certificate);
       PrivateKey key = readPrivateKey(chain[0].getPublicKey().getAlgorithm());
@@ -50,7 +50,7 @@ public record TlsFiles(Path caCertificate, Path certificate, Path privateKey) {
                   .keyManager(key, chain)
                   .endpointIdentificationAlgorithm(null);
       return builder
-          .sslProvider(SslProvider.JDK)
+          .sslProvider(provider)
           .trustManager(readCertificates(caCertificate))
           .protocols("TLSv1.3")
           .ciphers(List.of("TLS_AES_128_GCM_SHA256"))

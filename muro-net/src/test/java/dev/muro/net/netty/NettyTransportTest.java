@@ -11,6 +11,7 @@ import dev.muro.net.LinkStatistics;
 import dev.muro.net.Service;
 import dev.muro.net.TrafficClass;
 import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -235,7 +236,7 @@ class NettyTransportTest {
   @Test
   void rejectsUnknownProtocolVersion() throws Exception {
     TestNode listener = startListener(0, getFiles(LISTENER));
-    JdkSslContext tls = (JdkSslContext) getFiles(DIALER).createContext(false);
+    JdkSslContext tls = (JdkSslContext) getFiles(DIALER).createContext(false, SslProvider.JDK);
     try (Socket socket =
         tls.context()
             .getSocketFactory()

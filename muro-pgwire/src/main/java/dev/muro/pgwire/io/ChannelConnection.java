@@ -5,7 +5,6 @@ import dev.muro.pgwire.protocol.ConnectionClosedException;
 import java.io.IOException;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
-import java.nio.channels.CancelledKeyException;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
 import java.util.concurrent.TimeUnit;
@@ -26,7 +25,13 @@ final class ChannelConnection implements ClientConnection {
   private static final int MAX_TRANSFER_BYTES = 128 << 10;
 
   private final SocketChannel channel;
+  private final SessionLoop loop;
   private final SelectionKey key;
+
+  /** The key's interest, which only the loop changes. */
+  private volatile int registeredInterest;
+
+  private volatile boolean closed;
 
   /** The thread that waits for the key's interest; the loop clears it when it unparks it. */
   private volatile @Nullable Thread waiter;
@@ -35,6 +40,7 @@ final class ChannelConnection implements ClientConnection {
 
   ChannelConnection(SocketChannel channel, SessionLoop loop) throws IOException {
     this.channel = channel;
+    this.loop = loop;
     channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
     channel.setOption(StandardSocketOptions.SO_KEEPALIVE, true);
     channel.configureBlocking(false);
@@ -54,7 +60,7 @@ final class ChannelConnection implements ClientConnection {
         throw new ConnectionClosedException();
       }
       return count;
-    } catch (IOException | CancelledKeyException _) {
+    } catch (IOException _) {
       throw new ConnectionClosedException();
     }
   }
@@ -71,32 +77,44 @@ final class ChannelConnection implements ClientConnection {
         }
         offset += count;
       }
-    } catch (IOException | CancelledKeyException _) {
+    } catch (IOException _) {
       throw new ConnectionClosedException();
     }
   }
 
   @Override
   public void close() {
+    closed = true;
+    loop.submitTask(this::closeChannel);
+  }
+
+  private void closeChannel() {
     try {
       channel.close();
     } catch (IOException exception) {
       LOGGER.debug("Closing the connection {} failed", channel, exception);
     }
-    // The socket of a registered channel is closed by the next poll.
-    key.selector().wakeup();
     LockSupport.unpark(waiter);
   }
 
-  /** Returns false after {@code timeoutMillis}, and true if the channel is ready or closed. */
+  private void registerInterest(int interest) {
+    if (key.isValid()) {
+      key.interestOps(interest);
+      registeredInterest = interest;
+    }
+  }
+
+  /** Returns false after {@code timeoutMillis}, and true if the channel may be ready. */
   private boolean awaitReadiness(int interest, int timeoutMillis) {
     waiter = Thread.currentThread();
-    if (key.interestOps() != interest) {
-      key.interestOps(interest);
-      key.selector().wakeup();
+    if (registeredInterest != interest) {
+      loop.submitTask(() -> registerInterest(interest));
     }
     long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
-    while (waiter != null && channel.isOpen()) {
+    while (waiter != null) {
+      if (closed || Thread.currentThread().isInterrupted()) {
+        throw new ConnectionClosedException();
+      }
       if (timeoutMillis == NO_TIMEOUT) {
         LockSupport.park();
       } else if (deadlineNanos - System.nanoTime() > 0) {
@@ -105,9 +123,6 @@ final class ChannelConnection implements ClientConnection {
         waiter = null;
         return false;
       }
-      if (Thread.currentThread().isInterrupted()) {
-        close();
-      }
     }
     return true;
   }
@@ -115,11 +130,7 @@ final class ChannelConnection implements ClientConnection {
   /** Readiness that nobody waits for would be reported by every poll, so it ends the interest. */
   private void handleReadiness() {
     if (waiter == null) {
-      try {
-        key.interestOps(0);
-      } catch (CancelledKeyException _) {
-        return;
-      }
+      registerInterest(0);
     }
     // Read again: a thread that began to wait meanwhile may have seen the old interest.
     Thread thread = waiter;

@@ -8,6 +8,8 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Virtual threads are not preempted. So a standby thread watches the carrier, and takes over the
  * loop when one task has kept it for a whole interval. The old carrier ends with that task.
+ *
+ * <p>Only platform threads may use the selector and its keys. A virtual thread that queues for one
+ * of their monitors ahead of the carrier would need that carrier to proceed.
  */
 final class SessionLoop implements AutoCloseable {
   /** A shorter interval limits stalls better, and costs an active node more wake-ups. */
@@ -32,8 +37,9 @@ final class SessionLoop implements AutoCloseable {
   private static final int MAX_TASKS_PER_POLL = 64;
 
   private final Selector selector;
+  private final Executor wakeUpRelay = Executors.newWorkStealingPool(1);
 
-  /** Holds at most one task per session. */
+  /** Holds a few tasks per session at most. */
   private final Queue<Runnable> readyTasks = new ConcurrentLinkedQueue<>();
 
   private final AtomicBoolean isSelecting = new AtomicBoolean();
@@ -63,7 +69,11 @@ final class SessionLoop implements AutoCloseable {
   void submitTask(Runnable task) {
     readyTasks.add(task);
     if (isSelecting.get() && isSelecting.compareAndSet(true, false)) {
-      selector.wakeup();
+      if (Thread.currentThread().isVirtual()) {
+        wakeUpRelay.execute(selector::wakeup);
+      } else {
+        selector.wakeup();
+      }
     }
   }
 

@@ -98,7 +98,7 @@ public final class SocketListener implements AutoCloseable {
       connections.forEach(ClientConnection::close);
       LockSupport.parkNanos(ACCEPT_RETRY_DELAY.toNanos());
     }
-    loops.forEach(SessionLoop::close);
+    loops.forEach(loop -> loop.submitTask(loop::close));
   }
 
   private void startSession(SocketChannel channel, SessionLoop loop) throws IOException {

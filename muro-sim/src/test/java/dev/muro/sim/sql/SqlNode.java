@@ -74,7 +74,8 @@ final class SqlNode {
     CatalogStore store = data.catalogStore();
     StatisticsCache statistics =
         new StatisticsCache(cache, data.replicas().getAdmin(), data.client());
-    HintDirectory hints = new HintDirectory(data.client(), executor, HINT_BYTES);
+    HintDirectory hints =
+        new HintDirectory(environment, transport, data.client(), executor, HINT_BYTES);
     QueryEngine queries =
         new QueryEngine(
             environment,

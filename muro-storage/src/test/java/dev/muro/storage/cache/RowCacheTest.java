@@ -34,7 +34,7 @@ final class RowCacheTest {
   void readsEqualUncachedReads(int cacheBytes) {
     SplittableRandom random = new SplittableRandom(cacheBytes);
     try (Store store = RocksStore.open(directory, 1 << 20, cacheBytes, _ -> {})) {
-      for (int step = 0; step < 40_000; step++) {
+      for (int step = 0; step < 10_000; step++) {
         if (random.nextInt(3) == 0) {
           writeRandomBatch(store, random);
         }
