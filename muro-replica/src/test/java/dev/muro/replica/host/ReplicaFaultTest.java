@@ -280,7 +280,8 @@ final class ReplicaFaultTest {
             1,
             NODE_COUNT,
             environment ->
-                RocksStore.open(directory.resolve(environment.nodeId().toString()), 8 << 20));
+                RocksStore.open(
+                    directory.resolve(environment.nodeId().toString()), 8 << 20, 1 << 20, _ -> {}));
     try {
       cluster.runForSeconds(5);
       cluster.crashNode(3);
