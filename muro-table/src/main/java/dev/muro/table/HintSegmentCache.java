@@ -116,7 +116,7 @@ final class HintSegmentCache {
 
   /** Frees the segments of the key spaces that are not {@code live}. */
   synchronized void retainKeySpaces(IntPredicate live) {
-    for (HintSegment segment : segments.values()) {
+    for (HintSegment segment : List.copyOf(segments.values())) {
       if (!live.test(StorageKeys.getKeySpaceId(segment.span().start()))) {
         segments.remove(segment.span().start());
         sizeBytes -= segment.getSizeBytes();

@@ -180,7 +180,7 @@ public final class ReadShipper {
       NodeId leader = route.leader();
       long timeoutNanos = transport.computeTimeoutNanos(leader);
       ShippablePlan.Encoding encoding = plan.getEncoding();
-      Bytes context = evaluation.encode();
+      Bytes context = evaluation.withoutSettings().encode();
       long sentNanos = transport.getMonotonicNanos();
       // A query that has already waited for a group has no time to spare before 57P03 is due.
       if (sentNanos - startNanos > timeoutNanos

@@ -6,7 +6,9 @@ import dev.muro.allocator.moves.MoveRecord;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -47,23 +49,30 @@ class SchemaSimulationTest {
             : createFaultRounds(duration));
   }
 
+  /** The workload is random, so runs are added until every kind of statement has succeeded. */
   @Test
   void schemaChangesAndMovesCauseNoUnavailability() {
-    Summary summary =
-        runLedger(2, cluster -> cluster.getSimulation().runFor(Duration.ofSeconds(30)));
+    Set<String> missingResults =
+        new TreeSet<>(
+            List.of(
+                "CREATE INDEX",
+                "CREATE UNIQUE INDEX",
+                "DROP INDEX",
+                "CREATE TABLE",
+                "DROP TABLE",
+                "audit",
+                "stale audit"));
+    for (long seed = 2; seed <= 12 && !missingResults.isEmpty(); seed += 2) {
+      Summary summary =
+          runLedger(seed, cluster -> cluster.getSimulation().runFor(Duration.ofSeconds(30)));
 
-    assertThat(summary.resultCounts().keySet())
-        .contains(
-            "CREATE INDEX",
-            "CREATE UNIQUE INDEX",
-            "DROP INDEX",
-            "CREATE TABLE",
-            "DROP TABLE",
-            "audit",
-            "stale audit")
-        .noneMatch(result -> result.endsWith("57P03") || result.endsWith("40003"));
-    assertThat(summary.moves())
-        .anyMatch(move -> move.state() == MoveRecord.State.DONE && move.copiedBytes() > 0);
+      assertThat(summary.resultCounts().keySet())
+          .noneMatch(result -> result.endsWith("57P03") || result.endsWith("40003"));
+      assertThat(summary.moves())
+          .anyMatch(move -> move.state() == MoveRecord.State.DONE && move.copiedBytes() > 0);
+      missingResults.removeAll(summary.resultCounts().keySet());
+    }
+    assertThat(missingResults).isEmpty();
   }
 
   @Test

@@ -65,6 +65,11 @@ final class SystemFunctions {
   }
 
   private static @Nullable String findSetting(String name, EvaluationContext context) {
+    if (context.getSettings().isEmpty()) {
+      // A shipped read has no settings. Its failure makes the gateway run the query itself.
+      throw new MuroException(
+          SqlState.INTERNAL_ERROR, "setting " + name + " is not available here");
+    }
     return context.getSettings().get(name.toLowerCase(Locale.ROOT));
   }
 
