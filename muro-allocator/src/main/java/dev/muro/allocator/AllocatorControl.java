@@ -5,6 +5,7 @@ import dev.muro.allocator.moves.MoveRecord;
 import dev.muro.allocator.moves.MoveStep;
 import dev.muro.allocator.policy.AllocatorPolicy;
 import dev.muro.allocator.search.Decision;
+import dev.muro.allocator.search.LayoutProposal;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
 import dev.muro.common.Futures;
@@ -16,11 +17,13 @@ import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupDirectory;
 import dev.muro.replica.GroupRoute;
 import dev.muro.replica.Layout;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets an operator at any node instruct the global allocator. Requests follow its failover.
@@ -38,6 +41,9 @@ public final class AllocatorControl {
 
   /** A copy of the largest group over the slowest link ends sooner. */
   private static final long MOVE_TIMEOUT_NANOS = TimeUnit.DAYS.toNanos(7);
+
+  /** The result of a dry run on the present traffic of {@code operationsPerSecond}. */
+  public record Proposal(List<LayoutProposal.Part> parts, double operationsPerSecond) {}
 
   private final Environment environment;
   private final ClusterTopology topology;
@@ -75,6 +81,14 @@ public final class AllocatorControl {
         .updatePolicy(policy -> policy.withPaused(false))
         .thenCompose(_ -> sendUntilAccepted(new ControlProtocol.ReloadPolicy(true)))
         .thenAccept(_ -> {});
+  }
+
+  /**
+   * Returns the layout that the search aims at with {@code alpha}, or with the policy's if null.
+   */
+  public CompletableFuture<Proposal> proposeLayout(@Nullable Double alpha) {
+    return sendUntilAccepted(new ControlProtocol.ProposeLayout(alpha))
+        .thenApply(response -> ((ControlProtocol.Proposed) response).proposal());
   }
 
   /** Starts {@code decision} as soon as its groups are idle, and returns the move's identifier. */

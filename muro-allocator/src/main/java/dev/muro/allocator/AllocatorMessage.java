@@ -10,7 +10,12 @@ import java.util.Map;
 /** The allocator's one-way messages. All are periodic, so none is retried. */
 sealed interface AllocatorMessage {
   /** A group as its {@code leader} sees it. */
-  record LedGroup(GroupId groupId, long generation, NodeId leader, long sizeBytes) {}
+  record LedGroup(
+      GroupId groupId,
+      long generation,
+      NodeId leader,
+      long sizeBytes,
+      Map<Integer, Long> bytesByKeySpace) {}
 
   /** From every node to its site's agent. It also shows that the node is alive. */
   record NodeReport(

@@ -102,24 +102,19 @@ public final class AllocatorNode {
                 ? CompletableFuture.completedFuture(new ControlProtocol.Retry())
                 : global.handleRequest(request));
     transport.register(Service.ALLOCATOR, (source, _, message) -> handleMessage(source, message));
-    environment.loop().execute(() -> reportNode(dependencies));
+    environment
+        .loop()
+        .execute(
+            () ->
+                reportNode(dependencies, new LedGroupReporter(environment.nodeId(), dependencies)));
     return new AllocatorControl(environment, topology, rpc, dependencies);
   }
 
-  private void reportNode(AllocatorDependencies dependencies) {
-    environment.loop().schedule(REPORT_INTERVAL_NANOS, () -> reportNode(dependencies));
+  private void reportNode(AllocatorDependencies dependencies, LedGroupReporter reporter) {
+    environment.loop().schedule(REPORT_INTERVAL_NANOS, () -> reportNode(dependencies, reporter));
     environment.loop().schedule(FORWARD_DELAY_NANOS, () -> reportSite(dependencies));
     NodeId self = environment.nodeId();
-    List<LedGroup> groups =
-        dependencies.admin().getLedGroups().stream()
-            .map(
-                status ->
-                    new LedGroup(
-                        status.descriptor().groupId(),
-                        status.descriptor().generation(),
-                        self,
-                        status.sizeBytes()))
-            .toList();
+    List<LedGroup> groups = reporter.listLedGroups();
     sendMessage(
         SiteAgent.findAgent(topology, self, transport.getLinkStatistics()),
         new NodeReport(

@@ -1,6 +1,7 @@
 package dev.muro.allocator;
 
 import dev.muro.allocator.search.Decision;
+import org.jspecify.annotations.Nullable;
 
 /** An operator's requests to the global allocator. */
 final class ControlProtocol {
@@ -16,10 +17,15 @@ final class ControlProtocol {
 
   record CancelMove(long moveId) implements Request {}
 
+  /** A dry run; without {@code alpha}, for that of the policy. */
+  record ProposeLayout(@Nullable Double alpha) implements Request {}
+
   sealed interface Response {}
 
   /** The node is not the allocator, is not ready, or the group is moving. */
   record Retry() implements Response {}
+
+  record Proposed(AllocatorControl.Proposal proposal) implements Response {}
 
   record Done() implements Response {}
 

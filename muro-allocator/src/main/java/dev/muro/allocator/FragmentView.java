@@ -1,11 +1,6 @@
 package dev.muro.allocator;
 
 import dev.muro.catalog.Catalog;
-import dev.muro.catalog.ColumnDescriptor;
-import dev.muro.catalog.IndexDescriptor;
-import dev.muro.catalog.StorageKeys;
-import dev.muro.catalog.TableDescriptor;
-import dev.muro.common.Bytes;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Futures;
 import dev.muro.common.GroupId;
@@ -15,18 +10,16 @@ import dev.muro.replica.GroupAdmin;
 import dev.muro.replica.GroupDirectory;
 import dev.muro.replica.GroupRoute;
 import dev.muro.replica.Layout;
-import dev.muro.types.KeyCodec;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Produces the rows of {@code muro.fragments} from this node's directory. Thread-safe. */
 public final class FragmentView {
   /**
-   * A contiguous range of one table's or index's rows within one group.
+   * A contiguous range of the rows of one table part or index within one group.
    *
    * @param fragmentId the fragment's first storage key in hexadecimal
    * @param tableName the name of the table, or of the index
@@ -43,8 +36,6 @@ public final class FragmentView {
       GroupId groupId,
       List<String> readLeaseSites) {}
 
-  private record Relation(String name, List<String> keyColumnNames, List<String> columnNames) {}
-
   private final ClusterTopology topology;
   private final GroupDirectory directory;
   private final GroupAdmin admin;
@@ -59,42 +50,25 @@ public final class FragmentView {
   public CompletableFuture<List<Row>> listFragments(Catalog catalog) {
     Layout layout = directory.getLayout();
     List<CompletableFuture<Row>> rows = new ArrayList<>();
-    for (TableDescriptor table : catalog.tables().values()) {
-      for (IndexDescriptor index : table.indexes()) {
-        Relation relation = describeRelation(catalog, table, index);
-        for (Layout.Segment segment : layout.partitionSpan(index.getSpan())) {
-          rows.add(
-              admin
-                  .estimateSizes(List.of(segment.span()))
-                  .handle(
-                      (sizes, failure) ->
-                          createRow(relation, segment, failure == null ? sizes.getFirst() : null)));
-        }
+    for (StoredRelation relation : StoredRelation.listRelations(catalog)) {
+      for (Layout.Segment segment : layout.partitionSpan(relation.getSpan())) {
+        rows.add(
+            admin
+                .estimateSizes(List.of(segment.span()))
+                .handle(
+                    (sizes, failure) ->
+                        createRow(relation, segment, failure == null ? sizes.getFirst() : null)));
       }
     }
     return Futures.collectAll(rows);
   }
 
-  private static Relation describeRelation(
-      Catalog catalog, TableDescriptor table, IndexDescriptor index) {
-    List<String> keyColumnNames =
-        KeyColumn.listKeyColumns(catalog, table, index).stream().map(KeyColumn::name).toList();
-    if (index.kind() == IndexDescriptor.Kind.CLUSTERED) {
-      List<String> columnNames =
-          table.columns().stream().filter(c -> !c.hidden()).map(ColumnDescriptor::name).toList();
-      return new Relation(table.name(), keyColumnNames, columnNames);
-    }
-    List<String> columnNames =
-        index.columns().stream().map(column -> table.columns().get(column).name()).toList();
-    return new Relation(index.name(), keyColumnNames, columnNames);
-  }
-
-  private Row createRow(Relation relation, Layout.Segment segment, @Nullable Long sizeBytes) {
+  private Row createRow(StoredRelation relation, Layout.Segment segment, @Nullable Long sizeBytes) {
     GroupRoute route = segment.route();
     return new Row(
         formatFragmentId(segment.span()),
         relation.name(),
-        formatPredicate(relation.keyColumnNames(), segment.span()),
+        relation.formatPredicate(segment.span()),
         relation.columnNames(),
         route.descriptor().voters().stream().map(this::getSiteName).sorted().toList(),
         getSiteName(route.leader()),
@@ -110,42 +84,5 @@ public final class FragmentView {
 
   private String getSiteName(NodeId node) {
     return topology.getNode(node).siteName();
-  }
-
-  /** Returns an SQL condition for {@code span}, which lies within one key space. */
-  static String formatPredicate(List<String> keyColumnNames, Span span) {
-    List<String> bounds = new ArrayList<>();
-    addBound(bounds, keyColumnNames, ">=", span.start());
-    addBound(bounds, keyColumnNames, "<", span.end());
-    return bounds.isEmpty() ? "true" : String.join(" AND ", bounds);
-  }
-
-  private static void addBound(
-      List<String> bounds, List<String> keyColumnNames, String operator, Bytes key) {
-    List<@Nullable Object> values = KeyCodec.decode(StorageKeys.getSuffix(key));
-    int columnCount = Math.min(values.size(), keyColumnNames.size());
-    if (columnCount == 0) {
-      return;
-    }
-    // An ancestor's row sorts before a cut among its descendants.
-    String ancestorOperator = operator.equals("<") ? "<=" : ">";
-    String columns = String.join(", ", keyColumnNames.subList(0, columnCount));
-    String literals =
-        values.stream()
-            .limit(columnCount)
-            .map(FragmentView::formatLiteral)
-            .collect(Collectors.joining(", "));
-    bounds.add(
-        (columnCount == 1 ? "%s %s %s" : "(%s) %s (%s)")
-            .formatted(
-                columns, columnCount < values.size() ? ancestorOperator : operator, literals));
-  }
-
-  private static String formatLiteral(@Nullable Object value) {
-    return switch (value) {
-      case null -> "NULL";
-      case Number _, Boolean _ -> value.toString();
-      default -> "'" + value.toString().replace("'", "''") + "'";
-    };
   }
 }

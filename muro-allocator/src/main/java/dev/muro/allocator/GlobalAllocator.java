@@ -3,13 +3,18 @@ package dev.muro.allocator;
 import dev.muro.allocator.AllocatorMessage.LedGroup;
 import dev.muro.allocator.AllocatorMessage.SiteReport;
 import dev.muro.allocator.moves.MoveExecutor;
+import dev.muro.allocator.moves.MoveRecord;
 import dev.muro.allocator.policy.AllocatorPolicy;
 import dev.muro.allocator.search.AllocationSearch;
 import dev.muro.allocator.search.Assignment;
 import dev.muro.allocator.search.ClusterState;
+import dev.muro.allocator.search.CopyGains;
 import dev.muro.allocator.search.Decision;
+import dev.muro.allocator.search.Families;
 import dev.muro.allocator.search.GroupState;
+import dev.muro.allocator.search.LayoutProposal;
 import dev.muro.allocator.search.NodeResources;
+import dev.muro.allocator.search.SearchMemory;
 import dev.muro.allocator.workload.HintMissFilter;
 import dev.muro.allocator.workload.SampleWindow;
 import dev.muro.allocator.workload.Workload;
@@ -23,11 +28,14 @@ import dev.muro.common.WorkClass;
 import dev.muro.cost.CostModel;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupRoute;
+import dev.muro.replica.Layout;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -42,10 +50,11 @@ import org.slf4j.LoggerFactory;
 final class GlobalAllocator {
   private static final Logger LOG = LoggerFactory.getLogger(GlobalAllocator.class);
 
-  /** Ticks between rounds of the search while something is changing, and while nothing is. */
-  private static final int ACTIVE_ROUND_TICKS = 2;
+  /** Ticks between rounds of the search. It adds to the time in which a leader follows a shift. */
+  private static final int ROUND_TICKS = 2;
 
-  private static final int QUIET_ROUND_TICKS = 4;
+  /** The search's memory is stored after each decision, and otherwise this often. */
+  private static final int MEMORY_SAVE_ROUNDS = 15;
 
   /** A node that is silent for this long gets no new copies, and its groups no decisions. */
   private static final double SUSPECT_AFTER_SECONDS = 4;
@@ -66,7 +75,6 @@ final class GlobalAllocator {
   private final ClusterTopology topology;
   private final AllocatorDependencies dependencies;
   private final MoveExecutor executor;
-  private final AllocationSearch search = new AllocationSearch();
   private final SampleWindow window = new SampleWindow();
   private final Map<GroupId, LedGroup> reportedGroups = new HashMap<>();
   private final Map<NodeId, Double> lastReportSeconds = new HashMap<>();
@@ -75,9 +83,13 @@ final class GlobalAllocator {
   private final Map<GroupId, Double> holdEndSeconds = new HashMap<>();
   private final double startSeconds;
 
-  /** Null until it is loaded. */
+  /** Like {@link #search}, null until it is loaded. */
   private @Nullable AllocatorPolicy policy;
 
+  private @Nullable AllocationSearch search;
+  private @Nullable CostModel costModel;
+  private boolean stopped;
+  private long roundCount;
   private long policyLoadCount;
   private long appliedPolicyLoad;
   private long tickCount;
@@ -85,7 +97,7 @@ final class GlobalAllocator {
   /** While true, a background thread owns {@link #search}. */
   private boolean searching;
 
-  private int ticksUntilRound = ACTIVE_ROUND_TICKS;
+  private int ticksUntilRound = ROUND_TICKS;
 
   /** A node that becomes suspect starts a round at once. Initially, none has reported. */
   private Set<NodeId> lastSuspectNodes;
@@ -119,51 +131,124 @@ final class GlobalAllocator {
   }
 
   /** Called once per reporting interval. Starts a round of the search when one is due. */
-  void tick(CostModel costModel) {
+  void tick(CostModel latestCostModel) {
+    costModel = latestCostModel;
     if (tickCount++ % POLICY_RELOAD_TICKS == 0 || policy == null) {
       var _ = loadPolicy();
     }
-    ticksUntilRound--;
-    Set<NodeId> suspectNodes = findSilentNodes(SUSPECT_AFTER_SECONDS, Double.NEGATIVE_INFINITY);
-    boolean due = ticksUntilRound <= 0 || !lastSuspectNodes.containsAll(suspectNodes);
-    if (!due || searching || policy == null || !executor.isReady()) {
+    if (search == null) {
+      loadSearch();
       return;
     }
-    lastSuspectNodes = suspectNodes;
+    ticksUntilRound--;
+    Set<NodeId> suspectNodes = findSuspectNodes();
+    boolean due = ticksUntilRound <= 0 || !lastSuspectNodes.containsAll(suspectNodes);
+    if (due && !searching && executor.isReady()) {
+      lastSuspectNodes = suspectNodes;
+      ticksUntilRound = ROUND_TICKS;
+      AllocationSearch loadedSearch = search;
+      describeCluster().ifPresent(cluster -> runRound(loadedSearch, cluster));
+    }
+  }
+
+  private void loadSearch() {
+    var _ =
+        dependencies
+            .store()
+            .readMemory()
+            .thenAcceptAsync(
+                memory ->
+                    search =
+                        search == null ? new AllocationSearch(memory, getNowSeconds()) : search,
+                environment.loop());
+  }
+
+  private void runRound(AllocationSearch loadedSearch, ClusterState cluster) {
+    record Result(
+        List<Decision> decisions, SearchMemory memory, Map<GroupId, Double> realizedGains) {}
+    double nowSeconds = getNowSeconds();
+    Workload workload = window.getWorkload(nowSeconds);
+    List<MoveExecutor.FinishedMove> finishedMoves = executor.drainMovesToEvaluate();
+    Map<GroupId, Assignment> previous = new TreeMap<>();
+    finishedMoves.forEach(
+        finished -> previous.put(finished.move().decision().groupId(), finished.previous()));
+    searching = true;
+    environment
+        .loop()
+        .offload(
+            WorkClass.BACKGROUND,
+            () ->
+                new Result(
+                    loadedSearch.decide(cluster, workload, nowSeconds),
+                    loadedSearch.saveMemory(),
+                    AllocationSearch.computeRealizedGains(cluster, workload, previous)))
+        .whenComplete(
+            (result, failure) -> {
+              searching = false;
+              if (failure != null) {
+                LOG.error("the allocation search failed; the layout is unchanged", failure);
+              } else if (!stopped) {
+                result.decisions().stream()
+                    .filter(this::isStillAllowed)
+                    .forEach(executor::startMove);
+                if (!result.decisions().isEmpty()
+                    || (++roundCount % MEMORY_SAVE_ROUNDS == 0 && !workload.batches().isEmpty())) {
+                  var _ = dependencies.store().writeMemory(result.memory());
+                }
+                finishedMoves.forEach(
+                    finished -> recordRealizedGain(finished.move(), result.realizedGains()));
+              }
+            });
+  }
+
+  private void recordRealizedGain(MoveRecord move, Map<GroupId, Double> gains) {
+    Double gain = gains.get(move.decision().groupId());
+    if (gain != null) {
+      var _ = dependencies.store().updateMove(move.withRealizedGain(gain));
+    }
+  }
+
+  /** Returns empty until the first tick, and until the policy is loaded. */
+  private Optional<ClusterState> describeCluster() {
+    if (policy == null || costModel == null) {
+      return Optional.empty();
+    }
     double nowSeconds = getNowSeconds();
     holdEndSeconds.values().removeIf(seconds -> seconds < nowSeconds);
-    ClusterState cluster =
+    Set<NodeId> suspectNodes = findSuspectNodes();
+    return Optional.of(
         new ClusterState(
             topology,
             costModel,
-            dependencies.catalog().get().listFamilies(),
+            Families.of(dependencies.catalog().get(), policy.constraints()),
             listCurrentGroups(suspectNodes),
             executor.getPendingActions(),
             suspectNodes,
             findSilentNodes(DEAD_AFTER_SECONDS, startSeconds),
             Map.copyOf(resources),
             policy,
-            Set.copyOf(holdEndSeconds.keySet()));
-    Workload workload = window.getWorkload(nowSeconds);
-    searching = true;
-    environment
+            Set.copyOf(holdEndSeconds.keySet()),
+            CopyGains.NONE,
+            environment.clock().getWallNanos()));
+  }
+
+  private CompletableFuture<ControlProtocol.Response> proposeLayout(@Nullable Double alpha) {
+    ClusterState cluster = describeCluster().orElse(null);
+    if (cluster == null || cluster.groups().isEmpty()) {
+      return CompletableFuture.completedFuture(new ControlProtocol.Retry());
+    }
+    ClusterState assumed =
+        alpha == null ? cluster : cluster.withPolicy(cluster.policy().withAlpha(alpha));
+    Workload workload = window.getWorkload(getNowSeconds());
+    return environment
         .loop()
-        .offload(WorkClass.BACKGROUND, () -> search.decide(cluster, workload, nowSeconds))
-        .whenComplete(
-            (decisions, failure) -> {
-              searching = false;
-              if (failure == null) {
-                decisions.stream().filter(this::isStillAllowed).forEach(executor::startMove);
-              } else {
-                LOG.error("the allocation search failed; the layout is unchanged", failure);
-              }
-              // An idle round costs nothing, and the first traffic should be noticed early.
-              boolean active =
-                  search.expectsDecision()
-                      || !executor.getPendingActions().isEmpty()
-                      || workload.batches().isEmpty();
-              ticksUntilRound = active ? ACTIVE_ROUND_TICKS : QUIET_ROUND_TICKS;
-            });
+        .offload(
+            WorkClass.BACKGROUND,
+            () ->
+                new ControlProtocol.Proposed(
+                    new AllocatorControl.Proposal(
+                        LayoutProposal.proposeLayout(assumed, workload),
+                        workload.computeOperationsPerSecond(_ -> true))));
   }
 
   CompletableFuture<ControlProtocol.Response> handleRequest(ControlProtocol.Request request) {
@@ -184,6 +269,7 @@ final class GlobalAllocator {
                         ? new ControlProtocol.MoveStarted(id.getAsLong())
                         : new ControlProtocol.Retry());
       }
+      case ControlProtocol.ProposeLayout(Double alpha) -> proposeLayout(alpha);
       case ControlProtocol.CancelMove(long moveId) -> {
         executor.cancelMove(moveId).ifPresent(this::holdGroups);
         yield CompletableFuture.completedFuture(new ControlProtocol.Done());
@@ -221,6 +307,7 @@ final class GlobalAllocator {
 
   /** Starts no further steps. Steps in progress finish, and the successor resumes the moves. */
   void stop() {
+    stopped = true;
     executor.stop();
   }
 
@@ -235,7 +322,9 @@ final class GlobalAllocator {
   /** Returns the groups on which the directory and a responsive leader's report agree. */
   private List<GroupState> listCurrentGroups(Set<NodeId> suspectNodes) {
     List<GroupState> groups = new ArrayList<>();
-    for (GroupRoute route : dependencies.directory().getLayout().getRoutes()) {
+    Layout layout = dependencies.directory().getLayout();
+    reportedGroups.keySet().removeIf(id -> layout.findGroup(id) == null);
+    for (GroupRoute route : layout.getRoutes()) {
       GroupDescriptor descriptor = route.descriptor();
       LedGroup report = reportedGroups.get(descriptor.groupId());
       if (report != null
@@ -248,10 +337,15 @@ final class GlobalAllocator {
                 descriptor.groupId(),
                 descriptor.spans(),
                 Assignment.of(route),
-                report.sizeBytes()));
+                report.sizeBytes(),
+                report.bytesByKeySpace()));
       }
     }
     return groups;
+  }
+
+  private Set<NodeId> findSuspectNodes() {
+    return findSilentNodes(SUSPECT_AFTER_SECONDS, Double.NEGATIVE_INFINITY);
   }
 
   /** A node that has never reported counts as last heard at {@code defaultReportSeconds}. */

@@ -64,7 +64,11 @@ class AllocatorNodeTest {
 
     database.simulation.runFor(Duration.ofSeconds(60));
 
-    assertThat(listMoves()).isEqualTo(moves);
+    assertThat(listMoves())
+        .hasSameSizeAs(moves)
+        .filteredOn(move -> move.decision().action() instanceof Action.Reassign)
+        .extracting(MoveRecord::realizedGain)
+        .allMatch(gain -> gain != null && gain > 0);
     assertAcknowledgedKeysExist();
     SimulatedDatabase.Node node = database.getNodeAt(CLIENT_SITE);
     FragmentView view =

@@ -44,6 +44,11 @@ public record Objective(
     }
   }
 
+  /** Returns this objective with another weight of total cost. */
+  public Objective withAlpha(double newAlpha) {
+    return new Objective(newAlpha, costNormalizerCoreSeconds, responseNormalizerSeconds);
+  }
+
   /** Returns the price of all resources in {@code cost}, in core-seconds. */
   public static double computeTotalCoreSeconds(Cost cost) {
     return cost.cpuSeconds()

@@ -201,4 +201,25 @@ public record PlacementCosts(CostModel model) {
                     + demand.writeBytesPerSecond() * units.byteSeconds() / 2)
         .sum();
   }
+
+  /**
+   * Prices one second of waiting for one row that {@code demands} lock and then write. A client
+   * holds the lock from its read until its commit has revoked the read leases.
+   */
+  public Cost estimateContention(Placement placement, Collection<Demand> demands) {
+    double acquisitionsPerSecond = 0;
+    double heldSeconds = 0;
+    for (Demand demand : demands) {
+      acquisitionsPerSecond += demand.lockingReadsPerSecond();
+      heldSeconds +=
+          demand.lockingReadsPerSecond()
+              * model.network().getRoundTripSeconds(demand.origin(), placement.leader());
+    }
+    if (acquisitionsPerSecond == 0) {
+      return Cost.ZERO;
+    }
+    double holdSeconds =
+        heldSeconds / acquisitionsPerSecond + estimateLeaseRound(placement).responseSeconds();
+    return estimateLockWait(acquisitionsPerSecond, holdSeconds).times(acquisitionsPerSecond);
+  }
 }

@@ -68,6 +68,14 @@ class OperatorProcedureTest extends ClusterTestBase {
   }
 
   @Test
+  void dryRunCoversEveryTableAndEveryAlpha() throws SQLException {
+    executeSql("CREATE TABLE drafts (id int PRIMARY KEY)");
+    assertThat(executeSql("CALL muro.propose_layout(0.9)"))
+        .anyMatch(row -> row.contains("|drafts|true|id|"));
+    assertThat(executeSql("CALL muro.show_trade_off()")).hasSize(7);
+  }
+
+  @Test
   void invalidCallsAreRefused() throws SQLException {
     executeSql("CREATE TABLE notes (id int PRIMARY KEY)");
     assertSqlState("42883", "CALL muro.missing()");

@@ -1,6 +1,7 @@
 package dev.muro.allocator.moves;
 
 import dev.muro.allocator.policy.AllocatorPolicy;
+import dev.muro.allocator.search.SearchMemory;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
 import dev.muro.common.Span;
@@ -29,6 +30,9 @@ public final class AllocatorStore {
   /** Above the keys of all moves. */
   private static final Bytes POLICY_KEY = Bytes.of(0x80);
 
+  private static final Bytes MEMORY_KEY = Bytes.of(0x81);
+  private static final Codec<SearchMemory> MEMORY_CODEC = Codec.of(SearchMemory.class);
+
   private final KvClient client;
   private final Bytes keyPrefix;
 
@@ -50,8 +54,21 @@ public final class AllocatorStore {
 
   /** Replaces the record of a move. */
   public CompletableFuture<Void> updateMove(MoveRecord move) {
+    return writeValue(toKey(move.moveId()), CODEC.encode(move));
+  }
+
+  public CompletableFuture<SearchMemory> readMemory() {
+    return readValue(keyPrefix.concat(MEMORY_KEY))
+        .thenApply(value -> value.map(MEMORY_CODEC::decode).orElse(SearchMemory.EMPTY));
+  }
+
+  public CompletableFuture<Void> writeMemory(SearchMemory memory) {
+    return writeValue(keyPrefix.concat(MEMORY_KEY), MEMORY_CODEC.encode(memory));
+  }
+
+  private CompletableFuture<Void> writeValue(Bytes key, Bytes value) {
     KvTransaction transaction = client.begin(KvClient.ANY_SCHEMA_VERSION, null);
-    transaction.put(toKey(move.moveId()), CODEC.encode(move));
+    transaction.put(key, value);
     return transaction.commit().thenAccept(_ -> {});
   }
 

@@ -1,6 +1,7 @@
 package dev.muro.allocator.moves;
 
 import dev.muro.allocator.search.Action;
+import dev.muro.allocator.search.Assignment;
 import dev.muro.allocator.search.Decision;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
@@ -10,6 +11,7 @@ import dev.muro.replica.GroupAdmin;
 import dev.muro.replica.GroupDirectory;
 import dev.muro.replica.GroupRoute;
 import dev.muro.replica.Layout;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -46,6 +48,12 @@ public final class MoveExecutor {
   /** Bounds a move whose steps succeed but are undone, as by repeated elections. */
   private static final int MAX_REASSIGN_STEP_COUNT = 16;
 
+  /** Long enough for the sample window to hold only the traffic that followed a move. */
+  private static final long REALIZATION_NANOS = TimeUnit.SECONDS.toNanos(12);
+
+  /** A move that has ended, and the assignment that it replaced. */
+  public record FinishedMove(MoveRecord move, Assignment previous) {}
+
   private final Environment environment;
   private final ClusterTopology topology;
   private final GroupDirectory directory;
@@ -58,6 +66,8 @@ public final class MoveExecutor {
 
   private final Map<Long, Decision> runningMoves = new HashMap<>();
   private final Set<Long> cancelledMoveIds = new HashSet<>();
+  private final Map<Long, Assignment> previousAssignments = new HashMap<>();
+  private final List<FinishedMove> movesToEvaluate = new ArrayList<>();
   private long nextLoadNanos;
   private long nextMoveId = 1;
   private boolean ready;
@@ -145,6 +155,13 @@ public final class MoveExecutor {
     return Optional.ofNullable(decision);
   }
 
+  /** Removes and returns the moves whose realized gain can now be computed. */
+  public List<FinishedMove> drainMovesToEvaluate() {
+    List<FinishedMove> drained = List.copyOf(movesToEvaluate);
+    movesToEvaluate.clear();
+    return drained;
+  }
+
   private boolean claimGroups(Decision decision) {
     if (decision.listGroups().stream().anyMatch(pendingActions::containsKey)) {
       return false;
@@ -159,6 +176,10 @@ public final class MoveExecutor {
 
   private void beginSteps(MoveRecord move) {
     runningMoves.put(move.moveId(), move.decision());
+    GroupRoute group = directory.getLayout().findGroup(move.decision().groupId());
+    if (group != null && move.decision().action() instanceof Action.Reassign) {
+      previousAssignments.put(move.moveId(), Assignment.of(group));
+    }
     runStep(move, 0, 0);
   }
 
@@ -244,7 +265,14 @@ public final class MoveExecutor {
     long delayNanos = move.state() == MoveRecord.State.FAILED ? FAILURE_BACKOFF_NANOS : 0;
     continueOnLoop(
         store.updateMove(move),
-        _ -> runLater(delayNanos, () -> releaseGroups(move.decision())),
+        _ -> {
+          runLater(delayNanos, () -> releaseGroups(move.decision()));
+          Assignment previous = previousAssignments.remove(move.moveId());
+          if (previous != null && move.state() == MoveRecord.State.DONE) {
+            runLater(
+                REALIZATION_NANOS, () -> movesToEvaluate.add(new FinishedMove(move, previous)));
+          }
+        },
         _ -> retryLater(() -> recordOutcome(move)));
   }
 

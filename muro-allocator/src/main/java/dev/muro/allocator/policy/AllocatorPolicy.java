@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,9 @@ public record AllocatorPolicy(
       new AllocatorPolicy(false, Mode.JOINT, 0.5, 0.6, Map.of(), List.of());
 
   private static final int MAX_ENTRY_COUNT = 1000;
+
+  /** Long enough to copy a 200 GB group over a 100 Mbit/s link before a peak. */
+  private static final long PREPARATION_NANOS = TimeUnit.HOURS.toNanos(12);
 
   /** How the allocator decides. All but {@code JOINT} exist to be compared with it. */
   public enum Mode {
@@ -68,6 +72,14 @@ public record AllocatorPolicy(
           "the allocator keeps at most %d constraints and as many peaks"
               .formatted(MAX_ENTRY_COUNT));
     }
+  }
+
+  /** Returns the peaks for which to prepare at the wall time {@code nowNanos}. */
+  public List<Peak> listImminentPeaks(long nowNanos) {
+    return peaks.stream()
+        .filter(
+            peak -> peak.startNanos() - PREPARATION_NANOS <= nowNanos && nowNanos < peak.endNanos())
+        .toList();
   }
 
   public AllocatorPolicy withPaused(boolean value) {

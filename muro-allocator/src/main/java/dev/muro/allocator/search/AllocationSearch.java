@@ -1,7 +1,14 @@
 package dev.muro.allocator.search;
 
+import dev.muro.allocator.policy.PlacementConstraint;
 import dev.muro.allocator.workload.Workload;
+import dev.muro.common.GroupId;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * The allocator's decision procedure. Call {@link #decide} every few seconds, from one thread at a
@@ -11,18 +18,66 @@ public final class AllocationSearch {
   /** A longer gap between rounds is not evidence that an opportunity lasted. */
   private static final double MAX_ELAPSED_SECONDS = 10;
 
-  private final MoveHistories histories = new MoveHistories();
+  private final MoveHistories histories;
   private double lastRoundSeconds;
 
-  /** Runs one round at the monotonic time {@code nowSeconds}; at most one decision per group. */
+  /** Creates a search that continues where the one that produced {@code memory} stopped. */
+  public AllocationSearch(SearchMemory memory, double nowSeconds) {
+    this.histories = new MoveHistories(memory, nowSeconds);
+    this.lastRoundSeconds = nowSeconds;
+  }
+
+  /**
+   * Runs one round at the monotonic time {@code nowSeconds}. Repairs go first, then the busiest
+   * groups, then merges. A group gets at most one decision.
+   */
   public List<Decision> decide(ClusterState cluster, Workload workload, double nowSeconds) {
     double elapsedSeconds = Math.clamp(nowSeconds - lastRoundSeconds, 0, MAX_ELAPSED_SECONDS);
     lastRoundSeconds = nowSeconds;
-    return new SearchRound(cluster, workload, histories, nowSeconds, elapsedSeconds).run();
+    RoundContext.Times times =
+        new RoundContext.Times(nowSeconds, elapsedSeconds, workload.durationSeconds());
+    RoundContext round = new RoundContext(cluster, workload, histories, times, Margins.DEFAULT);
+    histories.beginRound(cluster, times);
+    Set<GroupId> damagedGroups = new RepairPlanner(round).planRepairs();
+    List<GroupWorkload> groups = new ArrayList<>(round.groups);
+    groups.sort(Comparator.comparingDouble(group -> -group.traffic().getRequestsPerSecond()));
+    for (GroupWorkload group : groups) {
+      if (!damagedGroups.contains(group.state().id()) && round.isMovable(group.state())) {
+        histories.getHistory(group.state()).setSplitForRepair(false);
+        new PlacementPlanner(round, group).planGroup();
+      }
+    }
+    new GroupMerger(round).planMerges();
+    return round.listDecisions();
   }
 
-  /** Returns whether the last round saw a gain that it has not acted on, or a recent outage. */
-  public boolean expectsDecision() {
-    return histories.expectsDecision();
+  /** Returns what a successor needs in order to keep backing off. */
+  public SearchMemory saveMemory() {
+    return histories.saveMemory(lastRoundSeconds);
+  }
+
+  /**
+   * Returns by how much the score of each group under {@code workload} is below that of its {@code
+   * previous} assignment. Groups that have vanished are omitted.
+   */
+  public static Map<GroupId, Double> computeRealizedGains(
+      ClusterState cluster, Workload workload, Map<GroupId, Assignment> previous) {
+    Map<GroupId, Double> gains = new TreeMap<>();
+    if (previous.isEmpty()) {
+      return gains;
+    }
+    PlacementSearch search =
+        new PlacementSearch(cluster, PlacementConstraint.NONE, Margins.DEFAULT);
+    for (GroupWorkload group : GroupWorkload.attributeWorkload(cluster, workload)) {
+      Assignment before = previous.get(group.state().id());
+      if (before != null) {
+        GroupOptions options = new GroupOptions(cluster, search, group);
+        gains.put(
+            group.state().id(),
+            search.computeScore(before.toPlacement(cluster.topology()), options.getDemand())
+                - search.computeScore(options.getCurrent(), options.getDemand()));
+      }
+    }
+    return gains;
   }
 }

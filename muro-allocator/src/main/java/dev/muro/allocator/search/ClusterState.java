@@ -1,7 +1,6 @@
 package dev.muro.allocator.search;
 
 import dev.muro.allocator.policy.AllocatorPolicy;
-import dev.muro.catalog.Family;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
@@ -27,14 +26,38 @@ import java.util.Set;
 public record ClusterState(
     ClusterTopology topology,
     CostModel costModel,
-    List<Family> families,
+    Families families,
     List<GroupState> groups,
     Map<GroupId, Action> pendingMoves,
     Set<NodeId> suspectNodes,
     Set<NodeId> deadNodes,
     Map<NodeId, NodeResources> resources,
     AllocatorPolicy policy,
-    Set<GroupId> heldGroups) {
+    Set<GroupId> heldGroups,
+    CopyGains copyGains,
+    long wallNanos) {
+
+  /** Returns this state with {@code newPolicy}. */
+  public ClusterState withPolicy(AllocatorPolicy newPolicy) {
+    return new ClusterState(
+        topology,
+        costModel,
+        families,
+        groups,
+        pendingMoves,
+        suspectNodes,
+        deadNodes,
+        resources,
+        newPolicy,
+        heldGroups,
+        copyGains,
+        wallNanos);
+  }
+
+  /** Returns whether a node of {@code assignment} is suspect. */
+  boolean hasSuspectVoter(Assignment assignment) {
+    return assignment.voters().stream().anyMatch(suspectNodes::contains);
+  }
 
   NodeResources getResources(NodeId node) {
     return resources.getOrDefault(node, NodeResources.DEFAULT);

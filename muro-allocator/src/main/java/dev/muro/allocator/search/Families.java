@@ -1,7 +1,10 @@
 package dev.muro.allocator.search;
 
+import dev.muro.allocator.policy.PlacementConstraint;
+import dev.muro.catalog.Catalog;
 import dev.muro.catalog.Family;
 import dev.muro.catalog.StorageKeys;
+import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import java.util.ArrayList;
@@ -9,23 +12,94 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the {@link Family} of a key, and the keys of a family's suffix range. */
+/**
+ * What the search needs from the catalog: the {@link Family} and the constraint of each key space.
+ */
 public final class Families {
   private final Map<Integer, Family> familiesByKeySpace = new HashMap<>();
+  private final NavigableMap<Bytes, Integer> keySpacesByStart = new TreeMap<>();
+  private final Map<Integer, PlacementConstraint> constraints;
+  private final boolean rewriting;
 
-  Families(List<Family> families) {
+  /**
+   * Creates the index of {@code families}.
+   *
+   * @param constraints by key space
+   * @param rewriting whether an online rewrite is arranging key spaces
+   */
+  public Families(
+      List<Family> families, Map<Integer, PlacementConstraint> constraints, boolean rewriting) {
+    this.constraints = constraints;
+    this.rewriting = rewriting;
     for (Family family : families) {
-      family.keySpaceIds().forEach(id -> familiesByKeySpace.put(id, family));
+      for (int id : family.keySpaceIds()) {
+        familiesByKeySpace.put(id, family);
+        keySpacesByStart.put(StorageKeys.createKey(id, Bytes.EMPTY), id);
+      }
     }
+  }
+
+  /** Returns the families of {@code catalog}. A table without a constraint has its parent's. */
+  public static Families of(Catalog catalog, Map<String, PlacementConstraint> constraintsByTable) {
+    Map<Integer, PlacementConstraint> constraints = new HashMap<>();
+    for (TableDescriptor table : catalog.tables().values()) {
+      Stream.iterate(table, Objects::nonNull, catalog::findParent)
+          .map(ancestor -> constraintsByTable.get(ancestor.name()))
+          .filter(Objects::nonNull)
+          .findFirst()
+          .ifPresent(
+              constraint ->
+                  table
+                      .listSpans()
+                      .forEach(
+                          span ->
+                              constraints.put(
+                                  StorageKeys.getKeySpaceId(span.start()), constraint)));
+    }
+    boolean rewriting =
+        catalog.tables().values().stream().anyMatch(TableDescriptor::isBeingRewritten);
+    return new Families(catalog.listFamilies(), constraints, rewriting);
+  }
+
+  boolean isRewriting() {
+    return rewriting;
+  }
+
+  Family getFamily(int keySpaceId) {
+    return Objects.requireNonNull(familiesByKeySpace.get(keySpaceId));
+  }
+
+  PlacementConstraint getConstraint(int keySpaceId) {
+    return constraints.getOrDefault(keySpaceId, PlacementConstraint.NONE);
+  }
+
+  /** Cuts the normalized {@code spans} by key space, and omits keys that belong to no table. */
+  public Map<Integer, List<Span>> cutByKeySpace(List<Span> spans) {
+    Map<Integer, List<Span>> result = new TreeMap<>();
+    for (Span span : spans) {
+      Bytes first =
+          Objects.requireNonNullElse(keySpacesByStart.floorKey(span.start()), span.start());
+      for (int id : keySpacesByStart.subMap(first, span.end()).values()) {
+        Span common = StorageKeys.createSpan(id).intersect(span);
+        if (common != null) {
+          result.computeIfAbsent(id, _ -> new ArrayList<>()).add(common);
+        }
+      }
+    }
+    return result;
   }
 
   /** Groups {@code observations} by family, without those of dropped tables. */
   Map<Family, List<Observation>> groupByFamily(List<Observation> observations) {
     Map<Family, List<Observation>> result = new LinkedHashMap<>();
     for (Observation observation : observations) {
-      Family family = familiesByKeySpace.get(StorageKeys.getKeySpaceId(observation.access().key()));
+      Family family = familiesByKeySpace.get(observation.getKeySpaceId());
       if (family != null) {
         result.computeIfAbsent(family, _ -> new ArrayList<>()).add(observation);
       }
@@ -35,14 +109,22 @@ public final class Families {
 
   /** Returns the family's spans from suffix {@code start} to {@code end}, null for no end. */
   public static List<Span> toSpans(Family family, Bytes start, @Nullable Bytes end) {
-    return family.keySpaceIds().stream()
-        .map(
-            id ->
-                new Span(
-                    StorageKeys.createKey(id, start),
-                    end == null
-                        ? StorageKeys.createKey(id + 1, Bytes.EMPTY)
-                        : StorageKeys.createKey(id, end)))
-        .toList();
+    return family.keySpaceIds().stream().map(id -> toSpan(id, start, end)).toList();
+  }
+
+  /**
+   * Returns the suffixes of {@code span}, which lies within one key space, in {@code keySpaceId}.
+   */
+  public static Span translateSpan(Span span, int keySpaceId) {
+    Bytes end = StorageKeys.getSuffix(span.end());
+    return toSpan(keySpaceId, StorageKeys.getSuffix(span.start()), end.isEmpty() ? null : end);
+  }
+
+  private static Span toSpan(int keySpaceId, Bytes start, @Nullable Bytes end) {
+    return new Span(
+        StorageKeys.createKey(keySpaceId, start),
+        end == null
+            ? StorageKeys.createKey(keySpaceId + 1, Bytes.EMPTY)
+            : StorageKeys.createKey(keySpaceId, end));
   }
 }

@@ -15,9 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the parts of a group that would gain from a placement of their own. */
 final class Fragmenter {
-  /** A part is split off only if its own placement lowers its score by this fraction. */
-  private static final double MIN_RELATIVE_GAIN = 0.25;
-
   /**
    * A read-mostly family up to this size is copied whole to its readers, so that all its keys are
    * local everywhere. A larger one is first cut by origin, which gains most of that for a fraction
@@ -35,9 +32,9 @@ final class Fragmenter {
   private final PlacementSearch search;
   private final Families families;
 
-  Fragmenter(ClusterState cluster, Families families, PlacementSearch search) {
+  Fragmenter(ClusterState cluster, PlacementSearch search) {
     this.cluster = cluster;
-    this.families = families;
+    this.families = cluster.families();
     this.search = search;
   }
 
@@ -61,10 +58,12 @@ final class Fragmenter {
     for (Candidate candidate : candidates) {
       Traffic traffic = Traffic.of(candidate.observations());
       if (traffic.isSignificant()) {
-        Placement target = search.findBest(baseline, traffic, 0);
-        double baselineScore = search.computeScore(baseline, traffic, 0);
-        double gain = baselineScore - search.computeScore(target, traffic, 0);
-        if (gain >= Math.max(PlacementSearch.MIN_GAIN, MIN_RELATIVE_GAIN * baselineScore)) {
+        GroupDemand demand = GroupDemand.ofTraffic(traffic);
+        Placement target = search.findBest(baseline, demand);
+        double baselineScore = search.computeScore(baseline, demand);
+        double gain = baselineScore - search.computeScore(target, demand);
+        if (gain
+            >= Math.max(PlacementSearch.MIN_GAIN, search.getMargins().split() * baselineScore)) {
           List<Span> spans = SpanSets.normalize(candidate.spans());
           parts.add(new Part(candidate.description(), spans, target, gain));
         }

@@ -1,10 +1,96 @@
 package dev.muro.allocator.search;
 
+import dev.muro.allocator.policy.AllocatorPolicy;
+import dev.muro.allocator.workload.KeyAccess;
+import dev.muro.allocator.workload.OperationSample;
+import dev.muro.allocator.workload.Workload;
+import dev.muro.common.GroupId;
+import dev.muro.common.SiteId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
-/** A group with the sampled accesses to its spans. */
+/** A group with the sampled accesses to its spans, oldest first. */
 record GroupWorkload(GroupState state, List<Observation> observations, Traffic traffic) {
+  /** Three reports from each site, so that one late report does not look like a change. */
+  private static final double MIN_RECENT_SECONDS = 3;
+
   static GroupWorkload of(GroupState state, List<Observation> observations) {
     return new GroupWorkload(state, observations, Traffic.of(observations));
+  }
+
+  /** Returns every group of {@code cluster} with its accesses in {@code workload}. */
+  static List<GroupWorkload> attributeWorkload(ClusterState cluster, Workload workload) {
+    Map<GroupId, List<Observation>> observationsByGroup = new HashMap<>();
+    GroupIndex index = new GroupIndex(cluster.groups());
+    Map<SiteId, Double> peakFactors = computePeakFactors(cluster, workload);
+    int sampleIndex = 0;
+    for (Workload.Batch batch : workload.batches()) {
+      if (!cluster.isAvailable(batch.origin())) {
+        // Those clients are gone, or report from another site now.
+        continue;
+      }
+      double factor = peakFactors.getOrDefault(batch.origin(), 1.0) / workload.durationSeconds();
+      for (OperationSample sample : batch.samples()) {
+        for (KeyAccess access : sample.accesses()) {
+          GroupState owner = index.findOwner(access.key());
+          if (owner != null) {
+            observationsByGroup
+                .computeIfAbsent(owner.id(), _ -> new ArrayList<>())
+                .add(
+                    new Observation(
+                        sampleIndex,
+                        batch.origin(),
+                        batch.receivedAtSeconds(),
+                        sample.weight() * factor,
+                        access));
+          }
+        }
+        sampleIndex++;
+      }
+    }
+    return cluster.groups().stream()
+        .map(group -> of(group, observationsByGroup.getOrDefault(group.id(), List.of())))
+        .toList();
+  }
+
+  /** Returns the factors that raise each site's present traffic to its announced peak. */
+  private static Map<SiteId, Double> computePeakFactors(ClusterState cluster, Workload workload) {
+    Map<SiteId, Double> factors = new HashMap<>();
+    for (AllocatorPolicy.Peak peak : cluster.policy().listImminentPeaks(cluster.wallNanos())) {
+      double presentRate = workload.computeOperationsPerSecond(peak.site()::equals);
+      factors.merge(
+          peak.site(),
+          Math.max(1, peak.operationsPerSecond() / Math.max(1, presentRate)),
+          Math::max);
+    }
+    return factors;
+  }
+
+  /** Returns the group with only its newest accesses: as few as are significant. */
+  GroupWorkload selectRecent(double nowSeconds, double windowSeconds) {
+    double seconds = MIN_RECENT_SECONDS;
+    Set<Integer> samples = new HashSet<>();
+    int start = observations.size();
+    for (; start > 0; start--) {
+      Observation observation = observations.get(start - 1);
+      double ageSeconds = nowSeconds - observation.receivedAtSeconds();
+      if (ageSeconds >= seconds) {
+        if (samples.size() >= Traffic.MIN_SAMPLE_COUNT) {
+          break;
+        }
+        seconds = Math.floor(ageSeconds) + 1;
+      }
+      samples.add(observation.sampleIndex());
+    }
+    double factor = Math.max(1, windowSeconds / seconds);
+    return of(
+        state,
+        observations.subList(start, observations.size()).stream()
+            .map(observation -> observation.multiplyRate(factor))
+            .toList());
   }
 }

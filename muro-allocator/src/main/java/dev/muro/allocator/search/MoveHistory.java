@@ -2,10 +2,11 @@ package dev.muro.allocator.search;
 
 import dev.muro.common.SiteId;
 import dev.muro.cost.Placement;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,14 @@ final class MoveHistory {
    * that with remote requests for as long.
    */
   private static final double MAX_CONFIRMATION_SECONDS = 40;
+
+  /** The same if the site's own clients have left it. Then only the newest samples count. */
+  private static final double SHIFT_CONFIRMATION_SECONDS = 22;
+
+  /** Clients have shifted if the leader's site has less than this of its rate, and another more. */
+  private static final double SHIFT_RATE_FRACTION = 0.25;
+
+  private static final double RATE_MEMORY_SECONDS = 20;
 
   /** Each reversal doubles the confirmation time, up to this many times. */
   private static final int MAX_REVERSAL_COUNT = 4;
@@ -56,6 +65,7 @@ final class MoveHistory {
 
   private @Nullable SiteId provenLeader;
   private double provenSeconds;
+  private double provenRequestsPerSecond;
   private final Set<Shape> opportunityShapes = new HashSet<>();
   private double opportunitySeconds;
   private double forgoneScore;
@@ -64,7 +74,7 @@ final class MoveHistory {
   private double lastMoveSeconds;
 
   /** When each site that held a copy was last seen unavailable. */
-  private final Map<SiteId, Double> outageSeconds = new HashMap<>();
+  private final Map<SiteId, Double> outageSeconds = new TreeMap<>();
 
   private int returnCount;
   private double lastReturnSeconds;
@@ -75,16 +85,68 @@ final class MoveHistory {
   /** The time for which the group has had no pending move. */
   private double idleSeconds;
 
-  /** Returns the history that a part of this group begins with, if its traffic is the same. */
-  MoveHistory copyForPart() {
-    MoveHistory copy = new MoveHistory();
-    copy.provenLeader = provenLeader;
-    copy.provenSeconds = provenSeconds;
-    copy.splitForLoad = true;
-    copy.previousShape = previousShape;
-    copy.reversalCount = reversalCount;
-    copy.lastMoveSeconds = lastMoveSeconds;
+  /** The time for which the group has had no move, and nothing to gain from one. */
+  private double quietSeconds;
+
+  private boolean splitForRepair;
+
+  static MoveHistory restoreFrom(SearchMemory.Entry entry, double nowSeconds) {
+    MoveHistory history = new MoveHistory();
+    history.provenLeader = entry.provenLeader();
+    history.provenSeconds = entry.provenSeconds();
+    history.provenRequestsPerSecond = entry.provenRequestsPerSecond();
+    history.previousShape =
+        entry.previousLeader() == null
+            ? null
+            : new Shape(entry.previousLeader(), entry.hadReadLeases());
+    history.reversalCount = entry.reversalCount();
+    history.lastMoveSeconds = nowSeconds - entry.moveAgeSeconds();
+    entry.outageSites().forEach(site -> history.outageSeconds.put(site, nowSeconds));
+    history.returnCount = entry.returnCount();
+    history.lastReturnSeconds = nowSeconds;
+    history.idleSeconds = SETTLING_SECONDS;
+    return history;
+  }
+
+  SearchMemory.Entry saveEntry(double nowSeconds) {
+    return new SearchMemory.Entry(
+        provenLeader,
+        provenSeconds,
+        provenRequestsPerSecond,
+        previousShape == null ? null : previousShape.leader(),
+        previousShape != null && previousShape.hasReadLeases(),
+        reversalCount,
+        nowSeconds - lastMoveSeconds,
+        List.copyOf(outageSeconds.keySet()),
+        returnCount);
+  }
+
+  /** Returns the history that a part of this group begins with, if its clients are the same. */
+  MoveHistory copyForPart(double nowSeconds) {
+    MoveHistory copy = restoreFrom(saveEntry(nowSeconds), nowSeconds);
+    copy.provenRequestsPerSecond = 0;
+    copy.recordLoadSplit();
     return copy;
+  }
+
+  void recordActivity() {
+    quietSeconds = 0;
+  }
+
+  void recordQuietTime(double elapsedSeconds) {
+    quietSeconds += elapsedSeconds;
+  }
+
+  double getQuietSeconds() {
+    return opportunityShapes.isEmpty() && imbalanceSeconds == 0 ? quietSeconds : 0;
+  }
+
+  boolean isSplitForRepair() {
+    return splitForRepair;
+  }
+
+  void setSplitForRepair(boolean value) {
+    splitForRepair = value;
   }
 
   boolean hasProvenLeader() {
@@ -145,34 +207,60 @@ final class MoveHistory {
     }
   }
 
-  boolean hasRecentOutage() {
-    return !outageSeconds.isEmpty();
-  }
-
   /** Returns whether {@code site} had a recent outage, and has not been made the leader since. */
   boolean wasUnavailable(SiteId site) {
     return outageSeconds.containsKey(site);
   }
 
-  /** Records that {@code leader} was the best site under traffic for {@code elapsedSeconds}. */
-  void recordProvenLeader(SiteId leader, double elapsedSeconds) {
-    provenSeconds = (leader.equals(provenLeader) ? provenSeconds : 0) + elapsedSeconds;
+  /**
+   * Records that {@code leader}, with that request rate, was the best site for {@code
+   * elapsedSeconds}.
+   */
+  void recordProvenLeader(SiteId leader, double requestsPerSecond, double elapsedSeconds) {
+    boolean continues = leader.equals(provenLeader);
+    provenSeconds = (continues ? provenSeconds : 0) + elapsedSeconds;
     provenLeader = leader;
+    // It falls slowly, because the window still names the leader while its clients leave.
+    provenRequestsPerSecond =
+        Math.max(
+            requestsPerSecond,
+            continues
+                ? provenRequestsPerSecond * Math.exp(-elapsedSeconds / RATE_MEMORY_SECONDS)
+                : 0);
+  }
+
+  /** Returns whether the requests of the proven {@code leader} site now come from another site. */
+  boolean hasClientShift(
+      SiteId leader, double leaderRequestsPerSecond, double otherRequestsPerSecond) {
+    double threshold = SHIFT_RATE_FRACTION * provenRequestsPerSecond;
+    return leader.equals(provenLeader)
+        && otherRequestsPerSecond > threshold
+        && leaderRequestsPerSecond
+            < Math.min(threshold, SHIFT_RATE_FRACTION * otherRequestsPerSecond);
+  }
+
+  /** Returns whether a shift of the clients has lasted long enough to follow it. */
+  boolean isShiftConfirmed(boolean copiesData, double nowSeconds) {
+    if (!isReversal(nowSeconds)) {
+      return opportunitySeconds >= (copiesData ? SHIFT_CONFIRMATION_SECONDS : 0);
+    }
+    return opportunitySeconds
+        >= (copiesData ? MAX_CONFIRMATION_SECONDS : MIN_CONFIRMATION_SECONDS)
+            * (2 << reversalCount);
   }
 
   /**
    * Records that moving to {@code shapes} would have gained {@code gain} per second. It continues
-   * the current opportunity if one of the shapes has been proposed in every round so far.
-   *
-   * @param windowSeconds the length of the sample window, which a new opportunity is credited with
+   * the current opportunity if one of the shapes has been proposed in every round so far. A new
+   * opportunity is credited with the whole sample window.
    */
-  void recordOpportunity(
-      Set<Shape> shapes, double gain, double elapsedSeconds, double windowSeconds) {
+  void recordOpportunity(Set<Shape> shapes, double gain, RoundContext.Times times) {
+    double elapsedSeconds = times.elapsedSeconds();
     opportunityShapes.retainAll(shapes);
     if (opportunityShapes.isEmpty()) {
       opportunityShapes.addAll(shapes);
       opportunitySeconds = 0;
-      forgoneScore = gain * windowSeconds;
+      forgoneScore = gain * times.windowSeconds();
     } else {
       opportunitySeconds += elapsedSeconds;
       forgoneScore += gain * elapsedSeconds;
@@ -183,10 +271,6 @@ final class MoveHistory {
     opportunityShapes.clear();
     opportunitySeconds = 0;
     forgoneScore = 0;
-  }
-
-  boolean hasOpportunity() {
-    return !opportunityShapes.isEmpty() || imbalanceSeconds > 0;
   }
 
   double getOpportunitySeconds() {
@@ -207,8 +291,8 @@ final class MoveHistory {
         leavesProvenLeader
             ? Math.clamp(provenSeconds, MIN_CONFIRMATION_SECONDS, MAX_CONFIRMATION_SECONDS)
             : MIN_CONFIRMATION_SECONDS;
-    boolean reversal = opportunityShapes.stream().anyMatch(shape -> isReversal(shape, nowSeconds));
-    return opportunitySeconds >= (reversal ? seconds * (2 << reversalCount) : seconds);
+    return opportunitySeconds
+        >= (isReversal(nowSeconds) ? seconds * (2 << reversalCount) : seconds);
   }
 
   /**
@@ -221,11 +305,14 @@ final class MoveHistory {
   }
 
   /** Records the decision to move from {@code current} to {@code target}. */
-  void recordMove(Placement current, Placement target, double nowSeconds) {
+  void recordMove(
+      Placement current, Placement target, double leaderRequestsPerSecond, double nowSeconds) {
     if (!Shape.of(current).equals(Shape.of(target))) {
       boolean reversal = isReversal(Shape.of(target), nowSeconds);
       reversalCount = reversal ? Math.min(reversalCount + 1, MAX_REVERSAL_COUNT - 1) : 0;
-      previousShape = Shape.of(current);
+      // Where a bulk load or an election left the leader is no earlier decision.
+      boolean wasChosen = current.leader().equals(provenLeader) || reversal;
+      previousShape = wasChosen ? Shape.of(current) : null;
       lastMoveSeconds = nowSeconds;
     }
     if (outageSeconds.remove(target.leader()) != null) {
@@ -234,8 +321,13 @@ final class MoveHistory {
     }
     provenLeader = target.leader();
     provenSeconds = MAX_CONFIRMATION_SECONDS;
+    provenRequestsPerSecond = leaderRequestsPerSecond;
     idleSeconds = 0;
     clearOpportunity();
+  }
+
+  private boolean isReversal(double nowSeconds) {
+    return opportunityShapes.stream().anyMatch(shape -> isReversal(shape, nowSeconds));
   }
 
   private boolean isReversal(Shape shape, double nowSeconds) {

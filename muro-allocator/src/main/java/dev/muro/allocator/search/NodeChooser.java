@@ -28,8 +28,10 @@ final class NodeChooser {
   private final ClusterState cluster;
   private final ClusterTopology topology;
   private final NodeLoads loads;
+  private final FamilyAlignment alignment;
 
-  NodeChooser(ClusterState cluster, NodeLoads loads) {
+  NodeChooser(ClusterState cluster, NodeLoads loads, FamilyAlignment alignment) {
+    this.alignment = alignment;
     this.cluster = cluster;
     this.topology = cluster.topology();
     this.loads = loads;
@@ -73,9 +75,14 @@ final class NodeChooser {
 
   /** Returns the best responsive node of {@code site}, outside {@code excluded}, for a new copy. */
   Optional<NodeId> findLeastLoaded(SiteId site, GroupState group, List<NodeId> excluded) {
+    // On the nodes of its anchor, a group can be merged with it.
+    List<NodeId> anchorNodes =
+        alignment.findAnchor(group).map(anchor -> anchor.assignment().voters()).orElse(List.of());
     return cluster.listResponsiveNodes(site).stream()
         .filter(node -> !excluded.contains(node) && loads.hasDiskSpace(node, group.sizeBytes()))
-        .min(Comparator.comparingDouble(node -> loads.getFailoverLoad(node, group)));
+        .min(
+            Comparator.comparing((NodeId node) -> !anchorNodes.contains(node))
+                .thenComparingDouble(node -> loads.getFailoverLoad(node, group)));
   }
 
   /**

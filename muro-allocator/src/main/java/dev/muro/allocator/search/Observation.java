@@ -12,6 +12,17 @@ record Observation(
     double receivedAtSeconds,
     double ratePerSecond,
     KeyAccess access) {
+  /** The accesses that travel to one group together. */
+  record Request(int sampleIndex, int round) {}
+
+  Request getRequest() {
+    return new Request(sampleIndex, access.round());
+  }
+
+  int getKeySpaceId() {
+    return StorageKeys.getKeySpaceId(access.key());
+  }
+
   Observation multiplyRate(double factor) {
     return new Observation(sampleIndex, origin, receivedAtSeconds, ratePerSecond * factor, access);
   }

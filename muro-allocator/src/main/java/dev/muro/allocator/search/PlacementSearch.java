@@ -1,5 +1,6 @@
 package dev.muro.allocator.search;
 
+import dev.muro.allocator.policy.PlacementConstraint;
 import dev.muro.common.SiteId;
 import dev.muro.cost.Cost;
 import dev.muro.cost.NetworkModel;
@@ -9,25 +10,21 @@ import dev.muro.cost.PlacementCosts;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
 /**
- * Local search for one group's leader, copies and read leases. Scores are {@link
- * Objective#TRANSACTIONAL} per second of the group's traffic.
+ * Local search for one group's leader, copies and read leases. Scores are per second of traffic.
  */
 final class PlacementSearch {
   /** The smallest gain worth a move: 10 ms of waiting per second. */
   static final double MIN_GAIN = 1;
-
-  /**
-   * Another leader site must lower the score by this fraction. A higher margin tolerates more
-   * wobble between two sites, and leaves the leader at a worse site for longer.
-   */
-  private static final double LEADER_MARGIN = 0.2;
 
   /**
    * A copy at an unavailable site is replaced before its repair is due only if that lowers the
@@ -41,105 +38,180 @@ final class PlacementSearch {
    */
   private static final double AMORTIZATION_SECONDS = 24 * 3600;
 
-  private static final int MIN_COPY_COUNT = 3;
   private static final int LEADER_CANDIDATE_COUNT = 2;
   private static final int NEARBY_SITE_COUNT = 3;
   private static final int MAX_STEP_COUNT = 64;
 
   private final PlacementCosts costs;
-  private final NetworkModel network;
-  private final List<SiteId> availableSites;
+  private final Objective objective;
+  private final Margins margins;
+  private final int minCopyCount;
 
-  /** Creates a search that puts leaders and new copies only at {@code availableSites}. */
-  PlacementSearch(PlacementCosts costs, List<SiteId> availableSites) {
-    this.costs = costs;
-    this.network = costs.model().network();
-    this.availableSites = availableSites;
+  /** The sites that can take a leader or a new copy. */
+  private final List<SiteId> eligibleSites;
+
+  private final Map<SiteId, List<SiteId>> sitesByDistance = new HashMap<>();
+
+  PlacementSearch(ClusterState cluster, PlacementConstraint constraint, Margins margins) {
+    this.costs = new PlacementCosts(cluster.createOutageCostModel());
+    this.objective = Objective.TRANSACTIONAL.withAlpha(cluster.policy().alpha());
+    this.margins = margins;
+    this.minCopyCount = constraint.minCopyCount();
+    this.eligibleSites =
+        costs.model().network().getSites().stream()
+            .filter(cluster::isAvailable)
+            .filter(constraint::allowsSite)
+            .toList();
   }
 
-  double computeScore(Placement placement, Traffic traffic, long sizeBytes) {
-    return Objective.TRANSACTIONAL.computeScore(
-        costs.estimateWorkload(placement, traffic.demands(), (double) sizeBytes));
+  Margins getMargins() {
+    return margins;
+  }
+
+  /** Prices one second of the transactions of {@code demand}, and of storing its rows. */
+  Cost estimateWorkload(Placement placement, GroupDemand demand) {
+    return costs
+        .estimateWorkload(placement, demand.traffic().demands(), (double) demand.sizeBytes())
+        .then(costs.estimateContention(placement, demand.traffic().hotRowDemands()));
+  }
+
+  double computeScore(Cost cost) {
+    return objective.computeScore(cost);
+  }
+
+  double computeScore(Placement placement, GroupDemand demand) {
+    double score = computeScore(estimateWorkload(placement, demand));
+    for (Map.Entry<SiteId, Double> gain : demand.copyGains().entrySet()) {
+      score += placement.copies().contains(gain.getKey()) ? 0 : gain.getValue();
+    }
+    return score;
+  }
+
+  /** Returns {@code gain}, or 0 if it is negligible beside {@code currentScore}. */
+  double keepSignificantGain(double gain, double currentScore) {
+    return gain >= Math.max(MIN_GAIN, margins.placement() * currentScore) ? gain : 0;
   }
 
   Cost estimateMigration(Placement current, Placement target, long sizeBytes) {
     return costs.estimateMigration(current, target, (double) sizeBytes);
   }
 
+  /** Returns the score of a migration's resources. No client waits for its duration. */
+  double computePrice(Cost migration) {
+    return computeScore(migration.inBackground());
+  }
+
+  /**
+   * Returns the price of the migration per second of the time for which it is expected to serve.
+   */
+  double computeAmortizedPrice(Placement current, Placement target, long sizeBytes) {
+    return computePrice(estimateMigration(current, target, sizeBytes)) / AMORTIZATION_SECONDS;
+  }
+
   /** Returns the best placement that the search reaches from {@code current}. */
-  Placement findBest(Placement current, Traffic traffic, long sizeBytes) {
-    if (availableSites.size() < MIN_COPY_COUNT) {
-      return findBestWithoutCopying(current, traffic);
+  Placement findBest(Placement current, GroupDemand demand) {
+    if (eligibleSites.size() < minCopyCount) {
+      return findBestWithoutCopying(current, demand);
     }
-    Placement best = findBestWithCopying(current, traffic, sizeBytes);
-    if (availableSites.containsAll(current.copies())) {
+    Placement best = findBestWithCopying(current, demand);
+    if (eligibleSites.containsAll(current.copies())) {
       return best;
     }
-    Placement kept = findBestWithoutCopying(current, traffic);
-    return computeScore(best, traffic, sizeBytes)
-            < (1 - OUTAGE_COPY_MARGIN) * computeScore(kept, traffic, sizeBytes)
+    Placement kept = findBestWithoutCopying(current, demand);
+    return computeScore(best, demand) < (1 - OUTAGE_COPY_MARGIN) * computeScore(kept, demand)
         ? best
         : kept;
   }
 
-  private Placement findBestWithCopying(Placement current, Traffic traffic, long sizeBytes) {
-    ToDoubleFunction<Placement> scorer =
-        placement ->
-            computeScore(placement, traffic, sizeBytes)
-                + computePrice(estimateMigration(current, placement, sizeBytes))
-                    / AMORTIZATION_SECONDS;
-    Placement sameLeader = descend(current.leader(), current, traffic, scorer, true);
-    double currentLeaderScore = computeScore(placeNear(current.leader()), traffic, 0);
+  /** Returns a placement that obeys the constraint, which {@code current} does not. */
+  Optional<Placement> findCompliant(Placement current, GroupDemand demand) {
+    if (eligibleSites.size() < minCopyCount) {
+      return Optional.empty();
+    }
+    List<SiteId> kept =
+        current.copies().stream().filter(eligibleSites::contains).distinct().toList();
+    return eligibleSites.stream()
+        .map(leader -> placeNear(leader, kept))
+        .min(Comparator.comparingDouble(createScorer(current, demand)));
+  }
+
+  private ToDoubleFunction<Placement> createScorer(Placement current, GroupDemand demand) {
+    return placement ->
+        computeScore(placement, demand)
+            + computeAmortizedPrice(current, placement, demand.sizeBytes());
+  }
+
+  private Placement findBestWithCopying(Placement current, GroupDemand demand) {
+    ToDoubleFunction<Placement> scorer = createScorer(current, demand);
+    Placement sameLeader = descend(current.leader(), current, demand, scorer, true);
+    GroupDemand trafficOnly = GroupDemand.ofTraffic(demand.traffic());
+    double currentLeaderScore = computeScore(placeNear(current.leader(), List.of()), trafficOnly);
     record RankedSite(SiteId site, double score) {}
     List<Placement> otherLeaders =
-        availableSites.stream()
-            .map(site -> new RankedSite(site, computeScore(placeNear(site), traffic, 0)))
+        eligibleSites.stream()
+            .map(
+                site -> new RankedSite(site, computeScore(placeNear(site, List.of()), trafficOnly)))
             .filter(ranked -> ranked.score() < currentLeaderScore)
             .sorted(Comparator.comparingDouble(RankedSite::score))
             .limit(LEADER_CANDIDATE_COUNT)
-            .map(ranked -> descend(ranked.site(), current, traffic, scorer, true))
+            .map(ranked -> descend(ranked.site(), current, demand, scorer, true))
             .toList();
     return chooseLeader(sameLeader, otherLeaders, scorer);
   }
 
   /** Returns the best choice of leader and read leases among the copies of {@code current}. */
-  Placement findBestWithoutCopying(Placement current, Traffic traffic) {
-    ToDoubleFunction<Placement> scorer = placement -> computeScore(placement, traffic, 0);
+  Placement findBestWithoutCopying(Placement current, GroupDemand demand) {
+    GroupDemand trafficOnly = GroupDemand.ofTraffic(demand.traffic());
+    ToDoubleFunction<Placement> scorer = placement -> computeScore(placement, trafficOnly);
     List<Placement> otherLeaders =
         current.copies().stream()
-            .filter(site -> !site.equals(current.leader()) && availableSites.contains(site))
+            .filter(site -> !site.equals(current.leader()) && eligibleSites.contains(site))
             .map(site -> new Placement(site, current.copies(), current.readLeaseSites()))
             .sorted(Comparator.comparingDouble(scorer))
             .limit(LEADER_CANDIDATE_COUNT)
-            .map(placement -> descend(placement.leader(), current, traffic, scorer, false))
+            .map(placement -> descend(placement.leader(), current, trafficOnly, scorer, false))
             .toList();
     return chooseLeader(
-        descend(current.leader(), current, traffic, scorer, false), otherLeaders, scorer);
+        descend(current.leader(), current, trafficOnly, scorer, false), otherLeaders, scorer);
   }
 
   /** Returns whether read leases at all readers beat every single leader site without leases. */
   boolean prefersReadLeases(Placement current, Traffic traffic) {
-    double leasedScore = computeScore(leaseToReaders(current, traffic), traffic, 0);
-    return availableSites.stream()
-        .allMatch(site -> leasedScore < computeScore(placeNear(site), traffic, 0));
+    GroupDemand demand = GroupDemand.ofTraffic(traffic);
+    double leasedScore = computeScore(addLeases(current, listEligibleReaders(traffic)), demand);
+    return eligibleSites.stream()
+        .allMatch(site -> leasedScore < computeScore(placeNear(site, List.of()), demand));
   }
 
-  /** Returns the available sites other than {@code site}, nearest first. */
+  /** Returns the eligible sites other than {@code site}, nearest first. */
   List<SiteId> listByDistance(SiteId site) {
-    return availableSites.stream()
-        .filter(other -> !other.equals(site))
-        .sorted(Comparator.comparingDouble(other -> network.getRoundTripSeconds(site, other)))
-        .toList();
+    NetworkModel network = costs.model().network();
+    return sitesByDistance.computeIfAbsent(
+        site,
+        _ ->
+            eligibleSites.stream()
+                .filter(other -> !other.equals(site))
+                .sorted(
+                    Comparator.comparingDouble(other -> network.getRoundTripSeconds(site, other)))
+                .toList());
   }
 
-  /** Returns the score of a migration's resources. No client waits for its duration. */
-  static double computePrice(Cost migration) {
-    return Objective.TRANSACTIONAL.computeScore(migration.inBackground());
+  /** Returns the eligible sites that read under {@code traffic}, the busiest first. */
+  List<SiteId> listEligibleReaders(Traffic traffic) {
+    return traffic.getSnapshotReaderSites().stream().filter(eligibleSites::contains).toList();
   }
 
-  private static Placement chooseLeader(
+  /** Returns {@code placement} with a copy and a read lease at each of {@code sites}. */
+  static Placement addLeases(Placement placement, List<SiteId> sites) {
+    return new Placement(
+        placement.leader(),
+        union(placement.copies(), sites),
+        union(placement.readLeaseSites(), sites));
+  }
+
+  private Placement chooseLeader(
       Placement sameLeader, List<Placement> otherLeaders, ToDoubleFunction<Placement> scorer) {
-    double requiredScore = (1 - LEADER_MARGIN) * scorer.applyAsDouble(sameLeader);
+    double requiredScore = (1 - margins.leader()) * scorer.applyAsDouble(sameLeader);
     return otherLeaders.stream()
         .min(Comparator.comparingDouble(scorer))
         .filter(placement -> scorer.applyAsDouble(placement) < requiredScore)
@@ -150,7 +222,7 @@ final class PlacementSearch {
   private Placement descend(
       SiteId leader,
       Placement current,
-      Traffic traffic,
+      GroupDemand demand,
       ToDoubleFunction<Placement> scorer,
       boolean mayCopy) {
     Placement best =
@@ -158,7 +230,7 @@ final class PlacementSearch {
     double bestScore = scorer.applyAsDouble(best);
     for (int step = 0; step < MAX_STEP_COUNT; step++) {
       Placement start = best;
-      for (Placement neighbor : listNeighbors(start, current, traffic)) {
+      for (Placement neighbor : listNeighbors(start, current, demand)) {
         boolean allowed =
             mayCopy
                 ? isDurable(neighbor) && keepsLiveCopies(current, neighbor)
@@ -176,30 +248,33 @@ final class PlacementSearch {
     return best;
   }
 
-  private Set<Placement> listNeighbors(Placement start, Placement current, Traffic traffic) {
+  private Set<Placement> listNeighbors(Placement start, Placement current, GroupDemand demand) {
     SiteId leader = start.leader();
     List<SiteId> copies = start.copies();
     List<SiteId> leases = start.readLeaseSites();
+    List<SiteId> readers = listEligibleReaders(demand.traffic());
+    List<SiteId> querySites =
+        demand.copyGains().keySet().stream().filter(eligibleSites::contains).toList();
     Set<Placement> neighbors = new LinkedHashSet<>();
     // Compound moves: a commit waits for the farthest lease holder, so single steps see no gain.
-    neighbors.add(placeNear(leader));
+    neighbors.add(placeNear(leader, List.of()));
     neighbors.add(new Placement(leader, copies, List.of()));
-    neighbors.add(leaseToReaders(start, traffic));
-    for (SiteId reader : listAvailableReaders(traffic)) {
-      List<SiteId> added = List.of(reader);
-      neighbors.add(new Placement(leader, union(copies, added), union(leases, added)));
-    }
+    neighbors.add(addLeases(start, readers));
+    readers.forEach(reader -> neighbors.add(addLeases(start, List.of(reader))));
+    querySites.forEach(
+        site -> neighbors.add(new Placement(leader, union(copies, List.of(site)), leases)));
     List<SiteId> nearbySites = listByDistance(leader).stream().limit(NEARBY_SITE_COUNT).toList();
     // A site that already stores the group is a free alternative to a nearby one.
     List<SiteId> droppedSites =
         current.copies().stream().filter(site -> !copies.contains(site)).toList();
+    List<SiteId> replacements = union(union(nearbySites, droppedSites), querySites);
     for (SiteId follower : without(copies, leader)) {
       if (!follower.equals(leader)) {
         List<SiteId> otherCopies = without(copies, follower);
         List<SiteId> otherLeases = without(leases, follower);
         neighbors.add(new Placement(leader, copies, otherLeases));
         neighbors.add(new Placement(leader, otherCopies, otherLeases));
-        for (SiteId site : union(nearbySites, droppedSites)) {
+        for (SiteId site : replacements) {
           neighbors.add(new Placement(leader, union(otherCopies, List.of(site)), otherLeases));
         }
       }
@@ -208,34 +283,30 @@ final class PlacementSearch {
     return neighbors;
   }
 
-  /** Returns the minimum number of copies, at {@code leader} and its nearest sites. */
-  private Placement placeNear(SiteId leader) {
+  /**
+   * Returns the minimum number of copies: at {@code leader}, {@code keptSites} and the nearest
+   * sites.
+   */
+  private Placement placeNear(SiteId leader, List<SiteId> keptSites) {
     List<SiteId> copies =
-        Stream.concat(Stream.of(leader), listByDistance(leader).stream())
-            .limit(MIN_COPY_COUNT)
+        Stream.of(List.of(leader), keptSites, listByDistance(leader))
+            .flatMap(List::stream)
+            .distinct()
+            .limit(minCopyCount)
             .toList();
     return new Placement(leader, copies, List.of());
   }
 
-  private Placement leaseToReaders(Placement placement, Traffic traffic) {
-    List<SiteId> readers = listAvailableReaders(traffic);
-    return new Placement(placement.leader(), union(placement.copies(), readers), readers);
-  }
-
-  private List<SiteId> listAvailableReaders(Traffic traffic) {
-    return traffic.getSnapshotReaderSites().stream().filter(availableSites::contains).toList();
-  }
-
   /** While a copy is unavailable, the group has none to spare: only that one may be replaced. */
   private boolean keepsLiveCopies(Placement current, Placement candidate) {
-    return availableSites.containsAll(current.copies())
+    return eligibleSites.containsAll(current.copies())
         || current.copies().stream()
-            .filter(availableSites::contains)
+            .filter(eligibleSites::contains)
             .allMatch(candidate.copies()::contains);
   }
 
-  private static boolean isDurable(Placement placement) {
-    return placement.copies().size() >= MIN_COPY_COUNT && placement.survivesSiteLoss();
+  private boolean isDurable(Placement placement) {
+    return placement.copies().size() >= minCopyCount && placement.survivesSiteLoss();
   }
 
   private static List<SiteId> union(List<SiteId> sites, Collection<SiteId> additions) {

@@ -1,40 +1,75 @@
 package dev.muro.allocator.search;
 
 import dev.muro.allocator.workload.KeyAccess;
+import dev.muro.common.Bytes;
 import dev.muro.common.SiteId;
 import dev.muro.cost.Demand;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 
-/** The demand on some keys if they are in one group, from {@code sampleCount} samples. */
-record Traffic(List<Demand> demands, int sampleCount) {
-  /** With fewer samples, the busiest origin of some keys is too uncertain to act on. */
-  private static final int MIN_SAMPLE_COUNT = 20;
+/**
+ * The demand on some keys if they are in one group, from {@code sampleCount} samples.
+ *
+ * @param hotRowDemands the locking reads of the most contended row, if one stands out
+ */
+record Traffic(List<Demand> demands, List<Demand> hotRowDemands, int sampleCount) {
+  static final Traffic NONE = new Traffic(List.of(), List.of(), 0);
 
-  private record Request(int sampleIndex, int round) {}
+  /** With fewer samples, the busiest origin of some keys is too uncertain to act on. */
+  static final int MIN_SAMPLE_COUNT = 20;
+
+  /** A row that fewer samples have locked may be a chance repetition. */
+  private static final int MIN_HOT_ROW_SAMPLE_COUNT = 10;
 
   /** Sums {@code observations}, counting each round of each sample as one request. */
   static Traffic of(List<Observation> observations) {
+    int sampleCount =
+        (int) observations.stream().mapToInt(Observation::sampleIndex).distinct().count();
+    return new Traffic(
+        sumByOrigin(observations), sumByOrigin(findHotRow(observations)), sampleCount);
+  }
+
+  private static List<Demand> sumByOrigin(List<Observation> observations) {
     Map<SiteId, Rates> ratesByOrigin = new TreeMap<>();
-    Set<Request> requests = new HashSet<>();
-    Set<Integer> samples = new HashSet<>();
+    Set<Observation.Request> requests = new HashSet<>();
     for (Observation observation : observations) {
-      samples.add(observation.sampleIndex());
-      boolean newRequest =
-          requests.add(new Request(observation.sampleIndex(), observation.access().round()));
       ratesByOrigin
           .computeIfAbsent(observation.origin(), _ -> new Rates())
-          .add(observation, newRequest);
+          .add(observation, requests.add(observation.getRequest()));
     }
-    List<Demand> demands =
-        ratesByOrigin.entrySet().stream()
-            .map(entry -> entry.getValue().toDemand(entry.getKey()))
-            .toList();
-    return new Traffic(demands, samples.size());
+    return ratesByOrigin.entrySet().stream()
+        .map(entry -> entry.getValue().toDemand(entry.getKey()))
+        .toList();
+  }
+
+  /** Returns the reads of the row that is most often locked and then written by one transaction. */
+  private static List<Observation> findHotRow(List<Observation> observations) {
+    record Write(int sampleIndex, Bytes key) {}
+    Set<Write> writes = new HashSet<>();
+    for (Observation observation : observations) {
+      if (observation.access().kind() == KeyAccess.Kind.WRITE) {
+        writes.add(new Write(observation.sampleIndex(), observation.access().key()));
+      }
+    }
+    Map<Bytes, List<Observation>> readsByKey = new LinkedHashMap<>();
+    for (Observation observation : observations) {
+      Bytes key = observation.access().key();
+      if (observation.access().kind() == KeyAccess.Kind.LOCKING_READ
+          && writes.remove(new Write(observation.sampleIndex(), key))) {
+        readsByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(observation);
+      }
+    }
+    return readsByKey.values().stream()
+        .filter(reads -> reads.size() >= MIN_HOT_ROW_SAMPLE_COUNT)
+        .max(Comparator.comparingInt(List::size))
+        .orElse(List.of());
   }
 
   boolean isSignificant() {
@@ -49,13 +84,11 @@ record Traffic(List<Demand> demands, int sampleCount) {
     return demands.stream().mapToDouble(Demand::commitsPerSecond).sum();
   }
 
-  /** Returns the fraction of the requests that come from {@code site}. */
-  double getShareOf(SiteId site) {
+  double getRequestsPerSecondFrom(SiteId site) {
     return demands.stream()
-            .filter(demand -> demand.origin().equals(site))
-            .mapToDouble(Demand::getRequestsPerSecond)
-            .sum()
-        / getRequestsPerSecond();
+        .filter(demand -> demand.origin().equals(site))
+        .mapToDouble(Demand::getRequestsPerSecond)
+        .sum();
   }
 
   /** Returns the origin of most of the requests, if there is one. */
@@ -67,10 +100,11 @@ record Traffic(List<Demand> demands, int sampleCount) {
         .findFirst();
   }
 
-  /** Returns the sites that a read lease could serve. */
+  /** Returns the sites that a read lease could serve, the busiest first. */
   List<SiteId> getSnapshotReaderSites() {
     return demands.stream()
         .filter(demand -> demand.snapshotReadsPerSecond() > 0)
+        .sorted(Comparator.comparingDouble(Demand::snapshotReadsPerSecond).reversed())
         .map(Demand::origin)
         .toList();
   }

@@ -16,11 +16,12 @@ final class SyntheticBank {
   static final int CUSTOMERS = 10;
   static final int ACCOUNTS = 11;
   static final int HISTORY = 12;
+  static final int ARCHIVE = 13;
   static final int PRODUCTS = 20;
   static final int ACCOUNT_INDEX = 30;
   static final List<Family> FAMILIES =
       List.of(
-          new Family("regions", List.of(CUSTOMERS, ACCOUNTS, HISTORY)),
+          new Family("regions", List.of(CUSTOMERS, ACCOUNTS, HISTORY, ARCHIVE)),
           new Family("products", List.of(PRODUCTS)),
           new Family("account_index", List.of(ACCOUNT_INDEX)));
 

@@ -2,9 +2,11 @@ package dev.muro.allocator.search;
 
 import dev.muro.allocator.TestTopologies;
 import dev.muro.allocator.policy.AllocatorPolicy;
+import dev.muro.allocator.policy.PlacementConstraint;
 import dev.muro.allocator.workload.OperationSample;
 import dev.muro.allocator.workload.SampleWindow;
 import dev.muro.allocator.workload.Workload;
+import dev.muro.catalog.Family;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.ClusterTopology;
@@ -28,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -67,20 +70,30 @@ final class SyntheticCluster {
   private final Set<NodeId> silentNodes = new HashSet<>();
   final Map<NodeId, NodeResources> resources = new HashMap<>();
   AllocatorPolicy policy = AllocatorPolicy.DEFAULT;
+  final Map<Integer, PlacementConstraint> constraints = new HashMap<>();
+  List<Family> families = SyntheticBank.FAMILIES;
+  CopyGains copyGains = CopyGains.NONE;
   int reportDelaySeconds;
 
-  private final AllocationSearch search = new AllocationSearch();
-  private final SampleWindow window = new SampleWindow();
+  private AllocationSearch search = new AllocationSearch(SearchMemory.EMPTY, 0);
+  private SampleWindow window = new SampleWindow();
   private final Deque<Workload.Batch> reportsInTransit = new ArrayDeque<>();
   private final Map<GroupId, GroupState> groups = new LinkedHashMap<>();
   private final Map<GroupId, Action> pendingMoves = new HashMap<>();
   private final Random random = new Random(1);
   private final int siteCount;
   private final long regionBytes;
+  private final double archiveShare;
   private int nowSecond;
   private long nextGroupId = 100;
 
   SyntheticCluster(int siteCount, int nodesPerSite, long regionBytes) {
+    this(siteCount, nodesPerSite, regionBytes, 0);
+  }
+
+  /** {@code archiveShare} of each region is in a key space that tellers do not touch. */
+  SyntheticCluster(int siteCount, int nodesPerSite, long regionBytes, double archiveShare) {
+    this.archiveShare = archiveShare;
     this.siteCount = siteCount;
     this.regionBytes = regionBytes;
     this.topology = ClusterTopology.createUniform(siteCount, nodesPerSite);
@@ -107,19 +120,7 @@ final class SyntheticCluster {
       moves.stream().filter(move -> move.finishSecond() == nowSecond).forEach(this::applyMove);
       reportSamples(sourcesBySecond.apply(second));
       if (nowSecond % ROUND_INTERVAL_SECONDS == 0) {
-        ClusterState state =
-            new ClusterState(
-                topology,
-                CostModel.of(network),
-                SyntheticBank.FAMILIES,
-                getGroups(),
-                pendingMoves,
-                Stream.concat(deadNodes.stream(), silentNodes.stream()).collect(Collectors.toSet()),
-                deadNodes,
-                resources,
-                policy,
-                Set.of());
-        search.decide(state, window.getWorkload(nowSecond), nowSecond).forEach(this::startMove);
+        search.decide(describeCluster(), getWorkload(), nowSecond).forEach(this::startMove);
       }
     }
     return List.copyOf(moves.subList(firstMoveIndex, moves.size()));
@@ -220,16 +221,71 @@ final class SyntheticCluster {
     }
   }
 
+  /** Splits {@code spans} off their group, as an operator would. */
+  void splitOff(List<Span> spans) {
+    Decision decision =
+        new Decision(
+            getOwner(spans.getFirst().start()).id(),
+            Decision.Kind.SPLIT,
+            new Action.Split(List.of(spans)),
+            "forced",
+            0);
+    applyMove(new Move(decision, nowSecond, nowSecond, 0));
+  }
+
+  /** Replaces the search, as a failover of the allocator does. */
+  void restartAllocator(boolean keepsMemory) {
+    search =
+        new AllocationSearch(keepsMemory ? search.saveMemory() : SearchMemory.EMPTY, nowSecond);
+    window = new SampleWindow();
+  }
+
+  ClusterState describeCluster() {
+    return new ClusterState(
+        topology,
+        CostModel.of(network),
+        new Families(families, constraints, false),
+        getGroups(),
+        pendingMoves,
+        Stream.concat(deadNodes.stream(), silentNodes.stream()).collect(Collectors.toSet()),
+        deadNodes,
+        resources,
+        policy,
+        Set.of(),
+        copyGains,
+        0);
+  }
+
+  Workload getWorkload() {
+    return window.getWorkload(nowSecond);
+  }
+
   private void putGroup(GroupId id, List<Span> spans, Assignment assignment) {
-    long sizeBytes = 10_000;
+    Map<Integer, Long> bytes = new TreeMap<>();
+    Map<Integer, Double> shares =
+        Map.of(
+            SyntheticBank.ACCOUNTS,
+            0.01,
+            SyntheticBank.HISTORY,
+            0.99 - archiveShare,
+            SyntheticBank.ARCHIVE,
+            archiveShare);
     for (long region = 0; region < siteCount; region++) {
-      for (long customer = 0; customer < 20_000; customer += 1_000) {
-        Bytes key = SyntheticBank.createKey(SyntheticBank.HISTORY, region, customer + 500);
-        sizeBytes += SpanSets.findContaining(spans, key) == null ? 0 : regionBytes / 20;
+      for (long customer = 500; customer < 20_000; customer += 1_000) {
+        for (Map.Entry<Integer, Double> share : shares.entrySet()) {
+          if (SpanSets.findContaining(
+                  spans, SyntheticBank.createKey(share.getKey(), region, customer))
+              != null) {
+            bytes.merge(share.getKey(), (long) (share.getValue() * regionBytes / 20), Long::sum);
+          }
+        }
       }
     }
-    Bytes indexKey = SyntheticBank.createKey(SyntheticBank.ACCOUNT_INDEX, 0L);
-    sizeBytes += SpanSets.findContaining(spans, indexKey) == null ? 0 : regionBytes / 10;
-    groups.put(id, new GroupState(id, spans, assignment, sizeBytes));
+    if (SpanSets.findContaining(spans, SyntheticBank.createKey(SyntheticBank.ACCOUNT_INDEX, 0L))
+        != null) {
+      bytes.put(SyntheticBank.ACCOUNT_INDEX, (long) (regionBytes * (1 - archiveShare) / 10));
+    }
+    long sizeBytes = 10_000 + bytes.values().stream().mapToLong(Long::longValue).sum();
+    groups.put(id, new GroupState(id, spans, assignment, sizeBytes, bytes));
   }
 }

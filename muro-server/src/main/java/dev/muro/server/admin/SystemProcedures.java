@@ -35,6 +35,7 @@ public final class SystemProcedures {
         };
     Stream.of(
             new PolicyProcedures(topology, control, catalog).defineProcedures(),
+            new DryRunProcedures(topology, control, catalog).defineProcedures(),
             new MoveProcedures(topology, directory, control, catalog).defineProcedures())
         .flatMap(List::stream)
         .forEach(definition -> definitions.put(definition.toSystemProcedure(), definition));

@@ -1,0 +1,134 @@
+package dev.muro.allocator.search;
+
+import dev.muro.common.NodeId;
+import dev.muro.common.SiteId;
+import dev.muro.common.Span;
+import dev.muro.replica.GroupDescriptor;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** Returns detached rows to their family's group, and merges groups that need not be apart. */
+final class GroupMerger {
+  /** Longer than a group takes to act on the split that detached its rows. */
+  private static final double REJOIN_QUIET_SECONDS = 10;
+
+  /** Other groups are merged only after this long without a move or a gain to be had. */
+  private static final double MERGE_QUIET_SECONDS = 120;
+
+  /** Detached rows up to this size follow their anchor without the payback test. */
+  private static final long MAX_FOLLOWING_BYTES = 4L << 20;
+
+  /** Half of what would make {@link LoadBalancer} split the merged group again. */
+  private static final double MAX_MERGED_LEADER_SHARES = 0.8;
+
+  /** What two groups must have in common, so that no rule would separate them again. */
+  private record MergeKey(
+      Set<NodeId> voters,
+      SiteId leader,
+      Set<NodeId> readLeaseHolders,
+      Optional<SiteId> home,
+      Set<Integer> keySpaceIds) {}
+
+  private final RoundContext round;
+
+  GroupMerger(RoundContext round) {
+    this.round = round;
+  }
+
+  void planMerges() {
+    if (round.cluster.families().isRewriting()) {
+      return;
+    }
+    Map<MergeKey, GroupState> targets = new HashMap<>();
+    for (GroupWorkload group : round.groups) {
+      GroupState state = group.state();
+      if (!isQuiet(state, REJOIN_QUIET_SECONDS)
+          || state.id().equals(GroupDescriptor.SYSTEM_GROUP)) {
+        continue;
+      }
+      List<List<Span>> parts = round.alignment.listDetachedParts(state);
+      Optional<GroupState> anchor = round.alignment.findAnchor(state);
+      Set<Integer> keySpaceIds = round.cluster.families().cutByKeySpace(state.spans()).keySet();
+      if (!parts.isEmpty()) {
+        round.splitGroup(
+            state, parts, "separate the rows whose parent rows are in other groups", 0);
+      } else if (anchor.isPresent()) {
+        rejoinAnchor(group, anchor.get());
+      } else if (keySpaceIds.isEmpty()) {
+        removeEmptyGroup(state);
+      } else if (group.traffic().isSignificant() && isQuiet(state, MERGE_QUIET_SECONDS)) {
+        // Without traffic, as at night, the reason for a split is unknown rather than gone.
+        Assignment assignment = state.assignment();
+        MergeKey key =
+            new MergeKey(
+                Set.copyOf(assignment.voters()),
+                getLeaderSite(state),
+                Set.copyOf(assignment.readLeaseHolders()),
+                group.traffic().findHomeSite(),
+                keySpaceIds);
+        GroupState target = targets.putIfAbsent(key, state);
+        if (target != null
+            && round.isIdle(target)
+            && round.loads.countLeaderShares(target) + round.loads.countLeaderShares(state)
+                < MAX_MERGED_LEADER_SHARES) {
+          round.mergeGroups(
+              target, state, "the groups have the same placement and the same clients");
+        }
+      }
+    }
+  }
+
+  private void rejoinAnchor(GroupWorkload group, GroupState anchor) {
+    GroupState state = group.state();
+    boolean hasOwnClients =
+        group.traffic().isSignificant()
+            && !(getLeaderSite(state).equals(getLeaderSite(anchor))
+                && anchor
+                    .assignment()
+                    .readLeaseHolders()
+                    .containsAll(state.assignment().readLeaseHolders()));
+    if (isQuiet(anchor, REJOIN_QUIET_SECONDS)
+        && !hasOwnClients
+        && round.getConstraint(state).equals(round.getConstraint(anchor))) {
+      joinGroup(anchor, state, "join the group of the parent rows");
+    }
+  }
+
+  private void removeEmptyGroup(GroupState group) {
+    if (isQuiet(group, MERGE_QUIET_SECONDS)) {
+      // The owner of the last keys receives all new tables, so it stays in any case.
+      round.cluster.groups().stream()
+          .filter(other -> other.spans().getLast().end().equals(Span.USER.end()))
+          .filter(other -> !other.id().equals(group.id()) && isQuiet(other, REJOIN_QUIET_SECONDS))
+          .findFirst()
+          .ifPresent(target -> joinGroup(target, group, "the group's tables were dropped"));
+    }
+  }
+
+  private void joinGroup(GroupState target, GroupState source, String reason) {
+    Assignment nodes = target.assignment();
+    if (source.assignment().hasSameVoters(nodes)) {
+      round.mergeGroups(target, source, reason);
+    } else if (source.sizeBytes() <= MAX_FOLLOWING_BYTES) {
+      round.reassignGroup(
+          source,
+          new Assignment(nodes.leader(), nodes.voters(), List.of()),
+          Decision.Kind.REPLICAS,
+          reason,
+          0);
+    }
+  }
+
+  private boolean isQuiet(GroupState group, double seconds) {
+    return round.isMovable(group)
+        && !round.cluster.hasSuspectVoter(group.assignment())
+        && round.histories.getHistory(group).getQuietSeconds() >= seconds;
+  }
+
+  private SiteId getLeaderSite(GroupState group) {
+    return round.topology.getSiteOf(group.assignment().leader());
+  }
+}

@@ -1,0 +1,232 @@
+package dev.muro.allocator.search;
+
+import dev.muro.allocator.policy.AllocatorPolicy;
+import dev.muro.catalog.StorageKeys;
+import dev.muro.common.Span;
+import dev.muro.cost.Cost;
+import dev.muro.cost.Placement;
+import dev.muro.replica.SpanSets;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Finds the {@link MoveOption}s of one group. Those that divide it by key space separate hot
+ * columns and new slices from documents and history.
+ */
+final class GroupOptions {
+  /** A key space below this share of the group's bytes is not worth leaving behind. */
+  private static final double MIN_REMAINING_SHARE = 0.005;
+
+  /** A first stage with a larger share of the bytes would not arrive much sooner than all. */
+  private static final double MAX_STAGE_SHARE = 0.25;
+
+  private final ClusterState cluster;
+  private final PlacementSearch search;
+  private final GroupWorkload group;
+  private final Placement current;
+  private final GroupDemand demand;
+  private final double currentScore;
+
+  GroupOptions(ClusterState cluster, PlacementSearch search, GroupWorkload group) {
+    this.cluster = cluster;
+    this.search = search;
+    this.group = group;
+    GroupState state = group.state();
+    this.current = state.assignment().toPlacement(cluster.topology());
+    this.demand =
+        new GroupDemand(
+            group.traffic().isSignificant() ? group.traffic() : Traffic.NONE,
+            state.sizeBytes(),
+            cluster.copyGains().computeGains(state.bytesByKeySpace()));
+    this.currentScore = search.computeScore(current, demand);
+  }
+
+  GroupWorkload getGroup() {
+    return group;
+  }
+
+  Placement getCurrent() {
+    return current;
+  }
+
+  GroupDemand getDemand() {
+    return demand;
+  }
+
+  /** Returns whether there is enough traffic, or any analytic query, to place the group by. */
+  boolean hasEvidence() {
+    return group.traffic().isSignificant() || !demand.copyGains().isEmpty();
+  }
+
+  /** Returns the option that moves the whole group to {@code target}. */
+  MoveOption evaluateTarget(Placement target) {
+    double gain = currentScore - search.computeScore(target, demand);
+    return new MoveOption(
+        target, List.of(), demand.sizeBytes(), search.keepSignificantGain(gain, currentScore));
+  }
+
+  /** Returns the best option for the whole group. A silent node keeps its copies where they are. */
+  MoveOption findBestForWhole() {
+    boolean hasFailedNode =
+        group.state().assignment().voters().stream()
+            .filter(cluster.suspectNodes()::contains)
+            .anyMatch(node -> cluster.isAvailable(cluster.topology().getSiteOf(node)));
+    return hasFailedNode
+        ? findBestWithoutCopying()
+        : evaluateTarget(search.findBest(current, demand));
+  }
+
+  MoveOption findBestWithoutCopying() {
+    return evaluateTarget(search.findBestWithoutCopying(current, demand));
+  }
+
+  /**
+   * Returns the better of {@code whole} and copying only the key spaces that analytic queries read.
+   */
+  MoveOption considerQueriedPart(MoveOption whole) {
+    if (!isDivisible()
+        || !whole.target().leader().equals(current.leader())
+        || current.copies().containsAll(demand.copyGains().keySet())) {
+      return whole;
+    }
+    Set<Integer> remaining =
+        listLargeKeySpaces().stream()
+            .filter(id -> !cluster.copyGains().isRead(id))
+            .collect(Collectors.toSet());
+    if (remaining.isEmpty()) {
+      return whole;
+    }
+    MoveOption part = evaluatePart(remaining);
+    return computeNetGain(part) > Math.max(0, computeNetGain(whole)) ? part : whole;
+  }
+
+  /** Returns the options that move only the key spaces with the most requests per byte. */
+  List<MoveOption> listStages() {
+    return listColdKeySpaceSets().stream()
+        .map(this::evaluatePart)
+        .filter(option -> option.gain() > 0)
+        .toList();
+  }
+
+  /** Returns the keys to leave out of the largest first stage; empty if there is none. */
+  List<Span> findColdSpans() {
+    List<Set<Integer>> sets = listColdKeySpaceSets();
+    return sets.isEmpty() ? List.of() : listSpans(sets.getLast());
+  }
+
+  /** Returns the key spaces that each possible first stage leaves behind, smallest stage first. */
+  private List<Set<Integer>> listColdKeySpaceSets() {
+    Map<Integer, Double> rates = new HashMap<>();
+    group
+        .observations()
+        .forEach(
+            observation ->
+                rates.merge(observation.getKeySpaceId(), observation.ratePerSecond(), Double::sum));
+    List<Integer> hottestFirst = new ArrayList<>(isDivisible() ? listLargeKeySpaces() : List.of());
+    // Without traffic, the smallest goes first.
+    hottestFirst.sort(
+        Comparator.comparingDouble(id -> sumBytes(Set.of(id)) / (1 + rates.getOrDefault(id, 0.0))));
+    List<Set<Integer>> sets = new ArrayList<>();
+    long totalBytes = sumBytes(group.state().bytesByKeySpace().keySet());
+    for (int hotCount = 0; hotCount < hottestFirst.size(); hotCount++) {
+      Set<Integer> cold = Set.copyOf(hottestFirst.subList(hotCount, hottestFirst.size()));
+      long hotBytes = totalBytes - sumBytes(cold);
+      if (hotBytes > 0 && hotBytes <= MAX_STAGE_SHARE * totalBytes) {
+        sets.add(cold);
+      }
+    }
+    return sets;
+  }
+
+  private boolean isDivisible() {
+    return cluster.policy().mode() == AllocatorPolicy.Mode.JOINT
+        && !cluster.families().isRewriting();
+  }
+
+  /**
+   * Returns the key spaces that can stay behind. The group of a family's root is the one that
+   * moves.
+   */
+  private List<Integer> listLargeKeySpaces() {
+    Set<Integer> keySpaceIds = cluster.families().cutByKeySpace(group.state().spans()).keySet();
+    double minBytes = MIN_REMAINING_SHARE * sumBytes(keySpaceIds);
+    return keySpaceIds.stream()
+        .filter(id -> sumBytes(Set.of(id)) > minBytes)
+        .filter(id -> !id.equals(cluster.families().getFamily(id).keySpaceIds().getFirst()))
+        .toList();
+  }
+
+  /** A request that needs both parts goes to both groups at once, and waits for the slower. */
+  private MoveOption evaluatePart(Set<Integer> remainingKeySpaces) {
+    Predicate<Observation> remains =
+        observation -> remainingKeySpaces.contains(observation.getKeySpaceId());
+    List<Observation> observations =
+        group.traffic().isSignificant() ? group.observations() : List.of();
+    Map<Boolean, Set<Observation.Request>> requests =
+        observations.stream()
+            .collect(
+                Collectors.partitioningBy(
+                    remains, Collectors.mapping(Observation::getRequest, Collectors.toSet())));
+    Predicate<Observation> needsBoth =
+        observation ->
+            requests.values().stream().allMatch(set -> set.contains(observation.getRequest()));
+    Function<Predicate<Observation>, Traffic> select =
+        filter -> Traffic.of(observations.stream().filter(filter).toList());
+    Map<Integer, Long> movedBytes = new TreeMap<>(group.state().bytesByKeySpace());
+    movedBytes.keySet().removeAll(remainingKeySpaces);
+    Map<Integer, Long> remainingBytes = new TreeMap<>(group.state().bytesByKeySpace());
+    remainingBytes.keySet().retainAll(remainingKeySpaces);
+
+    Placement target =
+        search.findBest(current, createDemand(select.apply(remains.negate()), movedBytes));
+    Cost atTarget =
+        search.estimateWorkload(
+            target, GroupDemand.ofTraffic(select.apply(needsBoth.and(remains.negate()))));
+    Cost atCurrent =
+        search.estimateWorkload(
+            current, GroupDemand.ofTraffic(select.apply(needsBoth.and(remains))));
+    double score =
+        search.computeScore(
+                target, createDemand(select.apply(needsBoth.or(remains).negate()), movedBytes))
+            + search.computeScore(
+                current,
+                createDemand(select.apply(needsBoth.negate().and(remains)), remainingBytes))
+            + search.computeScore(atTarget.alongside(atCurrent));
+    double gain =
+        target.equals(current) ? 0 : search.keepSignificantGain(currentScore - score, currentScore);
+    return new MoveOption(
+        target, listSpans(remainingKeySpaces), sumBytes(movedBytes.keySet()), gain);
+  }
+
+  private GroupDemand createDemand(Traffic traffic, Map<Integer, Long> bytesByKeySpace) {
+    return new GroupDemand(
+        traffic,
+        sumBytes(bytesByKeySpace.keySet()),
+        cluster.copyGains().computeGains(bytesByKeySpace));
+  }
+
+  private double computeNetGain(MoveOption option) {
+    return option.gain()
+        - search.computeAmortizedPrice(current, option.target(), option.movedBytes());
+  }
+
+  private List<Span> listSpans(Set<Integer> keySpaceIds) {
+    return SpanSets.intersect(
+        group.state().spans(),
+        SpanSets.normalize(keySpaceIds.stream().map(StorageKeys::createSpan).toList()));
+  }
+
+  private long sumBytes(Set<Integer> keySpaceIds) {
+    return keySpaceIds.stream()
+        .mapToLong(id -> group.state().bytesByKeySpace().getOrDefault(id, 0L))
+        .sum();
+  }
+}

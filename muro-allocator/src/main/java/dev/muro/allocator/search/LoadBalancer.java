@@ -1,0 +1,90 @@
+package dev.muro.allocator.search;
+
+import dev.muro.common.SiteId;
+import dev.muro.common.Span;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+
+/** Spreads a group's load over the nodes of its sites, by splitting it and by moving its copies. */
+final class LoadBalancer {
+  /** A group that is being placed is split if its leader needs more shares of a node than this. */
+  private static final double MAX_NEW_LEADER_SHARES = 1.1;
+
+  /** The same for any other group. The difference exceeds the sampling noise. */
+  private static final double MAX_LEADER_SHARES = 1.6;
+
+  /** What the pacer allows one copy, on any link. */
+  static final double MAX_COPY_BYTES_PER_SECOND = 60e6;
+
+  private final RoundContext round;
+
+  LoadBalancer(RoundContext round) {
+    this.round = round;
+  }
+
+  /**
+   * Returns whether it has decided on a move. A group that has yet to reach its home site is split
+   * first, so that each part is copied once, to its own node.
+   *
+   * @param best the group's best choice of sites
+   */
+  boolean balanceGroup(GroupWorkload group, MoveOption best) {
+    GroupState state = group.state();
+    if (!group.traffic().isSignificant() || round.alignment.findAnchor(state).isPresent()) {
+      return false;
+    }
+    MoveHistory history = round.histories.getHistory(state);
+    SiteId site = best.target().leader();
+    boolean staysAtLeader = site.equals(round.topology.getSiteOf(state.assignment().leader()));
+    double shareCount = round.loads.countLeaderShares(state);
+    List<List<Span>> parts =
+        !round.cluster.hasSuspectVoter(state.assignment())
+                && shareCount > (history.isUnsettled() ? MAX_NEW_LEADER_SHARES : MAX_LEADER_SHARES)
+                && site.equals(round.loads.getHomeSite(state))
+                && (staysAtLeader || !history.hasProvenLeader())
+            ? LoadSplitter.findParts(group, round.cluster.families(), (int) Math.ceil(shareCount))
+            : List.of();
+    Optional<NodeChooser.Rebalancing> rebalancing =
+        staysAtLeader && best.gain() == 0
+            ? round.nodeChooser.findRebalancing(state, history.isSettling())
+            : Optional.empty();
+    history.recordImbalance(
+        !parts.isEmpty() || rebalancing.isPresent(), round.times.elapsedSeconds());
+    if (!history.isImbalanceConfirmed(
+        round.loads.getPresentLoad(state.assignment().leader()) > NodeLoads.URGENT_LOAD)) {
+      return false;
+    }
+    if (!parts.isEmpty()) {
+      history.recordLoadSplit();
+      round.histories.recordSplit(history, parts);
+      String reason =
+          String.format(
+              Locale.ROOT,
+              "spread over %d nodes of %s: at a peak its leader would need %.1f nodes",
+              parts.size() + 1,
+              round.topology.getSiteName(site),
+              shareCount);
+      round.splitGroup(state, parts, reason, 0);
+      return true;
+    }
+    boolean moved =
+        rebalancing.isPresent()
+            && history.getImbalanceSeconds() >= state.sizeBytes() / MAX_COPY_BYTES_PER_SECOND
+            && moveCopy(state, rebalancing.get());
+    if (moved) {
+      history.recordRebalancing();
+    }
+    return moved;
+  }
+
+  private boolean moveCopy(GroupState group, NodeChooser.Rebalancing rebalancing) {
+    String reason =
+        String.format(
+            Locale.ROOT,
+            "relieve %s, whose planned load is %.0f%% of its CPU cap",
+            round.topology.getNode(rebalancing.busyNode()).name(),
+            100 * rebalancing.busyLoad());
+    return round.reassignGroup(group, rebalancing.target(), Decision.Kind.REBALANCE, reason, 0);
+  }
+}

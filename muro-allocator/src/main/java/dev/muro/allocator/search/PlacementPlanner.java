@@ -1,0 +1,332 @@
+package dev.muro.allocator.search;
+
+import dev.muro.allocator.policy.AllocatorPolicy;
+import dev.muro.allocator.policy.PlacementConstraint;
+import dev.muro.common.NodeId;
+import dev.muro.common.SiteId;
+import dev.muro.common.Span;
+import dev.muro.cost.Cost;
+import dev.muro.cost.Placement;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+
+/** Decides whether and when a group is split by origin, or gets other sites: the storm control. */
+final class PlacementPlanner {
+  /**
+   * If a move would be justified and complete only after this long, a cheaper remedy goes first.
+   */
+  private static final double INTERIM_MOVE_SECONDS = 30;
+
+  /** A first stage must bring this share of the whole move's gain. */
+  private static final double MIN_STAGE_GAIN_SHARE = 0.25;
+
+  /** Of the possible first stages, the one with the most net gain in this time is taken. */
+  private static final double STAGE_HORIZON_SECONDS = 600;
+
+  /** The number of copies in the mode {@code REPLICATE_HOT}. */
+  private static final int HOT_COPY_COUNT = 10;
+
+  private final RoundContext round;
+  private final GroupState state;
+  private final PlacementSearch search;
+  private final MoveHistory history;
+  private final GroupOptions options;
+  private final Placement current;
+  private final double nowSeconds;
+
+  PlacementPlanner(RoundContext round, GroupWorkload group) {
+    this.round = round;
+    this.state = group.state();
+    this.search = round.getSearch(state);
+    this.history = round.histories.getHistory(state);
+    this.options = round.createOptions(group);
+    this.current = options.getCurrent();
+    this.nowSeconds = round.times.nowSeconds();
+  }
+
+  /** Makes at most one decision for the group. */
+  void planGroup() {
+    history.recordUnavailableSites(current, round.cluster::isAvailable, nowSeconds);
+    if (enforceConstraint()) {
+      return;
+    }
+    if (!options.hasEvidence()) {
+      history.clearOpportunity();
+      return;
+    }
+    if (followClients()) {
+      return;
+    }
+    MoveOption best = options.findBestForWhole();
+    if (considerSplit(best) || new LoadBalancer(round).balanceGroup(options.getGroup(), best)) {
+      return;
+    }
+    Traffic traffic = options.getGroup().traffic();
+    if (best.target().leader().equals(current.leader()) && traffic.isSignificant()) {
+      history.recordProvenLeader(
+          current.leader(),
+          traffic.getRequestsPerSecondFrom(current.leader()),
+          round.times.elapsedSeconds());
+    }
+    if (round.cluster.policy().mode() == AllocatorPolicy.Mode.REPLICATE_HOT) {
+      replicateToReaders(best);
+    } else {
+      considerOption(
+          options,
+          options.considerQueriedPart(best),
+          () -> history.isConfirmed(current, nowSeconds));
+    }
+  }
+
+  /**
+   * Returns whether the group violates a constraint. That is corrected without the payback test.
+   */
+  private boolean enforceConstraint() {
+    Map<PlacementConstraint, List<Span>> parts = round.cutByConstraint(state);
+    if (parts.size() > 1) {
+      parts.remove(
+          parts.containsKey(PlacementConstraint.NONE)
+              ? PlacementConstraint.NONE
+              : round.getConstraint(state));
+      round.splitGroup(
+          state, List.copyOf(parts.values()), "separate tables with different constraints", 0);
+      return true;
+    }
+    PlacementConstraint constraint = round.getConstraint(state);
+    if (constraint.equals(PlacementConstraint.NONE) || constraint.isSatisfiedBy(current)) {
+      return false;
+    }
+    search
+        .findCompliant(current, options.getDemand())
+        .ifPresent(target -> round.placeGroup(state, target, "a constraint requires it", 0));
+    return true;
+  }
+
+  /**
+   * Returns whether the newest samples show that the clients have returned to a site that was
+   * unavailable, or have left the leader's site. A spike does neither: it adds traffic.
+   */
+  private boolean followClients() {
+    // A group with read leases serves another site by another lease.
+    if (!current.readLeaseSites().isEmpty()) {
+      return false;
+    }
+    GroupWorkload recent = options.getGroup().selectRecent(nowSeconds, round.times.windowSeconds());
+    Traffic traffic = recent.traffic();
+    SiteId home = traffic.findHomeSite().orElse(current.leader());
+    if (!traffic.isSignificant() || home.equals(current.leader())) {
+      return false;
+    }
+    boolean returned = history.wasUnavailable(home);
+    if (!returned
+        && !history.hasClientShift(
+            current.leader(),
+            traffic.getRequestsPerSecondFrom(current.leader()),
+            traffic.getRequestsPerSecondFrom(home))) {
+      return false;
+    }
+    GroupOptions recentOptions = round.createOptions(recent);
+    MoveOption best = recentOptions.findBestForWhole();
+    if (!best.target().leader().equals(home)) {
+      return false;
+    }
+    if (returned) {
+      considerOption(recentOptions, best, history::isReturnConfirmed);
+    } else if (current.copies().contains(home)) {
+      considerOption(
+          recentOptions,
+          recentOptions.findBestWithoutCopying(),
+          () -> history.isShiftConfirmed(false, nowSeconds));
+    } else {
+      considerOption(recentOptions, best, () -> history.isShiftConfirmed(true, nowSeconds));
+    }
+    return true;
+  }
+
+  /** Returns whether parts of the group are used from different sites. */
+  private boolean considerSplit(MoveOption best) {
+    // During an outage, displaced clients look like a part of their own.
+    List<Fragmenter.Part> parts =
+        hasUnavailableCopy(current) || !options.getGroup().traffic().isSignificant()
+            ? List.of()
+            : new Fragmenter(round.cluster, search)
+                .findParts(state, options.getGroup().observations(), best.target());
+    if (parts.isEmpty()) {
+      return false;
+    }
+    double gain = parts.stream().mapToDouble(Fragmenter.Part::gain).sum();
+    history.recordOpportunity(
+        parts.stream().map(part -> MoveHistory.Shape.of(part.target())).collect(Collectors.toSet()),
+        gain,
+        round.times);
+    if (history.isConfirmed(current, nowSeconds)) {
+      history.clearOpportunity();
+      String reason =
+          parts.stream()
+              .map(Fragmenter.Part::description)
+              .collect(Collectors.joining(", ", "place separately: ", ""));
+      round.splitGroup(state, parts.stream().map(Fragmenter.Part::spans).toList(), reason, gain);
+    }
+    return true;
+  }
+
+  private void replicateToReaders(MoveOption best) {
+    // The leader is chosen as usual, but no copy is ever dropped for its cost.
+    SiteId leader = best.target().leader();
+    Placement target = PlacementSearch.addLeases(current, List.of(leader));
+    target = new Placement(leader, target.copies(), target.copies());
+    for (SiteId reader : search.listEligibleReaders(options.getDemand().traffic())) {
+      target =
+          target.copies().size() < HOT_COPY_COUNT
+              ? PlacementSearch.addLeases(target, List.of(reader))
+              : target;
+    }
+    if (!target.equals(current)) {
+      round.placeGroup(state, target, "copy what is read to its readers", 0);
+    }
+  }
+
+  private void considerOption(GroupOptions source, MoveOption option, BooleanSupplier isConfirmed) {
+    if (option.gain() == 0) {
+      history.clearOpportunity();
+      return;
+    }
+    history.recordOpportunity(
+        Set.of(MoveHistory.Shape.of(option.target())), option.gain(), round.times);
+    if (!isConfirmed.getAsBoolean()) {
+      return;
+    }
+    double waitSeconds = computeWaitSeconds(option, 1);
+    Optional<MoveOption> next = Optional.of(option).filter(_ -> waitSeconds <= 0);
+    if (Math.max(0, waitSeconds) + estimateCopySeconds(option) > INTERIM_MOVE_SECONDS
+        && !hasSuspectAt(option.target().leader())) {
+      MoveOption cheaper = findCheaperOption(source, option).orElse(null);
+      if (cheaper != null) {
+        next =
+            Optional.of(cheaper)
+                .filter(_ -> computeWaitSeconds(cheaper, cheaper.gain() / option.gain()) <= 0);
+      }
+    }
+    next.ifPresent(chosen -> takeOption(source, chosen));
+  }
+
+  private double estimateCopySeconds(MoveOption option) {
+    Cost migration = estimateMigration(option);
+    return Math.max(
+        migration.responseSeconds(),
+        migration.wideAreaBytes() / LoadBalancer.MAX_COPY_BYTES_PER_SECOND);
+  }
+
+  /** Returns a first stage of {@code option}, or a move that copies nothing. */
+  private Optional<MoveOption> findCheaperOption(GroupOptions source, MoveOption option) {
+    MoveOption free = source.findBestWithoutCopying();
+    if (free.gain() > 0 && free.target().leader().equals(option.target().leader())) {
+      return Optional.of(free);
+    }
+    Optional<MoveOption> stage =
+        source.listStages().stream()
+            .filter(part -> part.gain() >= MIN_STAGE_GAIN_SHARE * option.gain())
+            .filter(
+                part ->
+                    MoveHistory.Shape.of(part.target())
+                        .equals(MoveHistory.Shape.of(option.target())))
+            .max(
+                Comparator.comparingDouble(
+                    part ->
+                        part.gain() * STAGE_HORIZON_SECONDS
+                            - search.computePrice(estimateMigration(part))));
+    boolean isStageNear =
+        stage.isPresent()
+            && computeWaitSeconds(stage.get(), stage.get().gain() / option.gain())
+                <= INTERIM_MOVE_SECONDS;
+    return isStageNear || free.gain() == 0 ? stage : Optional.of(free);
+  }
+
+  /**
+   * Ski rental: copy once the forgone savings equal the price. A gain is expected to last as long
+   * again as it has lasted, so it must also have lasted as long as the copy takes.
+   *
+   * @param gainShare the share of the forgone savings that {@code option} would have made
+   */
+  private double computeWaitSeconds(MoveOption option, double gainShare) {
+    Cost migration = estimateMigration(option);
+    // Replacing an unavailable copy is a repair done early, so only the duration counts.
+    double price = isEarlyRepair(option.target()) ? 0 : search.computePrice(migration);
+    return Math.max(
+        (price - gainShare * history.getForgoneScore()) / option.gain(),
+        migration.responseSeconds() - history.getOpportunitySeconds());
+  }
+
+  private Cost estimateMigration(MoveOption option) {
+    List<NodeId> voters = round.nodeChooser.listReusableVoters(state.assignment(), option.target());
+    Placement reusable =
+        new Assignment(state.assignment().leader(), voters, List.of()).toPlacement(round.topology);
+    return search.estimateMigration(reusable, option.target(), option.movedBytes());
+  }
+
+  /** After a split, the group keeps its opportunity, and so moves in the next round. */
+  private void takeOption(GroupOptions source, MoveOption option) {
+    if (!option.remainingSpans().isEmpty()) {
+      List<List<Span>> parts = List.of(option.remainingSpans());
+      round.histories.recordSplit(history, parts);
+      String reason =
+          String.format(
+              Locale.ROOT,
+              "move only the fragments whose copies pay: %d of %d bytes",
+              option.movedBytes(),
+              state.sizeBytes());
+      round.splitGroup(state, parts, reason, option.gain());
+    } else if (round.placeGroup(
+        state,
+        option.target(),
+        describeDemand(source.getDemand(), option.target()),
+        option.gain())) {
+      history.recordMove(
+          current,
+          option.target(),
+          source.getDemand().traffic().getRequestsPerSecondFrom(option.target().leader()),
+          nowSeconds);
+    }
+  }
+
+  private boolean isEarlyRepair(Placement target) {
+    return target.copies().size() == current.copies().size()
+        && hasUnavailableCopy(current)
+        && !hasUnavailableCopy(target);
+  }
+
+  private boolean hasUnavailableCopy(Placement placement) {
+    return !placement.copies().stream().allMatch(round.cluster::isAvailable);
+  }
+
+  private boolean hasSuspectAt(SiteId site) {
+    return state.assignment().voters().stream()
+        .anyMatch(
+            node ->
+                round.cluster.suspectNodes().contains(node)
+                    && round.topology.getSiteOf(node).equals(site));
+  }
+
+  private String describeDemand(GroupDemand demand, Placement target) {
+    Traffic traffic = demand.traffic();
+    List<String> querySites =
+        demand.copyGains().keySet().stream()
+            .filter(target.copies()::contains)
+            .map(round.topology::getSiteName)
+            .toList();
+    return String.format(
+        Locale.ROOT,
+        "%.0f requests/s, %.0f from %s, %.0f commits/s%s",
+        traffic.getRequestsPerSecond(),
+        traffic.getRequestsPerSecondFrom(target.leader()),
+        round.topology.getSiteName(target.leader()),
+        traffic.getCommitsPerSecond(),
+        querySites.isEmpty() ? "" : ", analytic queries at " + querySites);
+  }
+}

@@ -1,0 +1,172 @@
+package dev.muro.allocator.search;
+
+import dev.muro.allocator.policy.PlacementConstraint;
+import dev.muro.allocator.workload.Workload;
+import dev.muro.common.ClusterTopology;
+import dev.muro.common.GroupId;
+import dev.muro.common.Span;
+import dev.muro.cost.Placement;
+import dev.muro.replica.SpanSets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/** What the planners of one round share. It counts each decision against the next ones. */
+final class RoundContext {
+  /** The most moves that copy data at once, in the whole cluster. */
+  private static final int MAX_CONCURRENT_COPY_MOVES = 8;
+
+  /**
+   * The monotonic times of a round.
+   *
+   * @param elapsedSeconds since the previous round
+   * @param windowSeconds the length of the sample window
+   */
+  record Times(double nowSeconds, double elapsedSeconds, double windowSeconds) {}
+
+  final ClusterState cluster;
+  final ClusterTopology topology;
+  final List<GroupWorkload> groups;
+  final MoveHistories histories;
+  final Times times;
+  final NodeLoads loads;
+  final NodeChooser nodeChooser;
+  final FamilyAlignment alignment;
+  private final Margins margins;
+  private final Map<PlacementConstraint, PlacementSearch> searches = new HashMap<>();
+  private final Map<GroupId, Decision> decisionsByGroup = new LinkedHashMap<>();
+  private int copyMoveCount;
+
+  RoundContext(
+      ClusterState cluster,
+      Workload workload,
+      MoveHistories histories,
+      Times times,
+      Margins margins) {
+    this.cluster = cluster;
+    this.topology = cluster.topology();
+    this.histories = histories;
+    this.times = times;
+    this.margins = margins;
+    this.groups = GroupWorkload.attributeWorkload(cluster, workload);
+    this.loads = new NodeLoads(cluster, groups);
+    this.alignment = new FamilyAlignment(cluster);
+    this.nodeChooser = new NodeChooser(cluster, loads, alignment);
+    for (GroupState group : cluster.groups()) {
+      if (cluster.pendingMoves().get(group.id()) instanceof Action.Reassign(Assignment target)
+          && !group.assignment().voters().containsAll(target.voters())) {
+        copyMoveCount++;
+      }
+    }
+  }
+
+  /** Returns the keys of {@code group} under each constraint. */
+  Map<PlacementConstraint, List<Span>> cutByConstraint(GroupState group) {
+    Map<PlacementConstraint, List<Span>> spans = new LinkedHashMap<>();
+    cluster
+        .families()
+        .cutByKeySpace(group.spans())
+        .forEach(
+            (id, parts) ->
+                spans
+                    .computeIfAbsent(cluster.families().getConstraint(id), _ -> new ArrayList<>())
+                    .addAll(parts));
+    return spans;
+  }
+
+  /** Returns the constraint of {@code group}; if it has several, one of them. */
+  PlacementConstraint getConstraint(GroupState group) {
+    return cutByConstraint(group).keySet().stream()
+        .filter(constraint -> !constraint.equals(PlacementConstraint.NONE))
+        .findFirst()
+        .orElse(PlacementConstraint.NONE);
+  }
+
+  PlacementSearch getSearch(GroupState group) {
+    return searches.computeIfAbsent(
+        getConstraint(group), constraint -> new PlacementSearch(cluster, constraint, margins));
+  }
+
+  GroupOptions createOptions(GroupWorkload group) {
+    return new GroupOptions(cluster, getSearch(group.state()), group);
+  }
+
+  /** Returns whether {@code group} has neither a pending move nor a decision in this round. */
+  boolean isIdle(GroupState group) {
+    return !cluster.pendingMoves().containsKey(group.id())
+        && !decisionsByGroup.containsKey(group.id());
+  }
+
+  /** Returns whether {@code group} is idle, and no operator wants it left as it is. */
+  boolean isMovable(GroupState group) {
+    return isIdle(group)
+        && !cluster.policy().paused()
+        && !cluster.heldGroups().contains(group.id());
+  }
+
+  List<Decision> listDecisions() {
+    return decisionsByGroup.values().stream().distinct().toList();
+  }
+
+  void splitGroup(GroupState group, List<List<Span>> parts, String reason, double gain) {
+    Action split = new Action.Split(parts.stream().map(SpanSets::normalize).toList());
+    addDecision(group, new Decision(group.id(), Decision.Kind.SPLIT, split, reason, gain));
+  }
+
+  void mergeGroups(GroupState target, GroupState source, String reason) {
+    addDecision(
+        target,
+        new Decision(target.id(), Decision.Kind.MERGE, new Action.Merge(source.id()), reason, 0));
+  }
+
+  /** Decides on {@code target}, unless it needs a copy and too many are running. */
+  boolean reassignGroup(
+      GroupState group, Assignment target, Decision.Kind kind, String reason, double gain) {
+    if (!group.assignment().voters().containsAll(target.voters())) {
+      if (copyMoveCount >= MAX_CONCURRENT_COPY_MOVES) {
+        return false;
+      }
+      copyMoveCount++;
+    }
+    loads.moveLoad(group, group.assignment(), target);
+    addDecision(group, new Decision(group.id(), kind, new Action.Reassign(target), reason, gain));
+    return true;
+  }
+
+  /** As {@link #reassignGroup}, on the nodes that suit {@code target} best. */
+  boolean placeGroup(GroupState group, Placement target, String reason, double gain) {
+    Assignment assignment = nodeChooser.assignNodes(group, target).orElse(null);
+    if (assignment == null) {
+      return false;
+    }
+    String description =
+        describePlacement(group.assignment().toPlacement(topology))
+            + " -> "
+            + describePlacement(target)
+            + ": "
+            + reason;
+    return reassignGroup(
+        group,
+        assignment,
+        Decision.Kind.ofReassignment(group.assignment(), assignment),
+        description,
+        gain);
+  }
+
+  private void addDecision(GroupState group, Decision decision) {
+    histories.getHistory(group).recordActivity();
+    decision.listGroups().forEach(id -> decisionsByGroup.put(id, decision));
+  }
+
+  private String describePlacement(Placement placement) {
+    return String.format(
+        Locale.ROOT,
+        "leader %s, copies %s, %d read leases",
+        topology.getSiteName(placement.leader()),
+        placement.copies().stream().map(topology::getSiteName).toList(),
+        placement.readLeaseSites().size());
+  }
+}

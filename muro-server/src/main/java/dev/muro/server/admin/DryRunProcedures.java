@@ -1,0 +1,125 @@
+package dev.muro.server.admin;
+
+import static dev.muro.types.SqlType.FLOAT8;
+import static dev.muro.types.SqlType.INT8;
+import static dev.muro.types.SqlType.TEXT;
+
+import dev.muro.allocator.AllocatorControl;
+import dev.muro.allocator.StoredRelation;
+import dev.muro.allocator.policy.AllocatorPolicy;
+import dev.muro.allocator.search.LayoutProposal;
+import dev.muro.catalog.Catalog;
+import dev.muro.common.ClusterTopology;
+import dev.muro.common.SiteId;
+import dev.muro.common.Span;
+import dev.muro.cost.Cost;
+import dev.muro.cost.Objective;
+import dev.muro.cost.Placement;
+import dev.muro.replica.SpanSets;
+import dev.muro.server.admin.ProcedureDefinition.Arguments;
+import dev.muro.types.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The procedures that show what the allocator would do, and change nothing. */
+final class DryRunProcedures {
+  private static final List<Double> TRADE_OFF_ALPHAS = List.of(0.0, 0.25, 0.5, 0.75, 0.95, 1.0);
+
+  private final ClusterTopology topology;
+  private final AllocatorControl control;
+  private final Supplier<Catalog> catalog;
+
+  DryRunProcedures(ClusterTopology topology, AllocatorControl control, Supplier<Catalog> catalog) {
+    this.topology = topology;
+    this.control = control;
+    this.catalog = catalog;
+  }
+
+  List<ProcedureDefinition> defineProcedures() {
+    return List.of(
+        new ProcedureDefinition("propose_layout", this::proposeLayout)
+            .addOptionalParameter("alpha", FLOAT8)
+            .addColumn("group_id", INT8)
+            .addColumn("table_name", TEXT)
+            .addColumn("row_predicate", TEXT)
+            .addColumn("column_names", TEXT)
+            .addColumn("leader_site", TEXT)
+            .addColumn("replica_sites", TEXT)
+            .addColumn("read_lease_sites", TEXT)
+            .addColumn("is_changed", SqlType.BOOLEAN),
+        new ProcedureDefinition("show_trade_off", this::showTradeOff)
+            .addColumn("alpha", FLOAT8)
+            .addColumn("cost_cores", FLOAT8)
+            .addColumn("mean_response_ms", FLOAT8)
+            .addColumn("wide_area_bytes_per_second", FLOAT8)
+            .addColumn("bytes_to_copy", INT8));
+  }
+
+  private List<@Nullable Object[]> proposeLayout(Arguments arguments) {
+    Double alpha =
+        arguments
+            .findValue("alpha", Double.class)
+            .map(value -> AllocatorPolicy.DEFAULT.withAlpha(value).alpha())
+            .orElse(null);
+    List<LayoutProposal.Part> parts = arguments.await(control.proposeLayout(alpha)).parts();
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    for (StoredRelation relation : StoredRelation.listRelations(catalog.get())) {
+      for (LayoutProposal.Part part : parts) {
+        Placement placement = part.proposed();
+        for (Span span : SpanSets.intersect(part.spans(), List.of(relation.getSpan()))) {
+          rows.add(
+              new Object[] {
+                part.groupId().value(),
+                relation.name(),
+                relation.formatPredicate(span),
+                String.join(",", relation.columnNames()),
+                topology.getSiteName(placement.leader()),
+                formatSites(placement.copies()),
+                formatSites(placement.readLeaseSites()),
+                !placement.equals(part.current())
+              });
+        }
+      }
+    }
+    return rows;
+  }
+
+  /** The first row, without an alpha, is the present layout. */
+  private List<@Nullable Object[]> showTradeOff(Arguments arguments) {
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    for (double alpha : TRADE_OFF_ALPHAS) {
+      AllocatorControl.Proposal proposal = arguments.await(control.proposeLayout(alpha));
+      if (rows.isEmpty()) {
+        rows.add(summarizeProposal(null, proposal, LayoutProposal.Part::currentCost, 0));
+      }
+      long copiedBytes =
+          proposal.parts().stream().mapToLong(LayoutProposal.Part::copiedBytes).sum();
+      rows.add(summarizeProposal(alpha, proposal, LayoutProposal.Part::proposedCost, copiedBytes));
+    }
+    return rows;
+  }
+
+  private static @Nullable Object[] summarizeProposal(
+      @Nullable Double alpha,
+      AllocatorControl.Proposal proposal,
+      Function<LayoutProposal.Part, Cost> costOf,
+      long copiedBytes) {
+    Cost total = proposal.parts().stream().map(costOf).reduce(Cost.ZERO, Cost::then);
+    double rate = proposal.operationsPerSecond();
+    return new Object[] {
+      alpha,
+      Objective.computeTotalCoreSeconds(total),
+      rate == 0 ? null : 1e3 * total.responseSeconds() / rate,
+      total.wideAreaBytes(),
+      copiedBytes
+    };
+  }
+
+  private String formatSites(List<SiteId> sites) {
+    return sites.stream().map(topology::getSiteName).sorted().collect(Collectors.joining(","));
+  }
+}
