@@ -1,5 +1,6 @@
 package dev.muro.cli;
 
+import dev.muro.bench.skew.SkewCommand;
 import dev.muro.bench.BenchCommand;
 import dev.muro.cli.cluster.LocalCluster;
 import java.io.IOException;
@@ -21,6 +22,7 @@ import picocli.CommandLine.ParseResult;
       ClusterCommand.class,
       BenchCommand.class,
       CompareCommand.class,
+      SkewCommand.class,
       CheckCommand.class,
       NodeCommand.class,
       RecoverCommand.class,

@@ -88,7 +88,11 @@ final class StatementExecution {
               plan.isDistributed()
                   ? distribute(snapshot)
                   : plan.getRoot().createOperator(createContext(snapshot));
-          return new ResultCursor(rows, 0, release);
+          ResultCursor cursor = new ResultCursor(rows, 0, release);
+          if (distributed != null) {
+            cursor.setWideAreaBytes(distributed.getWideAreaBytes());
+          }
+          return cursor;
         });
   }
 

@@ -1,0 +1,201 @@
+package dev.muro.bench.skew;
+
+import static java.util.Objects.requireNonNull;
+import java.util.ArrayList;
+import dev.muro.bench.bank.Audit;
+import java.util.concurrent.Callable;
+import dev.muro.bench.cluster.ClusterFile;
+import java.util.Collections;
+import java.sql.Connection;
+import java.time.Duration;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+/** {@code muro skew}. */
+@Command(
+    name = "skew",
+    description = {
+      "Times a repartitioned join with uniform and with skewed keys, and queries with one node"
+          + " slowed tenfold, each with and without the remedy. Checks every answer.",
+      "It pauses the allocator, and stops and continues a node's process: use a test cluster."
+    })
+public final class SkewCommand implements Callable<Integer> {
+  private static final int WARMUP_ROUND_COUNT = 3;
+  private static final int MIN_ROW_COUNT = 10_000;
+
+  /** A node slows down after this share of the query's undisturbed time. */
+  private static final double SLOWDOWN_START_SHARE = 0.2;
+
+  /**
+   * One way to run a query.
+   *
+   * @param baseline the variant that it is compared with; a slow node needs one
+   */
+  private record Variant(
+      String name,
+      SkewTables.Query query,
+      boolean hasRemedy,
+      boolean hasSlowNode,
+      @Nullable String baseline) {}
+
+  @Option(names = "--dir", required = true, paramLabel = "D", description = "A local cluster.")
+  private Path clusterDirectory = Path.of("");
+
+  @Option(names = "--rows", paramLabel = "N", description = "Payments (${DEFAULT-VALUE}).")
+  private int paymentCount = 10_000_000;
+
+  @Option(names = "--repeats", paramLabel = "N", description = "Timed rounds (${DEFAULT-VALUE}).")
+  private int roundCount = 5;
+
+  @Option(names = "--no-load", description = "Use the tables of an earlier run with these --rows.")
+  private boolean skipsLoad;
+
+  @Option(names = "--explain", description = "Also print EXPLAIN ANALYZE of each variant.")
+  private boolean printsPlans;
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      description = "Show this help.")
+  boolean helpRequested;
+
+  private final Map<String, List<Duration>> timesByVariant = new LinkedHashMap<>();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ClusterFile cluster = ClusterFile.read(clusterDirectory.resolve(ClusterFile.FILE_NAME));
+    if (paymentCount < MIN_ROW_COUNT || roundCount < 1 || cluster.sites().size() < 3) {
+      throw new IllegalArgumentException(
+          "expected --rows of at least %d, --repeats of at least 1 and at least 3 sites"
+              .formatted(MIN_ROW_COUNT));
+    }
+    SkewTables tables = new SkewTables(cluster, paymentCount);
+    ClusterFile.Node slowNode = cluster.listNodes().getLast();
+    // An answer shows that the node's recorded process is still the node.
+    try (Connection _ = cluster.connect(slowNode, SkewTables.STATEMENT_TIMEOUT);
+        Connection connection =
+            cluster.connect(cluster.listNodes().getFirst(), SkewTables.STATEMENT_TIMEOUT);
+        Statement statement = connection.createStatement()) {
+      statement.execute("CALL muro.pause_allocator()");
+      if (!skipsLoad) {
+        tables.loadTables(connection);
+      }
+      statement.execute("SET muro.join_method = repartition; SET muro.reduction = 'none'");
+      return measureVariants(listVariants(tables), statement, slowNode) ? 0 : 1;
+    } catch (SQLException e) {
+      throw new IOException("SQLSTATE " + e.getSQLState() + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static List<Variant> listVariants(SkewTables tables) {
+    SkewTables.Query uniform = tables.createJoin(false);
+    SkewTables.Query skewed = tables.createJoin(true);
+    SkewTables.Query scan = tables.createScan();
+    return List.of(
+        new Variant("uniform join", uniform, true, false, null),
+        new Variant("uniform join, remedies off", uniform, false, false, "uniform join"),
+        new Variant("skewed join", skewed, true, false, "uniform join"),
+        new Variant("skewed join, remedies off", skewed, false, false, "skewed join"),
+        new Variant("uniform join, slow node", uniform, true, true, "uniform join"),
+        new Variant("uniform join, slow node, remedies off", uniform, false, true, "uniform join"),
+        new Variant("scan", scan, true, false, null),
+        new Variant("scan, slow node", scan, true, true, "scan"),
+        new Variant("scan, slow node, remedies off", scan, false, true, "scan"));
+  }
+
+  /** Runs the variants in turn, and returns whether every answer was right. */
+  private boolean measureVariants(
+      List<Variant> variants, Statement statement, ClusterFile.Node slowNode)
+      throws SQLException, IOException {
+    for (int round = -WARMUP_ROUND_COUNT; round < roundCount; round++) {
+      if (round == 0) {
+        timesByVariant.clear();
+      }
+      for (Variant variant : variants) {
+        if (round < 0 && variant.hasSlowNode()) {
+          continue;
+        }
+        List<String> rows = runVariant(variant, variant.query().sql(), statement, slowNode);
+        if (!rows.stream().sorted().toList().equals(variant.query().expectedRows())) {
+          System.out.println("Wrong answer of " + variant.name() + ": " + rows);
+          return false;
+        }
+      }
+    }
+    String report = formatReport(variants);
+    for (Variant variant : printsPlans ? variants : List.<Variant>of()) {
+      System.out.println(variant.name() + ":");
+      runVariant(variant, "EXPLAIN ANALYZE " + variant.query().sql(), statement, slowNode)
+          .forEach(System.out::println);
+    }
+    System.out.println(report + "Every answer was right.");
+    return true;
+  }
+
+  private List<String> runVariant(
+      Variant variant, String sql, Statement statement, ClusterFile.Node slowNode)
+      throws SQLException, IOException {
+    statement.execute(
+        "SET muro.skew_splitting = %1$s; SET muro.work_reassignment = %1$s"
+            .formatted(variant.hasRemedy() ? "on" : "off"));
+    List<String> rows = new ArrayList<>();
+    try (NodeSlowdown _ = variant.hasSlowNode() ? startSlowdown(variant, slowNode) : null) {
+      long startedAtNanos = System.nanoTime();
+      try (ResultSet result = statement.executeQuery(sql)) {
+        while (result.next()) {
+          Object[] values = new Object[result.getMetaData().getColumnCount()];
+          for (int column = 0; column < values.length; column++) {
+            values[column] = result.getObject(column + 1);
+          }
+          rows.add(Audit.formatRow(values));
+        }
+      }
+      timesByVariant
+          .computeIfAbsent(variant.name(), _ -> new ArrayList<>())
+          .add(Duration.ofNanos(System.nanoTime() - startedAtNanos));
+    }
+    return rows;
+  }
+
+  private NodeSlowdown startSlowdown(Variant variant, ClusterFile.Node node) throws IOException {
+    long baselineMillis = getMedianMillis(requireNonNull(variant.baseline()));
+    return new NodeSlowdown(node, Duration.ofMillis((long) (SLOWDOWN_START_SHARE * baselineMillis)));
+  }
+
+  private String formatReport(List<Variant> variants) {
+    StringBuilder report = new StringBuilder();
+    for (Variant variant : variants) {
+      List<Duration> times = requireNonNull(timesByVariant.get(variant.name()));
+      long medianMillis = getMedianMillis(variant.name());
+      report.append(
+          String.format(
+              Locale.ROOT,
+              "%-38s %6d ms (%d-%d)",
+              variant.name(),
+              medianMillis,
+              Collections.min(times).toMillis(),
+              Collections.max(times).toMillis()));
+      String baseline = variant.baseline();
+      if (baseline != null) {
+        double ratio = (double) medianMillis / getMedianMillis(baseline);
+        report.append(String.format(Locale.ROOT, "  %.2fx %s", ratio, baseline));
+      }
+      report.append('\n');
+    }
+    return report.toString();
+  }
+
+  private long getMedianMillis(String variantName) {
+    List<Duration> times = requireNonNull(timesByVariant.get(variantName));
+    return times.stream().sorted().toList().get(times.size() / 2).toMillis();
+  }
+}
