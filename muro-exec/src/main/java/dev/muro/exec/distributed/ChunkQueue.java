@@ -12,6 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The chunks of one stage that a node owns and has not begun. Thread-safe. */
 final class ChunkQueue {
+  /** Ends a run that has sent nothing, because all chunks were gone before it needed one. */
+  static final class EmptyRunException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+  }
+
   private final NavigableMap<Integer, Chunk> chunks = new TreeMap<>();
   private final List<Integer> unreportedIds = new ArrayList<>();
   private int readerCount;
@@ -38,14 +43,17 @@ final class ChunkQueue {
     return ids;
   }
 
-  /** Begins a run at the lowest chunk. After null the calling task must end. */
-  synchronized @Nullable Run beginRun() {
-    Chunk first = takeChunkAfter(-1);
-    if (first == null) {
+  /**
+   * Begins a run, or returns null, after which the calling task must end.
+   *
+   * @param onFirstChunk called when the run takes its first chunk
+   */
+  synchronized @Nullable Run beginRun(Runnable onFirstChunk) {
+    if (chunks.isEmpty()) {
       readerCount--;
       return null;
     }
-    return new Run(first);
+    return new Run(onFirstChunk);
   }
 
   private synchronized @Nullable Chunk takeChunkAfter(int chunkId) {
@@ -63,10 +71,26 @@ final class ChunkQueue {
    */
   final class Run {
     private final List<Chunk> taken = new ArrayList<>();
+    private final Runnable onFirstChunk;
     private boolean isClosed;
 
-    private Run(Chunk first) {
-      taken.add(first);
+    private Run(Runnable onFirstChunk) {
+      this.onFirstChunk = onFirstChunk;
+    }
+
+    /**
+     * Takes the first chunk if the run has none. It does so as late as possible, so that a node
+     * that is slow to build its hash tables holds up no chunk.
+     */
+    void requireChunk() {
+      if (taken.isEmpty()) {
+        onFirstChunk.run();
+        Chunk first = takeChunkAfter(-1);
+        if (first == null) {
+          throw new EmptyRunException();
+        }
+        taken.add(first);
+      }
     }
 
     /** Ends the run after the chunks that it has. */
@@ -75,6 +99,7 @@ final class ChunkQueue {
     }
 
     List<Integer> listChunkIds() {
+      requireChunk();
       return taken.stream().map(Chunk::id).toList();
     }
 
@@ -84,6 +109,7 @@ final class ChunkQueue {
 
         @Override
         public boolean hasNext() {
+          requireChunk();
           if (index == taken.size() && !isClosed) {
             Chunk next = takeChunkAfter(taken.getLast().id());
             isClosed = next == null;

@@ -1,5 +1,6 @@
 package dev.muro.exec.distributed;
 
+import java.util.function.LongSupplier;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.NodeId;
@@ -38,7 +39,7 @@ final class OperatorRun implements TaskHost {
   private final List<KeyReduction> unsentReductions;
 
   private ChunkQueue.@Nullable Run chunks;
-  private long maxOutputBytes = Long.MAX_VALUE;
+  private LongSupplier maxOutputBytes = () -> Long.MAX_VALUE;
   private long outputBytes;
 
   OperatorRun(LocalQuery query, int stageId, TaskThread thread) {
@@ -68,7 +69,7 @@ final class OperatorRun implements TaskHost {
   }
 
   /** Scans {@code newChunks}, and takes no more of them after {@code newMaxOutputBytes}. */
-  void setChunks(ChunkQueue.Run newChunks, long newMaxOutputBytes) {
+  void setChunks(ChunkQueue.Run newChunks, LongSupplier newMaxOutputBytes) {
     chunks = newChunks;
     maxOutputBytes = newMaxOutputBytes;
   }
@@ -95,10 +96,13 @@ final class OperatorRun implements TaskHost {
 
   /** Sends and counts {@code page}, which belongs to {@code partition} at {@code receiver}. */
   void sendPage(Channel channel, int partition, NodeId receiver, Page page) {
+    if (chunks != null) {
+      chunks.requireChunk();
+    }
     query.getSender().sendPage(channel, receiver, runId, page, thread);
     pageCounts.addCount(channel.id(), partition, 1);
     outputBytes += page.getSizeBytes();
-    if (chunks != null && outputBytes > maxOutputBytes) {
+    if (chunks != null && outputBytes > maxOutputBytes.getAsLong()) {
       chunks.close();
     }
   }

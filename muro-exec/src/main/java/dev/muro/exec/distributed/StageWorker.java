@@ -68,6 +68,7 @@ final class StageWorker {
         new StageProgress(
             stage.id(),
             clock.getWorkNanos(),
+            clock.getSetupNanos(),
             chunks.takeStartedIds(),
             splitter == null ? List.of() : splitter.listBacklogs());
     boolean isNew = !progress.equals(reportedProgress);
@@ -76,11 +77,22 @@ final class StageWorker {
   }
 
   private void readChunks(TaskThread thread) {
-    for (ChunkQueue.Run next = chunks.beginRun(); next != null; next = chunks.beginRun()) {
+    while (true) {
+      ChunkQueue.Run next = chunks.beginRun(clock::endSetup);
+      if (next == null) {
+        return;
+      }
+      if (!graph.listInputs(stage.id()).isEmpty()) {
+        clock.beginSetup();
+      }
       OperatorRun run = new OperatorRun(query, stage.id(), thread);
-      run.setChunks(next, computeMaxOutputBytes());
-      run.runToEnd(stage, operators);
-      query.sendRunEnd(stage.id(), run, next.listChunkIds());
+      run.setChunks(next, this::computeMaxOutputBytes);
+      try {
+        run.runToEnd(stage, operators);
+        query.sendRunEnd(stage.id(), run, next.listChunkIds());
+      } catch (ChunkQueue.EmptyRunException _) {
+        query.checkFailure();
+      }
     }
   }
 

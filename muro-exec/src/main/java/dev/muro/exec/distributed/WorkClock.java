@@ -5,6 +5,9 @@ final class WorkClock {
   private int workingCount;
   private long startedAtNanos;
   private long earlierNanos;
+  private boolean isInSetup;
+  private long workBeforeSetupNanos;
+  private long lastSetupNanos;
 
   synchronized void startWork() {
     if (workingCount++ == 0) {
@@ -18,7 +21,30 @@ final class WorkClock {
     }
   }
 
+  /** Counts the following time as setup instead of work. The stage must have only one task. */
+  synchronized void beginSetup() {
+    workBeforeSetupNanos = getTotalNanos();
+    isInSetup = true;
+  }
+
+  synchronized void endSetup() {
+    if (isInSetup) {
+      lastSetupNanos = getSetupNanos();
+      earlierNanos -= lastSetupNanos;
+      isInSetup = false;
+    }
+  }
+
+  /** Returns the duration of the present setup so far, or else of the last one. */
+  synchronized long getSetupNanos() {
+    return isInSetup ? getTotalNanos() - workBeforeSetupNanos : lastSetupNanos;
+  }
+
   synchronized long getWorkNanos() {
+    return isInSetup ? workBeforeSetupNanos : getTotalNanos();
+  }
+
+  private long getTotalNanos() {
     return earlierNanos + (workingCount == 0 ? 0 : System.nanoTime() - startedAtNanos);
   }
 }

@@ -28,15 +28,22 @@ public final class LinkPacer {
   /** The minimum of fewer round trips may be a pause of a node instead of a queue. */
   private static final int MIN_ROUND_SAMPLES = 8;
 
-  private static final double FAST_GROWTH = 1.25;
-  private static final double CAUTIOUS_GROWTH = 1.02;
-  private static final double DECREASE_FACTOR = 0.75;
+  /** The queue that one increase may build within a round trip, before any feedback arrives. */
+  private static final double OVERSHOOT_NANOS = 5_000_000;
+
+  /** The same up to {@link #CAUTIOUS_RANGE} times the rate that last caused a queue. */
+  private static final double CAUTIOUS_OVERSHOOT_NANOS = 400_000;
+
+  private static final double CAUTIOUS_RANGE = 1.1;
+  private static final double MAX_GROWTH = 0.2;
+  private static final double DECREASE_FACTOR = 0.8;
 
   private final double minBytesPerSecond;
   private double bytesPerSecond;
   private double congestedBytesPerSecond;
   private long nextSendNanos;
   private long holdUntilNanos;
+  private long previousQueueNanos;
 
   private long basePeriodStartNanos;
   private long currentBaseNanos = Long.MAX_VALUE;
@@ -103,15 +110,18 @@ public final class LinkPacer {
 
   private void adjustRate(long queueNanos, long nowNanos) {
     if (queueNanos > TOLERATED_DELAY_NANOS) {
-      congestedBytesPerSecond = bytesPerSecond;
-      bytesPerSecond = Math.max(minBytesPerSecond, bytesPerSecond * DECREASE_FACTOR);
+      // A queue that is shrinking needs no further decrease.
+      if (queueNanos > previousQueueNanos) {
+        congestedBytesPerSecond = bytesPerSecond;
+        bytesPerSecond = Math.max(minBytesPerSecond, bytesPerSecond * DECREASE_FACTOR);
+      }
       holdUntilNanos = nowNanos + HOLD_NANOS;
-    } else if (nowNanos >= holdUntilNanos) {
-      boolean isNearCongestion = bytesPerSecond < FAST_GROWTH * congestedBytesPerSecond;
-      bytesPerSecond =
-          Math.min(
-              MAX_BYTES_PER_SECOND,
-              bytesPerSecond * (isNearCongestion ? CAUTIOUS_GROWTH : FAST_GROWTH));
+    } else if (nowNanos >= holdUntilNanos && queueNanos < TOLERATED_DELAY_NANOS / 2) {
+      boolean isNearCongestion = bytesPerSecond < CAUTIOUS_RANGE * congestedBytesPerSecond;
+      double overshootNanos = isNearCongestion ? CAUTIOUS_OVERSHOOT_NANOS : OVERSHOOT_NANOS;
+      double growth = Math.min(MAX_GROWTH, overshootNanos / roundMinNanos);
+      bytesPerSecond = Math.min(MAX_BYTES_PER_SECOND, bytesPerSecond * (1 + growth));
     }
+    previousQueueNanos = queueNanos;
   }
 }

@@ -31,6 +31,9 @@ public final class ChunkBalancer {
   /** A node keeps its chunks unless it would end this much later than another. Rates are noisy. */
   private static final double TOLERATED_IMBALANCE = 1.2;
 
+  /** A node counts as having the median rate unless its own is this many times lower. */
+  private static final double SLOW_NODE_RATIO = 2;
+
   private static final class Entry {
     final SizedChunk sized;
     NodeId owner;
@@ -54,6 +57,7 @@ public final class ChunkBalancer {
   private static final class Worker {
     final RateEstimator rate = new RateEstimator();
     long startedBytes;
+    double setupSeconds;
     double bytesPerSecond;
     double remainingSeconds;
   }
@@ -87,9 +91,10 @@ public final class ChunkBalancer {
     return redoneChunkCount;
   }
 
-  /** Records that {@code node} has begun {@code chunkIds}, after {@code workNanos} in all. */
-  public void recordProgress(NodeId node, List<Integer> chunkIds, long workNanos) {
-    Worker worker = requireNonNull(workers.get(node), "worker");
+  /** Records that {@code node} has begun {@code chunkIds}, after {@code workNanos} in all, and that a run of its operators takes {@code setupNanos} to start. */
+  public void recordProgress(NodeId node, List<Integer> chunkIds, long workNanos, long setupNanos) {
+    Worker worker = getWorker(node);
+    worker.setupSeconds = Math.max(worker.setupSeconds, setupNanos / 1e9);
     for (int chunkId : chunkIds) {
       entries.get(chunkId).isStarted = true;
       worker.startedBytes += entries.get(chunkId).sized.sizeBytes();
@@ -136,7 +141,7 @@ public final class ChunkBalancer {
       double imbalance = revocations.containsKey(entry.owner) ? 1 : TOLERATED_IMBALANCE;
       boolean isFaster =
           hasRates
-              && imbalance * estimateEndSeconds(target, entry) + MOVE_SECONDS
+              && imbalance * estimateEndSeconds(target, entry) + MOVE_SECONDS + getWorker(target).setupSeconds
                   < owner.remainingSeconds;
       if (isFaster || !entry.copies.contains(entry.owner)) {
         entry.target = target;
@@ -221,8 +226,14 @@ public final class ChunkBalancer {
     double medianRate =
         RateEstimator.findMedian(
             workers.values().stream().map(worker -> worker.bytesPerSecond).toList());
+    double medianSetupSeconds =
+        RateEstimator.findMedian(workers.values().stream().map(worker -> worker.setupSeconds).toList());
     for (Worker worker : workers.values()) {
       if (Double.isNaN(worker.bytesPerSecond)) {
+        // A node that has not reached its first chunk shows its speed only in its setup.
+        worker.bytesPerSecond = medianRate * (medianSetupSeconds + MOVE_SECONDS) / (worker.setupSeconds + MOVE_SECONDS);
+      }
+      if (!(worker.bytesPerSecond < medianRate / SLOW_NODE_RATIO)) {
         worker.bytesPerSecond = Double.isNaN(medianRate) ? 1 : medianRate;
       }
       // A node is, on average, halfway through the chunk that it has begun.

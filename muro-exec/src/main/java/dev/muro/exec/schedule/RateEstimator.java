@@ -10,7 +10,7 @@ final class RateEstimator {
   /** A shorter window follows a slowdown sooner, but takes a collection pause for one. */
   private static final long WINDOW_NANOS = 150_000_000;
 
-  private static final long MIN_WORK_NANOS = 40_000_000;
+  private static final long MIN_WORK_NANOS = 10_000_000;
 
   private record Point(long workNanos, double amount) {}
 
