@@ -310,7 +310,7 @@ final class LocalQuery {
   private void mergeKeys(KeyReduction reduction, TaskThread thread) {
     Inbox keys = getInbox(reduction.keyChannel().id());
     List<Page> filter =
-        KeyFilters.mergeFingerprints(reduction.build().kind(), keys.openSharedReader(thread));
+        KeyFilters.mergeFingerprints(reduction.build().kind(), keys.openSharedReader(thread), graph.getMaxFilterKeyCount());
     keys.drainPages();
     counters.add(
         reduction.filterChannel().planNodeId(),

@@ -140,7 +140,7 @@ final class OperatorRun implements TaskHost {
     KeyReduction reduction = query.getGraph().findReduction(node.filterId());
     return reduction == null
         ? input
-        : new KeyCollector(node, input, evaluation, pages -> sendKeys(reduction, pages));
+        : new KeyCollector(node, input, evaluation, query.getGraph().getMaxFilterKeyCount(), pages -> sendKeys(reduction, pages));
   }
 
   @Override

@@ -66,6 +66,11 @@ final class QueryGraph {
     return specification.bufferBytes();
   }
 
+  /** Returns the number of keys beyond which a key filter passes all rows. */
+  long getMaxFilterKeyCount() {
+    return getBufferBytes() / Long.BYTES;
+  }
+
   /** Returns whether the session setting {@code name} is on, as it is by default. */
   boolean isEnabled(String name) {
     return !"off".equals(settings.get(name));

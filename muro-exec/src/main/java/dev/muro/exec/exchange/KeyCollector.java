@@ -17,6 +17,7 @@ public final class KeyCollector implements ColumnOperator {
   private final ColumnOperator input;
   private final KeyFilterKind kind;
   private final KeyHasher hasher;
+  private final long maxKeyCount;
   private final Consumer<List<Page>> sink;
 
   /** Null once the pages have been handed over. */
@@ -26,7 +27,9 @@ public final class KeyCollector implements ColumnOperator {
       PlanNode.KeyFilterBuild node,
       Operator input,
       EvaluationContext evaluation,
+      long maxKeyCount,
       Consumer<List<Page>> sink) {
+    this.maxKeyCount = maxKeyCount;
     this.input = ColumnOperator.from(input);
     this.kind = node.kind();
     this.hasher = new KeyHasher(node.keys(), evaluation);
@@ -49,7 +52,7 @@ public final class KeyCollector implements ColumnOperator {
     for (int row = 0; row < batch.getRowCount(); row++) {
       collected.add(KeyFilters.toFingerprint(kind, hashes[row]));
     }
-    if (collected.size() > KeyFilters.MAX_KEY_COUNT) {
+    if (collected.size() > maxKeyCount) {
       fingerprints = null;
       sink.accept(List.of(KeyFilters.PASS_ALL_PAGE));
     }

@@ -22,9 +22,6 @@ import java.util.function.LongPredicate;
  * not sent.
  */
 public final class KeyFilters {
-  /** Beyond this many keys, a filter passes all rows. It bounds a set of keys at 32 MiB. */
-  public static final int MAX_KEY_COUNT = 1_500_000;
-
   private static final int PASS_ALL = 0;
   private static final int SORTED_HASHES = 1;
   private static final int BLOOM_WORDS = 2;
@@ -52,11 +49,11 @@ public final class KeyFilters {
     return encodeValues(SORTED_HASHES, values);
   }
 
-  /** Merges the {@link #encodeFingerprints} of all tasks into the pages of one filter. */
-  public static List<Page> mergeFingerprints(KeyFilterKind kind, PageSource pages) {
+  /** Merges the {@link #encodeFingerprints} of all tasks into the pages of one filter, which passes all rows beyond {@code maxKeyCount} keys. */
+  public static List<Page> mergeFingerprints(KeyFilterKind kind, PageSource pages, long maxKeyCount) {
     LongSet fingerprints = new LongOpenHashSet();
     for (Page page = pages.readPage(); page != null; page = pages.readPage()) {
-      if (!decodeValues(page, fingerprints::add) || fingerprints.size() > MAX_KEY_COUNT) {
+      if (!decodeValues(page, fingerprints::add) || fingerprints.size() > maxKeyCount) {
         return List.of(PASS_ALL_PAGE);
       }
     }

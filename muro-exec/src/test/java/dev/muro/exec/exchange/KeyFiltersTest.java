@@ -46,7 +46,7 @@ class KeyFiltersTest {
   }
 
   private static LongPredicate createFilter(KeyFilterKind kind, List<Page> pages, Random random) {
-    List<Page> merged = new ArrayList<>(KeyFilters.mergeFingerprints(kind, PageSource.of(pages)));
+    List<Page> merged = new ArrayList<>(KeyFilters.mergeFingerprints(kind, PageSource.of(pages), KEY_COUNT));
     Collections.shuffle(merged, random);
     return KeyFilters.decodeFilter(kind, PageSource.of(merged));
   }
