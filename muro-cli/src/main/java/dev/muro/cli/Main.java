@@ -1,7 +1,7 @@
 package dev.muro.cli;
 
-import dev.muro.bench.skew.SkewCommand;
 import dev.muro.bench.BenchCommand;
+import dev.muro.bench.skew.SkewCommand;
 import dev.muro.cli.cluster.LocalCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;

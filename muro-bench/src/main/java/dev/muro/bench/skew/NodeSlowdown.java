@@ -1,9 +1,10 @@
 package dev.muro.bench.skew;
 
 import dev.muro.bench.cluster.ClusterFile;
-import java.time.Duration;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Locale;
+
 /** Lets a local node run for a tenth of the time, by stopping and continuing its process. */
 final class NodeSlowdown implements AutoCloseable {
   /**

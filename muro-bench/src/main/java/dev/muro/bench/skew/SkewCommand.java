@@ -1,25 +1,27 @@
 package dev.muro.bench.skew;
 
 import static java.util.Objects.requireNonNull;
-import java.util.ArrayList;
+
 import dev.muro.bench.bank.Audit;
-import java.util.concurrent.Callable;
 import dev.muro.bench.cluster.ClusterFile;
-import java.util.Collections;
-import java.sql.Connection;
-import java.time.Duration;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import java.sql.ResultSet;
-import java.sql.SQLException;
-import java.sql.Statement;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+
 /** {@code muro skew}. */
 @Command(
     name = "skew",
@@ -168,7 +170,8 @@ public final class SkewCommand implements Callable<Integer> {
 
   private NodeSlowdown startSlowdown(Variant variant, ClusterFile.Node node) throws IOException {
     long baselineMillis = getMedianMillis(requireNonNull(variant.baseline()));
-    return new NodeSlowdown(node, Duration.ofMillis((long) (SLOWDOWN_START_SHARE * baselineMillis)));
+    return new NodeSlowdown(
+        node, Duration.ofMillis((long) (SLOWDOWN_START_SHARE * baselineMillis)));
   }
 
   private String formatReport(List<Variant> variants) {

@@ -1,28 +1,29 @@
 package dev.muro.bench.skew;
 
-import java.util.ArrayList;
 import dev.muro.bench.bank.Audit;
-import java.util.concurrent.Callable;
+import dev.muro.bench.bank.ZipfDistribution;
 import dev.muro.bench.cluster.ClusterFile;
-import java.util.stream.Collectors;
+import java.io.IOException;
+import java.io.StringReader;
 import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.postgresql.PGConnection;
 import java.util.function.LongFunction;
-import java.util.stream.LongStream;
-import java.sql.SQLException;
-import java.util.SplittableRandom;
-import java.sql.Statement;
-import java.io.StringReader;
 import java.util.function.ToLongBiFunction;
 import java.util.function.ToLongFunction;
-import dev.muro.bench.bank.ZipfDistribution;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.postgresql.PGConnection;
+
 /**
  * Payments and their parties, spread evenly over all nodes. Each payment has two keys of a party: a
  * uniform one, and one that follows Zipf 1.2 with the top key raised to 30% of the rows.

@@ -277,6 +277,7 @@ final class LocalQuery {
     Inbox inbox =
         new Inbox(
             windowBytes,
+            service.getMemoryPool(),
             (creditor, bytes) -> {
               var _ =
                   sendRequest(creditor, new TaskRequest.Credit(id, channelId, getSelf(), bytes));
@@ -310,7 +311,8 @@ final class LocalQuery {
   private void mergeKeys(KeyReduction reduction, TaskThread thread) {
     Inbox keys = getInbox(reduction.keyChannel().id());
     List<Page> filter =
-        KeyFilters.mergeFingerprints(reduction.build().kind(), keys.openSharedReader(thread), graph.getMaxFilterKeyCount());
+        KeyFilters.mergeFingerprints(
+            reduction.build().kind(), keys.openSharedReader(thread), graph.getMaxFilterKeyCount());
     keys.drainPages();
     counters.add(
         reduction.filterChannel().planNodeId(),

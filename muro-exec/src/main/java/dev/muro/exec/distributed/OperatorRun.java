@@ -1,6 +1,5 @@
 package dev.muro.exec.distributed;
 
-import java.util.function.LongSupplier;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.NodeId;
@@ -25,6 +24,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One tree of a stage's operators: its inputs, its key filters and the pages that it sends. */
@@ -140,7 +140,12 @@ final class OperatorRun implements TaskHost {
     KeyReduction reduction = query.getGraph().findReduction(node.filterId());
     return reduction == null
         ? input
-        : new KeyCollector(node, input, evaluation, query.getGraph().getMaxFilterKeyCount(), pages -> sendKeys(reduction, pages));
+        : new KeyCollector(
+            node,
+            input,
+            evaluation,
+            query.getGraph().getMaxFilterKeyCount(),
+            pages -> sendKeys(reduction, pages));
   }
 
   @Override

@@ -12,4 +12,8 @@ import java.util.List;
  * @param joinInputs the probe and build inputs of the stage's splittable join; empty without one
  */
 public record StageProgress(
-    int stageId, long workNanos, long setupNanos, List<Integer> startedChunkIds, List<Inbox.Backlog> joinInputs) {}
+    int stageId,
+    long workNanos,
+    long setupNanos,
+    List<Integer> startedChunkIds,
+    List<Inbox.Backlog> joinInputs) {}

@@ -88,7 +88,8 @@ final class StageTracker {
 
   void recordProgress(NodeId node, StageProgress progress) {
     if (chunks != null) {
-      chunks.recordProgress(node, progress.startedChunkIds(), progress.workNanos(), progress.setupNanos());
+      chunks.recordProgress(
+          node, progress.startedChunkIds(), progress.workNanos(), progress.setupNanos());
     }
     if (partitions != null) {
       List<Inbox.Backlog> inputs = progress.joinInputs();

@@ -6,6 +6,7 @@ import dev.muro.common.Invariants;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
 import dev.muro.common.SqlState;
+import dev.muro.exec.operator.MemoryPool;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -29,6 +30,7 @@ public final class Inbox implements AutoCloseable {
   private static final long UNKNOWN_COUNT = -1;
 
   private final long minCreditBytes;
+  private final MemoryPool pool;
   private final ObjLongConsumer<NodeId> creditSender;
   private final Deque<Arrival> queue = new ArrayDeque<>();
   private final Map<NodeId, Long> unsentCredits = new HashMap<>();
@@ -48,15 +50,16 @@ public final class Inbox implements AutoCloseable {
   private boolean isClosed;
 
   /** Creates an inbox whose senders may each have {@code windowBytes} outstanding. */
-  public Inbox(long windowBytes, ObjLongConsumer<NodeId> creditSender) {
+  public Inbox(long windowBytes, MemoryPool pool, ObjLongConsumer<NodeId> creditSender) {
     this.minCreditBytes = windowBytes / 4;
+    this.pool = pool;
     this.creditSender = creditSender;
   }
 
   /** Keeps all pages for replaying readers. Returns false if one is already gone. */
   public synchronized boolean retainPages(long memoryLimitBytes) {
     if (log == null && queue.size() == receivedPageCount && !isClosed) {
-      log = new PageLog(memoryLimitBytes);
+      log = new PageLog(memoryLimitBytes, pool);
     }
     return log != null;
   }

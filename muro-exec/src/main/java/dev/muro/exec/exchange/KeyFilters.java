@@ -49,8 +49,12 @@ public final class KeyFilters {
     return encodeValues(SORTED_HASHES, values);
   }
 
-  /** Merges the {@link #encodeFingerprints} of all tasks into the pages of one filter, which passes all rows beyond {@code maxKeyCount} keys. */
-  public static List<Page> mergeFingerprints(KeyFilterKind kind, PageSource pages, long maxKeyCount) {
+  /**
+   * Merges the {@link #encodeFingerprints} of all tasks into the pages of one filter, which passes
+   * all rows beyond {@code maxKeyCount} keys.
+   */
+  public static List<Page> mergeFingerprints(
+      KeyFilterKind kind, PageSource pages, long maxKeyCount) {
     LongSet fingerprints = new LongOpenHashSet();
     for (Page page = pages.readPage(); page != null; page = pages.readPage()) {
       if (!decodeValues(page, fingerprints::add) || fingerprints.size() > maxKeyCount) {

@@ -1,38 +1,28 @@
 package dev.muro.exec.exchange;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.muro.common.Bytes;
-import dev.muro.common.Invariants;
-import dev.muro.common.MuroException;
-import dev.muro.common.SqlState;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.StandardOpenOption;
+import dev.muro.exec.operator.MemoryPool;
+import dev.muro.exec.operator.TemporaryFile;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Pages that can be read repeatedly. Those beyond a memory limit go to a file. Not thread-safe. */
 final class PageLog implements AutoCloseable {
-  private record Extent(int rowCount, long offset, int length) {}
+  private record SpilledPage(int rowCount, TemporaryFile.Extent extent) {}
 
   private final long memoryLimitBytes;
+  private final TemporaryFile file;
   private final List<Page> memoryPages = new ArrayList<>();
-  private final List<Extent> extents = new ArrayList<>();
+  private final List<SpilledPage> spilledPages = new ArrayList<>();
   private long memoryBytes;
-  private long fileBytes;
-  private @Nullable FileChannel file;
 
-  PageLog(long memoryLimitBytes) {
+  PageLog(long memoryLimitBytes, MemoryPool pool) {
     this.memoryLimitBytes = memoryLimitBytes;
+    this.file = new TemporaryFile(pool);
   }
 
   int getPageCount() {
-    return memoryPages.size() + extents.size();
+    return memoryPages.size() + spilledPages.size();
   }
 
   long getMemoryBytes() {
@@ -43,54 +33,24 @@ final class PageLog implements AutoCloseable {
     if (memoryBytes < memoryLimitBytes) {
       memoryBytes += page.getSizeBytes();
       memoryPages.add(page);
-      return;
+    } else {
+      spilledPages.add(new SpilledPage(page.rowCount(), file.appendBytes(page.data().unwrap())));
     }
-    try {
-      if (file == null) {
-        file =
-            FileChannel.open(
-                Files.createTempFile("muro-exchange-", null),
-                StandardOpenOption.READ,
-                StandardOpenOption.WRITE,
-                StandardOpenOption.DELETE_ON_CLOSE);
-      }
-      ByteBuffer buffer = ByteBuffer.wrap(page.data().unwrap());
-      while (buffer.hasRemaining()) {
-        file.write(buffer, fileBytes + buffer.position());
-      }
-    } catch (IOException e) {
-      throw new MuroException(SqlState.DISK_FULL, "cannot write exchange pages to disk: " + e, e);
-    }
-    extents.add(new Extent(page.rowCount(), fileBytes, page.data().length()));
-    fileBytes += page.data().length();
   }
 
   Page readPage(int index) {
     if (index < memoryPages.size()) {
       return memoryPages.get(index);
     }
-    Extent extent = extents.get(index - memoryPages.size());
-    ByteBuffer buffer = ByteBuffer.allocate(extent.length());
-    try {
-      while (buffer.hasRemaining()) {
-        int count = requireNonNull(file).read(buffer, extent.offset() + buffer.position());
-        Invariants.check(count > 0, "the exchange file ends within page %d", index);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return new Page(extent.rowCount(), Bytes.wrap(buffer.array()));
+    SpilledPage page = spilledPages.get(index - memoryPages.size());
+    byte[] data = new byte[page.extent().length()];
+    file.readBytes(page.extent(), data);
+    return new Page(page.rowCount(), Bytes.wrap(data));
   }
 
   @Override
   public void close() {
     memoryPages.clear();
-    try {
-      if (file != null) {
-        file.close();
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    file.close();
   }
 }

@@ -91,7 +91,10 @@ public final class ChunkBalancer {
     return redoneChunkCount;
   }
 
-  /** Records that {@code node} has begun {@code chunkIds}, after {@code workNanos} in all, and that a run of its operators takes {@code setupNanos} to start. */
+  /**
+   * Records that {@code node} has begun {@code chunkIds}, after {@code workNanos} in all, and that
+   * a run of its operators takes {@code setupNanos} to start.
+   */
   public void recordProgress(NodeId node, List<Integer> chunkIds, long workNanos, long setupNanos) {
     Worker worker = getWorker(node);
     worker.setupSeconds = Math.max(worker.setupSeconds, setupNanos / 1e9);
@@ -141,7 +144,9 @@ public final class ChunkBalancer {
       double imbalance = revocations.containsKey(entry.owner) ? 1 : TOLERATED_IMBALANCE;
       boolean isFaster =
           hasRates
-              && imbalance * estimateEndSeconds(target, entry) + MOVE_SECONDS + getWorker(target).setupSeconds
+              && imbalance * estimateEndSeconds(target, entry)
+                      + MOVE_SECONDS
+                      + getWorker(target).setupSeconds
                   < owner.remainingSeconds;
       if (isFaster || !entry.copies.contains(entry.owner)) {
         entry.target = target;
@@ -227,11 +232,13 @@ public final class ChunkBalancer {
         RateEstimator.findMedian(
             workers.values().stream().map(worker -> worker.bytesPerSecond).toList());
     double medianSetupSeconds =
-        RateEstimator.findMedian(workers.values().stream().map(worker -> worker.setupSeconds).toList());
+        RateEstimator.findMedian(
+            workers.values().stream().map(worker -> worker.setupSeconds).toList());
     for (Worker worker : workers.values()) {
       if (Double.isNaN(worker.bytesPerSecond)) {
         // A node that has not reached its first chunk shows its speed only in its setup.
-        worker.bytesPerSecond = medianRate * (medianSetupSeconds + MOVE_SECONDS) / (worker.setupSeconds + MOVE_SECONDS);
+        worker.bytesPerSecond =
+            medianRate * (medianSetupSeconds + MOVE_SECONDS) / (worker.setupSeconds + MOVE_SECONDS);
       }
       if (!(worker.bytesPerSecond < medianRate / SLOW_NODE_RATIO)) {
         worker.bytesPerSecond = Double.isNaN(medianRate) ? 1 : medianRate;

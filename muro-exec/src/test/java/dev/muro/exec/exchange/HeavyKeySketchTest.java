@@ -1,12 +1,14 @@
 package dev.muro.exec.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.HashSet;
-import java.util.stream.LongStream;
-import java.util.function.LongUnaryOperator;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+
 class HeavyKeySketchTest {
   private final HeavyKeySketch sketch = new HeavyKeySketch(0.01);
   private final Set<Long> heavyHashes = new HashSet<>();

@@ -1,17 +1,20 @@
 package dev.muro.exec.exchange;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLong;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.muro.common.Bytes;
-import java.util.stream.IntStream;
 import dev.muro.common.Invariants;
-import java.util.List;
 import dev.muro.common.NodeId;
+import dev.muro.exec.operator.MemoryPool;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+
 class InboxTest {
   private static final NodeId SENDER = new NodeId(1);
   private static final long WINDOW_BYTES = 1000;
@@ -21,7 +24,9 @@ class InboxTest {
       (_, condition) -> Invariants.check(condition.getAsBoolean(), "the reader would block");
 
   private final AtomicLong creditedBytes = new AtomicLong();
-  private final Inbox inbox = new Inbox(WINDOW_BYTES, (_, bytes) -> creditedBytes.addAndGet(bytes));
+  private final Inbox inbox =
+      new Inbox(
+          WINDOW_BYTES, new MemoryPool(1 << 20), (_, bytes) -> creditedBytes.addAndGet(bytes));
 
   @Test
   void theEndMayOvertakePages() {

@@ -1,15 +1,17 @@
 package dev.muro.exec.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.muro.exec.plan.KeyFilterKind;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import dev.muro.exec.plan.KeyFilterKind;
 import java.util.List;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.function.LongPredicate;
 import java.util.Random;
+import java.util.function.LongPredicate;
 import org.junit.jupiter.api.Test;
+
 class KeyFiltersTest {
   private static final int KEY_COUNT = 50_000;
 
@@ -46,7 +48,8 @@ class KeyFiltersTest {
   }
 
   private static LongPredicate createFilter(KeyFilterKind kind, List<Page> pages, Random random) {
-    List<Page> merged = new ArrayList<>(KeyFilters.mergeFingerprints(kind, PageSource.of(pages), KEY_COUNT));
+    List<Page> merged =
+        new ArrayList<>(KeyFilters.mergeFingerprints(kind, PageSource.of(pages), KEY_COUNT));
     Collections.shuffle(merged, random);
     return KeyFilters.decodeFilter(kind, PageSource.of(merged));
   }

@@ -1,12 +1,14 @@
 package dev.muro.exec.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+
 /** Runs pacers that always have pages to send against a model of one FIFO link. */
 class LinkPacerTest {
   private static final long STEP_NANOS = 50_000;
@@ -41,7 +43,8 @@ class LinkPacerTest {
           pacer.recordSend(nowNanos, Page.TARGET_BYTES);
           idleAtNanos = Math.max(idleAtNanos, nowNanos) + pageNanos;
           busyNanos += pageNanos;
-          inFlight.add(new Transmission(pacer, nowNanos, idleAtNanos + roundTripMillis * 1_000_000L));
+          inFlight.add(
+              new Transmission(pacer, nowNanos, idleAtNanos + roundTripMillis * 1_000_000L));
         }
       }
       queueNanos[step] = Math.max(0, idleAtNanos - nowNanos);
