@@ -49,6 +49,7 @@ public final class JvmOptions {
             "-XX:MaxDirectMemorySize=384m",
             "-XX:ReservedCodeCacheSize=96m",
             "-XX:+UseCompactObjectHeaders",
+            "-XX:+UseTransparentHugePages",
             "-XX:MaxGCPauseMillis=10",
             // Sizes the collector's, the compiler's and the virtual threads' pools.
             "-XX:ActiveProcessorCount=" + coreCount));

@@ -7,6 +7,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
 import dev.muro.common.SqlState;
+import dev.muro.common.ThreadClass;
 import dev.muro.exec.ExecutionLimits;
 import dev.muro.exec.exchange.Compression;
 import dev.muro.exec.operator.MemoryPool;
@@ -103,7 +104,7 @@ public final class TaskService implements AutoCloseable {
             30,
             TimeUnit.SECONDS,
             new SynchronousQueue<>(),
-            Thread.ofPlatform().daemon().name("query-task-", 0).factory());
+            ThreadClass.BACKGROUND.createFactory("query-task-"));
     this.control =
         new ScheduledThreadPoolExecutor(
             1,

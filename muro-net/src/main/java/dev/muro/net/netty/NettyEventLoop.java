@@ -2,6 +2,7 @@ package dev.muro.net.netty;
 
 import dev.muro.common.Cancellable;
 import dev.muro.common.EventLoop;
+import dev.muro.common.ThreadClass;
 import dev.muro.common.WorkClass;
 import io.netty.channel.Channel;
 import io.netty.channel.IoEventLoop;
@@ -67,14 +68,17 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     nettyLoop =
         new SingleThreadIoEventLoop(
             null,
-            new DefaultThreadFactory(name + "-loop"),
+            ThreadClass.FOREGROUND.wrapFactory(new DefaultThreadFactory(name + "-loop")),
             ioHandlers,
             Integer.MAX_VALUE,
             RejectedExecutionHandlers.reject(),
             TASK_QUANTUM_MILLIS);
-    logPool = createPool(name + "-log-", 1);
+    logPool =
+        Executors.newSingleThreadExecutor(ThreadClass.FOREGROUND.createFactory(name + "-log-"));
     readPool = createPool(name + "-read-", READ_THREAD_COUNT);
-    backgroundPool = createPool(name + "-background-", BACKGROUND_THREAD_COUNT);
+    backgroundPool =
+        Executors.newFixedThreadPool(
+            BACKGROUND_THREAD_COUNT, ThreadClass.BACKGROUND.createFactory(name + "-background-"));
   }
 
   static ExecutorService createPool(String namePrefix, int threadCount) {

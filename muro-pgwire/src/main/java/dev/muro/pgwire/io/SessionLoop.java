@@ -1,5 +1,6 @@
 package dev.muro.pgwire.io;
 
+import dev.muro.common.ThreadClass;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.ClosedSelectorException;
@@ -10,6 +11,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -37,6 +39,7 @@ final class SessionLoop implements AutoCloseable {
   private static final int MAX_TASKS_PER_POLL = 64;
 
   private final Selector selector;
+  private final ThreadFactory threads = ThreadClass.FOREGROUND.createFactory("sql-loop-");
   private final Executor wakeUpRelay = Executors.newWorkStealingPool(1);
 
   /** Holds a few tasks per session at most. */
@@ -56,8 +59,8 @@ final class SessionLoop implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException("cannot open a selector for SQL clients", e);
     }
-    startThread(this::watchCarrier);
-    startThread(this::carryTasks);
+    threads.newThread(this::watchCarrier).start();
+    threads.newThread(this::carryTasks).start();
   }
 
   /** Registers {@code channel} without interests. {@code listener} must not block. */
@@ -85,10 +88,6 @@ final class SessionLoop implements AutoCloseable {
       throw new UncheckedIOException("cannot close the selector for SQL clients", e);
     }
     LockSupport.unpark(sleepingStandby);
-  }
-
-  private static Thread startThread(Runnable body) {
-    return Thread.ofPlatform().name("sql-loop").daemon().start(body);
   }
 
   private void carryTasks() {
@@ -139,7 +138,7 @@ final class SessionLoop implements AutoCloseable {
       long sequence = taskSequence.get();
       LockSupport.parkNanos(WATCH_INTERVAL_NANOS);
       if (sequence % 2 == 1 && taskSequence.compareAndSet(sequence, sequence + 1)) {
-        startThread(this::watchCarrier);
+        threads.newThread(this::watchCarrier).start();
         carryTasks();
         return;
       }

@@ -91,6 +91,7 @@ final class Replicator {
     boolean advanced = acknowledgement.matchIndex() > matchIndex;
     echoNanos = acknowledgement.echoNanos();
     roundTripNanos = Math.min(roundTripNanos, responseNanos - echoNanos);
+    sharedWindow.recordRoundTrip(roundTripNanos);
     matchIndex = acknowledgement.matchIndex();
     appliedIndex = acknowledgement.appliedIndex();
     recovering = acknowledgement.recovering();
@@ -200,7 +201,9 @@ final class Replicator {
     while (nextIndex <= log.getLastIndex() && sendBatch()) {
       // Each batch advances nextIndex or fills the window.
     }
-    if (sentCommitIndex < replica.getCommitIndex()) {
+    // While entries are uncommitted, a later message follows anyway and carries the commit index.
+    if (sentCommitIndex < replica.getCommitIndex()
+        && replica.getCommitIndex() == log.getLastIndex()) {
       sentCommitIndex = replica.getCommitIndex();
       replica.send(node, new Commit(log.getTerm(), sentCommitIndex));
     }

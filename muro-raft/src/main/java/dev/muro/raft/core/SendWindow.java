@@ -10,6 +10,7 @@ public final class SendWindow {
   private static final long FULL_BYTES = 24 << 20;
 
   private long inFlightBytes;
+  private long roundTripNanos;
 
   void acquire(long bytes) {
     inFlightBytes += bytes;
@@ -25,5 +26,14 @@ public final class SendWindow {
 
   boolean isFull() {
     return inFlightBytes >= FULL_BYTES;
+  }
+
+  void recordRoundTrip(long nanos) {
+    roundTripNanos = nanos;
+  }
+
+  /** Returns the peer's round trip without queueing, or 0 if it is unknown. */
+  public long getRoundTripNanos() {
+    return roundTripNanos;
   }
 }

@@ -227,7 +227,8 @@ public final class MultiRaft implements AutoCloseable {
   }
 
   private Outbox getOutbox(NodeId destination) {
-    return outboxes.computeIfAbsent(destination, node -> new Outbox(transport, node));
+    return outboxes.computeIfAbsent(
+        destination, node -> new Outbox(environment, transport, node, this::scheduleFlush));
   }
 
   void execute(Runnable task) {

@@ -16,7 +16,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -171,20 +170,8 @@ public final class RocksStore implements Store {
     runNative(
         "write",
         () -> {
-          try (org.rocksdb.WriteBatch nativeBatch = new org.rocksdb.WriteBatch()) {
-            for (Span range : batch.getDeletedRanges()) {
-              if (!range.isEmpty()) {
-                nativeBatch.deleteRange(range.start().unwrap(), range.end().unwrap());
-              }
-            }
-            for (Map.Entry<Bytes, @Nullable Bytes> entry : batch.getPointWrites().entrySet()) {
-              Bytes value = entry.getValue();
-              if (value == null) {
-                nativeBatch.delete(entry.getKey().unwrap());
-              } else {
-                nativeBatch.put(entry.getKey().unwrap(), value.unwrap());
-              }
-            }
+          try (org.rocksdb.WriteBatch nativeBatch =
+              new org.rocksdb.WriteBatch(BatchEncoder.encodeBatch(batch))) {
             database.write(writeOptions, nativeBatch);
           }
           rowCache.recordWrite(batch);

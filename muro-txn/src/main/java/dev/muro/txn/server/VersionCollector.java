@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
 final class VersionCollector {
   private static final long PASS_INTERVAL_NANOS = Timeouts.RETENTION_NANOS / 2;
 
-  /** The deletions of a step are written on the node loop; this many take about a millisecond. */
-  private static final int MAX_VERSIONS_PER_STEP = 1000;
+  /** The deletions of a step are written on the node loop; this many take about 0.2 ms. */
+  private static final int MAX_VERSIONS_PER_STEP = 128;
 
-  private static final long STEP_PAUSE_NANOS = 20 * Timeouts.MILLISECOND;
+  private static final long STEP_PAUSE_NANOS = 3 * Timeouts.MILLISECOND;
 
   private record Task(GroupServer server, Span span) {}
 
