@@ -2,6 +2,7 @@ package dev.muro.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.muro.catalog.TableDescriptor;
 import dev.muro.server.differential.SqlClient;
 import dev.muro.server.differential.SqlScript;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,6 +29,7 @@ class RecordedAnswersTest extends ClusterTestBase {
         "subqueries",
         "statements",
         "schema-changes",
+        "alter-table",
         "random-1",
         "random-2"
       })
@@ -42,6 +45,13 @@ class RecordedAnswersTest extends ClusterTestBase {
     executeSql(readResource(BINDER_RESOURCES + "schema.sql").strip().split(";"));
     for (String name :
         List.of("expressions", "joins", "grouping", "ordering", "set-operations", "subqueries")) {
+      checkCases(name);
+    }
+    RandomLayouts layouts = new RandomLayouts(cluster.getNode(3), connection, new Random(1));
+    for (TableDescriptor table : cluster.getNode(3).getCatalog().tables().values()) {
+      layouts.fragmentTable(table);
+    }
+    for (String name : List.of("joins", "grouping", "ordering", "subqueries")) {
       checkCases(name);
     }
     connection.setAutoCommit(false);
@@ -80,8 +90,8 @@ class RecordedAnswersTest extends ClusterTestBase {
     return ordered ? rows : rows.stream().sorted().toList();
   }
 
-  private String readResource(String name) throws IOException {
-    try (InputStream stream = getClass().getResourceAsStream(name)) {
+  static String readResource(String name) throws IOException {
+    try (InputStream stream = RecordedAnswersTest.class.getResourceAsStream(name)) {
       return new String(stream.readAllBytes(), StandardCharsets.UTF_8);
     }
   }

@@ -14,19 +14,23 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
+import java.util.function.ToIntFunction;
 
 /** The outcomes of the inserts into one table, which may be dropped and created again. */
 final class InsertHistory {
   private record Acknowledgement(long timeNanos, int tableId) {}
 
   private final String tableName;
+  private final ToIntFunction<TableDescriptor> incarnation;
   private final LongSupplier clock;
   private final Map<Long, Acknowledgement> acknowledgements = new TreeMap<>();
   private final Set<Long> refusedIds = new HashSet<>();
   private final Set<Long> observedIds = new HashSet<>();
   private long nextId;
 
-  InsertHistory(String tableName, LongSupplier clock) {
+  /** Creates a history in which {@code incarnation} tells a table from its dropped predecessors. */
+  InsertHistory(String tableName, ToIntFunction<TableDescriptor> incarnation, LongSupplier clock) {
+    this.incarnation = incarnation;
     this.tableName = tableName;
     this.clock = clock;
   }
@@ -43,7 +47,7 @@ final class InsertHistory {
         .whenComplete(
             (result, failure) -> {
               if (failure == null) {
-                int tableId = result.catalog().getTable(tableName).id();
+                int tableId = incarnation.applyAsInt(result.catalog().getTable(tableName));
                 acknowledgements.put(id, new Acknowledgement(clock.getAsLong(), tableId));
               } else if (Futures.unwrap(failure) instanceof MuroException error
                   && error.getSqlState() != SqlState.STATEMENT_COMPLETION_UNKNOWN
@@ -55,7 +59,8 @@ final class InsertHistory {
 
   /** Checks a snapshot that must reflect all that was acknowledged before {@code freshAtNanos}. */
   void checkContents(TableAudit.Contents contents, long freshAtNanos) {
-    Optional<Integer> tableId = contents.catalog().findTable(tableName).map(TableDescriptor::id);
+    Optional<Integer> tableId =
+        contents.catalog().findTable(tableName).map(incarnation::applyAsInt);
     if (tableId.isEmpty()) {
       return;
     }

@@ -2,6 +2,7 @@ package dev.muro.sim.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import java.time.Duration;
@@ -51,8 +52,8 @@ final class LedgerWorkload {
   LedgerWorkload(SqlCluster cluster) {
     this.cluster = cluster;
     random = cluster.getRandom();
-    transfers = new InsertHistory("transfers", cluster.getSimulation()::getNowNanos);
-    notes = new InsertHistory("notes", cluster.getSimulation()::getNowNanos);
+    transfers = new InsertHistory("transfers", _ -> 0, cluster.getSimulation()::getNowNanos);
+    notes = new InsertHistory("notes", TableDescriptor::id, cluster.getSimulation()::getNowNanos);
     List.of(
             "CREATE TABLE regions (id int PRIMARY KEY)",
             "CREATE TABLE customers (id int PRIMARY KEY, region_id int NOT NULL REFERENCES regions)",
@@ -99,6 +100,14 @@ final class LedgerWorkload {
         Duration.ofMillis(500), () -> auditTables(cluster.pickSite(), Duration.ZERO));
     cluster.startClient(
         Duration.ofSeconds(1), () -> auditTables(cluster.pickSite(), MAX_STALENESS));
+  }
+
+  /** Starts few enough writers and auditors for a simulation of many minutes. */
+  void startSparseClients() {
+    cluster.startClient(Duration.ofSeconds(2), () -> transferMoney(cluster.pickSite()));
+    cluster.startClient(Duration.ofSeconds(1), () -> changeRows(cluster.pickSite()));
+    cluster.startClient(
+        Duration.ofSeconds(3), () -> auditTables(cluster.pickSite(), Duration.ZERO));
   }
 
   /** Checks that no lock is left behind, and audits from every site. All must succeed. */

@@ -3,6 +3,7 @@ package dev.muro.sim.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.allocator.moves.MoveRecord;
+import dev.muro.catalog.RewriteJob;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -32,9 +33,15 @@ class SchemaSimulationTest {
   private record Summary(
       Map<String, Integer> resultCounts, List<MoveRecord> moves, long traceHash) {}
 
+  private record RewriteSummary(Map<String, Integer> resultCounts, List<RewriteJob> jobs) {}
+
   static LongStream listSeeds() {
     return LongStream.iterate(Long.getLong("muro.sim.firstSeed", 1), seed -> seed + 1)
         .limit(Long.getLong("muro.sim.seedCount", 3));
+  }
+
+  static LongStream listRewriteSeeds() {
+    return listSeeds().limit(Long.getLong("muro.sim.seedCount", 1));
   }
 
   @ParameterizedTest
@@ -80,6 +87,51 @@ class SchemaSimulationTest {
     Consumer<SqlCluster> faults = createFaultRounds(Duration.ofSeconds(15));
 
     assertThat(runLedger(7, faults)).isEqualTo(runLedger(7, faults));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listRewriteSeeds")
+  void rewritesKeepTotalsAndLeaveNothingUnderFaults(long seed) {
+    runRewrites(seed, createFaultRounds(Duration.ofSeconds(40)));
+  }
+
+  @Test
+  void rewritesCauseNoUnavailability() {
+    RewriteSummary summary =
+        runRewrites(2, cluster -> cluster.getSimulation().runFor(Duration.ofSeconds(25)));
+
+    assertThat(summary.resultCounts().keySet())
+        .noneMatch(result -> result.endsWith("57P03") || result.endsWith("40003"));
+    assertThat(summary.jobs()).anyMatch(job -> job.failure() == null && job.copiedBytes() > 0);
+  }
+
+  /** Odd seeds split and move groups at random besides the allocator. */
+  private static RewriteSummary runRewrites(long seed, Consumer<SqlCluster> scenario) {
+    SqlCluster cluster = new SqlCluster(seed);
+    LedgerWorkload ledger = new LedgerWorkload(cluster);
+    RewriteWorkload rewrites = new RewriteWorkload(cluster, ledger);
+    ledger.startClients();
+    rewrites.startClients();
+    if (seed % 2 == 1) {
+      new RandomLayoutChanges(cluster).startClient();
+    }
+    scenario.accept(cluster);
+    cluster.stopClients();
+    cluster.getSimulation().runFor(SETTLING_TIME);
+    List<RewriteJob> jobs = rewrites.checkFinalState();
+    ledger.checkFinalState();
+    ConvergenceCheck.awaitConvergence(cluster);
+    LOG.info(
+        "seed {}: rewrites {}, {}",
+        seed,
+        jobs.stream()
+            .collect(
+                Collectors.groupingBy(
+                    job -> job.reason() + (job.failure() == null ? "" : " undone"),
+                    TreeMap::new,
+                    Collectors.counting())),
+        ledger.getResultCounts());
+    return new RewriteSummary(ledger.getResultCounts(), jobs);
   }
 
   private static Consumer<SqlCluster> createFaultRounds(Duration duration) {

@@ -3,6 +3,7 @@ package dev.muro.sim.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.StorageKeys;
@@ -19,6 +20,8 @@ import dev.muro.table.TableScan;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.StaleSchemaException;
+import dev.muro.types.EvaluationContext;
+import dev.muro.types.expr.Expressions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -94,6 +97,7 @@ final class TableAudit {
       assertThat(selectKeys(rows, table.primaryKey()))
           .as("keys of %s", table.name())
           .doesNotHaveDuplicates();
+      checkDefaults(table, rows);
       table.indexes().stream().skip(1).forEach(index -> checkIndex(table, index, rows));
       for (ForeignKey key : table.foreignKeys()) {
         List<List<Long>> targets = tables.get(catalog.getTable(key.referencedTableId()).name());
@@ -103,6 +107,20 @@ final class TableAudit {
       }
     }
     return new Contents(catalog, tables);
+  }
+
+  /** No statement assigns a column whose default is not 0, so each row must have that default. */
+  private static void checkDefaults(TableDescriptor table, List<List<Long>> rows) {
+    for (int index = 0; index < table.columns().size(); index++) {
+      ColumnDescriptor column = table.columns().get(index);
+      Object expected =
+          column.hidden() || column.defaultValue() == null
+              ? 0L
+              : Expressions.evaluate(column.defaultValue(), EvaluationContext.EMPTY);
+      for (List<Long> row : expected.equals(0L) ? List.<List<Long>>of() : rows) {
+        assertThat(row.get(index)).as("%s of %s", column.name(), row).isEqualTo(expected);
+      }
+    }
   }
 
   private void checkIndex(TableDescriptor table, IndexDescriptor index, List<List<Long>> rows) {

@@ -62,7 +62,7 @@ public interface KvClient {
   CompletableFuture<Void> checkWritable(List<Span> spans, KvTransaction transaction);
 
   /**
-   * Makes every group that overlaps {@code spans} durably reject schema versions below {@code
+   * Makes every group durably reject requests for {@code spans} with schema versions below {@code
    * schemaVersion}. Completes when no transaction with such a version can still commit there and
    * those that did are applied. Idempotent.
    */

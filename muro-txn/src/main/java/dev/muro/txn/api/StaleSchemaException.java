@@ -3,7 +3,7 @@ package dev.muro.txn.api;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 
-/** A group is fenced above the request's schema version. Nothing was applied. */
+/** The keys of a request are fenced above the request's schema version. Nothing was applied. */
 public final class StaleSchemaException extends MuroException {
   private static final long serialVersionUID = 1L;
 

@@ -66,12 +66,13 @@ final class FollowerSnapshots {
 
   private void executeReads(
       Request.SnapshotRead request, SnapshotMode mode, long timestamp, Call call) {
-    long minimumVersion = group.getLimits().minimumSchemaVersion();
+    Response fenced =
+        group.state().getFences().findRejection(request.listRanges(), request.schemaVersion());
     if (copy.isDiscarded()
         || !KeyOwnership.ownsAll(group.replica().getDescriptor(), request.listRanges())) {
       call.sendReply(group.createNotLeader());
-    } else if (request.schemaVersion() < minimumVersion) {
-      call.sendReply(new Response.StaleSchema(minimumVersion));
+    } else if (fenced != null) {
+      call.sendReply(fenced);
     } else {
       // A revocation's answer carries this clock, so the next write is ordered after this read.
       group.node().getClock().observeTimestamp(timestamp);

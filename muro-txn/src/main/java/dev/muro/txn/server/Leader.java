@@ -7,6 +7,7 @@ import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.SnapshotMode;
 import dev.muro.txn.state.Command;
+import dev.muro.txn.state.SchemaFences;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -133,7 +134,7 @@ final class Leader {
   void completeMerge() {
     // A key may have been split off, written and merged back since its delta was admitted.
     prepares.dropUnpreparedDeltas();
-    gate.raiseSchemaVersion(group.getLimits().minimumSchemaVersion());
+    gate.addFences(group.state().getFences().fences());
   }
 
   void endDrain() {
@@ -182,7 +183,7 @@ final class Leader {
         check,
         call,
         () -> {
-          if (appendSchemaChange(new Command.Fence(gate.getAppendedSchemaVersion()), call)) {
+          if (appendSchemaChange(new Command.Fence(new SchemaFences.Fence(0, List.of())), call)) {
             long index = log.getLastIndex();
             group
                 .waitList()
@@ -201,17 +202,17 @@ final class Leader {
         fence,
         call,
         () -> {
-          long version = fence.schemaVersion();
-          if (gate.getAppendedSchemaVersion() < version) {
-            if (!appendSchemaChange(new Command.Fence(version), call)) {
-              return;
-            }
-            gate.raiseSchemaVersion(version);
+          SchemaFences.Fence added = new SchemaFences.Fence(fence.schemaVersion(), fence.spans());
+          if (!appendSchemaChange(new Command.Fence(added), call)) {
+            return;
           }
+          gate.addFences(List.of(added));
           Supplier<List<Command.Prepare>> older =
               () ->
                   prepares.listOpenPrepares().stream()
-                      .filter(prepare -> prepare.schemaVersion() < version)
+                      .filter(
+                          prepare ->
+                              added.rejectsRequest(prepare.listRanges(), prepare.schemaVersion()))
                       .toList();
           group
               .waitList()

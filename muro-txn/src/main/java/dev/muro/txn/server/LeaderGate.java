@@ -4,6 +4,7 @@ import dev.muro.common.Span;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.routing.KeyOwnership;
+import dev.muro.txn.state.SchemaFences;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class LeaderGate {
   private final GroupContext group;
   private final CeilingWait ceilingWait;
-  private long appendedSchemaVersion;
+  private SchemaFences appendedFences;
   private boolean closed;
 
   /** The spans that a split is moving, to which nothing may be appended. Empty otherwise. */
@@ -30,7 +31,7 @@ final class LeaderGate {
   LeaderGate(GroupContext group, CeilingWait ceilingWait) {
     this.ceilingWait = ceilingWait;
     this.group = group;
-    appendedSchemaVersion = group.getLimits().minimumSchemaVersion();
+    appendedFences = group.state().getFences();
   }
 
   /** Returns whether this leader's term goes on and it holds the lease. */
@@ -59,9 +60,7 @@ final class LeaderGate {
     if (!KeyOwnership.ownsAll(group.replica().getDescriptor(), ranges)) {
       return group.createWrongGroup(ranges);
     }
-    return schemaVersion < appendedSchemaVersion
-        ? new Response.StaleSchema(appendedSchemaVersion)
-        : null;
+    return appendedFences.findRejection(ranges, schemaVersion);
   }
 
   /**
@@ -81,12 +80,8 @@ final class LeaderGate {
     return true;
   }
 
-  long getAppendedSchemaVersion() {
-    return appendedSchemaVersion;
-  }
-
-  void raiseSchemaVersion(long schemaVersion) {
-    appendedSchemaVersion = Math.max(appendedSchemaVersion, schemaVersion);
+  void addFences(List<SchemaFences.Fence> fences) {
+    appendedFences = appendedFences.addFences(fences);
   }
 
   boolean isDraining() {

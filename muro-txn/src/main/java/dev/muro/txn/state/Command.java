@@ -6,6 +6,7 @@ import dev.muro.common.Span;
 import dev.muro.txn.protocol.CommitId;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.Write;
+import java.util.ArrayList;
 import java.util.List;
 
 /** An entry of a group's log. Append new types at the end. */
@@ -30,7 +31,15 @@ public sealed interface Command {
       List<Write> writes,
       List<KeyRange> readRanges,
       List<Bytes> presentKeys)
-      implements Command {}
+      implements Command {
+    /** Returns every range that it reads or writes. */
+    public List<KeyRange> listRanges() {
+      List<KeyRange> ranges = new ArrayList<>(readRanges);
+      writes.forEach(write -> ranges.add(KeyRange.ofKey(write.key())));
+      presentKeys.forEach(key -> ranges.add(KeyRange.ofKey(key)));
+      return ranges;
+    }
+  }
 
   /** Commits a prepare at {@code timestamp}, or aborts it if that is {@code Resolve.ABORTED}. */
   record Resolve(CommitId id, long timestamp) implements Command {}
@@ -52,8 +61,8 @@ public sealed interface Command {
       List<CommitId> forgotten)
       implements Command {}
 
-  /** Raises the minimum schema version. */
-  record Fence(long schemaVersion) implements Command {}
+  /** Raises the minimum schema version of some keys. */
+  record Fence(SchemaFences.Fence fence) implements Command {}
 
   /** Removes all versions in {@code spans}. */
   record Clear(List<Span> spans) implements Command {}

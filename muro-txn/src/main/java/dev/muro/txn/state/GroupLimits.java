@@ -16,10 +16,9 @@ public record GroupLimits(
     long ceiling,
     long collectionThreshold,
     long outcomeHorizon,
-    long minimumSchemaVersion,
     boolean readLeasesEnabled,
     long closedTimestamp) {
-  static final GroupLimits INITIAL = new GroupLimits(0, 1, 0, 0, Long.MIN_VALUE, false, 0);
+  static final GroupLimits INITIAL = new GroupLimits(0, 1, 0, 0, false, 0);
 
   GroupLimits raiseTimestamps(long commitTimestamp, long newCeiling) {
     return new GroupLimits(
@@ -27,18 +26,6 @@ public record GroupLimits(
         Math.max(ceiling, newCeiling),
         collectionThreshold,
         outcomeHorizon,
-        minimumSchemaVersion,
-        readLeasesEnabled,
-        closedTimestamp);
-  }
-
-  GroupLimits raiseSchemaVersion(long schemaVersion) {
-    return new GroupLimits(
-        lastCommitTimestamp,
-        ceiling,
-        collectionThreshold,
-        outcomeHorizon,
-        Math.max(minimumSchemaVersion, schemaVersion),
         readLeasesEnabled,
         closedTimestamp);
   }
@@ -53,7 +40,6 @@ public record GroupLimits(
         Math.max(ceiling, Math.max(source.ceiling, handoffTimestamp)),
         Math.max(collectionThreshold, source.collectionThreshold),
         Math.max(outcomeHorizon, source.outcomeHorizon),
-        Math.max(minimumSchemaVersion, source.minimumSchemaVersion),
         readLeasesEnabled,
         closedTimestamp);
   }
@@ -64,7 +50,6 @@ public record GroupLimits(
         Math.max(ceiling, advance.ceiling()),
         Math.max(collectionThreshold, advance.collectionThreshold()),
         Math.max(outcomeHorizon, advance.outcomeHorizon()),
-        minimumSchemaVersion,
         advance.readLeasesEnabled(),
         Math.max(closedTimestamp, advance.closedTimestamp()));
   }

@@ -40,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  * 5 commit id        a {@link RetainedOutcome}, until every participant has resolved
  * 6 group id         a {@link MergedGroup}, until the outcome horizon passes
  * 7 sequence         a committed delta, until {@link DeltaQueues} has made it a version
+ * 9                  the {@link SchemaFences}
  * </pre>
  */
 public final class GroupState {
@@ -59,6 +60,7 @@ public final class GroupState {
   private static final byte RETAINED_OUTCOME = 5;
   private static final byte MERGED_GROUP = 6;
   private static final byte QUEUED_DELTA = 7;
+  private static final byte FENCES = 9;
   private static final int COMMIT_KEY_LENGTH = 1 + 3 * Long.BYTES + Integer.BYTES;
 
   private static final Codec<GroupLimits> LIMITS_CODEC = Codec.of(GroupLimits.class);
@@ -78,6 +80,7 @@ public final class GroupState {
   private final List<MergedGroup> mergedGroups = new ArrayList<>();
   private final DeltaQueues deltaQueues;
   private GroupLimits limits;
+  private volatile SchemaFences fences;
   private long mergeTimestamp;
 
   /** Loads the state of {@code groupId} from {@code store}. */
@@ -90,6 +93,8 @@ public final class GroupState {
     limitsKey = encodeSectionKey(groupId, LIMITS);
     Bytes storedLimits = store.get(limitsKey);
     limits = storedLimits == null ? GroupLimits.INITIAL : LIMITS_CODEC.decode(storedLimits);
+    Bytes storedFences = store.get(encodeSectionKey(groupId, FENCES));
+    fences = storedFences == null ? SchemaFences.NONE : SchemaFences.CODEC.decode(storedFences);
     for (Bytes value : readSection(PREPARE)) {
       Command.Prepare prepare = (Command.Prepare) COMMAND_CODEC.decode(value);
       addPrepare(new UnresolvedPrepare(prepare, 0, nowNanos));
@@ -106,6 +111,10 @@ public final class GroupState {
 
   public GroupLimits getLimits() {
     return limits;
+  }
+
+  public SchemaFences getFences() {
+    return fences;
   }
 
   public DeltaQueues getDeltaQueues() {
@@ -184,7 +193,7 @@ public final class GroupState {
         }
       }
       case Command.Advance advance -> applyAdvance(advance, batch);
-      case Command.Fence fence -> limits = limits.raiseSchemaVersion(fence.schemaVersion());
+      case Command.Fence fence -> addFences(List.of(fence.fence()), batch);
       case Command.Clear clear -> clear.spans().forEach(span -> Mvcc.clearSpan(batch, span));
     }
     batch.put(limitsKey, LIMITS_CODEC.encode(limits));
@@ -197,6 +206,7 @@ public final class GroupState {
   public void seedSplit(GroupId newGroupId, WriteBatch batch) {
     GroupLimits inherited = limits.applyAdvance(new Command.Advance(0, 0, 0, false, 0, List.of()));
     batch.put(encodeSectionKey(newGroupId, LIMITS), LIMITS_CODEC.encode(inherited));
+    batch.put(encodeSectionKey(newGroupId, FENCES), SchemaFences.CODEC.encode(fences));
   }
 
   /**
@@ -215,6 +225,7 @@ public final class GroupState {
       batch.put(encodeMergedGroupKey(merged), MERGED_CODEC.encode(merged));
     }
     mergeTimestamp = Math.max(mergeTimestamp, handoffTimestamp);
+    addFences(source.fences.fences(), batch);
     limits = limits.inheritFrom(source.limits, handoffTimestamp);
     batch.put(limitsKey, LIMITS_CODEC.encode(limits));
     return source.limits.lastCommitTimestamp();
@@ -262,6 +273,11 @@ public final class GroupState {
     ByteBuffer key =
         ByteBuffer.allocate(1 + Long.BYTES).put(MERGED_GROUP).putLong(merged.groupId().value());
     return StoreKeys.encodeGroupKey(groupId, Bytes.wrap(key.array()));
+  }
+
+  private void addFences(List<SchemaFences.Fence> added, WriteBatch batch) {
+    fences = fences.addFences(added);
+    batch.put(encodeSectionKey(groupId, FENCES), SchemaFences.CODEC.encode(fences));
   }
 
   private void addPrepare(UnresolvedPrepare prepare) {

@@ -1,0 +1,118 @@
+package dev.muro.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+
+/** Column groups, slices and clustering paths as a client sees them. */
+class TableLayoutTest extends ClusterTestBase {
+  @Test
+  void openTransactionsOutliveARewriteOfTheirTable() throws Exception {
+    executeSql(
+        "CREATE TABLE wallets (id int PRIMARY KEY, balance int NOT NULL, terms text)",
+        "INSERT INTO wallets SELECT n, 10, 'terms' FROM generate_series(1, 100) n");
+    try (ExecutorService executor = Executors.newSingleThreadExecutor();
+        Connection teller = cluster.connect(0);
+        Connection auditor = cluster.connect(1);
+        Connection operator = cluster.connect(2)) {
+      TestCluster.executeSql(
+          teller, "BEGIN", "UPDATE wallets SET balance = balance - 3 WHERE id = 1");
+      TestCluster.executeSql(auditor, "BEGIN READ ONLY", "SELECT count(*) FROM wallets");
+      Future<?> rewrite =
+          executor.submit(
+              () ->
+                  TestCluster.executeSql(
+                      operator, "ALTER TABLE wallets SET (column_groups = 'terms')"));
+      while (executeSql(
+              "SELECT 1 FROM muro.rewrites WHERE table_name = 'wallets' AND phase = 'delete_only'")
+          .isEmpty()) {
+        assertThat(rewrite).isNotDone();
+      }
+
+      TestCluster.executeSql(
+          teller, "UPDATE wallets SET balance = balance + 3 WHERE id = 2", "COMMIT");
+      assertThat(TestCluster.executeSql(auditor, "SELECT sum(balance), min(balance) FROM wallets"))
+          .containsExactly("1000|10");
+      TestCluster.executeSql(auditor, "COMMIT");
+      rewrite.get();
+    }
+    assertThat(executeSql("SELECT sum(balance), min(balance), count(terms) FROM wallets"))
+        .containsExactly("1000|7|100");
+  }
+
+  @Test
+  void schemaChangeSparesTransactionsOnOtherTablesOfItsGroup() throws SQLException {
+    executeSql("CREATE TABLE kept (id int PRIMARY KEY)", "CREATE TABLE emptied (id int)");
+    try (Connection teller = cluster.connect(0)) {
+      TestCluster.executeSql(teller, "BEGIN", "INSERT INTO kept VALUES (1)");
+      executeSql("TRUNCATE emptied");
+      TestCluster.executeSql(teller, "INSERT INTO kept VALUES (2)", "COMMIT");
+    }
+    assertThat(executeSql("SELECT count(*) FROM kept")).containsExactly("2");
+  }
+
+  @Test
+  void cuttingOffWideColumnsAndStartingASliceCopyNoDocuments() throws SQLException {
+    executeSql(
+        "CREATE TABLE postings (id int PRIMARY KEY, day int NOT NULL, document text)",
+        "INSERT INTO postings SELECT n, n, repeat('x', 3000) FROM generate_series(1, 1000) n",
+        "ALTER TABLE postings SET (column_groups = 'document', slice_column = day)",
+        "ALTER TABLE postings SET (slice_bounds = '1000')");
+
+    List<String> copiedBytes =
+        executeSql(
+            "SELECT bytes_copied FROM muro.rewrites WHERE table_name = 'postings' ORDER BY rewrite_id");
+    assertThat(Long.parseLong(copiedBytes.getFirst())).isBetween(1000L, 60_000L);
+    // One row lies above the bound.
+    assertThat(Long.parseLong(copiedBytes.getLast())).isBetween(3000L, 3100L);
+    assertThat(executeSql("SELECT count(*), sum(length(document)) FROM postings"))
+        .containsExactly("1000|3000000");
+    assertSqlState("23505", "INSERT INTO postings VALUES (1, 2000, NULL)");
+  }
+
+  @Test
+  void tablesWhoseKeysAreAddedAfterTheLoadCanBeClustered() throws SQLException {
+    executeSql(
+        "CREATE TABLE owners (id int NOT NULL, region int NOT NULL)",
+        "CREATE TABLE cards (id int NOT NULL, owner_id int NOT NULL)",
+        "INSERT INTO owners SELECT n, n % 3 FROM generate_series(1, 50) n",
+        "INSERT INTO cards SELECT n, 1 + n % 50 FROM generate_series(1, 10000) n",
+        "ALTER TABLE owners ADD PRIMARY KEY (id)",
+        "ALTER TABLE cards ADD PRIMARY KEY (id), ADD FOREIGN KEY (owner_id) REFERENCES owners",
+        "ALTER TABLE cards SET (clustering_path = cards_owner_id_fkey)",
+        "ALTER TABLE owners SET (clustering_path = region)",
+        "UPDATE owners SET region = 7 WHERE id = 2");
+
+    assertThat(
+            executeSql(
+                "SELECT count(*) FROM owners o JOIN cards ON o.id = owner_id WHERE region = 7"))
+        .containsExactly("200");
+    assertThat(String.join("\n", executeSql("EXPLAIN SELECT * FROM cards WHERE owner_id = 2")))
+        .contains("cards$path");
+    assertSqlState("23505", "INSERT INTO cards VALUES (1, 9)");
+  }
+
+  @Test
+  void invalidLayoutsAreRefused() throws SQLException {
+    executeSql("CREATE TABLE plain (id int PRIMARY KEY, up int NOT NULL REFERENCES plain, a int)");
+    for (String parameters :
+        List.of(
+            "colour = red",
+            "slice_bounds = '1'",
+            "slice_column = a, slice_bounds = '2, 1'",
+            "column_groups = 'a; a'",
+            "clustering_path = a",
+            "clustering_path = plain_up_fkey",
+            "clustering_path = up, slice_column = a")) {
+      assertSqlState("22023", "ALTER TABLE plain SET (" + parameters + ")");
+    }
+    assertSqlState("42703", "ALTER TABLE plain SET (column_groups = 'missing')");
+    assertSqlState("22P02", "ALTER TABLE plain SET (slice_column = a, slice_bounds = 'x')");
+  }
+}
