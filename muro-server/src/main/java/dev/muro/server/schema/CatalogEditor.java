@@ -1,6 +1,7 @@
 package dev.muro.server.schema;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.IndexDefinition;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.LayoutChange;
@@ -37,7 +38,9 @@ record CatalogEditor(
       }
       case BoundStatement.AlterTable alter -> {
         alter.notices().forEach(notices);
-        yield catalog.alterTable(alter.alteration(), tableSizes);
+        Catalog result = catalog.alterTable(alter.alteration(), tableSizes);
+        reportCascades(alter.alteration().tableName(), result);
+        yield result;
       }
       case BoundStatement.SetLayout(LayoutChange layoutChange) ->
           catalog.applyLayoutChange(layoutChange);
@@ -57,6 +60,28 @@ record CatalogEditor(
       }
       case BoundStatement.Maintenance _ -> catalog;
     };
+  }
+
+  /**
+   * Sends one notice for the foreign keys that tables other than {@code tableName} lack in {@code
+   * result}.
+   */
+  private void reportCascades(String tableName, Catalog result) {
+    List<String> dropped = new ArrayList<>();
+    for (TableDescriptor table : catalog.tables().values()) {
+      if (!table.name().equals(tableName)) {
+        List<String> kept =
+            result.getTable(table.name()).foreignKeys().stream().map(ForeignKey::name).toList();
+        table.foreignKeys().stream()
+            .filter(key -> !kept.contains(key.name()))
+            .forEach(key -> dropped.add("constraint " + key.name() + " on table " + table.name()));
+      }
+    }
+    if (!dropped.isEmpty()) {
+      notices.accept(
+          new Notice(
+              SqlState.SUCCESSFUL_COMPLETION, "drop cascades to " + String.join(", ", dropped)));
+    }
   }
 
   /**

@@ -7,6 +7,7 @@ import dev.muro.catalog.RewriteJob.Phase;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.NodeId;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;

@@ -104,7 +104,9 @@ final class LedgerWorkload {
 
   /** Starts few enough writers and auditors for a simulation of many minutes. */
   void startSparseClients() {
-    cluster.startClient(Duration.ofSeconds(2), () -> transferMoney(cluster.pickSite()));
+    cluster.startClient(
+        Duration.ofSeconds(2),
+        () -> transferMoney(cluster.pickSite(), pickAccount(0), pickAccount(cluster.pickSite())));
     cluster.startClient(Duration.ofSeconds(1), () -> changeRows(cluster.pickSite()));
     cluster.startClient(
         Duration.ofSeconds(3), () -> auditTables(cluster.pickSite(), Duration.ZERO));
