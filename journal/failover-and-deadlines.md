@@ -19,6 +19,14 @@ There, the times suggest that a read was rejected by the successor, which had no
 turn, including the lost one. Calls now skip a silent voter. My first version also skipped a silent *leader*, so one lost
 message made a healthy group unavailable; `CommitFaultTest` caught that.
 
+After that, in two runs at load averages of 61 and 73, the last stalled probe at a healthy site succeeded 1.24 to 1.63 s
+after the start of ten faults (two others took less). Three were above 1.5 s. The figure includes the
+probe's own commit. The report's "longest outage" was up to 1.94 s, since it starts with the call, which may precede the
+fault. `muro bench outage --fault pause` gave 1.37 s, against 1.64 s before, in one run each. The floor is the election
+timeout plus three round trips for the pre-vote, the vote and the first entry, and then the client's own.
+
+Under the same load, a five-site `payday` changed no leader in its last 8 minutes.
+
 Not changed: the new leader of a group with read leases holds writes for 1.1 s after its election.
 
 ## The deadline

@@ -130,3 +130,11 @@ lease. That is a fresh read, but the client sees a confirmed schema change. Such
 
 A second reading of the checker's exception for idle connections, of its wait for the load, and of the fault rate in
 `FaultRun` (15 to 120 steps times 13/15) found nothing to change.
+
+After both fixes, each run once, by their author, at load averages of 48 to 73 on 32 cores:
+
+| Cluster | Seed | Faults | Calls | Refusals | Slowest refusal | Result |
+|---|---|---|---|---|---|---|
+| 3 × 2 | 10 | 10 | 74,321 | 2,507 | 3.64 s | Passed |
+| 5 × 1 | 9 | 8 | 123,476 | 5,422 | 3.70 s | Passed |
+| 5 × 1 | 21 | 7, only `partition-pair` and `old-majority` | 87,387 | 6,675 | 4.89 s | Passed |
