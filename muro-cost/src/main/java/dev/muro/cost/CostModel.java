@@ -3,7 +3,6 @@ package dev.muro.cost;
 import dev.muro.common.SiteId;
 import java.util.Collection;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 
 /**
@@ -27,6 +26,58 @@ public record CostModel(NetworkModel network, UnitCosts units) {
     double cpuSeconds = units.seekSeconds() + rowCount * units.scanRowSeconds();
     double diskSeconds = storedBytes / units.diskBytesPerSecond();
     return new Cost(cpuSeconds, storedBytes, 0, 0, 0, cpuSeconds + diskSeconds);
+  }
+
+  /**
+   * Prices a task's scan of {@code columnCount} columns, in parts of {@code storedBytes} in all.
+   */
+  public Cost estimateColumnScan(double rowCount, int columnCount, double storedBytes) {
+    QueryUnitCosts queries = units.queries();
+    double cpuSeconds =
+        rowCount * (queries.scanRowSeconds() + columnCount * queries.scanValueSeconds());
+    // Reading overlaps decoding.
+    return new Cost(
+        cpuSeconds,
+        storedBytes,
+        0,
+        0,
+        0,
+        Math.max(cpuSeconds, storedBytes / units.diskBytesPerSecond()));
+  }
+
+  /** Prices merging two inputs that are both in storage key order. */
+  public Cost estimateMergeJoin(double inputRowCount, double outputRowCount) {
+    return Cost.ofCpu(inputRowCount * units.queries().mergeRowSeconds())
+        .then(estimateRowProcessing(outputRowCount));
+  }
+
+  /** Prices encoding and decoding {@code valueCount} values for an exchange. */
+  public Cost estimateCoding(double valueCount) {
+    return Cost.ofCpu(valueCount * units.queries().codeValueSeconds());
+  }
+
+  /** Prices adding {@code rowCount} keys to a key filter, or testing them against one. */
+  public Cost estimateKeyFiltering(double rowCount) {
+    return Cost.ofCpu(rowCount * units.hashRowSeconds() / 2);
+  }
+
+  /** Prices the control of one stage: its parallel tasks and the streams between sites. */
+  public Cost estimateStageControl(
+      double taskCount, double remoteTaskCount, double remoteStreamCount) {
+    QueryUnitCosts queries = units.queries();
+    return new Cost(
+        taskCount * queries.taskSeconds() + remoteStreamCount * 2 * units.messageSeconds(),
+        0,
+        remoteTaskCount * queries.taskBytes() + remoteStreamCount * queries.streamBytes(),
+        2 * (remoteTaskCount + remoteStreamCount),
+        0,
+        queries.taskSeconds());
+  }
+
+  /** Prices writing {@code bytes} that exceed the memory budget to disk, and reading them back. */
+  public Cost estimateSpill(double bytes) {
+    return new Cost(0, 2 * bytes, 0, 0, 0, 2 * bytes / units.diskBytesPerSecond())
+        .then(Cost.ofCpu(bytes * units.byteSeconds()));
   }
 
   /** Prices {@code seekCount} index seeks that read {@code rowCount} rows and bytes in all. */
@@ -53,8 +104,11 @@ public record CostModel(NetworkModel network, UnitCosts units) {
   }
 
   /** Prices a partial or final hash aggregation. */
-  public Cost estimateAggregation(double inputRowCount, double groupCount) {
-    return Cost.ofCpu((inputRowCount + groupCount) * units.hashRowSeconds());
+  public Cost estimateAggregation(
+      double inputRowCount, double groupCount, int keyCount, int callCount) {
+    double hashedRowCount = keyCount == 0 ? 0 : inputRowCount + 2 * groupCount;
+    return Cost.ofCpu(hashedRowCount * units.hashRowSeconds())
+        .then(estimateRowProcessing(inputRowCount * callCount));
   }
 
   /** Prices a sort of {@code rowCount} rows that keeps only the first {@code keptRowCount}. */
@@ -85,18 +139,19 @@ public record CostModel(NetworkModel network, UnitCosts units) {
    * share its capacity, and wide-area flows into one site share its inbound capacity.
    */
   public Cost estimateExchange(Collection<Flow> flows) {
-    Map<List<SiteId>, Double> bytesByLink = new LinkedHashMap<>();
+    record Ends(SiteId source, SiteId destination) {}
+    Map<Ends, Double> bytesByLink = new LinkedHashMap<>();
     Map<SiteId, Double> inboundBytesBySite = new LinkedHashMap<>();
     for (Flow flow : flows) {
-      bytesByLink.merge(List.of(flow.source(), flow.destination()), flow.bytes(), Double::sum);
+      bytesByLink.merge(new Ends(flow.source(), flow.destination()), flow.bytes(), Double::sum);
       if (!flow.source().equals(flow.destination())) {
         inboundBytesBySite.merge(flow.destination(), flow.bytes(), Double::sum);
       }
     }
     Cost total = Cost.ZERO;
-    for (Map.Entry<List<SiteId>, Double> link : bytesByLink.entrySet()) {
-      List<SiteId> ends = link.getKey();
-      total = total.alongside(estimateTransfer(ends.get(0), ends.get(1), link.getValue()));
+    for (Map.Entry<Ends, Double> link : bytesByLink.entrySet()) {
+      Ends ends = link.getKey();
+      total = total.alongside(estimateTransfer(ends.source(), ends.destination(), link.getValue()));
     }
     for (double bytes : inboundBytesBySite.values()) {
       total = total.alongside(Cost.ofDelay(bytes / network.getSiteInboundBytesPerSecond()));
@@ -108,16 +163,5 @@ public record CostModel(NetworkModel network, UnitCosts units) {
   public Cost estimateRead(SiteId client, SiteId server, double keyCount, double resultBytes) {
     return estimateRoundTrip(client, server, REQUEST_BYTES * Math.max(1, keyCount), resultBytes)
         .then(Cost.ofCpu(keyCount * units.seekSeconds()));
-  }
-
-  /**
-   * Prices a semijoin reduction of a transfer: {@code joinSite} sends {@code keyBytes} of join keys
-   * or Bloom filter to {@code dataSite}, which tests {@code rowCount} rows and returns {@code
-   * reducedBytes}. Compare it with {@link #estimateTransfer} of the unreduced input.
-   */
-  public Cost estimateSemijoinTransfer(
-      SiteId joinSite, SiteId dataSite, double keyBytes, double rowCount, double reducedBytes) {
-    return estimateRoundTrip(joinSite, dataSite, keyBytes, reducedBytes)
-        .then(Cost.ofCpu(rowCount * units.hashRowSeconds()));
   }
 }

@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 
-/** The directed links between all sites. Immutable. */
+/** The directed links between all sites, and the sites' processors. Immutable. */
 public final class NetworkModel {
   /** The link assumed between two sites until it is measured: mid-range delay and capacity. */
   public static final Link UNMEASURED_LINK = Link.of(50, 400);
@@ -16,11 +16,13 @@ public final class NetworkModel {
   private final int stride;
   private final Link[] links;
   private final double siteInboundBytesPerSecond;
+  private final Processors[] processors;
 
   private NetworkModel(Builder builder) {
     this.sites = builder.sites;
     this.stride = builder.stride;
     this.links = builder.links.clone();
+    this.processors = builder.processors.clone();
     this.siteInboundBytesPerSecond = builder.siteInboundBytesPerSecond;
   }
 
@@ -42,6 +44,11 @@ public final class NetworkModel {
     return getLink(source, destination).roundTripSeconds();
   }
 
+  /** Returns the cores that each node of {@code site} offers to queries. */
+  public Processors getProcessors(SiteId site) {
+    return processors[site.value()];
+  }
+
   /** Returns the most that one site receives over all its links together. */
   public double getSiteInboundBytesPerSecond() {
     return siteInboundBytesPerSecond;
@@ -52,6 +59,7 @@ public final class NetworkModel {
     private final List<SiteId> sites;
     private final int stride;
     private final Link[] links;
+    private final Processors[] processors;
     private double siteInboundBytesPerSecond = DEFAULT_SITE_BYTES_PER_SECOND;
 
     private Builder(Collection<SiteId> sites) {
@@ -59,6 +67,8 @@ public final class NetworkModel {
       this.stride = sites.stream().mapToInt(SiteId::value).max().orElse(0) + 1;
       this.links = new Link[stride * stride];
       Arrays.fill(links, UNMEASURED_LINK);
+      this.processors = new Processors[stride];
+      Arrays.fill(processors, Processors.ONE_IDLE_CORE);
       for (SiteId site : sites) {
         links[site.value() * stride + site.value()] = Link.LOCAL;
       }
@@ -78,6 +88,11 @@ public final class NetworkModel {
     /** Sets the most that one site receives over all its links together. */
     public Builder setSiteInboundBytesPerSecond(double bytesPerSecond) {
       this.siteInboundBytesPerSecond = bytesPerSecond;
+      return this;
+    }
+
+    public Builder setProcessors(SiteId site, Processors siteProcessors) {
+      processors[site.value()] = siteProcessors;
       return this;
     }
 

@@ -13,6 +13,7 @@ package dev.muro.cost;
  * @param byteSeconds encoding, encrypting, decrypting and decoding one byte
  * @param fsyncSeconds elapsed time of one log synchronization
  * @param diskBytesPerSecond sequential disk throughput
+ * @param queries the steps of analytic queries
  */
 public record UnitCosts(
     double seekSeconds,
@@ -24,9 +25,21 @@ public record UnitCosts(
     double messageSeconds,
     double byteSeconds,
     double fsyncSeconds,
-    double diskBytesPerSecond) {
+    double diskBytesPerSecond,
+    QueryUnitCosts queries) {
 
   /** Initial estimates for RocksDB and TLS on one core; see docs/cost-model.md. */
   public static final UnitCosts DEFAULT =
-      new UnitCosts(10e-6, 0.4e-6, 0.05e-6, 0.1e-6, 0.03e-6, 40e-6, 20e-6, 4e-9, 1e-3, 500e6);
+      new UnitCosts(
+          10e-6,
+          0.4e-6,
+          0.05e-6,
+          0.1e-6,
+          0.03e-6,
+          40e-6,
+          20e-6,
+          4e-9,
+          1e-3,
+          500e6,
+          QueryUnitCosts.DEFAULT);
 }

@@ -56,12 +56,9 @@ class CostModelTest {
   }
 
   @Test
-  void semijoinPaysOnlyWhenItRemovesEnoughBytes() {
-    double unreduced = Objective.ANALYTIC.computeScore(model.estimateTransfer(FAR, HOME, 1e8));
-    Cost selective = model.estimateSemijoinTransfer(HOME, FAR, 1e6, 1e6, 1e6);
-    Cost unselective = model.estimateSemijoinTransfer(HOME, FAR, 1e6, 1e6, 1e8);
-    assertThat(Objective.ANALYTIC.computeScore(selective)).isLessThan(unreduced);
-    assertThat(Objective.ANALYTIC.computeScore(unselective)).isGreaterThan(unreduced);
+  void busyProcessorsServeQueriesMoreSlowly() {
+    assertThat(new Processors(4, 0.5).getServiceRate()).isEqualTo(2);
+    assertThat(new Processors(4, 1).getServiceRate()).isPositive();
   }
 
   @Test

@@ -16,6 +16,7 @@ import dev.muro.exec.schedule.SpanSampler;
 import dev.muro.net.Transport;
 import dev.muro.planner.physical.PhysicalPlan;
 import dev.muro.planner.physical.PhysicalPlanner;
+import dev.muro.planner.physical.PlannerOptions;
 import dev.muro.planner.physical.PlanningEnvironment;
 import dev.muro.planner.shipping.ReadShipper;
 import dev.muro.planner.shipping.RpcShippingTransport;
@@ -23,6 +24,7 @@ import dev.muro.planner.shipping.ShippablePlan;
 import dev.muro.planner.shipping.ShippedReadServer;
 import dev.muro.planner.shipping.ShippingTransport;
 import dev.muro.planner.statistics.StatisticsSource;
+import dev.muro.planner.statistics.TableStatistics;
 import dev.muro.replica.Layout;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.LogicalPlan;
@@ -56,6 +58,9 @@ public final class QueryEngine implements AutoCloseable {
 
   /** Sizes below this many rows are all alike to the planner. */
   private static final double SMALL_ROW_COUNT = 100;
+
+  /** A query of a larger table is planned again for other parameters, unless it is short. */
+  private static final double MAX_GENERIC_ROW_COUNT = 100_000;
 
   private final NodeServices node;
   private final Supplier<Layout> layouts;
@@ -174,20 +179,31 @@ public final class QueryEngine implements AutoCloseable {
   }
 
   /**
-   * Returns whether {@code plan} still suits the statistics and the layout. An outdated plan gives
-   * the same rows. The caller checks the catalog version, which does affect them.
+   * Returns whether {@code plan} still suits the statistics, the layout and {@code evaluation}. An
+   * outdated plan gives the same rows. The caller checks the catalog version, which does affect
+   * them.
    */
   public boolean isCurrent(StatementPlan plan, EvaluationContext evaluation) {
     PhysicalPlan physical = plan.getPhysicalPlan();
-    for (Map.Entry<Integer, Double> planned : physical.statistics().entrySet()) {
-      double rowCount =
-          statistics.getStatistics(plan.getCatalog().getTable(planned.getKey())).rowCount();
-      double ratio = (rowCount + SMALL_ROW_COUNT) / (planned.getValue() + SMALL_ROW_COUNT);
-      if (ratio > REPLAN_FACTOR || ratio < 1 / REPLAN_FACTOR) {
+    EvaluationContext planned = plan.getPlannedEvaluation();
+    boolean isLarge = false;
+    for (Map.Entry<Integer, TableStatistics> used : physical.statistics().entrySet()) {
+      TableStatistics current = statistics.getStatistics(plan.getCatalog().getTable(used.getKey()));
+      double ratio =
+          (current.rowCount() + SMALL_ROW_COUNT) / (used.getValue().rowCount() + SMALL_ROW_COUNT);
+      if (ratio > REPLAN_FACTOR
+          || ratio < 1 / REPLAN_FACTOR
+          || (planned != null && !current.equals(used.getValue()))) {
         return false;
       }
+      isLarge |= current.rowCount() > MAX_GENERIC_ROW_COUNT;
     }
-    return physical.isShort() || plan.getLayoutVersion() == layouts.get().getVersion();
+    return planned == null
+        || (plan.getLayoutVersion() == layouts.get().getVersion()
+            && plan.getCostModel().equals(costModels.get())
+            && PlannerOptions.parse(planned.getSettings())
+                .equals(PlannerOptions.parse(evaluation.getSettings()))
+            && (!isLarge || !physical.usesParameters() || planned.hasSameParameters(evaluation)));
   }
 
   /** Executes a read-only statement on a fresh snapshot of its own, which the cursor closes. */

@@ -5,6 +5,7 @@ import dev.muro.catalog.SliceRange;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Span;
+import dev.muro.cost.CostModel;
 import dev.muro.exec.RowModifier;
 import dev.muro.exec.operator.OperatorFactory;
 import dev.muro.exec.operator.PlanCompiler;
@@ -40,6 +41,7 @@ public final class StatementPlan {
   private final boolean isDistributed;
   private final boolean locksRows;
   private final long layoutVersion;
+  private final CostModel costModel;
   private final @Nullable EvaluationContext plannedEvaluation;
   private final List<Span> readSpans;
   private final @Nullable ShippablePlan shippablePlan;
@@ -59,6 +61,7 @@ public final class StatementPlan {
     this.modifier = modifier;
     this.output = output;
     this.isDistributed = physical.isDistributed();
+    this.costModel = environment.costModel();
     this.layoutVersion = environment.layout().getVersion();
     Set<Integer> keySpaceIds = new TreeSet<>();
     boolean hasLockingRead = false;
@@ -138,6 +141,10 @@ public final class StatementPlan {
   /** Returns null unless another node could run the plan in fewer wide-area round trips. */
   @Nullable ShippablePlan getShippablePlan() {
     return shippablePlan;
+  }
+
+  CostModel getCostModel() {
+    return costModel;
   }
 
   long getLayoutVersion() {

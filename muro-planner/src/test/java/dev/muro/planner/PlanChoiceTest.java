@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.planner.statistics.TableStatistics;
 import dev.muro.sql.plan.BoundStatement;
+import dev.muro.types.QuerySettings;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -104,7 +106,17 @@ class PlanChoiceTest {
   }
 
   @Test
+  void rowsAreAggregatedBelowAJoinWithASmallTable() {
+    String sql =
+        "SELECT p.name, count(*), avg(balance) FROM accounts JOIN products p USING (product_id) GROUP BY 1";
+    assertThat(cluster.explain(sql))
+        .containsSubsequence("Hash Join", "by accounts.product_id", "Range Scan accounts");
+    assertThat(cluster.query(sql)).contains("p0|125|10.0000000000000000");
+  }
+
+  @Test
   void smallTablesAreBroadcast() {
+    cluster.setSettings(Map.of(QuerySettings.PARTIAL_AGGREGATION, "on"));
     assertThat(
             cluster.explain(
                 "SELECT p.name, sum(balance) FROM accounts JOIN products p USING (product_id) GROUP BY 1"))

@@ -7,11 +7,13 @@ import dev.muro.common.Bytes;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.LogicalPlan;
 import dev.muro.txn.api.KeyValue;
+import dev.muro.types.QuerySettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -43,6 +45,8 @@ class RandomQueryTest {
                   .evaluate(logical).stream().map(TestCluster::formatRow).toList();
           for (int variant = 0; variant < 2; variant++) {
             randomizeCluster(cluster, random);
+            cluster.setSettings(
+                variant == 0 ? Map.of() : drawSettings(new Random(seed * 1000L + index)));
             checkQuery(cluster, sql, expected, "seed " + seed, operators);
           }
         }
@@ -65,6 +69,8 @@ class RandomQueryTest {
             "Lookup Join (probe outer)",
             "Lookup Join (probe anti)",
             "Broadcast",
+            "Build Bloom Filter",
+            "Build Key Filter",
             "Repartition",
             "Partial Aggregate",
             "Index Seek");
@@ -89,8 +95,32 @@ class RandomQueryTest {
             .isEqualTo(expected.stream().sorted().toList());
       }
     } catch (RuntimeException | AssertionError e) {
-      throw new AssertionError(label + ": " + sql + "\n" + plan, e);
+      throw new AssertionError(
+          label + " " + cluster.evaluation.getSettings() + ": " + sql + "\n" + plan, e);
     }
+  }
+
+  /** Forces each choice of the planner in about half of the queries. */
+  private static Map<String, String> drawSettings(Random random) {
+    Map<String, String> settings = new TreeMap<>();
+    new TreeMap<>(
+            Map.of(
+                QuerySettings.COPY, List.of("leader", "nearest"),
+                QuerySettings.COST_WEIGHT, List.of("0", "1"),
+                QuerySettings.JOIN_METHOD,
+                    List.of("colocated", "lookup", "broadcast", "repartition"),
+                QuerySettings.JOIN_ORDER, List.of("written"),
+                QuerySettings.JOIN_SITE, List.of("gateway", "data", "r01"),
+                QuerySettings.PARTIAL_AGGREGATION,
+                    List.of("off", "on", "below_joins", "below_joins"),
+                QuerySettings.REDUCTION, List.of("none", "exact", "bloom")))
+        .forEach(
+            (name, values) -> {
+              if (random.nextBoolean()) {
+                settings.put(name, values.get(random.nextInt(values.size())));
+              }
+            });
+    return settings;
   }
 
   /** Leaves a third of the hints right, removes a third, and points a third at any other row. */

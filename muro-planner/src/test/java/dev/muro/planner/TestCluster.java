@@ -32,6 +32,8 @@ import dev.muro.table.KeyHints;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.types.EvaluationContext;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -117,6 +119,12 @@ final class TestCluster implements AutoCloseable {
 
   QueryEngine getGateway() {
     return engines.getFirst();
+  }
+
+  void setSettings(Map<String, String> settings) {
+    evaluation =
+        new EvaluationContext(
+            new Object[0], Instant.EPOCH, Instant.EPOCH, ZoneOffset.UTC, settings);
   }
 
   void setRowCount(String table, double rowCount) {

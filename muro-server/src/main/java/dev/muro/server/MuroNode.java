@@ -21,6 +21,8 @@ import dev.muro.net.netty.TlsFiles;
 import dev.muro.pgwire.PgServer;
 import dev.muro.pgwire.PgServerConfig;
 import dev.muro.planner.QueryEngine;
+import dev.muro.planner.statistics.LoadMeter;
+import dev.muro.planner.statistics.StatisticsService;
 import dev.muro.planner.workload.StatementRegistry;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.replica.GroupDirectory;
@@ -31,7 +33,6 @@ import dev.muro.server.schema.CatalogCache;
 import dev.muro.server.schema.CatalogStore;
 import dev.muro.server.schema.RewriteService;
 import dev.muro.server.schema.SchemaChanger;
-import dev.muro.server.schema.StatisticsCache;
 import dev.muro.server.status.HttpEndpoints;
 import dev.muro.server.status.RecoveryEndpoint;
 import dev.muro.server.status.StatementView;
@@ -195,8 +196,26 @@ public final class MuroNode implements AutoCloseable {
       Environment environment, Transport transport, DataServices data, CatalogCache catalog) {
     GroupDirectory groups = data.replicas().getDirectory();
     CatalogStore catalogStore = data.catalogStore();
-    StatisticsCache statistics =
-        new StatisticsCache(catalog, data.replicas().getAdmin(), data.client());
+    ExecutionLimits limits = ExecutionLimits.createDefault();
+    StatisticsService statistics =
+        new StatisticsService(
+            environment,
+            topology,
+            transport,
+            background,
+            catalog::getCatalog,
+            groups::getLayout,
+            data.replicas().getAdmin(),
+            data.client(),
+            new LoadMeter(
+                topology,
+                transport,
+                environment.clock(),
+                limits.cpuPermits(),
+                () ->
+                    limits.cpuClock().getAsLong()
+                        / 1e9
+                        / Runtime.getRuntime().availableProcessors()));
     HintDirectory hints =
         new HintDirectory(
             environment,
@@ -221,11 +240,11 @@ public final class MuroNode implements AutoCloseable {
             data.client(),
             hints,
             groups::getLayout,
-            data.allocator()::getCostModel,
+            () -> statistics.applyLoad(data.allocator().getCostModel()),
             statistics,
             SpanSampler.of(data.replicas().getAdmin()),
             views,
-            ExecutionLimits.createDefault());
+            limits);
     register(queries);
     scheduleRefresh("hints", () -> hints.retainIndexes(catalog.getCatalog()));
     scheduleRefresh("catalog", catalogStore::refreshCache);
@@ -240,6 +259,7 @@ public final class MuroNode implements AutoCloseable {
             data.rewrites(),
             queries,
             statements,
+            statistics,
             hints,
             new SystemProcedures(topology, groups, data.allocatorControl(), catalogStore),
             views.listViews()));

@@ -59,10 +59,14 @@ final class PredicatePushdown {
     List<Expression> collected = new ArrayList<>(conjuncts);
     flattenJoin(join, inputs, collected);
     List<Expression> volatileConjuncts = extract(collected, PredicatePushdown::isVolatile);
-    List<Expression> remaining = new ArrayList<>(PredicateInference.addImplied(collected));
+    List<Expression> remaining =
+        new ArrayList<>(
+            PredicateInference.addImplied(DisjunctionFactoring.factorConjuncts(collected)));
     List<Relation> pushedInputs = new ArrayList<>();
     for (Relation input : inputs) {
-      Relation pushed = pushDown(input, extractReadingOnly(remaining, input));
+      List<Expression> predicates = extractReadingOnly(remaining, input);
+      predicates.addAll(DisjunctionFactoring.derivePredicates(remaining, input.getVariables()));
+      Relation pushed = pushDown(input, predicates);
       if (pushed instanceof Relation.InnerJoin converted) {
         pushedInputs.addAll(converted.inputs());
         remaining.addAll(converted.conjuncts());

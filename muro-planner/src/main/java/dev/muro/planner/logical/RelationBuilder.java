@@ -101,7 +101,7 @@ public final class RelationBuilder {
       if (converted instanceof ColumnReference reference) {
         outputs.add(reference.index());
       } else {
-        int variable = variables.create(formatName(converted), converted.type());
+        int variable = variables.createComputed(formatName(converted), converted);
         definitions.put(variable, converted);
         outputs.add(variable);
       }

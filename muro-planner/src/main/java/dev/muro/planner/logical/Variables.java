@@ -30,6 +30,7 @@ public final class Variables {
   private final List<String> names = new ArrayList<>();
   private final List<SqlType> types = new ArrayList<>();
   private final Map<Integer, Origin> origins = new HashMap<>();
+  private final Map<Integer, Expression> definitions = new HashMap<>();
 
   /** Returns a set of {@code variables}. */
   public static BitSet toSet(Collection<Integer> variables) {
@@ -57,6 +58,18 @@ public final class Variables {
     names.add(name);
     types.add(type);
     return names.size() - 1;
+  }
+
+  /** Creates a variable whose value is {@code definition}. */
+  int createComputed(String name, Expression definition) {
+    int variable = create(name, definition.type());
+    definitions.put(variable, definition);
+    return variable;
+  }
+
+  /** Returns the expression that computes {@code variable}, if one does. */
+  public @Nullable Expression findDefinition(int variable) {
+    return definitions.get(variable);
   }
 
   /** Creates consecutive variables for the columns and the storage key of {@code scan}. */

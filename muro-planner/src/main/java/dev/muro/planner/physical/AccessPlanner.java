@@ -2,14 +2,16 @@ package dev.muro.planner.physical;
 
 import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.IndexDescriptor;
+import dev.muro.catalog.SliceRange;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.TableLayout;
 import dev.muro.cost.Cost;
 import dev.muro.exec.plan.CopyPreference;
 import dev.muro.exec.plan.PlanNode;
 import dev.muro.exec.plan.RowLimit;
-import dev.muro.exec.plan.StagePlacement;
 import dev.muro.exec.plan.TableRead;
 import dev.muro.planner.logical.Relation;
+import dev.muro.planner.logical.Variables;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
 import java.util.ArrayList;
@@ -25,6 +27,10 @@ final class AccessPlanner {
 
   private static final double ROWS_PER_ROUND = 2000;
   private static final double RANGES_PER_ROUND = 512;
+  private static final double BYTES_PER_ROUND = 1 << 20;
+
+  /** The key of a request and the key and framing of its result. */
+  private static final double SEEK_BYTES = 40;
 
   private final Search search;
 
@@ -53,7 +59,9 @@ final class AccessPlanner {
       }
     }
     if (search.mode == Search.Mode.DISTRIBUTED) {
-      candidates.add(planRangeScan(table, required, rows));
+      Candidate scan = planRangeScan(table, required, rows);
+      search.addToBaseline(scan, required);
+      candidates.add(scan);
     }
     return search.prune(candidates);
   }
@@ -88,7 +96,8 @@ final class AccessPlanner {
       IndexMatch match,
       Footprint reader,
       double rangeCount,
-      double rowCount) {
+      double rowCount,
+      BitSet required) {
     IndexDescriptor index = match.index();
     TableDescriptor parent = search.catalog.findParent(table.descriptor());
     boolean readsParent =
@@ -104,13 +113,49 @@ final class AccessPlanner {
             Math.max(rangeCount / RANGES_PER_ROUND, rowCount / ROWS_PER_ROUND)
                 / reader.getNodeCount());
     double roundCount = batchCount * (1 + (readsParent ? 1 : 0) + (readsRows ? 1 : 0));
-    double bytes = rowCount * search.estimator.getStoredRowBytes(table.descriptor());
-    Footprint data = search.pricer.locateIndex(table.descriptor().getClusteredIndex());
-    return search
-        .model
-        .estimateSeeks(seekCount, rowCount, bytes)
-        .spreadOver(reader.getNodeCount())
-        .then(search.pricer.priceReads(reader, data, roundCount, bytes));
+    double bytes =
+        rowCount
+            * search.estimator.estimatePartBytes(table.descriptor(), toColumns(table, required));
+    Footprint data =
+        search.pricer.locateData(
+            table.descriptor(), List.of(table.descriptor().id()), CopyPreference.LEADER);
+    return reader
+        .spreadWork(search.model.estimateSeeks(seekCount, rowCount, bytes))
+        .then(search.pricer.priceReads(reader, data, roundCount, bytes + seekCount * SEEK_BYTES));
+  }
+
+  /** Prices the rows of {@code table} that tasks at the copies of {@code host} fetch remotely. */
+  Cost priceScanAt(TableDescriptor table, TableDescriptor host, Footprint readers) {
+    return priceRemoteParts(
+        table,
+        table.id(),
+        host.id(),
+        readers,
+        search.estimator.getRowCount(table)
+            * search.estimator.estimatePartBytes(table, new BitSet()));
+  }
+
+  private Cost priceRemoteParts(
+      TableDescriptor table, int keySpaceId, int hostKeySpaceId, Footprint readers, double bytes) {
+    double remoteBytes =
+        bytes
+            * search
+                .pricer
+                .getLocator()
+                .getRemoteShare(table, keySpaceId, hostKeySpaceId, search.variant.copies());
+    if (remoteBytes == 0) {
+      return Cost.ZERO;
+    }
+    Footprint data = search.pricer.locateData(table, List.of(keySpaceId), CopyPreference.LEADER);
+    return search.pricer.priceReads(
+        readers,
+        data,
+        Math.ceil(remoteBytes / BYTES_PER_ROUND / readers.getNodeCount()),
+        remoteBytes);
+  }
+
+  private static BitSet toColumns(Relation.Table table, BitSet variables) {
+    return variables.get(table.firstVariable(), table.getKeyVariable());
   }
 
   String describeAccess(Relation.Table table, IndexMatch match, List<Expression> filter) {
@@ -155,14 +200,22 @@ final class AccessPlanner {
     List<Integer> outputs = table.getVariables().stream().filter(required::get).boxed().toList();
     Footprint gateway = search.pricer.getGateway();
     return new Candidate(
-        new PlanNode.IndexSeek(
-            createRead(table, filter, outputs),
-            match.toAccess(reverse, UnaryOperator.identity()),
-            stopsEarly ? goal.limit() : RowLimit.NONE),
+        () ->
+            new PlanNode.IndexSeek(
+                createRead(table, filter, outputs),
+                match.toAccess(reverse, UnaryOperator.identity()),
+                stopsEarly ? goal.limit() : RowLimit.NONE),
         List.of(),
         outputs,
         rows,
-        priceSeeks(table, match, gateway, match.getRangeCount(), readRows),
+        Price.ZERO.then(
+            priceSeeks(
+                table,
+                match,
+                gateway,
+                match.getRangeCount(),
+                readRows,
+                Variables.addReferences(required, filter))),
         isOrdered
             ? Distribution.of(Distribution.Kind.ORDERED_GATEWAY, gateway, List.of())
             : search.atGateway,
@@ -175,8 +228,19 @@ final class AccessPlanner {
   private Candidate planRangeScan(Relation.Table table, BitSet required, Cardinality rows) {
     TableDescriptor descriptor = table.descriptor();
     IndexDescriptor index = descriptor.getClusteredIndex();
-    Footprint footprint = search.pricer.locateIndex(index);
-    double rowCount = search.estimator.getRowCount(descriptor);
+    TableLayout layout = descriptor.layout();
+    SliceRange slices =
+        search.estimator.pruneSlices(
+            descriptor, table.toTableColumns(Expressions.combineConjuncts(table.predicates())));
+    List<Integer> keySpaceIds = layout.listKeySpaces(new BitSet(), slices);
+    Footprint footprint =
+        search.pricer.locateData(
+            descriptor,
+            keySpaceIds.isEmpty() ? List.of(descriptor.id()) : keySpaceIds,
+            search.variant.copies());
+    double rowCount =
+        search.estimator.getRowCount(descriptor)
+            * search.estimator.estimateSliceFraction(descriptor, slices);
     List<Distribution.PartitionKey> partitionKeys = new ArrayList<>();
     partitionKeys.add(
         new Distribution.PartitionKey(
@@ -192,22 +256,41 @@ final class AccessPlanner {
         new Distribution(
             Distribution.Kind.RANGES,
             footprint,
-            new StagePlacement.AtData(
-                descriptor, descriptor.suffixDepth(), (long) rowCount, 0, CopyPreference.CHEAPEST),
+            new Distribution.Ranges(descriptor.id(), (long) rowCount, descriptor.suffixDepth()),
             search.variables.hasRelative(table) ? Set.of(table.getKeyVariable()) : Set.of(),
             partitionKeys);
     List<Integer> outputs =
         Search.selectOutputs(
             table.getVariables().stream().boxed().toList(), required, distribution);
+    BitSet columns = toColumns(table, Variables.addReferences(required, table.predicates()));
+    Cost scan =
+        search.model.estimateColumnScan(
+            rowCount,
+            columns.cardinality(),
+            rowCount * search.estimator.estimatePartBytes(descriptor, columns));
+    Price price =
+        Price.ZERO
+            .thenWait(search.pricer.priceLatency(search.pricer.getGateway(), footprint))
+            .then(footprint.spreadWork(scan));
+    int lastSlice = Math.clamp(slices.end() - 1L, 0, layout.slices().size() - 1);
+    List<Integer> groups = layout.listGroups(columns);
+    for (int group : groups.subList(1, groups.size())) {
+      double bytes = rowCount * search.estimator.estimateGroupBytes(descriptor, group);
+      price =
+          price.then(
+              priceRemoteParts(
+                  descriptor,
+                  layout.getKeySpaceId(lastSlice, group),
+                  layout.getKeySpaceId(lastSlice, 0),
+                  footprint,
+                  bytes));
+    }
     return new Candidate(
-        new PlanNode.RangeScan(createRead(table, table.predicates(), outputs)),
+        () -> new PlanNode.RangeScan(createRead(table, table.predicates(), outputs)),
         List.of(),
         outputs,
         rows,
-        search
-            .model
-            .estimateScan(rowCount, rowCount * search.estimator.getStoredRowBytes(descriptor))
-            .spreadOver(footprint.getNodeCount()),
+        price,
         distribution,
         () ->
             "Range Scan "

@@ -3,8 +3,8 @@ package dev.muro.planner.physical;
 import dev.muro.cost.Cost;
 import dev.muro.exec.plan.AggregationStep;
 import dev.muro.exec.plan.PlanNode;
-import dev.muro.planner.logical.Relation;
 import dev.muro.planner.logical.Variables;
+import dev.muro.planner.physical.PlannerOptions.PartialAggregation;
 import dev.muro.types.aggregate.AggregateCall;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expression.ColumnReference;
@@ -15,6 +15,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Enumerates the sites of one aggregation: at the data, at the gateway, or repartitioned. */
@@ -25,11 +26,12 @@ final class AggregationPlanner {
   private final List<Integer> outputs;
   private final BitSet inputVariables;
 
-  AggregationPlanner(Search search, Relation.Aggregate aggregate) {
+  AggregationPlanner(
+      Search search, List<Integer> groupKeys, List<AggregateCall> calls, List<Integer> results) {
     this.search = search;
-    this.groupKeys = aggregate.groupKeys();
-    this.calls = aggregate.calls();
-    this.outputs = Stream.concat(groupKeys.stream(), aggregate.results().stream()).toList();
+    this.groupKeys = groupKeys;
+    this.calls = calls;
+    this.outputs = Stream.concat(groupKeys.stream(), results.stream()).toList();
     this.inputVariables =
         Variables.addReferences(
             Variables.toSet(groupKeys),
@@ -40,8 +42,23 @@ final class AggregationPlanner {
     return inputVariables;
   }
 
-  List<Candidate> planAggregation(List<Candidate> inputs) {
-    Cardinality groups = search.estimator.estimateGroups(inputs.getFirst().rows(), groupKeys);
+  Cardinality estimateGroups(Cardinality inputRows, int taskCount) {
+    List<Expression> keys = getKeys();
+    return new Cardinality(
+        search.estimator.estimateDistinctKeys(inputRows.expected(), keys, taskCount),
+        search.estimator.estimateDistinctKeys(inputRows.pessimistic(), keys, taskCount));
+  }
+
+  /** Aggregates the rows of each task by themselves, so that a group may be output by several. */
+  Candidate aggregateEachTask(Candidate input) {
+    return aggregate(input, AggregationStep.SINGLE, estimateTaskGroups(input));
+  }
+
+  /** Returns the candidates that aggregate any of {@code inputs} into {@code groups}. */
+  List<Candidate> planAggregation(List<Candidate> inputs, Cardinality groups) {
+    PartialAggregation forced = search.options.partialAggregation();
+    boolean needsPartial =
+        forced == PartialAggregation.ON || forced == PartialAggregation.BELOW_JOINS;
     List<Expression> distinctArguments =
         calls.stream()
             .filter(AggregateCall::distinct)
@@ -51,13 +68,20 @@ final class AggregationPlanner {
     List<Candidate> candidates = new ArrayList<>();
     for (Candidate input : inputs) {
       candidates.add(
-          aggregate(search.gather(input, inputVariables), AggregationStep.SINGLE, groups));
-      if (!input.isDistributed()) {
+          aggregate(search.gather(input, inputVariables), AggregationStep.SINGLE, groups)
+              .addViolationIf(needsPartial));
+      if (!input.isDistributed()
+          || (forced == PartialAggregation.OFF
+              && search.options.joinSite().equals(PlannerOptions.GATEWAY))) {
         continue;
       }
       if (!groupKeys.isEmpty()) {
         candidates.add(
-            aggregate(colocate(input, getKeys(), inputVariables), AggregationStep.SINGLE, groups));
+            aggregate(colocate(input, getKeys(), inputVariables), AggregationStep.SINGLE, groups)
+                .addViolationIf(needsPartial));
+      }
+      if (forced == PartialAggregation.OFF) {
+        continue;
       }
       if (distinctArguments.isEmpty()) {
         addTwoSteps(input, groups, candidates);
@@ -74,19 +98,11 @@ final class AggregationPlanner {
   }
 
   private void addTwoSteps(Candidate input, Cardinality groups, List<Candidate> candidates) {
-    Cardinality partialRows = groups.scale(input.getTaskCount()).limit(input.rows().pessimistic());
-    Candidate partial =
-        aggregate(
-            input,
-            AggregationStep.PARTIAL,
-            new Cardinality(
-                Math.min(partialRows.expected(), input.rows().expected()),
-                partialRows.pessimistic()));
+    Candidate partial = aggregate(input, AggregationStep.PARTIAL, estimateTaskGroups(input));
     BitSet states = Variables.toSet(outputs);
     candidates.add(aggregate(search.gather(partial, states), AggregationStep.FINAL, groups));
     if (!groupKeys.isEmpty()) {
-      Candidate exchanged =
-          search.repartition(partial, states, getKeys(), input.distribution().footprint());
+      Candidate exchanged = repartition(partial, states, getKeys());
       candidates.add(aggregate(exchanged, AggregationStep.FINAL, groups));
     }
   }
@@ -103,7 +119,44 @@ final class AggregationPlanner {
         .findPartitionKey(keyVariables)
         .map(key -> input.withDistribution(input.distribution().limitCutDepth(key.cutDepth())))
         .orElseGet(
-            () -> search.repartition(input, required, keys, input.distribution().footprint()));
+            () -> {
+              // Unlike a join, an aggregation does not split a heavy key: one core gets all its
+              // rows.
+              double heavyRows =
+                  input.rows().expected() * search.estimator.estimateTopFraction(keys);
+              Candidate exchanged = repartition(input, required, keys);
+              return exchanged.withPrice(
+                  exchanged
+                      .price()
+                      .then(
+                          Cost.ofDelay(
+                              search
+                                  .model
+                                  .estimateAggregation(heavyRows, 0, groupKeys.size(), calls.size())
+                                  .responseSeconds())));
+            });
+  }
+
+  private Candidate repartition(Candidate input, BitSet required, List<Expression> keys) {
+    List<Distribution.PartitionKey> partitionKeys =
+        keys.stream().allMatch(key -> key instanceof ColumnReference)
+            ? List.of(
+                new Distribution.PartitionKey(
+                    Variables.addReferences(new BitSet(), keys).stream()
+                        .boxed()
+                        .collect(Collectors.toSet()),
+                    Integer.MAX_VALUE))
+            : List.of();
+    return search.repartition(
+        input,
+        required,
+        keys,
+        search.distributeOverInputs(input, input).withKeys(Set.of(), partitionKeys));
+  }
+
+  private Cardinality estimateTaskGroups(Candidate input) {
+    boolean isPartitioned = input.distribution().findPartitionKey(groupKeys).isPresent();
+    return estimateGroups(input.rows(), isPartitioned ? 1 : input.getTaskCount());
   }
 
   private List<Expression> getKeys() {
@@ -111,23 +164,17 @@ final class AggregationPlanner {
   }
 
   private Candidate aggregate(Candidate input, AggregationStep step, Cardinality rows) {
-    List<AggregateCall> resolvedCalls = new ArrayList<>();
     double taskBytes =
         step == AggregationStep.PARTIAL
             ? 0
             : 2 * rows.pessimistic() * search.estimator.estimateHeapBytes(outputs);
     for (AggregateCall call : calls) {
-      // A final step reads partial states, and uses only the type of the argument.
-      Expression argument =
-          call.argument() == null || step == AggregationStep.FINAL
-              ? call.argument()
-              : input.resolve(call.argument());
-      resolvedCalls.add(
-          new AggregateCall(call.function(), argument, call.distinct(), null, call.type()));
+
       if (call.distinct() && step != AggregationStep.FINAL) {
-        List<Integer> variables = inputVariables.stream().boxed().toList();
+        List<Expression> keys =
+            inputVariables.stream().<Expression>mapToObj(search.variables::getReference).toList();
         taskBytes +=
-            search.estimator.estimateGroups(input.rows(), variables).pessimistic()
+            search.estimator.estimateDistinctKeys(input.rows().pessimistic(), keys, 1)
                 * search.estimator.estimateHeapBytes(List.of());
       }
     }
@@ -136,12 +183,32 @@ final class AggregationPlanner {
     Distribution distribution = input.distribution().withoutGoalOrder();
     return input
         .addOperator(
-            new PlanNode.Aggregate(input.node(), step, input.resolve(getKeys()), resolvedCalls),
+            node ->
+                new PlanNode.Aggregate(
+                    node, step, input.resolve(getKeys()), resolveCalls(input, step)),
             outputs,
             rows,
-            search.model.estimateAggregation(input.rows().expected(), rows.expected()).then(memory),
+            search
+                .model
+                .estimateAggregation(
+                    input.rows().expected(), rows.expected(), groupKeys.size(), calls.size())
+                .then(memory),
             () -> describe(step))
         .withDistribution(distribution.withKeys(Set.of(), distribution.partitionKeys()));
+  }
+
+  private List<AggregateCall> resolveCalls(Candidate input, AggregationStep step) {
+    List<AggregateCall> resolvedCalls = new ArrayList<>();
+    for (AggregateCall call : calls) {
+      // A final step reads partial states, and uses only the type of the argument.
+      Expression argument =
+          call.argument() == null || step == AggregationStep.FINAL
+              ? call.argument()
+              : input.resolve(call.argument());
+      resolvedCalls.add(
+          new AggregateCall(call.function(), argument, call.distinct(), null, call.type()));
+    }
+    return resolvedCalls;
   }
 
   private String describe(AggregationStep step) {

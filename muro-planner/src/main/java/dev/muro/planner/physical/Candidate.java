@@ -7,23 +7,29 @@ import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /**
  * One physical plan of a relation.
  *
+ * @param nodeFactory creates the plan node, only for the chosen plan
  * @param inputs the candidates of the inputs of {@code node}, in the same order
  * @param variables the variable of each output column
- * @param cost of the whole subtree
+ * @param price of the whole subtree
  * @param description the EXPLAIN line, computed only for the chosen plan
  */
 record Candidate(
-    PlanNode node,
+    Supplier<PlanNode> nodeFactory,
     List<Candidate> inputs,
     List<Integer> variables,
     Cardinality rows,
-    Cost cost,
+    Price price,
     Distribution distribution,
     Supplier<String> description) {
+  PlanNode createNode() {
+    return nodeFactory.get();
+  }
+
   /** Returns {@code expression} with each variable replaced by its output column. */
   Expression resolve(Expression expression) {
     return resolve(expression, variables);
@@ -50,18 +56,33 @@ record Candidate(
   }
 
   Candidate withDistribution(Distribution newDistribution) {
-    return new Candidate(node, inputs, variables, rows, cost, newDistribution, description);
+    return new Candidate(nodeFactory, inputs, variables, rows, price, newDistribution, description);
+  }
+
+  Candidate withPrice(Price newPrice) {
+    return new Candidate(nodeFactory, inputs, variables, rows, newPrice, distribution, description);
+  }
+
+  /** Counts a difference from a forced choice if {@code isViolation}. */
+  Candidate addViolationIf(boolean isViolation) {
+    return isViolation ? withPrice(price.addViolations(1)) : this;
   }
 
   /** Returns a candidate for {@code parent}, whose {@code work} is divided among these tasks. */
   Candidate addOperator(
-      PlanNode parent,
+      UnaryOperator<PlanNode> parent,
       List<Integer> outputs,
       Cardinality outputRows,
       Cost work,
       Supplier<String> text) {
-    Cost total = cost.then(work.spreadOver(getTaskCount()));
-    return new Candidate(parent, List.of(this), outputs, outputRows, total, distribution, text);
+    return new Candidate(
+        () -> parent.apply(createNode()),
+        List.of(this),
+        outputs,
+        outputRows,
+        price.then(distribution.footprint().spreadWork(work)),
+        distribution,
+        text);
   }
 
   private static int findColumn(int variable, List<Integer> variables) {

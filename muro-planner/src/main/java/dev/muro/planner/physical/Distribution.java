@@ -1,5 +1,7 @@
 package dev.muro.planner.physical;
 
+import dev.muro.catalog.Catalog;
+import dev.muro.exec.plan.CopyPreference;
 import dev.muro.exec.plan.StagePlacement;
 import java.util.Collection;
 import java.util.Comparator;
@@ -11,14 +13,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where the rows of a candidate are, and what is known about their arrangement.
  *
- * @param placement null at the gateway and after a repartition
+ * @param ranges null unless the kind is RANGES
  * @param orderedKeys the storage key variables that ascend in each task, ignoring NULL
  * @param partitionKeys alternatives, each of which keeps rows with equal values in one task
  */
 record Distribution(
     Kind kind,
     Footprint footprint,
-    StagePlacement.@Nullable AtData placement,
+    @Nullable Ranges ranges,
     Set<Integer> orderedKeys,
     List<PartitionKey> partitionKeys) {
   enum Kind {
@@ -27,9 +29,14 @@ record Distribution(
     ORDERED_GATEWAY,
     /** At the copies of a table's suffix ranges. */
     RANGES,
-    /** Partitioned by a hash. */
-    HASHED
+    /** Partitioned by a hash over the nodes that send. */
+    HASHED,
+    /** Partitioned by a hash over the nodes of one site. */
+    SITE
   }
+
+  /** The table whose suffixes are cut into ranges, between values of {@code cutDepth} columns. */
+  record Ranges(int tableId, long rowCount, int cutDepth) {}
 
   /** Variables whose equal values are in one task if ranges are cut at {@code cutDepth} or less. */
   record PartitionKey(Set<Integer> variables, int cutDepth) {}
@@ -39,7 +46,7 @@ record Distribution(
   }
 
   boolean isDistributed() {
-    return kind == Kind.RANGES || kind == Kind.HASHED;
+    return kind != Kind.GATEWAY && kind != Kind.ORDERED_GATEWAY;
   }
 
   /** Returns this distribution without a claim about the order of the goal. */
@@ -48,17 +55,15 @@ record Distribution(
   }
 
   Distribution withKeys(Set<Integer> newOrderedKeys, List<PartitionKey> newPartitionKeys) {
-    return new Distribution(kind, footprint, placement, newOrderedKeys, newPartitionKeys);
+    return new Distribution(kind, footprint, ranges, newOrderedKeys, newPartitionKeys);
   }
 
   /** Returns this distribution with its ranges cut no deeper than {@code cutDepth}. */
   Distribution limitCutDepth(int cutDepth) {
-    if (placement == null || placement.cutDepth() <= cutDepth) {
+    if (ranges == null || ranges.cutDepth() <= cutDepth) {
       return this;
     }
-    StagePlacement.AtData limited =
-        new StagePlacement.AtData(
-            placement.table(), cutDepth, placement.scannedRowCount(), 0, placement.copies());
+    Ranges limited = new Ranges(ranges.tableId(), ranges.rowCount(), cutDepth);
     return new Distribution(kind, footprint, limited, orderedKeys, partitionKeys);
   }
 
@@ -69,15 +74,20 @@ record Distribution(
         .max(Comparator.comparingInt(PartitionKey::cutDepth));
   }
 
-  StagePlacement toStagePlacement(double outputBytes) {
-    if (placement != null) {
+  StagePlacement toStagePlacement(Catalog catalog, CopyPreference copies, double outputBytes) {
+    if (ranges != null) {
       return new StagePlacement.AtData(
-          placement.table(),
-          placement.cutDepth(),
-          placement.scannedRowCount(),
+          catalog.getTable(ranges.tableId()),
+          ranges.cutDepth(),
+          ranges.rowCount(),
           (long) outputBytes,
-          placement.copies());
+          copies);
     }
-    return kind == Kind.HASHED ? new StagePlacement.AtInputs() : new StagePlacement.AtGateway();
+    return switch (kind) {
+      case HASHED -> new StagePlacement.AtInputs();
+      case SITE ->
+          new StagePlacement.AtSite(footprint.getSharesBySite().keySet().iterator().next());
+      default -> new StagePlacement.AtGateway();
+    };
   }
 }

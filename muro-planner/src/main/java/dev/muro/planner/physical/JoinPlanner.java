@@ -2,12 +2,17 @@ package dev.muro.planner.physical;
 
 import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.SiteId;
 import dev.muro.cost.Cost;
 import dev.muro.exec.plan.JoinKind;
 import dev.muro.exec.plan.JoinSpecification;
+import dev.muro.exec.plan.KeyFilterKind;
 import dev.muro.exec.plan.PlanNode;
 import dev.muro.planner.logical.Relation;
 import dev.muro.planner.logical.Variables;
+import dev.muro.planner.physical.PlannerOptions.JoinMethod;
+import dev.muro.planner.physical.PlannerOptions.Reduction;
+import dev.muro.types.QuerySettings;
 import dev.muro.types.expr.ComparisonOperator;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expression.Comparison;
@@ -15,8 +20,12 @@ import dev.muro.types.expr.Expressions;
 import dev.muro.types.function.Volatility;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -25,6 +34,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Enumerates the methods and sites of one join whose probe and build sides are given. */
 final class JoinPlanner {
+  /** A reduction that keeps more of the probe rows can't pay for its filter. */
+  private static final double MAX_MATCH_FRACTION = 0.7;
+
+  /** A site other than the gateway's is a join site if it has this share of the probe rows. */
+  private static final double MIN_JOIN_SITE_SHARE = 0.3;
+
+  private static final double LOOKUP_BATCH_ROWS = 2000;
+
   private final Search search;
   private final JoinInput probeSide;
   private final JoinInput buildSide;
@@ -41,6 +58,10 @@ final class JoinPlanner {
 
   /** The conjuncts that are not equalities of the keys. */
   private final List<Expression> residual = new ArrayList<>();
+
+  private final Map<BitSet, Candidate> senders = new HashMap<>();
+  private @Nullable List<IndexMatch> indexMatches;
+  private double matchFraction = Double.NaN;
 
   JoinPlanner(
       Search search,
@@ -75,8 +96,8 @@ final class JoinPlanner {
   List<Candidate> planJoin() {
     List<Candidate> candidates = new ArrayList<>();
     Candidate gatheredProbe = gatherBest(probeSide);
-    candidates.add(planHashJoin(gatheredProbe, gatherBest(buildSide), 1, search.atGateway));
     addLookupJoins(gatheredProbe, candidates);
+    addExchangedJoins(search.atGateway, candidates);
     for (Candidate probe : probeSide.candidates()) {
       if (!probe.isDistributed()) {
         continue;
@@ -84,17 +105,19 @@ final class JoinPlanner {
       addLookupJoins(probe, candidates);
       buildSide.candidates().forEach(build -> addPathJoin(probe, build, candidates));
       if (!kind.preservesBuildSide()) {
-        Candidate build =
-            search.findBest(
-                buildSide.candidates(),
-                input -> search.broadcast(input, inputVariables, probe.distribution()));
-        candidates.add(planHashJoin(probe, build, probe.getTaskCount(), probe.distribution()));
+        candidates.add(
+            search.findBest(buildSide.candidates(), build -> planBroadcastJoin(probe, build)));
       }
     }
     if (search.mode == Search.Mode.DISTRIBUTED
         && !probeKeys.isEmpty()
         && kind != JoinKind.NULL_AWARE_ANTI) {
-      candidates.add(planRepartitionJoin());
+      addExchangedJoins(null, candidates);
+      for (SiteId site : listJoinSites()) {
+        addExchangedJoins(
+            Distribution.of(Distribution.Kind.SITE, search.pricer.locateSite(site), List.of()),
+            candidates);
+      }
     }
     return candidates;
   }
@@ -118,37 +141,170 @@ final class JoinPlanner {
     return search.findBest(side.candidates(), input -> search.gather(input, inputVariables));
   }
 
-  private Candidate planRepartitionJoin() {
-    Footprint nodes = probeSide.getFootprint().union(buildSide.getFootprint());
-    Candidate probe =
-        search.findBest(
-            probeSide.candidates(),
-            input -> search.repartition(input, inputVariables, probeKeys, nodes));
-    Candidate build =
-        search.findBest(
-            buildSide.candidates(),
-            input -> search.repartition(input, inputVariables, buildKeys, nodes));
-    // The stage runs on the nodes of its inputs, which the chosen candidates determine.
-    Footprint actualNodes =
-        probe
-            .inputs()
-            .getFirst()
-            .distribution()
-            .footprint()
-            .union(build.inputs().getFirst().distribution().footprint());
-    return planHashJoin(
-        probe,
-        build,
-        1,
-        Distribution.of(Distribution.Kind.HASHED, actualNodes, mergePartitionKeys(probe, build)));
+  /** Returns the forced site, or else the gateway's and the one with the most probe rows. */
+  private Set<SiteId> listJoinSites() {
+    if (search.forcedSite != null) {
+      return Set.of(search.forcedSite);
+    }
+    Map<SiteId, Double> shares = findSender(probeSide).distribution().footprint().getSharesBySite();
+    Set<SiteId> sites = new TreeSet<>(List.of(search.pricer.getGatewaySite()));
+    Map.Entry<SiteId, Double> largest =
+        Collections.max(shares.entrySet(), Map.Entry.comparingByValue());
+    if (largest.getValue() >= MIN_JOIN_SITE_SHARE) {
+      sites.add(largest.getKey());
+    }
+    return sites;
+  }
+
+  /** Returns the distributed candidate that is cheapest to send, or else the cheapest one. */
+  private Candidate findSender(JoinInput side) {
+    return senders.computeIfAbsent(
+        side.variables(),
+        _ ->
+            side.candidates().stream()
+                .filter(Candidate::isDistributed)
+                .min(
+                    Comparator.comparingDouble(
+                        input -> search.computeScore(search.gather(input, inputVariables))))
+                .orElse(side.candidates().getFirst()));
+  }
+
+  /** Adds joins that send both inputs to {@code site}; if it is null, to the inputs' own nodes. */
+  private void addExchangedJoins(@Nullable Distribution site, List<Candidate> candidates) {
+    for (Candidate probe : listSources(probeSide)) {
+      for (Candidate build : listSources(buildSide)) {
+        Distribution target = site != null ? site : search.distributeOverInputs(probe, build);
+        KeyReduction.Inputs inputs = new KeyReduction.Inputs(probe, build);
+        Cardinality outputRows = estimateRows(probe, build);
+        candidates.add(planExchangedJoin(inputs, target, outputRows, Reduction.NONE));
+        if (!probe.isDistributed() || !canReduceProbeSide()) {
+          continue;
+        }
+        for (Reduction reduction : List.of(Reduction.EXACT, Reduction.BLOOM)) {
+          Reduction forced = search.options.reduction();
+          if (forced == reduction
+              || (forced == Reduction.AUTO && getMatchFraction() <= MAX_MATCH_FRACTION)) {
+            KeyFilterKind filterKind =
+                reduction == Reduction.EXACT ? KeyFilterKind.EXACT : KeyFilterKind.BLOOM;
+            KeyReduction.Inputs reduced =
+                new KeyReduction(search, probeKeys, buildKeys)
+                    .reduceProbeSide(narrowInputs(inputs), filterKind, getMatchFraction());
+            candidates.add(planExchangedJoin(reduced, target, outputRows, reduction));
+          }
+        }
+      }
+    }
+  }
+
+  private KeyReduction.Inputs narrowInputs(KeyReduction.Inputs inputs) {
+    return new KeyReduction.Inputs(
+        search.narrow(inputs.probe(), inputVariables),
+        search.narrow(inputs.build(), inputVariables));
+  }
+
+  /** Returns the best sender, and the best candidate at the gateway if that is cheaper there. */
+  private List<Candidate> listSources(JoinInput side) {
+    Candidate sender = findSender(side);
+    for (Candidate candidate : side.candidates()) {
+      if (sender.isDistributed() && !candidate.isDistributed()) {
+        return search.computeScore(candidate)
+                < search.computeScore(search.gather(sender, inputVariables))
+            ? List.of(sender, candidate)
+            : List.of(sender);
+      }
+    }
+    return List.of(sender);
+  }
+
+  private boolean canReduceProbeSide() {
+    return !probeKeys.isEmpty() && !kind.outputsProbeRow(false);
+  }
+
+  /** Returns the share of the probe rows whose keys the build side has. */
+  double getMatchFraction() {
+    if (Double.isNaN(matchFraction)) {
+      matchFraction =
+          search.estimator.estimateMatchFraction(probeKeys, buildSide.rows().expected(), buildKeys);
+    }
+    return matchFraction;
+  }
+
+  private Candidate planExchangedJoin(
+      KeyReduction.Inputs inputs,
+      Distribution target,
+      Cardinality outputRows,
+      Reduction reduction) {
+    // A heavy key is split while the query runs, so the target has no partition key.
+    Candidate probe = sendInput(inputs.probe(), probeKeys, target);
+    Candidate build = sendInput(inputs.build(), buildKeys, target);
+    return checkForcedChoices(
+        planHashJoin(probe, build, 1, target, outputRows), JoinMethod.REPARTITION, reduction);
+  }
+
+  private Candidate sendInput(Candidate input, List<Expression> keys, Distribution target) {
+    return target.isDistributed()
+        ? search.repartition(input, inputVariables, keys, target)
+        : search.gather(input, inputVariables);
+  }
+
+  private Candidate planBroadcastJoin(Candidate probe, Candidate build) {
+    Candidate copies = search.broadcast(build, inputVariables, probe.distribution());
+    return checkForcedChoices(
+        planHashJoin(
+            probe, copies, probe.getTaskCount(), probe.distribution(), estimateRows(probe, build)),
+        JoinMethod.BROADCAST,
+        Reduction.NONE);
+  }
+
+  /** Counts how {@code join} differs from the choices that the session forces. */
+  private Candidate checkForcedChoices(Candidate join, JoinMethod method, Reduction reduction) {
+    PlannerOptions options = search.options;
+    Distribution.Kind site = join.distribution().kind();
+    boolean isAtForcedSite =
+        switch (options.joinSite()) {
+          case QuerySettings.AUTO -> true;
+          case PlannerOptions.GATEWAY ->
+              !join.isDistributed()
+                  && (method != JoinMethod.LOOKUP || options.joinMethod() == method);
+          case PlannerOptions.DATA ->
+              site == Distribution.Kind.RANGES || site == Distribution.Kind.HASHED;
+          default -> site == Distribution.Kind.SITE;
+        };
+    return join.addViolationIf(!isAtForcedSite)
+        .addViolationIf(
+            options.joinMethod() != JoinMethod.AUTO
+                && (options.joinMethod() != method || isUnforcedGather(join, method)))
+        .addViolationIf(
+            options.reduction() != Reduction.AUTO
+                && options.reduction() != reduction
+                && method != JoinMethod.COLOCATED);
+  }
+
+  /** Forcing a repartition asks for several nodes, unless the gateway is the forced site. */
+  private boolean isUnforcedGather(Candidate join, JoinMethod method) {
+    return method == JoinMethod.REPARTITION
+        && !join.isDistributed()
+        && !search.options.joinSite().equals(PlannerOptions.GATEWAY);
+  }
+
+  /** An input that was aggregated below the join has fewer rows, and so has the join. */
+  private Cardinality estimateRows(Candidate probe, @Nullable Candidate build) {
+    double buildFactor = build == null ? 1 : build.rows().expected() / buildSide.rows().expected();
+    return rows.scale(
+        Math.min(1, probe.rows().expected() / probeSide.rows().expected() * buildFactor));
   }
 
   /** Joins with {@code buildCopyCount} copies of the build side, divided among the tasks. */
   private Candidate planHashJoin(
-      Candidate probe, Candidate build, int buildCopyCount, Distribution distribution) {
+      Candidate probe,
+      Candidate build,
+      int buildCopyCount,
+      Distribution distribution,
+      Cardinality outputRows) {
     int taskCount = distribution.footprint().getNodeCount();
     double buildRows = build.rows().expected() * buildCopyCount;
-    Cost work = search.model.estimateHashJoin(buildRows, probe.rows().expected(), rows.expected());
+    Cost work =
+        search.model.estimateHashJoin(buildRows, probe.rows().expected(), outputRows.expected());
     if (probeKeys.isEmpty()) {
       work =
           work.then(
@@ -162,19 +318,20 @@ final class JoinPlanner {
             * search.estimator.estimateHeapBytes(build.variables());
     List<Integer> outputs = selectOutputs(probe, build.variables(), distribution);
     return new Candidate(
-        new PlanNode.HashJoin(
-            probe.node(),
-            build.node(),
-            probe.resolve(probeKeys),
-            build.resolve(buildKeys),
-            createSpecification(probe, build.variables(), residual, outputs)),
+        () ->
+            new PlanNode.HashJoin(
+                probe.createNode(),
+                build.createNode(),
+                probe.resolve(probeKeys),
+                build.resolve(buildKeys),
+                createSpecification(probe, build.variables(), residual, outputs)),
         List.of(probe, build),
         outputs,
-        rows,
+        outputRows,
         build
-            .cost()
-            .then(probe.cost())
-            .then(work.spreadOver(taskCount))
+            .price()
+            .alongside(probe.price())
+            .then(distribution.footprint().spreadWork(work))
             .then(search.pricer.priceMemory(taskBytes)),
         distribution,
         () -> describe(probeKeys.isEmpty() ? "Nested Loop Join" : "Hash Join", conjuncts));
@@ -186,10 +343,16 @@ final class JoinPlanner {
       return;
     }
     AccessPlanner access = new AccessPlanner(search);
-    List<Expression> all = Stream.concat(conjuncts.stream(), table.predicates().stream()).toList();
-    for (IndexMatch match : access.matchIndexes(table, all, probeSide.variables())) {
+    if (indexMatches == null) {
+      List<Expression> all =
+          Stream.concat(conjuncts.stream(), table.predicates().stream()).toList();
+      indexMatches = access.matchIndexes(table, all, probeSide.variables());
+    }
+    for (IndexMatch match : indexMatches) {
       if (match.keys().stream().anyMatch(ColumnCondition::readsOuterRow)) {
-        candidates.add(planLookupJoin(probe, table, match, access));
+        candidates.add(
+            checkForcedChoices(
+                planLookupJoin(probe, table, match, access), JoinMethod.LOOKUP, Reduction.NONE));
       }
     }
   }
@@ -207,31 +370,39 @@ final class JoinPlanner {
             .withoutGoalOrder()
             .withKeys(Set.of(), probe.distribution().partitionKeys());
     List<Integer> outputs = selectOutputs(probe, buildVariables, distribution);
-    double probeRows = probe.rows().expected();
+    // A batch seeks each of its distinct keys once.
+    int batchCount =
+        (int) Math.max(probe.getTaskCount(), probe.rows().expected() / LOOKUP_BATCH_ROWS);
+    double keyCount =
+        search.mode == Search.Mode.SHORT || probeKeys.isEmpty()
+            ? probe.rows().expected()
+            : search.estimator.estimateDistinctKeys(probe.rows().expected(), probeKeys, batchCount);
     double readRows =
-        probeRows
+        keyCount
             * search
                 .estimator
                 .estimateMatches(table, match.getConjuncts(), probeSide.variables())
                 .expected();
     return new Candidate(
-        new PlanNode.LookupJoin(
-            probe.node(),
-            AccessPlanner.createRead(table, filter, buildVariables),
-            match.toAccess(false, probe::resolve),
-            createSpecification(probe, buildVariables, remaining, outputs)),
+        () ->
+            new PlanNode.LookupJoin(
+                probe.createNode(),
+                AccessPlanner.createRead(table, filter, buildVariables),
+                match.toAccess(false, probe::resolve),
+                createSpecification(probe, buildVariables, remaining, outputs)),
         List.of(probe),
         outputs,
-        rows,
+        estimateRows(probe, null),
         probe
-            .cost()
+            .price()
             .then(
                 access.priceSeeks(
                     table,
                     match,
                     distribution.footprint(),
-                    probeRows * match.getRangeCount(),
-                    readRows)),
+                    keyCount * match.getRangeCount(),
+                    readRows,
+                    Variables.addReferences(needed, filter))),
         distribution,
         () ->
             describe("Lookup Join", remaining)
@@ -256,8 +427,9 @@ final class JoinPlanner {
         }
         if (remaining != null
             && search.canCutRangesAt(parent.descriptor(), probe.distribution().footprint())) {
-          candidates.add(
-              planPathJoin(probe, build, probeKey, buildKey, parent.descriptor(), remaining));
+          Candidate join =
+              planPathJoin(probe, build, probeKey, buildKey, parent.descriptor(), remaining);
+          candidates.add(checkForcedChoices(join, JoinMethod.COLOCATED, Reduction.NONE));
           return;
         }
       }
@@ -307,27 +479,39 @@ final class JoinPlanner {
                   search.variables.getTable(key).descriptor().suffixDepth() <= parent.suffixDepth())
           .forEach(orderedKeys::add);
     }
-    int buildCutDepth = Objects.requireNonNull(build.distribution().placement()).cutDepth();
+    int buildCutDepth = Objects.requireNonNull(build.distribution().ranges()).cutDepth();
     Distribution distribution =
         probe
             .distribution()
             .limitCutDepth(Math.min(buildCutDepth, parent.suffixDepth()))
             .withKeys(orderedKeys, mergePartitionKeys(probe, build));
     List<Integer> outputs = selectOutputs(probe, build.variables(), distribution);
+    Cardinality outputRows = estimateRows(probe, build);
     Cost work =
-        search.model.estimateRowProcessing(
-            probe.rows().expected() + build.rows().expected() + rows.expected());
+        search.model.estimateMergeJoin(
+            probe.rows().expected() + build.rows().expected(), outputRows.expected());
+    Cost remoteReads =
+        new AccessPlanner(search)
+            .priceScanAt(
+                search.variables.getTable(buildKey).descriptor(),
+                search.variables.getTable(probeKey).descriptor(),
+                distribution.footprint());
     return new Candidate(
-        new PlanNode.PathJoin(
-            probe.node(),
-            build.node(),
-            probe.getColumn(probeKey),
-            build.getColumn(buildKey),
-            createSpecification(probe, build.variables(), remaining, outputs)),
+        () ->
+            new PlanNode.PathJoin(
+                probe.createNode(),
+                build.createNode(),
+                probe.getColumn(probeKey),
+                build.getColumn(buildKey),
+                createSpecification(probe, build.variables(), remaining, outputs)),
         List.of(probe, build),
         outputs,
-        rows,
-        build.cost().then(probe.cost()).then(work.spreadOver(probe.getTaskCount())),
+        outputRows,
+        build
+            .price()
+            .alongside(probe.price())
+            .then(distribution.footprint().spreadWork(work))
+            .then(remoteReads),
         distribution,
         () -> describe("Path Join", conjuncts));
   }

@@ -2,6 +2,7 @@ package dev.muro.planner.physical;
 
 import dev.muro.cost.Cost;
 import dev.muro.exec.plan.PlanNode;
+import dev.muro.planner.statistics.TableStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -11,13 +12,16 @@ import java.util.function.Supplier;
  *
  * @param operators the estimates of each plan node, in pre-order
  * @param isShort whether it is expected to read few rows, all by seeks from the gateway
- * @param statistics the row counts that the plan was made for, by table identifier
+ * @param statistics those that the plan was made for, by table identifier
+ * @param usesParameters whether it was chosen for the values of its parameters
+ * @param accesses what it reads, and where
  */
 public record PhysicalPlan(
     PlanNode root,
     List<OperatorEstimate> operators,
     boolean isShort,
-    Map<Integer, Double> statistics,
+    Map<Integer, TableStatistics> statistics,
+    boolean usesParameters,
     List<TableAccess> accesses) {
   /**
    * What is expected of one plan node.

@@ -1,8 +1,9 @@
 package dev.muro.planner.physical;
 
-import dev.muro.catalog.IndexDescriptor;
-import dev.muro.common.GroupId;
-import dev.muro.common.NodeId;
+import dev.muro.catalog.SliceRange;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.cost.Cost;
+import dev.muro.exec.plan.CopyPreference;
 import dev.muro.exec.plan.IndexAccess;
 import dev.muro.exec.plan.PlanNode;
 import dev.muro.exec.plan.TableRead;
@@ -11,15 +12,14 @@ import dev.muro.planner.logical.RelationBuilder;
 import dev.muro.planner.logical.Variables;
 import dev.muro.sql.plan.LogicalPlan;
 import dev.muro.types.EvaluationContext;
-import dev.muro.types.expr.Expressions;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.function.DoubleFunction;
 
 /** Turns a logical plan into the cheapest physical plan that it finds. Does no I/O. */
 public final class PhysicalPlanner {
@@ -29,98 +29,196 @@ public final class PhysicalPlanner {
    */
   private static final double MAX_SHORT_CPU_SECONDS = 0.02;
 
-  private PhysicalPlanner() {}
+  /** Below this, wide-area bytes do not justify a slower plan. */
+  private static final double MIN_LIMITED_BYTES = 256 * 1024;
+
+  private static final PlannerOptions DEFAULT_OPTIONS = PlannerOptions.parse(Map.of());
+
+  private final PlanningEnvironment environment;
+  private final Variables variables = new Variables();
+  private final Projection query;
+  private final ColumnEstimator columns;
+  private final Estimator genericEstimator;
+  private final Pricer pricer;
+
+  /** The best candidate of one search. */
+  private record Result(Search search, Candidate candidate) {
+    double computeScore() {
+      return search.computeScore(candidate);
+    }
+  }
+
+  private PhysicalPlanner(LogicalPlan plan, PlanningEnvironment environment) {
+    this.environment = environment;
+    this.query = RelationBuilder.build(plan, variables);
+    this.columns = new ColumnEstimator(environment, variables);
+    this.genericEstimator = new Estimator(variables, columns, null);
+    this.pricer = new Pricer(environment, new DataLocator(environment, genericEstimator));
+  }
 
   /**
    * Searches first for a short plan under the transactional objective, so that latency-critical
-   * statements neither pay for the full search nor depend on the statistics being current.
+   * statements neither pay for the full search nor depend on statistics, parameters or settings.
+   * Any other plan is chosen for the parameters and settings of {@code evaluation}, and is correct
+   * for all.
    */
   public static PhysicalPlan plan(
       LogicalPlan plan,
       PlanningEnvironment environment,
       boolean mayDistribute,
       EvaluationContext evaluation) {
-    Variables variables = new Variables();
-    Projection query = RelationBuilder.build(plan, variables);
-    Estimator estimator = new Estimator(environment, variables);
-    Pricer pricer = new Pricer(environment);
-    Function<Search.Mode, Candidate> findPlan =
-        mode ->
-            new RelationPlanner(
-                    new Search(mode, environment.catalog(), variables, estimator, pricer))
-                .planAtGateway(query);
-    Candidate best = findPlan.apply(Search.Mode.SHORT);
-    boolean isShort = best.cost().cpuSeconds() <= MAX_SHORT_CPU_SECONDS;
-    if (!isShort) {
-      best = findPlan.apply(mayDistribute ? Search.Mode.DISTRIBUTED : Search.Mode.LOCAL);
+    PhysicalPlanner planner = new PhysicalPlanner(plan, environment);
+    Result shortPlan =
+        planner.runSearch(
+            new Search.Variant(
+                Search.Mode.SHORT,
+                DEFAULT_OPTIONS,
+                CopyPreference.LEADER,
+                Double.POSITIVE_INFINITY),
+            planner.genericEstimator);
+    boolean isShort = shortPlan.candidate().price().cost().cpuSeconds() <= MAX_SHORT_CPU_SECONDS;
+    return planner.createPlan(
+        isShort ? shortPlan : planner.searchAnalytic(mayDistribute, evaluation), isShort);
+  }
+
+  /**
+   * Searches once per choice of copies, and again if the best plan sends more than the baseline.
+   */
+  private Result searchAnalytic(boolean mayDistribute, EvaluationContext evaluation) {
+    PlannerOptions options = PlannerOptions.parse(evaluation.getSettings());
+    Estimator estimator = new Estimator(variables, columns, evaluation);
+    Search.Mode mode = mayDistribute ? Search.Mode.DISTRIBUTED : Search.Mode.LOCAL;
+    List<CopyPreference> preferences =
+        mayDistribute ? listCopyPreferences(options) : List.of(CopyPreference.LEADER);
+    DoubleFunction<List<Result>> searchAll =
+        maxBytes ->
+            preferences.stream()
+                .map(
+                    copies ->
+                        runSearch(new Search.Variant(mode, options, copies, maxBytes), estimator))
+                .toList();
+    List<Result> results = searchAll.apply(Double.POSITIVE_INFINITY);
+    Result best = Collections.min(results, Comparator.comparingDouble(Result::computeScore));
+    double maxBytes = Math.max(MIN_LIMITED_BYTES, results.getFirst().search().getBaselineBytes());
+    if (mayDistribute
+        && options.costWeight() >= DEFAULT_OPTIONS.costWeight()
+        && best.candidate().price().cost().wideAreaBytes() > maxBytes) {
+      best =
+          Collections.min(
+              searchAll.apply(maxBytes), Comparator.comparingDouble(Result::computeScore));
     }
+    return best;
+  }
+
+  /** Returns the forced preference, or else all that read different copies, the leaders first. */
+  private List<CopyPreference> listCopyPreferences(PlannerOptions options) {
+    if (options.copies() != null) {
+      return List.of(options.copies());
+    }
+    Map<List<Footprint>, CopyPreference> preferences = new LinkedHashMap<>();
+    List<TableDescriptor> tables =
+        columns.getUsedStatistics().keySet().stream().map(environment.catalog()::getTable).toList();
+    for (CopyPreference copies :
+        List.of(CopyPreference.LEADER, CopyPreference.NEAREST, CopyPreference.CHEAPEST)) {
+      preferences.putIfAbsent(
+          tables.stream()
+              .map(table -> pricer.locateData(table, table.layout().listKeySpaces(), copies))
+              .toList(),
+          copies);
+    }
+    return List.copyOf(preferences.values());
+  }
+
+  private Result runSearch(Search.Variant variant, Estimator estimator) {
+    Search search = new Search(variant, environment, variables, estimator, pricer);
+    Candidate best = new RelationPlanner(search).planAtGateway(query);
+    return new Result(
+        search,
+        variant.mode() == Search.Mode.SHORT
+            ? best
+            : best.withPrice(best.price().thenWait(priceSnapshot())));
+  }
+
+  /** Prices the round to the leaders of all tables that fixes a fresh timestamp. */
+  private Cost priceSnapshot() {
+    Cost oneWay = Cost.ZERO;
+    for (int tableId : List.copyOf(columns.getUsedStatistics().keySet())) {
+      Footprint leaders =
+          pricer.locateData(
+              environment.catalog().getTable(tableId), List.of(tableId), CopyPreference.LEADER);
+      oneWay = oneWay.alongside(pricer.priceLatency(pricer.getGateway(), leaders));
+    }
+    return oneWay.times(2);
+  }
+
+  private PhysicalPlan createPlan(Result result, boolean isShort) {
+    PlanNode root = result.candidate().createNode();
     List<PhysicalPlan.OperatorEstimate> operators = new ArrayList<>();
-    collectOperators(best, 0, operators);
-    Map<Integer, Double> rowCounts = new LinkedHashMap<>();
-    estimator
-        .getUsedStatistics()
-        .forEach((tableId, table) -> rowCounts.put(tableId, table.rowCount()));
-    return new PhysicalPlan(
-        best.node(), operators, isShort, rowCounts, listAccesses(operators, environment));
-  }
-
-  private static void collectOperators(
-      Candidate candidate, int depth, List<PhysicalPlan.OperatorEstimate> operators) {
-    operators.add(
-        new PhysicalPlan.OperatorEstimate(
-            candidate.node(),
-            depth,
-            candidate.description(),
-            candidate.rows().expected(),
-            candidate.cost()));
-    candidate.inputs().forEach(input -> collectOperators(input, depth + 1, operators));
-  }
-
-  private static List<TableAccess> listAccesses(
-      List<PhysicalPlan.OperatorEstimate> operators, PlanningEnvironment environment) {
+    collectOperators(result.candidate(), root, 0, operators);
     List<TableAccess> accesses = new ArrayList<>();
     for (PhysicalPlan.OperatorEstimate operator : operators) {
       switch (operator.node()) {
-        case PlanNode.RangeScan(var read) ->
-            accesses.add(
-                createAccess(
-                    read,
-                    null,
-                    environment.statistics().getStatistics(read.table()).rowCount(),
-                    environment));
+        case PlanNode.RangeScan(var read) -> accesses.add(describeScan(read, result.search()));
         case PlanNode.IndexSeek seek ->
-            accesses.add(
-                createAccess(seek.read(), seek.access(), operator.rowCount(), environment));
+            accesses.add(describeSeek(seek.read(), seek.access(), operator.rowCount()));
         case PlanNode.LookupJoin join ->
-            accesses.add(
-                createAccess(join.read(), join.access(), operator.rowCount(), environment));
+            accesses.add(describeSeek(join.read(), join.access(), operator.rowCount()));
         default -> {}
       }
     }
-    return accesses;
+    return new PhysicalPlan(
+        root,
+        operators,
+        isShort,
+        columns.getUsedStatistics(),
+        result.search().estimator.usesParameters(),
+        accesses);
   }
 
-  private static TableAccess createAccess(
-      TableRead read,
-      @Nullable IndexAccess access,
-      double rowCount,
-      PlanningEnvironment environment) {
-    IndexDescriptor index = access == null ? read.table().getClusteredIndex() : access.index();
-    BitSet columns = Expressions.getReferencedColumns(read.filter());
-    read.outputColumns().forEach(columns::set);
-    columns.clear(read.table().columns().size());
-    Map<GroupId, NodeId> copies = new TreeMap<>();
-    environment
-        .layout()
-        .partitionSpan(index.getSpan())
-        .forEach(segment -> copies.put(segment.route().getGroupId(), segment.route().leader()));
+  private static void collectOperators(
+      Candidate candidate,
+      PlanNode node,
+      int depth,
+      List<PhysicalPlan.OperatorEstimate> operators) {
+    operators.add(
+        new PhysicalPlan.OperatorEstimate(
+            node,
+            depth,
+            candidate.description(),
+            candidate.rows().expected(),
+            candidate.price().cost()));
+    for (int index = 0; index < candidate.inputs().size(); index++) {
+      collectOperators(
+          candidate.inputs().get(index), node.getInputs().get(index), depth + 1, operators);
+    }
+  }
+
+  private TableAccess describeScan(TableRead read, Search search) {
+    TableDescriptor table = read.table();
+    SliceRange slices = search.estimator.pruneSlices(table, read.filter());
+    BitSet readColumns = read.listReadColumns();
+    return new TableAccess(
+        table.id(),
+        table.id(),
+        true,
+        readColumns.stream().boxed().toList(),
+        read.filter(),
+        columns.getRowCount(table) * search.estimator.estimateSliceFraction(table, slices),
+        pricer
+            .getLocator()
+            .listCopiesByGroup(
+                table.layout().listKeySpaces(readColumns, slices), search.variant.copies()));
+  }
+
+  private TableAccess describeSeek(TableRead read, IndexAccess access, double rowCount) {
+    int keySpaceId = access.index().keySpaceId();
     return new TableAccess(
         read.table().id(),
-        index.keySpaceId(),
-        access == null,
-        columns.stream().boxed().toList(),
+        keySpaceId,
+        false,
+        read.listReadColumns().stream().boxed().toList(),
         read.filter(),
         rowCount,
-        copies);
+        pricer.getLocator().listCopiesByGroup(List.of(keySpaceId), CopyPreference.LEADER));
   }
 }

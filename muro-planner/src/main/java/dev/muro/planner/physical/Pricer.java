@@ -1,19 +1,19 @@
 package dev.muro.planner.physical;
 
-import dev.muro.catalog.IndexDescriptor;
-import dev.muro.catalog.StorageKeys;
+import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
 import dev.muro.cost.Cost;
 import dev.muro.cost.CostModel;
 import dev.muro.cost.Flow;
+import dev.muro.cost.NetworkModel;
+import dev.muro.exec.plan.CopyPreference;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Applies the cost model to the sites at which a plan's data and tasks are. */
 final class Pricer {
@@ -23,87 +23,161 @@ final class Pricer {
   /** One operator should use at most this share of the memory that a node's queries share. */
   private static final double MEMORY_SHARE = 0.25;
 
-  /** The delay that stands for the risk of failing with 53200, per multiple of that share. */
-  private static final double MEMORY_RISK_SECONDS = 100;
+  private record Route(Footprint source, Footprint destination, boolean isBroadcast) {}
 
-  private record Route(Footprint source, Footprint destination) {}
+  /**
+   * The parts of an exchange's price.
+   *
+   * @param latency one message over the slowest link
+   * @param control the requests and framing of all streams
+   */
+  private record RoutePrice(Cost latency, Cost control, Cost perByte) {}
 
-  private record ExchangePrice(Cost whenEmpty, Cost perByte) {}
+  private record DataKey(List<Integer> keySpaceIds, CopyPreference copies) {}
 
   private final PlanningEnvironment environment;
+  private final DataLocator locator;
+  private final SiteId gatewaySite;
+  private final Map<Map<NodeId, Double>, Footprint> footprintsByShares = new HashMap<>();
+  private final Map<DataKey, Footprint> footprintsByData = new HashMap<>();
+  private final Map<List<Footprint>, Footprint> unions = new HashMap<>();
+  private final Map<SiteId, Footprint> footprintsBySite = new HashMap<>();
+  private final Map<Route, RoutePrice> routePrices = new HashMap<>();
   private final Footprint gateway;
-  private final Map<Integer, Footprint> footprintsByKeySpace = new HashMap<>();
-  private final Map<Route, ExchangePrice> exchangePrices = new HashMap<>();
 
-  Pricer(PlanningEnvironment environment) {
+  Pricer(PlanningEnvironment environment, DataLocator locator) {
     this.environment = environment;
-    this.gateway = new Footprint(Set.of(environment.gateway()));
+    this.locator = locator;
+    this.gatewaySite = environment.topology().getSiteOf(environment.gateway());
+    // The session's thread runs the gateway's operators, on one core.
+    this.gateway =
+        new Footprint(Map.of(environment.gateway(), 1.0), environment.topology(), _ -> 1);
   }
 
   CostModel getModel() {
     return environment.costModel();
   }
 
+  DataLocator getLocator() {
+    return locator;
+  }
+
   Footprint getGateway() {
     return gateway;
   }
 
-  /** Returns the leaders of the groups that store {@code index}. */
-  Footprint locateIndex(IndexDescriptor index) {
-    return footprintsByKeySpace.computeIfAbsent(
-        index.keySpaceId(),
-        keySpaceId -> {
-          Set<NodeId> leaders = new TreeSet<>();
-          environment
-              .layout()
-              .partitionSpan(StorageKeys.createSpan(keySpaceId, StorageKeys.ALL_SUFFIXES))
-              .forEach(segment -> leaders.add(segment.route().leader()));
-          return new Footprint(leaders);
-        });
+  SiteId getGatewaySite() {
+    return gatewaySite;
   }
 
-  /** Prices sending {@code bytes} in all, divided evenly among the pairs of nodes. */
-  Cost priceExchange(Footprint source, Footprint destination, double bytes) {
-    ExchangePrice price =
-        exchangePrices.computeIfAbsent(
-            new Route(source, destination),
-            route ->
-                new ExchangePrice(
-                    priceFlows(route, 0),
-                    priceFlows(route, REFERENCE_BYTES).times(1 / REFERENCE_BYTES)));
-    return price.whenEmpty().then(price.perByte().times(bytes));
+  /** Returns the nodes that read the parts of {@code table} in {@code keySpaceIds}. */
+  Footprint locateData(TableDescriptor table, List<Integer> keySpaceIds, CopyPreference copies) {
+    return footprintsByData.computeIfAbsent(
+        new DataKey(keySpaceIds, copies),
+        _ -> internFootprint(locator.computeShares(table, keySpaceIds, copies)));
   }
 
-  /** Prices {@code roundCount} sequential requests that return {@code bytes} in all. */
+  Footprint locateSite(SiteId site) {
+    return footprintsBySite.computeIfAbsent(
+        site, _ -> divideEvenly(environment.topology().getNodesOf(site)));
+  }
+
+  /** Returns equal shares for all nodes of both footprints. */
+  Footprint unite(Footprint first, Footprint second) {
+    return unions.computeIfAbsent(
+        List.of(first, second),
+        _ ->
+            divideEvenly(
+                Stream.concat(first.getNodes().stream(), second.getNodes().stream())
+                    .distinct()
+                    .toList()));
+  }
+
+  /** Prices one message from {@code source} to the farthest node of {@code destination}. */
+  Cost priceLatency(Footprint source, Footprint destination) {
+    return getRoutePrice(new Route(source, destination, false)).latency();
+  }
+
+  /**
+   * Prices a stage at {@code source} that sends {@code bytes} in all, without its latency. Of a
+   * broadcast, each site of {@code destination} receives all bytes.
+   */
+  Cost priceStage(Footprint source, Footprint destination, boolean isBroadcast, double bytes) {
+    RoutePrice price = getRoutePrice(new Route(source, destination, isBroadcast));
+    return price.control().then(price.perByte().times(bytes));
+  }
+
+  /** Prices sending {@code bytes} in all, without latency and control. */
+  Cost priceBytes(Footprint source, Footprint destination, boolean isBroadcast, double bytes) {
+    return getRoutePrice(new Route(source, destination, isBroadcast)).perByte().times(bytes);
+  }
+
+  /**
+   * Prices {@code roundCount} sequential requests of each reader that move {@code bytes} in all.
+   */
   Cost priceReads(Footprint reader, Footprint data, double roundCount, double bytes) {
-    Cost roundTrip = priceExchange(reader, data, 0).then(priceExchange(data, reader, 0));
-    return roundTrip.times(Math.max(0, roundCount - 0.5)).then(priceExchange(data, reader, bytes));
+    return priceLatency(reader, data)
+        .times(2 * roundCount)
+        .then(priceBytes(data, reader, false, bytes));
   }
 
-  /** Prices holding {@code bytes} in one task, which is free within the share. */
+  /**
+   * Prices holding {@code bytes} in one task, which spills what exceeds the share, and as much
+   * other input.
+   */
   Cost priceMemory(double bytes) {
-    double excess = bytes / (environment.memoryBytes() * MEMORY_SHARE) - 1;
-    return excess > 0 ? Cost.ofDelay(excess * MEMORY_RISK_SECONDS) : Cost.ZERO;
+    double excessBytes = bytes - environment.memoryBytes() * MEMORY_SHARE;
+    return excessBytes > 0 ? getModel().estimateSpill(2 * excessBytes) : Cost.ZERO;
   }
 
-  private Cost priceFlows(Route route, double bytes) {
-    Map<SiteId, Double> destinationShares = computeSiteShares(route.destination());
+  private Footprint divideEvenly(List<NodeId> nodes) {
+    Map<NodeId, Double> shares = new TreeMap<>();
+    nodes.forEach(node -> shares.put(node, 1.0 / nodes.size()));
+    return internFootprint(shares);
+  }
+
+  private Footprint internFootprint(Map<NodeId, Double> shares) {
+    NetworkModel network = getModel().network();
+    return footprintsByShares.computeIfAbsent(
+        shares,
+        _ ->
+            new Footprint(
+                shares,
+                environment.topology(),
+                site -> network.getProcessors(site).getServiceRate()));
+  }
+
+  private RoutePrice getRoutePrice(Route route) {
+    return routePrices.computeIfAbsent(route, this::computeRoutePrice);
+  }
+
+  private RoutePrice computeRoutePrice(Route route) {
+    Footprint source = route.source();
+    Footprint destination = route.destination();
     List<Flow> flows = new ArrayList<>();
-    computeSiteShares(route.source())
-        .forEach(
-            (source, sourceShare) ->
-                destinationShares.forEach(
-                    (destination, share) ->
-                        flows.add(new Flow(source, destination, bytes * sourceShare * share))));
-    return getModel().estimateExchange(flows);
-  }
-
-  private Map<SiteId, Double> computeSiteShares(Footprint footprint) {
-    Map<SiteId, Double> shares = new TreeMap<>();
-    for (NodeId node : footprint.nodes()) {
-      shares.merge(
-          environment.topology().getSiteOf(node), 1.0 / footprint.getNodeCount(), Double::sum);
+    double maxRoundTripSeconds = 0;
+    double remoteStreamCount = 0;
+    for (Map.Entry<SiteId, Double> from : source.getSharesBySite().entrySet()) {
+      for (Map.Entry<SiteId, Double> to : destination.getSharesBySite().entrySet()) {
+        double share = from.getValue() * (route.isBroadcast() ? 1 : to.getValue());
+        flows.add(new Flow(from.getKey(), to.getKey(), REFERENCE_BYTES * share));
+        maxRoundTripSeconds =
+            Math.max(
+                maxRoundTripSeconds,
+                getModel().network().getRoundTripSeconds(from.getKey(), to.getKey()));
+        if (!from.getKey().equals(to.getKey())) {
+          remoteStreamCount +=
+              source.getNodeCount(from.getKey())
+                  * (route.isBroadcast() ? 1.0 : destination.getNodeCount(to.getKey()));
+        }
+      }
     }
-    return shares;
+    int taskCount = source.getNodeCount();
+    return new RoutePrice(
+        Cost.ofDelay(maxRoundTripSeconds / 2),
+        getModel()
+            .estimateStageControl(
+                taskCount, taskCount - source.getNodeCount(gatewaySite), remoteStreamCount),
+        getModel().estimateExchange(flows).times(1 / REFERENCE_BYTES));
   }
 }

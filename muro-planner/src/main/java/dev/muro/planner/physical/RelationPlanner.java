@@ -8,6 +8,7 @@ import dev.muro.exec.plan.RowLimit;
 import dev.muro.planner.logical.Projection;
 import dev.muro.planner.logical.Relation;
 import dev.muro.planner.logical.Variables;
+import dev.muro.planner.physical.PlannerOptions.PartialAggregation;
 import dev.muro.sql.plan.JoinType;
 import dev.muro.types.SqlType;
 import dev.muro.types.expr.ComparisonOperator;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Computes the candidates of each relation from those of its inputs, pruning unused variables. */
 final class RelationPlanner {
@@ -53,31 +55,74 @@ final class RelationPlanner {
       case Relation.Source(var node, var outputs, var rowCount, var description) ->
           List.of(
               new Candidate(
-                  node,
+                  () -> node,
                   List.of(),
                   outputs,
                   Cardinality.of(rowCount),
-                  search.model.estimateRowProcessing(rowCount),
+                  Price.ZERO.then(search.model.estimateRowProcessing(rowCount)),
                   search.atGateway,
                   () -> description));
       case Relation.Filter filter -> planFilter(filter, required);
       case Relation.Compute compute -> planCompute(compute, required, goal);
-      case Relation.InnerJoin(var inputs, var conjuncts) -> {
-        BitSet needed = Variables.addReferences(required, conjuncts);
-        List<JoinInput> planned =
-            inputs.stream().map(input -> planJoinInput(input, needed)).toList();
-        yield new JoinOrderSearch(search, planned, conjuncts, required).findCandidates();
-      }
+      case Relation.InnerJoin join -> planInnerJoin(join, required, null).plain().candidates();
       case Relation.Join join -> planJoin(join, required);
-      case Relation.Aggregate aggregate -> {
-        AggregationPlanner planner = new AggregationPlanner(search, aggregate);
-        yield planner.planAggregation(
-            plan(aggregate.input(), planner.getInputVariables(), Goal.NONE));
-      }
+      case Relation.Aggregate aggregate -> planAggregate(aggregate);
       case Relation.Sort sort -> List.of(planSort(sort, required, goal));
       case Relation.Limit limit -> List.of(planLimit(limit, required));
       case Relation.Union union -> List.of(planUnion(union, required));
     };
+  }
+
+  private JoinOrderSearch.Plans planInnerJoin(
+      Relation.InnerJoin join, BitSet required, @Nullable EagerAggregation aggregation) {
+    BitSet needed = Variables.addReferences(required, join.conjuncts());
+    List<JoinInput> planned =
+        join.inputs().stream().map(input -> planJoinInput(input, needed)).toList();
+    return new JoinOrderSearch(search, planned, join.conjuncts(), required, aggregation)
+        .findPlans();
+  }
+
+  private List<Candidate> planAggregate(Relation.Aggregate aggregate) {
+    AggregationPlanner planner =
+        new AggregationPlanner(
+            search, aggregate.groupKeys(), aggregate.calls(), aggregate.results());
+    BitSet required = planner.getInputVariables();
+    Relation source = aggregate.input();
+    Map<Integer, Expression> computed = new LinkedHashMap<>();
+    if (source instanceof Relation.Compute(var input, var definitions)) {
+      source = input;
+      computed.putAll(definitions);
+      computed.keySet().removeIf(variable -> !required.get(variable));
+    }
+    PartialAggregation forced = search.options.partialAggregation();
+    boolean maySplit =
+        search.mode == Search.Mode.DISTRIBUTED
+            && (forced == PartialAggregation.AUTO || forced == PartialAggregation.BELOW_JOINS);
+    if (!maySplit || !(source instanceof Relation.InnerJoin join)) {
+      List<Candidate> inputs = plan(aggregate.input(), required, Goal.NONE);
+      return planner.planAggregation(inputs, planner.estimateGroups(inputs.getFirst().rows(), 1));
+    }
+    EagerAggregation eager = EagerAggregation.split(search, aggregate, computed);
+    JoinOrderSearch.Plans plans =
+        planInnerJoin(join, Variables.addReferences(required, computed.values()), eager);
+    Cardinality groups = planner.estimateGroups(plans.plain().rows(), 1);
+    List<Candidate> candidates = new ArrayList<>();
+    if (forced == PartialAggregation.AUTO || plans.aggregated().isEmpty()) {
+      candidates.addAll(
+          planner.planAggregation(
+              computeVariables(plans.plain().candidates(), required, computed), groups));
+    }
+    if (eager != null && !plans.aggregated().isEmpty()) {
+      BitSet keys = Variables.toSet(aggregate.groupKeys());
+      Map<Integer, Expression> computedKeys = new LinkedHashMap<>(computed);
+      computedKeys.keySet().removeIf(variable -> !keys.get(variable));
+      candidates.addAll(
+          eager.finishAggregation(
+              aggregate,
+              computeVariables(plans.aggregated(), eager.getRequiredAbove(), computedKeys),
+              groups));
+    }
+    return search.prune(candidates);
   }
 
   private List<Candidate> planFilter(Relation.Filter filter, BitSet required) {
@@ -87,7 +132,7 @@ final class RelationPlanner {
         plan(filter.input(), Variables.addReferences(required, filter.conjuncts()), Goal.NONE)) {
       candidates.add(
           input.addOperator(
-              new PlanNode.Filter(input.node(), input.resolve(condition)),
+              node -> new PlanNode.Filter(node, input.resolve(condition)),
               input.variables(),
               input.rows().filter(search.estimator.estimateSelectivity(condition)),
               search.model.estimateRowProcessing(input.rows().expected()),
@@ -99,9 +144,16 @@ final class RelationPlanner {
   private List<Candidate> planCompute(Relation.Compute compute, BitSet required, Goal goal) {
     Map<Integer, Expression> definitions = new LinkedHashMap<>(compute.definitions());
     definitions.keySet().removeIf(variable -> !required.get(variable));
+    return computeVariables(
+        plan(compute.input(), Variables.addReferences(required, definitions.values()), goal),
+        required,
+        definitions);
+  }
+
+  private List<Candidate> computeVariables(
+      List<Candidate> inputs, BitSet required, Map<Integer, Expression> definitions) {
     List<Candidate> candidates = new ArrayList<>();
-    for (Candidate input :
-        plan(compute.input(), Variables.addReferences(required, definitions.values()), goal)) {
+    for (Candidate input : inputs) {
       List<Integer> outputs =
           new ArrayList<>(Search.selectOutputs(input.variables(), required, input.distribution()));
       outputs.addAll(definitions.keySet());
@@ -124,9 +176,7 @@ final class RelationPlanner {
     BitSet needed = Variables.addReferences(required, conjuncts);
     JoinInput left = planJoinInput(join.left(), needed);
     JoinInput right = planJoinInput(join.right(), needed);
-    Cardinality pairs =
-        search.estimator.estimateJoin(List.of(left.getRows(), right.getRows()), conjuncts);
-    Cardinality rows = estimateJoinRows(join.type(), left.getRows(), right.getRows(), pairs);
+    Cardinality rows = estimateJoinRows(join, left, right);
     List<JoinKind> kinds = getKinds(join.type());
     JoinPlanner planner =
         new JoinPlanner(search, left, right, kinds.getFirst(), conjuncts, required, rows);
@@ -168,9 +218,12 @@ final class RelationPlanner {
     }
     Relation.Aggregate distinct =
         new Relation.Aggregate(join.right(), List.copyOf(keys), List.of(), List.of());
+    AggregationPlanner planner =
+        new AggregationPlanner(search, distinct.groupKeys(), List.of(), List.of());
     JoinInput keyRows =
         JoinInput.of(
-            distinct, new AggregationPlanner(search, distinct).planAggregation(right.candidates()));
+            distinct,
+            planner.planAggregation(right.candidates(), planner.estimateGroups(right.rows(), 1)));
     List<Candidate> candidates =
         new JoinPlanner(search, keyRows, left, JoinKind.INNER, join.conjuncts(), required, rows)
             .planJoin();
@@ -194,18 +247,30 @@ final class RelationPlanner {
     };
   }
 
-  private static Cardinality estimateJoinRows(
-      JoinType type, Cardinality left, Cardinality right, Cardinality pairs) {
-    return switch (type) {
+  private Cardinality estimateJoinRows(
+      Relation.Join join, JoinInput leftInput, JoinInput rightInput) {
+    Cardinality left = leftInput.rows();
+    Cardinality right = rightInput.rows();
+    Cardinality pairs = search.estimator.estimateJoin(List.of(left, right), join.conjuncts());
+    double matchFraction =
+        new JoinPlanner(
+                search,
+                leftInput,
+                rightInput,
+                JoinKind.INNER,
+                join.conjuncts(),
+                new BitSet(),
+                pairs)
+            .getMatchFraction();
+    double matchedRows = Math.min(left.expected() * matchFraction, pairs.expected());
+    return switch (join.type()) {
       case INNER -> pairs;
       case LEFT -> pairs.max(left);
       case FULL -> pairs.max(left).max(right);
       case SINGLE -> left;
-      case SEMI ->
-          new Cardinality(
-              Math.min(left.expected(), pairs.expected()),
-              Math.min(left.pessimistic(), pairs.pessimistic()));
-      case ANTI, NULL_AWARE_ANTI -> left.filter(0.5);
+      case SEMI -> new Cardinality(matchedRows, Math.min(left.pessimistic(), pairs.pessimistic()));
+      // A query that asks for the rows without a match expects some.
+      case ANTI, NULL_AWARE_ANTI -> left.filter(Math.max(0.1, 1 - matchedRows / left.expected()));
     };
   }
 
@@ -235,7 +300,7 @@ final class RelationPlanner {
           new OrderKey(input.getColumn(key.columnIndex()), key.descending(), key.nullsFirst()));
     }
     return input.addOperator(
-        new PlanNode.Sort(input.node(), keys, goal.limit()),
+        node -> new PlanNode.Sort(node, keys, goal.limit()),
         input.variables(),
         input.rows().limit(goal.estimateRowCount() * input.getTaskCount()),
         search.model.estimateSort(input.rows().expected(), goal.estimateRowCount()),
@@ -267,7 +332,7 @@ final class RelationPlanner {
   private Candidate addLimit(Candidate input, Goal goal) {
     RowLimit limit = goal.limit();
     return input.addOperator(
-        new PlanNode.Limit(input.node(), limit, input.isDistributed()),
+        node -> new PlanNode.Limit(node, limit, input.isDistributed()),
         input.variables(),
         input.rows().limit(goal.estimateRowCount() * input.getTaskCount()),
         Cost.ZERO,
@@ -293,11 +358,11 @@ final class RelationPlanner {
                   input.relation(), columns.stream().map(input.outputs()::get).toList())));
     }
     return new Candidate(
-        new PlanNode.UnionAll(inputs.stream().map(Candidate::node).toList()),
+        () -> new PlanNode.UnionAll(inputs.stream().map(Candidate::createNode).toList()),
         inputs,
         columns.stream().map(union.outputs()::get).toList(),
         inputs.stream().map(Candidate::rows).reduce(Cardinality::plus).orElseThrow(),
-        inputs.stream().map(Candidate::cost).reduce(Cost.ZERO, Cost::then),
+        inputs.stream().map(Candidate::price).reduce(Price.ZERO, Price::alongside),
         search.atGateway,
         () -> "Union All");
   }

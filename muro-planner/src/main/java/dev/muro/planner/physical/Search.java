@@ -2,33 +2,34 @@ package dev.muro.planner.physical;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.SiteId;
 import dev.muro.cost.Cost;
 import dev.muro.cost.CostModel;
 import dev.muro.cost.Objective;
+import dev.muro.exec.plan.CopyPreference;
 import dev.muro.exec.plan.PlanNode;
 import dev.muro.exec.plan.Routing;
 import dev.muro.planner.logical.Variables;
 import dev.muro.types.expr.Expression;
-import dev.muro.types.expr.Expression.ColumnReference;
-import dev.muro.types.expr.Expressions;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** The state of one search for a plan, and the operators that all its steps add to candidates. */
 final class Search {
-  /** The candidates kept per kind of distribution; they differ in their keys. */
+  /** The candidates kept per kind of distribution; they differ in their keys or their rows. */
   private static final int MAX_CANDIDATES_PER_KIND = 3;
 
   /** A table with fewer rows per node is too coarse to cut the ranges of its descendants at. */
   private static final int MIN_ROWS_PER_TASK = 64;
+
+  /** Exceeds the score of any plan that could finish. */
+  private static final double VIOLATION_SCORE = 1e7;
 
   /** What a search assumes about the statement. */
   enum Mode {
@@ -40,7 +41,17 @@ final class Search {
     DISTRIBUTED
   }
 
+  /**
+   * What differs between the searches for one statement.
+   *
+   * @param maxWideAreaBytes a plan that sends more is chosen only if all do
+   */
+  record Variant(
+      Mode mode, PlannerOptions options, CopyPreference copies, double maxWideAreaBytes) {}
+
+  final Variant variant;
   final Mode mode;
+  final PlannerOptions options;
   final Catalog catalog;
   final Variables variables;
   final Estimator estimator;
@@ -48,19 +59,43 @@ final class Search {
   final CostModel model;
   final Distribution atGateway;
 
-  Search(Mode mode, Catalog catalog, Variables variables, Estimator estimator, Pricer pricer) {
-    this.mode = mode;
-    this.catalog = catalog;
+  /** The site that the session forces joins to, if any. */
+  final @Nullable SiteId forcedSite;
+
+  private final Objective objective;
+  private double shippedBytes;
+  private int filterCount;
+
+  Search(
+      Variant variant,
+      PlanningEnvironment environment,
+      Variables variables,
+      Estimator estimator,
+      Pricer pricer) {
+    this.variant = variant;
+    this.mode = variant.mode();
+    this.options = variant.options();
+    this.catalog = environment.catalog();
     this.variables = variables;
     this.estimator = estimator;
     this.pricer = pricer;
     this.model = pricer.getModel();
     this.atGateway = Distribution.of(Distribution.Kind.GATEWAY, pricer.getGateway(), List.of());
+    this.forcedSite = options.findJoinSite(environment.topology());
+    this.objective =
+        mode == Mode.SHORT
+            ? Objective.TRANSACTIONAL
+            : Objective.ANALYTIC.withAlpha(options.costWeight());
   }
 
   double computeScore(Candidate candidate) {
-    Objective objective = mode == Mode.SHORT ? Objective.TRANSACTIONAL : Objective.ANALYTIC;
-    return objective.computeScore(candidate.cost());
+    Cost cost = candidate.price().cost();
+    double excess =
+        cost.wideAreaBytes() > variant.maxWideAreaBytes()
+            ? 0.5 - 0.25 * variant.maxWideAreaBytes() / cost.wideAreaBytes()
+            : 0;
+    return objective.computeScore(cost)
+        + VIOLATION_SCORE * (candidate.price().violationCount() + excess);
   }
 
   /** Returns the cheapest result of applying {@code step} to one of {@code candidates}. */
@@ -71,17 +106,18 @@ final class Search {
         .orElseThrow();
   }
 
-  /** Keeps the cheapest of {@code candidates} for each distribution. */
+  /**
+   * Keeps the cheapest of {@code candidates} for each distribution, and any with far fewer rows.
+   */
   List<Candidate> prune(List<Candidate> candidates) {
-    Set<Distribution> distributions = new HashSet<>();
-    Map<Distribution.Kind, Integer> counts = new HashMap<>();
+    record Scored(Candidate candidate, double score) {}
+    List<Scored> sorted = new ArrayList<>(candidates.size());
+    candidates.forEach(candidate -> sorted.add(new Scored(candidate, computeScore(candidate))));
+    sorted.sort(Comparator.comparingDouble(Scored::score));
     List<Candidate> kept = new ArrayList<>();
-    for (Candidate candidate :
-        candidates.stream().sorted(Comparator.comparingDouble(this::computeScore)).toList()) {
-      if (distributions.add(candidate.distribution())
-          && counts.merge(candidate.distribution().kind(), 1, Integer::sum)
-              <= MAX_CANDIDATES_PER_KIND) {
-        kept.add(candidate);
+    for (Scored scored : sorted) {
+      if (!isDominated(scored.candidate(), kept)) {
+        kept.add(scored.candidate());
       }
     }
     return kept;
@@ -91,12 +127,30 @@ final class Search {
     return estimator.getRowCount(table) >= (double) MIN_ROWS_PER_TASK * footprint.getNodeCount();
   }
 
+  int createFilterId() {
+    return filterCount++;
+  }
+
+  /** Adds the price of sending the output of {@code scan} to the gateway to the baseline. */
+  void addToBaseline(Candidate scan, BitSet required) {
+    shippedBytes += gather(scan, required).price().cost().wideAreaBytes();
+  }
+
+  /** Returns the wide-area bytes of sending all filtered, projected rows to the gateway. */
+  double getBaselineBytes() {
+    return shippedBytes;
+  }
+
   /** Returns those of {@code available} that are required, or that a later path join can use. */
   static List<Integer> selectOutputs(
       List<Integer> available, BitSet required, Distribution distribution) {
-    return available.stream()
-        .filter(variable -> required.get(variable) || distribution.orderedKeys().contains(variable))
-        .toList();
+    List<Integer> outputs = new ArrayList<>(available.size());
+    for (Integer variable : available) {
+      if (required.get(variable) || distribution.orderedKeys().contains(variable)) {
+        outputs.add(variable);
+      }
+    }
+    return outputs;
   }
 
   /** Outputs exactly {@code outputs}, each an input variable or one of {@code definitions}. */
@@ -104,78 +158,114 @@ final class Search {
     if (outputs.equals(input.variables())) {
       return input;
     }
-    List<Expression> expressions =
-        outputs.stream()
-            .map(variable -> definitions.getOrDefault(variable, variables.getReference(variable)))
-            .toList();
+    Supplier<List<Expression>> expressions =
+        () ->
+            outputs.stream()
+                .map(
+                    variable ->
+                        definitions.getOrDefault(variable, variables.getReference(variable)))
+                .toList();
     return input.addOperator(
-        new PlanNode.Project(input.node(), input.resolve(expressions)),
+        node -> new PlanNode.Project(node, input.resolve(expressions.get())),
         outputs,
         input.rows(),
-        model.estimateRowProcessing(input.rows().expected()),
-        () -> "Project " + variables.format(expressions, ", "));
+        definitions.isEmpty()
+            ? Cost.ZERO
+            : model.estimateRowProcessing(input.rows().expected() * definitions.size()),
+        () -> "Project " + variables.format(expressions.get(), ", "));
   }
 
   /** Drops the variables of {@code input} that are not {@code required}. */
   Candidate narrow(Candidate input, BitSet required) {
-    return project(input, input.variables().stream().filter(required::get).toList(), Map.of());
+    return project(input, selectOutputs(input.variables(), required, atGateway), Map.of());
   }
 
   /** Brings the {@code required} variables of {@code input} to the gateway. */
   Candidate gather(Candidate input, BitSet required) {
     return input.isDistributed()
-        ? exchange(narrow(input, required), new Routing.Gather(), 1, atGateway, () -> "Gather")
+        ? exchange(narrow(input, required), Routing.Gather::new, false, atGateway, () -> "Gather")
         : input;
   }
 
   /** Sends the {@code required} variables of all rows to each task of {@code consumer}. */
   Candidate broadcast(Candidate input, BitSet required, Distribution consumer) {
-    int copyCount = consumer.footprint().getNodeCount();
     return exchange(
-        narrow(input, required), new Routing.Broadcast(), copyCount, consumer, () -> "Broadcast");
+        narrow(input, required), Routing.Broadcast::new, true, consumer, () -> "Broadcast");
   }
 
-  /** Sends each row to the node of {@code consumers} that the hash of {@code keys} selects. */
+  /** Sends each row to the node of {@code consumer} that the hash of {@code keys} selects. */
   Candidate repartition(
-      Candidate input, BitSet required, List<? extends Expression> keys, Footprint consumers) {
-    Set<Integer> keyVariables = new HashSet<>();
-    boolean areAllVariables = true;
-    for (Expression key : keys) {
-      areAllVariables &= key instanceof ColumnReference;
-      Expressions.getReferencedColumns(key).stream().forEach(keyVariables::add);
-    }
-    List<Distribution.PartitionKey> partitionKeys =
-        areAllVariables
-            ? List.of(new Distribution.PartitionKey(keyVariables, Integer.MAX_VALUE))
-            : List.of();
+      Candidate input, BitSet required, List<Expression> keys, Distribution consumer) {
     Candidate narrowed = narrow(input, required);
     return exchange(
         narrowed,
-        new Routing.Repartition(narrowed.resolve(keys)),
-        1,
-        Distribution.of(Distribution.Kind.HASHED, consumers, partitionKeys),
+        () -> new Routing.Repartition(narrowed.resolve(keys)),
+        false,
+        consumer,
         () -> "Repartition by " + variables.format(keys, ", "));
   }
 
+  /** Returns a hash distribution over the nodes of both inputs, with no known partition key. */
+  Distribution distributeOverInputs(Candidate first, Candidate second) {
+    return Distribution.of(
+        Distribution.Kind.HASHED,
+        pricer.unite(first.distribution().footprint(), second.distribution().footprint()),
+        List.of());
+  }
+
+  /**
+   * Prices the time until every node of {@code target} has a message from all of {@code source}.
+   */
+  Cost priceBarrier(Footprint source, Footprint target) {
+    Footprint gateway = pricer.getGateway();
+    Cost viaGateway =
+        pricer.priceLatency(source, gateway).then(pricer.priceLatency(gateway, target));
+    return viaGateway.alongside(pricer.priceLatency(source, target));
+  }
+
+  private static boolean isDominated(Candidate candidate, List<Candidate> cheaper) {
+    int sameKindCount = 0;
+    for (Candidate other : cheaper) {
+      if (other.distribution().kind() == candidate.distribution().kind()
+          && other.rows().expected() < 1.5 * candidate.rows().expected()
+          && (++sameKindCount == MAX_CANDIDATES_PER_KIND
+              || other.distribution().equals(candidate.distribution()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private Candidate exchange(
-      Candidate input, Routing routing, int copyCount, Distribution target, Supplier<String> text) {
-    double bytes =
-        copyCount * input.rows().expected() * estimator.estimateEncodedBytes(input.variables());
+      Candidate input,
+      Supplier<Routing> routing,
+      boolean isBroadcast,
+      Distribution target,
+      Supplier<String> text) {
+    double rowCount = input.rows().expected();
+    double bytes = rowCount * estimator.estimateWireBytes(input.variables());
     Footprint source = input.distribution().footprint();
-    Cost start = pricer.priceExchange(pricer.getGateway(), source, 0);
+    Footprint destination = target.footprint();
+    Cost halfOfCoding = model.estimateCoding(rowCount * input.variables().size() / 2);
     Cost coding =
-        model
-            .estimateRowProcessing(copyCount * input.rows().expected() * 2)
-            .spreadOver(target.footprint().getNodeCount());
+        source
+            .spreadWork(halfOfCoding)
+            .then(
+                destination.spreadWork(
+                    halfOfCoding.times(isBroadcast ? destination.getNodeCount() : 1)));
     return new Candidate(
-        new PlanNode.Exchange(input.node(), input.distribution().toStagePlacement(bytes), routing),
+        () ->
+            new PlanNode.Exchange(
+                input.createNode(),
+                input.distribution().toStagePlacement(catalog, variant.copies(), bytes),
+                routing.get()),
         List.of(input),
         input.variables(),
         input.rows(),
-        start
-            .then(input.cost())
-            .then(pricer.priceExchange(source, target.footprint(), bytes))
-            .then(coding),
+        input
+            .price()
+            .then(coding.alongside(pricer.priceStage(source, destination, isBroadcast, bytes)))
+            .thenWait(priceBarrier(source, destination)),
         target,
         text);
   }

@@ -13,7 +13,7 @@ import java.util.Map;
  * @param columns the columns that are filtered or output
  * @param filter the predicates on the table, over its columns
  * @param rowCount the rows read, before the filter
- * @param copiesByGroup the node that serves each group of the index
+ * @param copiesByGroup the node that serves each group of the index, or of the scanned parts
  */
 public record TableAccess(
     int tableId,

@@ -2,8 +2,10 @@ package dev.muro.planner.statistics;
 
 import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.Bytes;
 import dev.muro.types.SqlType;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,13 +13,24 @@ import org.jspecify.annotations.Nullable;
  *
  * @param storedBytes the size of one copy of the rows, without other indexes
  * @param sampleRows rows from all over the table, with all columns; may be empty
+ * @param columns one entry per column, or none if only sizes are known
+ * @param suffixQuantiles ascending suffixes that cut the rows into parts of about equal size
  */
 public record TableStatistics(
-    double rowCount, double storedBytes, List<@Nullable Object[]> sampleRows) {
+    double rowCount,
+    double storedBytes,
+    List<@Nullable Object[]> sampleRows,
+    List<ColumnStatistics> columns,
+    List<Bytes> suffixQuantiles) {
   public static final TableStatistics EMPTY = new TableStatistics(0, 0, List.of());
 
+  /** Creates statistics without those of columns. */
+  public TableStatistics(double rowCount, double storedBytes, List<@Nullable Object[]> sampleRows) {
+    this(rowCount, storedBytes, sampleRows, List.of(), List.of());
+  }
+
   /** The bytes of a stored row besides its values: key, version and framing. */
-  private static final double ROW_OVERHEAD_BYTES = 30;
+  public static final double ROW_OVERHEAD_BYTES = 30;
 
   /** Returns the statistics of {@code table} with a row width guessed from its column types. */
   public static TableStatistics ofStoredBytes(TableDescriptor table, double storedBytes) {
@@ -26,6 +39,16 @@ public record TableStatistics(
       rowBytes += estimateEncodedBytes(column.type());
     }
     return new TableStatistics(storedBytes / rowBytes, storedBytes, List.of());
+  }
+
+  /** Returns these statistics for a table that now has {@code newStoredBytes} of similar rows. */
+  TableStatistics resize(double newStoredBytes) {
+    return new TableStatistics(
+        rowCount * newStoredBytes / Math.max(1, storedBytes),
+        newStoredBytes,
+        sampleRows,
+        columns,
+        suffixQuantiles);
   }
 
   /** Returns the typical size of an encoded value of {@code type}. */

@@ -1,6 +1,7 @@
 package dev.muro.server.engine;
 
 import dev.muro.planner.QueryEngine;
+import dev.muro.planner.statistics.StatisticsService;
 import dev.muro.planner.workload.StatementRegistry;
 import dev.muro.replica.GroupDirectory;
 import dev.muro.server.admin.SystemProcedures;
@@ -21,6 +22,7 @@ public record EngineServices(
     RewriteService rewrites,
     QueryEngine queries,
     StatementRegistry statements,
+    StatisticsService statistics,
     KeyHints hints,
     SystemProcedures procedures,
     List<SystemView> systemViews) {}

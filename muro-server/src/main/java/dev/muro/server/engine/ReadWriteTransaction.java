@@ -78,7 +78,8 @@ final class ReadWriteTransaction extends AbstractTransaction {
 
   private String changeSchema(
       CompiledStatement statement, BoundStatement.SchemaChange change, StatementContext context) {
-    if (change instanceof BoundStatement.Maintenance(String commandTag)) {
+    if (change instanceof BoundStatement.Maintenance(var commandTag, var tableNames)) {
+      services.statistics().analyzeTables(tableNames);
       return commandTag;
     }
     try {

@@ -15,6 +15,8 @@ import dev.muro.net.RelayingTransport;
 import dev.muro.net.Transport;
 import dev.muro.pgwire.engine.Engine;
 import dev.muro.planner.QueryEngine;
+import dev.muro.planner.statistics.LoadMeter;
+import dev.muro.planner.statistics.StatisticsService;
 import dev.muro.planner.workload.StatementRegistry;
 import dev.muro.replica.GroupAdminException;
 import dev.muro.replica.GroupDirectory;
@@ -25,7 +27,6 @@ import dev.muro.server.engine.SqlEngine;
 import dev.muro.server.schema.CatalogCache;
 import dev.muro.server.schema.CatalogStore;
 import dev.muro.server.schema.SchemaChanger;
-import dev.muro.server.schema.StatisticsCache;
 import dev.muro.storage.memory.MemoryStore;
 import dev.muro.table.HintDirectory;
 import dev.muro.table.KeyHints;
@@ -72,8 +73,17 @@ final class SqlNode {
             BACKFILL_BATCH_ROWS);
     GroupDirectory groups = data.replicas().getDirectory();
     CatalogStore store = data.catalogStore();
-    StatisticsCache statistics =
-        new StatisticsCache(cache, data.replicas().getAdmin(), data.client());
+    StatisticsService statistics =
+        new StatisticsService(
+            environment,
+            topology,
+            transport,
+            executor,
+            cache::getCatalog,
+            groups::getLayout,
+            data.replicas().getAdmin(),
+            data.client(),
+            new LoadMeter(topology, transport, environment.clock(), 1, () -> 0));
     HintDirectory hints =
         new HintDirectory(environment, transport, data.client(), executor, HINT_BYTES);
     QueryEngine queries =
@@ -103,6 +113,7 @@ final class SqlNode {
             data.rewrites(),
             queries,
             new StatementRegistry(),
+            statistics,
             hints,
             new SystemProcedures(topology, groups, data.allocatorControl(), store),
             List.of());

@@ -6,6 +6,7 @@ import dev.muro.catalog.IndexDefinition;
 import dev.muro.catalog.TableDefinition;
 import dev.muro.catalog.TableDefinition.ForeignKeyDefinition;
 import dev.muro.catalog.TableDefinition.KeyDefinition;
+import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
@@ -25,6 +26,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,8 +60,13 @@ final class SchemaBinder {
       case Statement.Truncate truncate ->
           new BoundStatement.Truncate(getNames(truncate.names()), truncate.cascade());
       case Statement.Maintenance maintenance -> {
-        maintenance.names().forEach(context.getRelations()::resolveTable);
-        yield new BoundStatement.Maintenance(maintenance.commandTag());
+        RelationResolver relations = context.getRelations();
+        Stream<TableDescriptor> tables =
+            maintenance.names().isEmpty()
+                ? relations.catalog().tables().values().stream()
+                : maintenance.names().stream().map(relations::resolveTable);
+        yield new BoundStatement.Maintenance(
+            maintenance.commandTag(), tables.map(TableDescriptor::name).toList());
       }
       case Statement.DropTable drop ->
           new BoundStatement.DropTable(getNames(drop.names()), drop.ifExists(), drop.cascade());

@@ -131,7 +131,7 @@ public record BoundStatement(
   /**
    * VACUUM or ANALYZE, which change nothing: nodes collect garbage and statistics by themselves.
    */
-  public record Maintenance(String commandTag) implements SchemaChange {}
+  public record Maintenance(String commandTag, List<String> tableNames) implements SchemaChange {}
 
   /** CREATE INDEX. */
   public record CreateIndex(IndexDefinition definition, boolean ifNotExists)

@@ -1,0 +1,26 @@
+package dev.muro.cost;
+
+/**
+ * The cores of one node that queries may use.
+ *
+ * @param utilization fraction of the node's core time that other work uses, from 0 to 1
+ */
+public record Processors(double coreCount, double utilization) {
+  public static final Processors ONE_IDLE_CORE = new Processors(1, 0);
+
+  /** Bounds the queueing inflation at five times; queries keep that share of a busy node. */
+  private static final double MAX_UTILIZATION = 0.8;
+
+  /** Rejects a non-positive {@code coreCount} and a utilization outside 0 to 1. */
+  public Processors {
+    if (!(coreCount > 0 && utilization >= 0 && utilization <= 1)) {
+      throw new IllegalArgumentException(
+          "invalid processors: coreCount=%s, utilization=%s".formatted(coreCount, utilization));
+    }
+  }
+
+  /** Returns the core-seconds per second that a query gets, with processor-sharing queueing. */
+  public double getServiceRate() {
+    return coreCount * (1 - Math.min(utilization, MAX_UTILIZATION));
+  }
+}

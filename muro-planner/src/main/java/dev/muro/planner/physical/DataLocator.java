@@ -1,0 +1,154 @@
+package dev.muro.planner.physical;
+
+import dev.muro.catalog.StorageKeys;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.Bytes;
+import dev.muro.common.ClusterTopology;
+import dev.muro.common.GroupId;
+import dev.muro.common.NodeId;
+import dev.muro.common.SiteId;
+import dev.muro.exec.plan.CopyPreference;
+import dev.muro.replica.GroupRoute;
+import dev.muro.replica.Layout;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** Finds the nodes and the bytes that a read touches, in the environment's layout. */
+final class DataLocator {
+  /** The share of a segment without a quantile, in quantiles. */
+  private static final double MIN_SEGMENT_WEIGHT = 0.05;
+
+  private record PartPair(int keySpaceId, int hostKeySpaceId, CopyPreference copies) {}
+
+  private final Map<PartPair, Double> remoteShares = new HashMap<>();
+  private final PlanningEnvironment environment;
+  private final Estimator estimator;
+
+  DataLocator(PlanningEnvironment environment, Estimator estimator) {
+    this.environment = environment;
+    this.estimator = estimator;
+  }
+
+  /** Returns each node's share of the rows of {@code table} in {@code keySpaceIds}. */
+  Map<NodeId, Double> computeShares(
+      TableDescriptor table, List<Integer> keySpaceIds, CopyPreference copies) {
+    Map<NodeId, Double> shares = new TreeMap<>();
+    for (int keySpaceId : keySpaceIds) {
+      computeGroupShares(table, keySpaceId)
+          .forEach(
+              (groupId, share) -> {
+                List<NodeId> nodes =
+                    listCopies(
+                        Objects.requireNonNull(environment.layout().findGroup(groupId)), copies);
+                nodes.forEach(
+                    node ->
+                        shares.merge(node, share / nodes.size() / keySpaceIds.size(), Double::sum));
+              });
+    }
+    return shares;
+  }
+
+  /**
+   * Returns the share of rows that a task at {@code hostKeySpaceId} must read from another site.
+   */
+  double getRemoteShare(
+      TableDescriptor table, int keySpaceId, int hostKeySpaceId, CopyPreference copies) {
+    return remoteShares.computeIfAbsent(
+        new PartPair(keySpaceId, hostKeySpaceId, copies),
+        _ -> computeRemoteShare(table, keySpaceId, hostKeySpaceId, copies));
+  }
+
+  private double computeRemoteShare(
+      TableDescriptor table, int keySpaceId, int hostKeySpaceId, CopyPreference copies) {
+    Layout layout = environment.layout();
+    List<Bytes> suffixes = estimator.getStatistics(table).suffixQuantiles();
+    if (suffixes.isEmpty()) {
+      suffixes =
+          layout
+              .partitionSpan(StorageKeys.createSpan(keySpaceId, StorageKeys.ALL_SUFFIXES))
+              .stream()
+              .map(segment -> StorageKeys.getSuffix(segment.span().start()))
+              .toList();
+    }
+    double remoteCount = 0;
+    for (Bytes suffix : suffixes) {
+      List<NodeId> voters =
+          layout.locateKey(StorageKeys.createKey(keySpaceId, suffix)).descriptor().voters();
+      GroupRoute host = layout.locateKey(StorageKeys.createKey(hostKeySpaceId, suffix));
+      if (!voters.equals(host.descriptor().voters())) {
+        List<SiteId> sites = voters.stream().map(environment.topology()::getSiteOf).toList();
+        List<NodeId> readers = listCopies(host, copies);
+        remoteCount +=
+            (double)
+                    readers.stream()
+                        .filter(node -> !sites.contains(environment.topology().getSiteOf(node)))
+                        .count()
+                / readers.size();
+      }
+    }
+    return remoteCount / suffixes.size();
+  }
+
+  /** Returns the node that serves each group of {@code keySpaceIds}; the leader if several do. */
+  Map<GroupId, NodeId> listCopiesByGroup(List<Integer> keySpaceIds, CopyPreference copies) {
+    Map<GroupId, NodeId> nodes = new TreeMap<>();
+    for (int keySpaceId : keySpaceIds) {
+      for (Layout.Segment segment :
+          environment.layout().partitionSpan(StorageKeys.createSpan(keySpaceId))) {
+        List<NodeId> chosen = listCopies(segment.route(), copies);
+        nodes.put(
+            segment.route().getGroupId(),
+            chosen.size() == 1 ? chosen.getFirst() : segment.route().leader());
+      }
+    }
+    return nodes;
+  }
+
+  private Map<GroupId, Double> computeGroupShares(TableDescriptor table, int keySpaceId) {
+    List<Layout.Segment> segments =
+        environment
+            .layout()
+            .partitionSpan(StorageKeys.createSpan(keySpaceId, StorageKeys.ALL_SUFFIXES));
+    List<Bytes> quantiles = estimator.getStatistics(table).suffixQuantiles();
+    double totalWeight = quantiles.size() + MIN_SEGMENT_WEIGHT * segments.size();
+    Map<GroupId, Double> shares = new TreeMap<>();
+    int position = 0;
+    for (Layout.Segment segment : segments) {
+      Bytes end = StorageKeys.getSuffix(segment.span().end());
+      int start = position;
+      while (position < quantiles.size() && quantiles.get(position).compareTo(end) < 0) {
+        position++;
+      }
+      shares.merge(
+          segment.route().getGroupId(),
+          (position - start + MIN_SEGMENT_WEIGHT) / totalWeight,
+          Double::sum);
+    }
+    return shares;
+  }
+
+  private List<NodeId> listCopies(GroupRoute route, CopyPreference copies) {
+    return switch (copies) {
+      case LEADER -> List.of(route.leader());
+      case CHEAPEST -> route.descriptor().voters();
+      case NEAREST ->
+          List.of(
+              Collections.min(
+                  route.descriptor().voters(),
+                  Comparator.comparingDouble(this::getRoundTripSeconds)));
+    };
+  }
+
+  private double getRoundTripSeconds(NodeId node) {
+    ClusterTopology topology = environment.topology();
+    return environment
+        .costModel()
+        .network()
+        .getRoundTripSeconds(topology.getSiteOf(environment.gateway()), topology.getSiteOf(node));
+  }
+}

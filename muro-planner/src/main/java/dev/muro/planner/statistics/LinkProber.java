@@ -1,0 +1,89 @@
+package dev.muro.planner.statistics;
+
+import dev.muro.common.Bytes;
+import dev.muro.common.NodeId;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.ToLongBiFunction;
+
+/**
+ * Measures the capacity of one site's links: a padded request returns later than an empty one by
+ * the padding's transmission time. Queueing only adds delay, so the minimum of each kind counts.
+ * Blocks its caller.
+ */
+final class LinkProber {
+  /** It delays other traffic by 4 ms at 100 Mbit/s. */
+  private static final int PADDING_BYTES = 48 * 1024;
+
+  private static final int SAMPLES_PER_ESTIMATE = 6;
+
+  /** Once every link has an estimate, one round in this many probes. */
+  private static final int REFRESH_ROUND_INTERVAL = 30;
+
+  /** A shorter transmission time is within the noise: about 2 Gbit/s. */
+  private static final long MIN_TRANSMISSION_NANOS = 200_000;
+
+  private static final class Samples {
+    long minEmptyNanos = Long.MAX_VALUE;
+    long minPaddedNanos = Long.MAX_VALUE;
+    int count;
+  }
+
+  private final List<NodeId> peers;
+  private final ToLongBiFunction<NodeId, Bytes> roundTripTimer;
+  private final List<Samples> samples = new ArrayList<>();
+  private final long[] capacities;
+  private long roundCount;
+  private int nextIndex;
+
+  /**
+   * Creates a prober of the links to {@code peers}, one per site.
+   *
+   * @param roundTripTimer sends padding and returns the nanoseconds to the response, or 0 for none
+   */
+  LinkProber(List<NodeId> peers, ToLongBiFunction<NodeId, Bytes> roundTripTimer) {
+    this.peers = peers;
+    this.roundTripTimer = roundTripTimer;
+    this.capacities = new long[peers.size()];
+    peers.forEach(_ -> samples.add(new Samples()));
+  }
+
+  /** Probes the next link other than the one at {@code ownIndex}, if it is due. */
+  void probeNextLink(int ownIndex) {
+    boolean isFirstPass = roundCount++ < (long) SAMPLES_PER_ESTIMATE * peers.size();
+    if (!isFirstPass && roundCount % REFRESH_ROUND_INTERVAL != 0) {
+      return;
+    }
+    int index = nextIndex;
+    nextIndex = (nextIndex + 1) % peers.size();
+    long emptyNanos =
+        index == ownIndex ? 0 : roundTripTimer.applyAsLong(peers.get(index), Bytes.EMPTY);
+    long paddedNanos =
+        emptyNanos == 0
+            ? 0
+            : roundTripTimer.applyAsLong(peers.get(index), Bytes.wrap(new byte[PADDING_BYTES]));
+    if (paddedNanos == 0) {
+      return;
+    }
+    Samples link = samples.get(index);
+    link.minEmptyNanos = Math.min(link.minEmptyNanos, emptyNanos);
+    link.minPaddedNanos = Math.min(link.minPaddedNanos, paddedNanos);
+    if (++link.count >= SAMPLES_PER_ESTIMATE) {
+      long transmissionNanos =
+          Math.max(MIN_TRANSMISSION_NANOS, link.minPaddedNanos - link.minEmptyNanos);
+      // A delay of about a round trip comes from TCP's congestion window, not from the link.
+      if (transmissionNanos < link.minEmptyNanos / 2) {
+        capacities[index] = (long) (PADDING_BYTES * 1e9 / transmissionNanos);
+      }
+    }
+    if (link.count == 4 * SAMPLES_PER_ESTIMATE) {
+      samples.set(index, new Samples());
+    }
+  }
+
+  /** Returns the bytes per second to each site; 0 if unknown. */
+  List<Long> getCapacities() {
+    return Arrays.stream(capacities).boxed().toList();
+  }
+}

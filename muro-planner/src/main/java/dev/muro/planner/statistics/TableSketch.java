@@ -1,0 +1,148 @@
+package dev.muro.planner.statistics;
+
+import dev.muro.common.Bytes;
+import dev.muro.types.Interval;
+import dev.muro.types.PaddedString;
+import dev.muro.types.RowCodec;
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Mergeable sketches and a random sample of a table's rows. */
+public final class TableSketch {
+  /** Longer strings of the sample are cut, since every node keeps every table's sample. */
+  private static final int MAX_SAMPLED_LENGTH = 96;
+
+  private static final int MAX_SAMPLE_BYTES = 256 * 1024;
+
+  private final List<ColumnSketch> columns = new ArrayList<>();
+  private final int sampleSize;
+
+  /** The rows with the lowest priorities, which are uniform and independent of the values. */
+  private final NavigableMap<Long, Bytes> sample = new TreeMap<>();
+
+  private final SplittableRandom random;
+  private long rowCount;
+  private long alternateRowCount;
+
+  /** The form in which a sketch crosses the network. */
+  record Encoded(
+      List<ColumnSketch.Encoded> columns,
+      Map<Long, Bytes> sample,
+      long rowCount,
+      long alternateRowCount) {}
+
+  /** Creates an empty sketch. Sketches that are merged need different seeds. */
+  public TableSketch(int columnCount, int sampleSize, long seed) {
+    this.sampleSize = sampleSize;
+    this.random = new SplittableRandom(seed);
+    for (int column = 0; column < columnCount; column++) {
+      columns.add(new ColumnSketch());
+    }
+  }
+
+  /** Adds {@code row} and returns the size of its values. */
+  public long addRow(@Nullable Object[] row, boolean isInAlternateBlock) {
+    long priority = random.nextLong();
+    int maxLevel = Math.min(ColumnSketch.LEVEL_COUNT - 1, Long.numberOfTrailingZeros(priority) / 2);
+    long rowBytes = 0;
+    for (int column = 0; column < columns.size(); column++) {
+      int valueBytes = estimateStoredBytes(row[column]);
+      columns.get(column).addValue(row[column], valueBytes, maxLevel, isInAlternateBlock);
+      rowBytes += valueBytes;
+    }
+    if (sample.size() < sampleSize || priority < sample.lastKey()) {
+      addSampleRow(
+          priority,
+          RowCodec.encode(
+              Arrays.stream(row, 0, columns.size()).map(TableSketch::truncateValue).toArray()));
+    }
+    rowCount++;
+    alternateRowCount += isInAlternateBlock ? 1 : 0;
+    return rowBytes;
+  }
+
+  /** Returns the statistics of a table of {@code totalRowCount} rows like the added ones. */
+  public TableStatistics summarize(
+      double totalRowCount, double storedBytes, List<Bytes> suffixQuantiles) {
+    if (rowCount == 0) {
+      return new TableStatistics(0, storedBytes, List.of());
+    }
+    List<@Nullable Object[]> sampleRows = new ArrayList<>();
+    long sampleBytes = 0;
+    for (Bytes row : sample.values()) {
+      sampleBytes += row.length();
+      if (sampleBytes <= MAX_SAMPLE_BYTES) {
+        sampleRows.add(RowCodec.decode(row));
+      }
+    }
+    return new TableStatistics(
+        totalRowCount,
+        storedBytes,
+        sampleRows,
+        columns.stream()
+            .map(
+                column ->
+                    column.summarize((double) rowCount, (double) alternateRowCount, totalRowCount))
+            .toList(),
+        suffixQuantiles);
+  }
+
+  long getRowCount() {
+    return rowCount;
+  }
+
+  Encoded encode() {
+    return new Encoded(
+        columns.stream().map(ColumnSketch::encode).toList(), sample, rowCount, alternateRowCount);
+  }
+
+  void merge(Encoded other) {
+    for (int column = 0; column < columns.size(); column++) {
+      columns.get(column).merge(other.columns().get(column));
+    }
+    other.sample().forEach(this::addSampleRow);
+    rowCount += other.rowCount();
+    alternateRowCount += other.alternateRowCount();
+  }
+
+  private void addSampleRow(long priority, Bytes row) {
+    sample.put(priority, row);
+    if (sample.size() > sampleSize) {
+      sample.pollLastEntry();
+    }
+  }
+
+  private static int estimateStoredBytes(@Nullable Object value) {
+    return switch (value) {
+      case null -> 1;
+      case String text -> 2 + text.length();
+      case PaddedString padded -> 2 + padded.text().length();
+      case Bytes bytes -> 2 + bytes.length();
+      case Long number -> 2 + (64 - Long.numberOfLeadingZeros(Math.abs(number))) / 7;
+      case BigDecimal number -> 3 + number.precision() / 2;
+      case UUID _, Interval _ -> 17;
+      case Boolean _ -> 1;
+      case LocalDate _ -> 4;
+      default -> 9;
+    };
+  }
+
+  private static @Nullable Object truncateValue(@Nullable Object value) {
+    return switch (value) {
+      case String text when text.codePointCount(0, text.length()) > MAX_SAMPLED_LENGTH ->
+          text.substring(0, text.offsetByCodePoints(0, MAX_SAMPLED_LENGTH));
+      case Bytes bytes when bytes.length() > MAX_SAMPLED_LENGTH ->
+          bytes.slice(0, MAX_SAMPLED_LENGTH);
+      case null, default -> value;
+    };
+  }
+}
