@@ -36,6 +36,35 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void detectsStaleRate() {
+    history.addUpdate(
+        new Update.RateChange(3, 7, new Interval(10, 90), Outcome.ACKNOWLEDGED, false));
+    history.addUpdate(
+        new Update.RateChange(3, 8, new Interval(20, 30), Outcome.ACKNOWLEDGED, false));
+    history.addRead(new Read.Rate(3, 0, new Interval(40, 50)));
+    assertViolation("P2:", "rate 3 was read with quote 0");
+  }
+
+  @Test
+  void detectsPartialInterestRun() {
+    history.addUpdate(new Update.InterestRun(FIRST_ID, new Interval(10, 20), Outcome.UNKNOWN));
+    applyRow(
+        PAYER,
+        new LedgerRow(
+            FIRST_ID,
+            Bank.INTEREST_PAYER_INDEX,
+            Bank.computeInterestCents(bank.getInitialBalanceCents(PAYER))));
+    assertViolation("P3:", "but has 1 rows");
+  }
+
+  @Test
+  void detectsMissingTransferKey() {
+    applyTransfer(sendTransfer(100, 10, 20, Outcome.ACKNOWLEDGED));
+    finalState.keyedTransferIds = List.of();
+    assertViolation("P2:", "the table transfers");
+  }
+
+  @Test
   void detectsLostAcknowledgedTransfer() {
     sendTransfer(100, 10, 20, Outcome.ACKNOWLEDGED);
     assertViolation("P1: acknowledged transfer", "0 of its 2 rows");

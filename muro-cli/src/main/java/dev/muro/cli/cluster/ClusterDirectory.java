@@ -48,6 +48,21 @@ public record ClusterDirectory(Path root) {
     return new ManagedProcess("link emulator", root.resolve("wan"), "wan");
   }
 
+  /** A cluster with more connections than one process can hold has several emulator processes. */
+  ManagedProcess getEmulatorProcess(int index) {
+    return index == 0
+        ? getEmulatorProcess()
+        : new ManagedProcess(
+            "link emulator " + index, root.resolve("wan").resolve(Integer.toString(index)), "wan");
+  }
+
+  List<ManagedProcess> listEmulatorProcesses() {
+    return Stream.iterate(0, index -> index + 1)
+        .map(this::getEmulatorProcess)
+        .takeWhile(process -> Files.exists(process.getConfigFile()))
+        .toList();
+  }
+
   Path getDataDirectory(String nodeName) {
     return getNodeProcess(nodeName).directory().resolve("data");
   }

@@ -1,13 +1,16 @@
 package dev.muro.cli.cluster;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import dev.muro.cli.cluster.ClusterDescription.Node;
 import dev.muro.cli.topology.Topology;
 import dev.muro.common.NodeId;
+import dev.muro.net.TrafficClass;
 import dev.muro.net.netty.ClusterCertificates;
 import dev.muro.net.netty.TlsFiles;
 import dev.muro.server.NodeConfig;
 import dev.muro.wan.WanConfig;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -69,9 +72,13 @@ public final class ClusterInitializer {
       JsonFiles.write(
           directory.getNodeProcess(member.name()).getConfigFile(), createNodeConfig(member));
     }
-    ManagedProcess emulator = directory.getEmulatorProcess();
-    Files.createDirectories(emulator.directory());
-    createEmulatorConfig().write(emulator.getConfigFile());
+    int emulatorCount = countEmulatorProcesses();
+    for (int index = 0; index < emulatorCount; index++) {
+      ManagedProcess emulator = directory.getEmulatorProcess(index);
+      Files.createDirectories(emulator.directory());
+      createEmulatorConfig(topology, getControlPort(index), listRoutes(index, emulatorCount))
+          .write(emulator.getConfigFile());
+    }
     JsonFiles.write(directory.getDescriptionFile(), createDescription());
   }
 
@@ -110,11 +117,40 @@ public final class ClusterInitializer {
         : ports.getRoutePort(source.siteIndex(), destination.index());
   }
 
-  private WanConfig createEmulatorConfig() {
+  /** Each connection between sites takes two of the emulator's file descriptors, each route one. */
+  private int countEmulatorProcesses() {
+    long descriptorCount =
+        (long) members.size()
+            * (members.size() * TrafficClass.values().length + topology.sites().size());
+    long limit =
+        ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+            .getMaxFileDescriptorCount();
+    // The slack is for the JVM's own files, uneven shares and reconnections.
+    return Math.clamp(Math.ceilDiv(descriptorCount, limit * 4 / 5), 1, topology.sites().size());
+  }
+
+  /** A further process takes the port of a route within one site, which is otherwise unused. */
+  private int getControlPort(int emulatorIndex) {
+    if (emulatorIndex == 0) {
+      return ports.getControlPort();
+    }
+    Member member =
+        members.stream()
+            .filter(candidate -> candidate.siteIndex() == emulatorIndex)
+            .findFirst()
+            .orElseThrow();
+    return ports.getRoutePort(emulatorIndex, member.index());
+  }
+
+  /**
+   * A link belongs to the process of its lower site, so one process has all of the head office's.
+   */
+  private List<WanConfig.Route> listRoutes(int emulatorIndex, int emulatorCount) {
     List<WanConfig.Route> routes = new ArrayList<>();
     for (int siteIndex = 0; siteIndex < topology.sites().size(); siteIndex++) {
       for (Member destination : members) {
-        if (destination.siteIndex() != siteIndex) {
+        if (destination.siteIndex() != siteIndex
+            && Math.min(siteIndex, destination.siteIndex()) % emulatorCount == emulatorIndex) {
           routes.add(
               new WanConfig.Route(
                   topology.sites().get(siteIndex).name(),
@@ -125,16 +161,16 @@ public final class ClusterInitializer {
         }
       }
     }
-    return createEmulatorConfig(topology, ports, routes);
+    return routes;
   }
 
   static WanConfig createEmulatorConfig(
-      Topology topology, PortLayout ports, List<WanConfig.Route> routes) {
+      Topology topology, int controlPort, List<WanConfig.Route> routes) {
     List<WanConfig.Link> links =
         topology.links().stream()
             .map(link -> new WanConfig.Link(link.from(), link.to(), link.rttMs(), link.mbitS()))
             .toList();
-    return WanConfig.of(ports.getControlPort(), generateSecret(), links, routes);
+    return WanConfig.of(controlPort, generateSecret(), links, routes);
   }
 
   private ClusterDescription createDescription() {

@@ -41,9 +41,11 @@ public final class CorePinning {
           directory.getNodeProcess(nodes.get(index).name()).getCoresFile(),
           cores.get(index).toString());
     }
-    Files.writeString(
-        directory.getEmulatorProcess().getCoresFile(),
-        cores.stream().skip(nodes.size()).map(String::valueOf).collect(Collectors.joining(",")));
+    for (ManagedProcess emulator : directory.listEmulatorProcesses()) {
+      Files.writeString(
+          emulator.getCoresFile(),
+          cores.stream().skip(nodes.size()).map(String::valueOf).collect(Collectors.joining(",")));
+    }
   }
 
   /** Keeps all threads of this process off the cores of pinned nodes. */

@@ -63,17 +63,14 @@ public final class JvmOptions {
     return options;
   }
 
-  /**
-   * The emulator keeps data in direct buffers, so little survives a collection: a larger young
-   * generation makes pauses rarer but not longer. Connections are promoted without further copying.
-   */
+  /** The emulator keeps data in direct buffers; a small young generation keeps its pauses short. */
   static List<String> createForEmulator() {
     List<String> options = createCommon();
     options.addAll(
         List.of(
             "-XX:+UseSerialGC",
-            isSmallMachine() ? "-Xmn16m" : "-Xmn192m",
-            "-Xms384m",
+            "-Xmn16m",
+            "-Xms256m",
             "-Xmx768m",
             "-XX:MaxTenuringThreshold=1",
             "-Dio.netty.leakDetection.level=disabled",

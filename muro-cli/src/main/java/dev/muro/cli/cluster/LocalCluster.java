@@ -67,7 +67,7 @@ public final class LocalCluster {
         List<Node> nodes = description.listNodes();
         Deadline deadline =
             Deadline.after(START_TIMEOUT.plus(START_TIMEOUT_PER_NODE.multipliedBy(nodes.size())));
-        new EmulatorProcess(directory).start(detached, deadline);
+        new LocalEmulator(directory).start(detached, deadline);
         Map<Node, Process> processes = startNodes(nodes, detached);
         for (Node node : nodes) {
           if (!waitForSql(node, processes, deadline)) {
@@ -87,7 +87,7 @@ public final class LocalCluster {
   public void stop() throws IOException, InterruptedException {
     List<ManagedProcess> nodes = getProcesses(description.listNodes());
     // The emulator ends last, since nodes may talk to each other while they shut down.
-    for (List<ManagedProcess> group : List.of(nodes, List.of(directory.getEmulatorProcess()))) {
+    for (List<ManagedProcess> group : List.of(nodes, directory.listEmulatorProcesses())) {
       for (ManagedProcess process : group) {
         process.requestStop();
       }
@@ -161,13 +161,17 @@ public final class LocalCluster {
       }
     }
     requireEmulator();
-    createEmulatorClient().partition(sites);
+    for (WanControlClient client : createEmulatorClients()) {
+      client.partition(sites);
+    }
   }
 
   /** Ends all partitions. */
   public void healPartitions() throws IOException {
     requireEmulator();
-    createEmulatorClient().heal();
+    for (WanControlClient client : createEmulatorClients()) {
+      client.heal();
+    }
   }
 
   /** Returns the state of the node's process and, if it runs, the result of a SQL probe. */
@@ -186,7 +190,7 @@ public final class LocalCluster {
     try {
       ClusterDirectory directory = ClusterDirectory.of(path);
       CorePinning.avoidNodeCores(directory);
-      return new LocalAccess(new LocalOutageInjector(path), new EmulatorProcess(directory));
+      return new LocalAccess(new LocalOutageInjector(path), new LocalEmulator(directory));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } catch (InterruptedException e) {
@@ -203,13 +207,21 @@ public final class LocalCluster {
   }
 
   public ProcessState getEmulatorState() {
-    return directory.getEmulatorProcess().getState();
+    return directory.listEmulatorProcesses().stream()
+        .map(ManagedProcess::getState)
+        .filter(state -> state != ProcessState.RUNNING)
+        .findFirst()
+        .orElse(ProcessState.RUNNING);
   }
 
   /** Returns the directed links that a partition has cut. */
   public List<LinkStatus> listCutLinks() throws IOException {
     requireEmulator();
-    return createEmulatorClient().getStatus().stream().filter(LinkStatus::cut).toList();
+    List<LinkStatus> links = new ArrayList<>();
+    for (WanControlClient client : createEmulatorClients()) {
+      client.getStatus().stream().filter(LinkStatus::cut).forEach(links::add);
+    }
+    return links;
   }
 
   private Map<Node, Process> startNodes(List<Node> nodes, boolean detached)
@@ -257,8 +269,8 @@ public final class LocalCluster {
     }
   }
 
-  private WanControlClient createEmulatorClient() throws IOException {
-    return new EmulatorProcess(directory).createClient();
+  private List<WanControlClient> createEmulatorClients() throws IOException {
+    return new LocalEmulator(directory).createClients();
   }
 
   private ManagedProcess getProcess(Node node) {
@@ -271,7 +283,7 @@ public final class LocalCluster {
 
   private List<ManagedProcess> listProcesses() {
     List<ManagedProcess> processes = new ArrayList<>(getProcesses(description.listNodes()));
-    processes.add(directory.getEmulatorProcess());
+    processes.addAll(directory.listEmulatorProcesses());
     return processes;
   }
 }

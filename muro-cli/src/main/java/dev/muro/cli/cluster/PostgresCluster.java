@@ -175,10 +175,10 @@ public final class PostgresCluster {
             .toList();
     ManagedProcess emulator = directory.getEmulatorProcess();
     Files.createDirectories(emulator.directory());
-    ClusterInitializer.createEmulatorConfig(topology, ports, routes)
+    ClusterInitializer.createEmulatorConfig(topology, ports.getControlPort(), routes)
         .write(emulator.getConfigFile());
     directory.copyClassPath();
-    new EmulatorProcess(directory).start(false, Deadline.after(START_TIMEOUT));
+    new LocalEmulator(directory).start(false, Deadline.after(START_TIMEOUT));
   }
 
   private List<Integer> listStandbySites() {

@@ -5,30 +5,48 @@ import dev.muro.wan.DelayError;
 import dev.muro.wan.WanConfig;
 import dev.muro.wan.WanControlClient;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The link emulator of a local directory. */
-final class EmulatorProcess implements EmulatorProbe {
+/** The link emulator of a local directory, in one process or several. */
+final class LocalEmulator implements EmulatorProbe {
   private final ClusterDirectory directory;
-  private final ManagedProcess process;
+  private final List<ManagedProcess> processes;
   private long lastProbeNanos = System.nanoTime();
   private double lastCpuSeconds;
 
-  EmulatorProcess(ClusterDirectory directory) {
+  LocalEmulator(ClusterDirectory directory) {
     this.directory = directory;
-    process = directory.getEmulatorProcess();
+    processes = directory.listEmulatorProcesses();
   }
 
-  /** Starts the process, and returns when all its routes are bound. */
+  /** Starts the processes, and returns when all their routes are bound. */
   void start(boolean detached, Deadline deadline) throws IOException, InterruptedException {
+    for (ManagedProcess process : processes) {
+      startProcess(process, detached, deadline);
+    }
+  }
+
+  List<WanControlClient> createClients() throws IOException {
+    List<WanControlClient> clients = new ArrayList<>();
+    for (ManagedProcess process : processes) {
+      clients.add(createClient(process));
+    }
+    return clients;
+  }
+
+  private void startProcess(ManagedProcess process, boolean detached, Deadline deadline)
+      throws IOException, InterruptedException {
     WanConfig config = WanConfig.read(process.getConfigFile());
     Ports.requireFree(List.of(config.controlPort()));
     Ports.requireFree(config.routes().stream().map(WanConfig.Route::listenPort).toList());
     Process started =
         process.start(
             JvmOptions.createForEmulator(), directory.getClassPathArgumentFile(), detached);
-    WanControlClient client = createClient();
+    WanControlClient client = createClient(process);
     if (!deadline.waitUntil(
         () -> {
           process.requireAlive(started);
@@ -38,7 +56,7 @@ final class EmulatorProcess implements EmulatorProbe {
     }
   }
 
-  WanControlClient createClient() throws IOException {
+  private static WanControlClient createClient(ManagedProcess process) throws IOException {
     WanConfig config = WanConfig.read(process.getConfigFile());
     return new WanControlClient(config.controlPort(), config.controlToken());
   }
@@ -46,14 +64,23 @@ final class EmulatorProcess implements EmulatorProbe {
   @Override
   public @Nullable Usage takeUsage() {
     try {
-      DelayError error = createClient().takeDelayError();
+      List<DelayError> errors = new ArrayList<>();
+      for (WanControlClient client : createClients()) {
+        errors.add(client.takeDelayError());
+      }
+      if (errors.isEmpty()) {
+        return null;
+      }
+      DelayError error = Collections.max(errors, Comparator.comparingDouble(DelayError::p99Ms));
       double seconds = (System.nanoTime() - lastProbeNanos) / 1e9;
-      double addedCpuSeconds = ProcessCpu.readSeconds(process.readPid()) - lastCpuSeconds;
+      double addedCpuSeconds =
+          processes.stream().mapToDouble(process -> ProcessCpu.readSeconds(process.readPid())).sum()
+              - lastCpuSeconds;
       lastProbeNanos = System.nanoTime();
       lastCpuSeconds += addedCpuSeconds;
       return new Usage(
           addedCpuSeconds / seconds,
-          error.deliveryCount() / seconds,
+          errors.stream().mapToDouble(DelayError::deliveryCount).sum() / seconds,
           error.p50Ms(),
           error.p99Ms(),
           error.p999Ms());
