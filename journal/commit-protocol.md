@@ -56,3 +56,4 @@ twice on the leader, under its lock and again at apply, so a cache of newest ver
 
 A row that cross-group transactions write stays locked for the remote read, the prepare and its replication, about 110 ms
 at the benchmark's mean distance. Commuting deltas and shipping statements with the prepare would remove that.
+Both came later; see [deltas and escrow](deltas-and-escrow.md).

@@ -1,0 +1,102 @@
+package dev.muro.sim.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.muro.common.Futures;
+import dev.muro.common.SiteId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Compares the virtual time of each form of transfer with the round trips that it needs. */
+class TellerRoundTripTest {
+  private static final long REPLICATION_MILLIS = 20;
+  private static final long REMOTE_MILLIS = 60;
+
+  /** For hops inside a site and log writes. It is far below one wide-area trip. */
+  private static final long LOCAL_MILLIS = 6;
+
+  private static final int EMPLOYER = 0;
+  private static final int HOME_ACCOUNT = 1;
+  private static final int REMOTE_ACCOUNT = 10;
+
+  private final SqlCluster cluster = new SqlCluster(1);
+  private int lastTransferId;
+
+  @Test
+  void concurrentSalariesAndOtherUpdatesTakeOnlyTheirBaselines() {
+    createBank();
+    long crossMillis = REMOTE_MILLIS + REPLICATION_MILLIS;
+    List<CompletableFuture<Long>> excessMillis = new ArrayList<>();
+    for (int round = 0; round < 40; round++) {
+      excessMillis.add(measureExcess(REPLICATION_MILLIS, false, listTransfer(HOME_ACCOUNT)));
+      excessMillis.add(measureExcess(REPLICATION_MILLIS, true, listTransfer(HOME_ACCOUNT)));
+      excessMillis.add(measureExcess(crossMillis, false, listTransfer(REMOTE_ACCOUNT)));
+      excessMillis.add(
+          measureExcess(crossMillis + 2 * REMOTE_MILLIS, true, listTransfer(REMOTE_ACCOUNT)));
+      excessMillis.add(
+          measureExcess(
+              REPLICATION_MILLIS,
+              false,
+              List.of("UPDATE customers SET address = 'a' WHERE id = " + EMPLOYER)));
+      cluster.getSimulation().runFor(Duration.ofMillis(5));
+    }
+
+    assertThat(cluster.await(Futures.collectAll(excessMillis)))
+        .allMatch(excess -> excess >= 0 && excess < LOCAL_MILLIS);
+  }
+
+  private void createBank() {
+    for (int site = 1; site < SqlCluster.SITE_COUNT; site++) {
+      for (int other = 0; other < site; other++) {
+        // The sites 0 and 1 are close, and so are the others.
+        Duration roundTrip =
+            Duration.ofMillis((site < 2) == (other < 2) ? REPLICATION_MILLIS : REMOTE_MILLIS);
+        cluster
+            .getSimulation()
+            .getNetwork()
+            .setRoundTrip(new SiteId(site), new SiteId(other), roundTrip);
+      }
+    }
+    cluster.getSimulation().runFor(Duration.ofSeconds(3));
+    List.of(
+            "CALL muro.pause_allocator()",
+            "CREATE TABLE regions (id int PRIMARY KEY)",
+            "CREATE TABLE customers (id int PRIMARY KEY, region_id int NOT NULL REFERENCES regions, address text)",
+            "CREATE TABLE accounts (id int PRIMARY KEY, customer_id int NOT NULL REFERENCES customers, balance numeric(18,2) NOT NULL CHECK (balance >= 0))",
+            "CREATE TABLE entries (account_id int NOT NULL REFERENCES accounts, transfer_id int, PRIMARY KEY (account_id, transfer_id))",
+            "INSERT INTO regions VALUES (0), (1)",
+            "INSERT INTO customers VALUES (0, 0), (1, 0), (10, 1)",
+            "INSERT INTO accounts VALUES (0, 0, 1000), (1, 1, 0), (10, 10, 0)",
+            "CALL muro.place_rows('regions', '0', '1', 'hq', 'hq,r01,r02')",
+            "CALL muro.place_rows('regions', '1', '2', 'r03', 'r02,r03,r04')")
+        .forEach(sql -> cluster.runStatement(0, sql));
+    // Gives both nodes of the site their hints and routes.
+    for (int round = 0; round < 8; round++) {
+      cluster.await(measureExcess(0, false, listTransfer(HOME_ACCOUNT)));
+      cluster.await(measureExcess(0, false, listTransfer(REMOTE_ACCOUNT)));
+      cluster.runStatement(0, "SELECT * FROM customers WHERE id = " + EMPLOYER);
+    }
+  }
+
+  private List<String> listTransfer(int payee) {
+    String update = "UPDATE accounts SET balance = balance + %d WHERE id = %d";
+    String insert = "INSERT INTO entries VALUES (%d, " + ++lastTransferId + ")";
+    return List.of(
+        update.formatted(-1, EMPLOYER),
+        update.formatted(1, payee),
+        insert.formatted(EMPLOYER),
+        insert.formatted(payee));
+  }
+
+  private CompletableFuture<Long> measureExcess(
+      long baselineMillis, boolean isInteractive, List<String> statements) {
+    long startNanos = cluster.getSimulation().getNowNanos();
+    return cluster
+        .submitTask(0, node -> SqlSession.runWrites(node, isInteractive, statements))
+        .thenApply(
+            _ -> (cluster.getSimulation().getNowNanos() - startNanos) / 1_000_000 - baselineMillis);
+  }
+}
