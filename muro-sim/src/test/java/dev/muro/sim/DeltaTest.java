@@ -11,6 +11,7 @@ import dev.muro.common.Bytes;
 import dev.muro.common.Futures;
 import dev.muro.common.NodeId;
 import dev.muro.common.SqlState;
+import dev.muro.net.Service;
 import dev.muro.sim.bank.BankKeys;
 import dev.muro.sim.bank.BankWorkload;
 import dev.muro.sim.bank.Transfer.Method;
@@ -75,6 +76,37 @@ class DeltaTest {
 
     assertThat(cluster.await(measureMillis(read))).isLessThan(2);
     assertThat(read.join().balance()).isEqualTo(993);
+  }
+
+  @Test
+  void readSkipsAPrepareOfItsSiteUnlessALaterDeltaIsAcknowledged() {
+    var far = bank.runTransfer(HOME_NEIGHBOR, HOME_ACCOUNT, FAR_ACCOUNT, 7, Method.DELTA);
+    cluster.runFor(Duration.ofMillis(30));
+
+    var read = bank.readAccount(HOME_LEADER, HOME_ACCOUNT);
+    assertThat(cluster.await(measureMillis(read))).isLessThan(2);
+    assertThat(read.join().balance()).isEqualTo(1000);
+
+    cluster.await(bank.runTransfer(HOME_NEIGHBOR, HOME_ACCOUNT, 1, 10, Method.DELTA));
+    assertThat(far).isNotDone();
+    assertThat(cluster.await(bank.readAccount(HOME_LEADER, HOME_ACCOUNT)).balance())
+        .isLessThanOrEqualTo(990);
+  }
+
+  @Test
+  void readSeesAnAcknowledgedCommitAboveTheLeadersOwnTimestamp() {
+    var far = bank.runTransfer(BankFixture.NEAR_LEADER, HOME_ACCOUNT, FAR_ACCOUNT, 7, Method.DELTA);
+    cluster.runFor(Duration.ofMillis(34));
+    // An unreplicated commit keeps the home leader's read timestamps below the far prepare's.
+    cluster
+        .getNetwork()
+        .setMessageFilter(
+            (source, _, service, _) -> service == Service.RAFT && source.equals(HOME_LEADER));
+    bank.runTransfer(HOME_LEADER, 2, 3, 1, Method.DELTA);
+    cluster.await(far);
+    cluster.getNetwork().setMessageFilter((_, _, _, _) -> false);
+
+    assertThat(cluster.await(bank.readAccount(HOME_LEADER, HOME_ACCOUNT)).balance()).isEqualTo(993);
   }
 
   @Test

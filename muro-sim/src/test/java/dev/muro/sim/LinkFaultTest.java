@@ -48,9 +48,12 @@ class LinkFaultTest {
   @ParameterizedTest
   @ValueSource(ints = {HOME_ACCOUNT + 1, NEAR_ACCOUNT})
   void commitIsAppliedOnceWhicheverMessageOfAnyNodeIsLost(int recipient) {
-    int transferCount = 60;
-    for (int droppedNumber = 1; droppedNumber <= transferCount; droppedNumber++) {
-      AtomicLong countdown = new AtomicLong(droppedNumber);
+    int transferCount = 0;
+    boolean lastWasDropped = true;
+    // It ends with a number beyond the commit's messages, so none is left out. Polls count too.
+    while (transferCount < 60 || lastWasDropped) {
+      assertThat(++transferCount).isLessThan(120);
+      AtomicLong countdown = new AtomicLong(transferCount);
       cluster
           .getNetwork()
           .setMessageFilter(
@@ -59,8 +62,7 @@ class LinkFaultTest {
                       && countdown.decrementAndGet() == 0);
 
       cluster.await(bank.runDeferredTransfer(getNode(2, 0), HOME_ACCOUNT, recipient));
-      // The last numbers lie beyond the commit's messages, so none was left out.
-      assertThat(droppedNumber < transferCount || countdown.get() > 0).isTrue();
+      lastWasDropped = countdown.get() <= 0;
       cluster.runFor(Duration.ofSeconds(2));
     }
 

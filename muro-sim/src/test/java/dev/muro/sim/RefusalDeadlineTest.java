@@ -141,7 +141,8 @@ class RefusalDeadlineTest {
     cluster.runFor(Duration.ofMillis(110));
     crashFarMajority();
 
-    var read = fixture.bank.readAccount(getNode(3, 1), HOME_ACCOUNT);
+    // The first round picks a timestamp above the prepare, so the second can't skip it.
+    var read = fixture.bank.readInRounds(getNode(3, 1), HOME_ACCOUNT + 1, HOME_ACCOUNT);
 
     assertThat(cluster.measureDuration(read)).isLessThan(Duration.ofMillis(4400));
     assertThat(cluster.awaitSqlState(read).getCode()).isEqualTo("57P03");
@@ -160,7 +161,7 @@ class RefusalDeadlineTest {
     var commit = writer.commit();
     cluster.runFor(Duration.ofMillis(200));
 
-    var read = readAccount(cluster.getClient(HOME_NEIGHBOR).beginAdaptiveSnapshot(1), HOME_ACCOUNT);
+    var read = fixture.bank.readInRounds(HOME_NEIGHBOR, HOME_ACCOUNT + 1, HOME_ACCOUNT);
     for (int change = 0; change < 8; change++) {
       cluster.await(
           admin.transferLeader(quietGroup, change % 2 == 0 ? getNode(2, 1) : HOME_LEADER));

@@ -40,7 +40,7 @@ final class Leader {
     leases = new ReadLeaseGranter(group, wakeListener);
     advancer = new LimitAdvancer(group, log, leases, copy);
     locking = new LockingService(group, gate, log, prepares, leases, advancer);
-    snapshots = new LeaderSnapshots(group, gate, log, advancer);
+    snapshots = new LeaderSnapshots(group, gate, log, prepares, advancer);
   }
 
   boolean hasLease() {

@@ -8,6 +8,8 @@ import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.SnapshotMode;
 import dev.muro.txn.protocol.Timeouts;
+import dev.muro.txn.protocol.TransactionId;
+import dev.muro.txn.state.Command;
 import dev.muro.txn.state.UnresolvedPrepare;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,10 +30,17 @@ final class LeaderSnapshots {
   private final GroupContext group;
   private final LeaderGate gate;
   private final LeaderLog log;
+  private final PrepareTracker tracker;
   private final LimitAdvancer advancer;
   private final SnapshotExecutor executor;
 
-  LeaderSnapshots(GroupContext group, LeaderGate gate, LeaderLog log, LimitAdvancer advancer) {
+  LeaderSnapshots(
+      GroupContext group,
+      LeaderGate gate,
+      LeaderLog log,
+      PrepareTracker tracker,
+      LimitAdvancer advancer) {
+    this.tracker = tracker;
     this.group = group;
     this.gate = gate;
     this.log = log;
@@ -46,6 +55,9 @@ final class LeaderSnapshots {
     if (!gate.admitRead(ranges, request.schemaVersion(), call, retry)) {
       return;
     }
+    if (mode == SnapshotMode.PICK) {
+      tryReadBelowPrepare(request, ranges, call);
+    }
     if (mode == SnapshotMode.EXACT) {
       readWhenClosed(request, mode, request.timestamp(), request.timestamp(), call, retry);
       return;
@@ -57,12 +69,50 @@ final class LeaderSnapshots {
           if (mode == SnapshotMode.PICK) {
             readWhenClosed(request, mode, freshTimestamp, freshTimestamp, call, retry);
           } else if (resolvedTimestamp > request.timestamp()) {
-
             replyUncertain(mode, freshTimestamp, call);
           } else {
             readWhenClosed(request, mode, request.timestamp(), freshTimestamp, call, retry);
           }
         });
+  }
+
+  /**
+   * Races the wait for a single prepare with a question to its gateway, if that is in this site. If
+   * the commit is not acknowledged yet, a read just below it is fresh unless it meets a newer
+   * write.
+   */
+  private void tryReadBelowPrepare(Request.SnapshotRead request, List<KeyRange> ranges, Call call) {
+    List<UnresolvedPrepare> present = group.findPrepares(ranges, Long.MAX_VALUE);
+    if (present.size() != 1) {
+      return;
+    }
+    Command.Prepare prepare = present.getFirst().getCommand();
+    TransactionId transaction = prepare.id().transaction();
+    if (!group.node().isInSameSite(transaction.gateway())
+        || !tracker.isOpenAndUnqueried(transaction)
+        || group.state().getDeltaQueues().hasQueuedBehind(prepare)) {
+      return;
+    }
+    group
+        .node()
+        .sendRequest(
+            transaction.gateway(),
+            new Request.ProbeTransactions(List.of(transaction)),
+            response -> {
+              if (response instanceof Response.Running running
+                  && running.transactions().contains(transaction)
+                  && tracker.isOpenAndUnqueried(transaction)
+                  && !gate.isDraining()
+                  && gate.findRejection(ranges, request.schemaVersion()) == null) {
+                executor.executeReads(
+                    request,
+                    SnapshotMode.CHECK,
+                    prepare.timestamp() - 1,
+                    List.of(),
+                    call,
+                    () -> {});
+              }
+            });
   }
 
   private void readWhenClosed(

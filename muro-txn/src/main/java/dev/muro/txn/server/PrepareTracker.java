@@ -132,6 +132,12 @@ final class PrepareTracker {
         && node.getMonotonicNanos() - prepare.openedNanos > Timeouts.STUCK_PREPARE_NANOS;
   }
 
+  /** Returns whether only the gateway of {@code transaction} can have decided its open prepare. */
+  boolean isOpenAndUnqueried(TransactionId transaction) {
+    OpenPrepare prepare = openPrepares.get(transaction);
+    return prepare != null && !prepare.queried;
+  }
+
   boolean isRefused(CommitId id) {
     return refusalIndexes.containsKey(id) || group.state().isRefused(id);
   }

@@ -70,6 +70,13 @@ public final class DeltaQueues {
     return value;
   }
 
+  /** Returns whether a key that {@code prepare} writes has a queued delta. */
+  public boolean hasQueuedBehind(Command.Prepare prepare) {
+    return !queues.isEmpty()
+        && prepare.writes().stream()
+            .anyMatch(write -> write.isDelta() && countQueued(write.key()) > 0);
+  }
+
   void addPrepare(Command.Prepare prepare) {
     for (Write write : prepare.writes()) {
       if (write.isDelta()) {
