@@ -8,6 +8,7 @@ import dev.muro.cost.CostModel;
 import dev.muro.exec.ExecutionLimits;
 import dev.muro.exec.ResultCursor;
 import dev.muro.exec.RowModifier;
+import dev.muro.exec.distributed.LocalStorage;
 import dev.muro.exec.distributed.NodeServices;
 import dev.muro.exec.distributed.RpcTaskTransport;
 import dev.muro.exec.distributed.TaskService;
@@ -109,6 +110,7 @@ public final class QueryEngine implements AutoCloseable {
       StatisticsSource statistics,
       SpanSampler sampler,
       SystemViewSource systemViews,
+      LocalStorage storage,
       ExecutionLimits limits) {
     this(
         new NodeServices(
@@ -117,7 +119,8 @@ public final class QueryEngine implements AutoCloseable {
             new RpcTaskTransport(environment, transport),
             kvClient,
             hints,
-            systemViews),
+            systemViews,
+            storage),
         new RpcShippingTransport(environment, topology, transport, costModels),
         executor,
         layouts,

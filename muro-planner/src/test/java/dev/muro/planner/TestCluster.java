@@ -14,6 +14,7 @@ import dev.muro.cost.CostModel;
 import dev.muro.cost.NetworkModel;
 import dev.muro.exec.ExecutionLimits;
 import dev.muro.exec.ResultCursor;
+import dev.muro.exec.distributed.LocalStorage;
 import dev.muro.exec.distributed.NodeServices;
 import dev.muro.exec.distributed.TaskService;
 import dev.muro.exec.operator.SystemViewSource;
@@ -102,7 +103,8 @@ final class TestCluster implements AutoCloseable {
                   network.createTransport(node),
                   new GatewayKvClient(store, new RoundCounter(node), true),
                   engines.isEmpty() ? new GatewayHints() : KeyHints.NONE,
-                  systemViews),
+                  systemViews,
+                  LocalStorage.TEMPORARY),
               new MemoryShippingTransport(node),
               Thread::startVirtualThread,
               () -> layout,

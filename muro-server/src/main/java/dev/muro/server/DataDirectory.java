@@ -37,6 +37,14 @@ public record DataDirectory(Path root) {
     return root.resolve("catalog");
   }
 
+  Path getColumnDirectory() {
+    return root.resolve("columns");
+  }
+
+  Path getSpillDirectory() {
+    return root.resolve("spill");
+  }
+
   private Path getQuarantineDirectory() {
     return root.resolve("quarantine");
   }

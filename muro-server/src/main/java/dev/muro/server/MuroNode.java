@@ -9,6 +9,9 @@ import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
 import dev.muro.exec.ExecutionLimits;
+import dev.muro.exec.block.BlockLimits;
+import dev.muro.exec.block.ColumnStore;
+import dev.muro.exec.distributed.LocalStorage;
 import dev.muro.exec.schedule.SpanSampler;
 import dev.muro.net.RelayingTransport;
 import dev.muro.net.Transport;
@@ -129,6 +132,9 @@ public final class MuroNode implements AutoCloseable {
                 RocksStore.DEFAULT_BLOCK_CACHE_BYTES,
                 RocksStore.DEFAULT_ROW_CACHE_BYTES,
                 fatalErrors::restartIfRepairable));
+    ColumnStore columns =
+        new ColumnStore(
+            store, directory.getColumnDirectory(), BlockLimits.createDefault(directory.root()));
     CatalogCache catalog = new CatalogCache(new FileDisk(directory.getCatalogDirectory()));
     NettyEventLoop loop =
         register(new NettyEventLoop(config.name(), fatalErrors::handleFatalError));
@@ -159,7 +165,7 @@ public final class MuroNode implements AutoCloseable {
                         environment,
                         topology,
                         transport,
-                        store,
+                        columns.getObservedStore(),
                         catalog,
                         this::measureResources,
                         background,
@@ -169,7 +175,7 @@ public final class MuroNode implements AutoCloseable {
     resources.push(background::shutdownNow);
     admin = data.replicas().getAdmin();
     catalogCache = catalog;
-    SqlEngine engine = createEngine(environment, transport, data, catalog);
+    SqlEngine engine = createEngine(environment, transport, data, catalog, columns);
     sockets.start(listPeers(nodeId));
     if (config.bootstrap() && !directory.hasQuarantine()) {
       data.replicas().bootstrap();
@@ -193,7 +199,11 @@ public final class MuroNode implements AutoCloseable {
   }
 
   private SqlEngine createEngine(
-      Environment environment, Transport transport, DataServices data, CatalogCache catalog) {
+      Environment environment,
+      Transport transport,
+      DataServices data,
+      CatalogCache catalog,
+      ColumnStore columns) {
     GroupDirectory groups = data.replicas().getDirectory();
     CatalogStore catalogStore = data.catalogStore();
     ExecutionLimits limits = ExecutionLimits.createDefault();
@@ -244,9 +254,11 @@ public final class MuroNode implements AutoCloseable {
             statistics,
             SpanSampler.of(data.replicas().getAdmin()),
             views,
+            new LocalStorage(columns, directory.getSpillDirectory()),
             limits);
     register(queries);
     scheduleRefresh("hints", () -> hints.retainIndexes(catalog.getCatalog()));
+    register(columns.startMaintenance());
     scheduleRefresh("catalog", catalogStore::refreshCache);
     scheduleRefresh("rewrites", data.rewrites()::resumeRewrites);
     scheduleRefresh("statistics", statistics::refreshStatistics);

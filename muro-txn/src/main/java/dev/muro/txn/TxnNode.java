@@ -65,6 +65,7 @@ public final class TxnNode {
     node.start(directory, this::handleRequest);
     caller.start();
     server.start();
+    node.setLocalViewOpener(server::openLocalView);
     node.execute(this::runTick);
   }
 

@@ -1,8 +1,6 @@
 package dev.muro.exec.distributed;
 
 import dev.muro.txn.api.KvReader;
-import dev.muro.txn.api.ReadResult;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -110,16 +108,20 @@ final class CpuPermit {
 
   /** Returns a reader that blocks, and releases the permit while a read is slow. */
   KvReader wrapReader(KvReader reader) {
-    return requests -> {
-      CompletableFuture<List<ReadResult>> read = reader.read(requests);
-      CompletableFuture<Boolean> completion = read.handle((_, _) -> true);
-      if (!completion
-          .copy()
-          .completeOnTimeout(false, READ_HOLD_MILLIS, TimeUnit.MILLISECONDS)
-          .join()) {
-        runReleased(completion::join);
-      }
-      return read;
-    };
+    return requests -> awaitRead(reader.read(requests));
+  }
+
+  /**
+   * Blocks until {@code read} is complete and returns it. The permit is released while it is slow.
+   */
+  <T> CompletableFuture<T> awaitRead(CompletableFuture<T> read) {
+    CompletableFuture<Boolean> completion = read.handle((_, _) -> true);
+    if (!completion
+        .copy()
+        .completeOnTimeout(false, READ_HOLD_MILLIS, TimeUnit.MILLISECONDS)
+        .join()) {
+      runReleased(completion::join);
+    }
+    return read;
   }
 }

@@ -2,9 +2,12 @@ package dev.muro.exec.distributed;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
 import dev.muro.common.SqlState;
+import dev.muro.exec.block.BlockSource;
+import dev.muro.exec.block.ColumnStore;
 import dev.muro.exec.exchange.Inbox;
 import dev.muro.exec.exchange.KeyFilters;
 import dev.muro.exec.exchange.Page;
@@ -214,6 +217,17 @@ final class LocalQuery {
   void startTransfer(Consumer<TaskThread> transfer) {
     Thread.startVirtualThread(
         () -> runTask(TaskThread.createUnlimited(this::checkFailure), transfer));
+  }
+
+  @Nullable BlockSource createBlockSource(TaskThread thread) {
+    ColumnStore columns = node.storage().columnStore();
+    if (columns == null) {
+      return null;
+    }
+    return new BlockSource(
+        columns,
+        snapshot.getTimestamp(),
+        (span, key) -> Futures.await(thread.permit().awaitRead(snapshot.openLocalView(span, key))));
   }
 
   TaskContext createTaskContext(

@@ -13,9 +13,10 @@ public record NodeServices(
     TaskTransport transport,
     KvClient kvClient,
     KeyHints hints,
-    SystemViewSource systemViews) {
+    SystemViewSource systemViews,
+    LocalStorage storage) {
   /** Returns these services with {@code newHints}. */
   public NodeServices withHints(KeyHints newHints) {
-    return new NodeServices(nodeId, topology, transport, kvClient, newHints, systemViews);
+    return new NodeServices(nodeId, topology, transport, kvClient, newHints, systemViews, storage);
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
+import dev.muro.exec.block.BlockSource;
 import dev.muro.exec.exchange.Inbox;
 import dev.muro.exec.exchange.KeyCollector;
 import dev.muro.exec.exchange.KeyFilterOperator;
@@ -168,5 +169,10 @@ final class OperatorRun implements TaskHost {
     } else {
       pages.forEach(page -> sendPage(channel, 0, channel.receivers().getFirst(), page));
     }
+  }
+
+  @Override
+  public @Nullable BlockSource getBlockSource() {
+    return query.createBlockSource(thread);
   }
 }

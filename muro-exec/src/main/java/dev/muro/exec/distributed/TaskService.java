@@ -91,7 +91,7 @@ public final class TaskService implements AutoCloseable {
   private TaskService(NodeServices node, SpanSampler sampler, ExecutionLimits limits) {
     this.node = node;
     this.limits = limits;
-    this.memoryPool = new MemoryPool(limits.memoryBytes());
+    this.memoryPool = new MemoryPool(limits.memoryBytes(), node.storage().spillDirectory());
     this.cpuPermits = new Semaphore(limits.cpuPermits(), true);
     int coreCount = Runtime.getRuntime().availableProcessors();
     this.throttle = new CpuThrottle(limits.cpuClock(), coreCount, System.nanoTime());

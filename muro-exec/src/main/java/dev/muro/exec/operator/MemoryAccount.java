@@ -17,7 +17,7 @@ public final class MemoryAccount implements AutoCloseable {
   private final MemoryPool pool;
   private long usedBytes;
   private long reservedBytes;
-  private @Nullable List<SpillFile> spillFiles;
+  private @Nullable List<TaskResource> resources;
 
   /** Creates an empty account. */
   public MemoryAccount(MemoryPool pool) {
@@ -62,25 +62,25 @@ public final class MemoryAccount implements AutoCloseable {
     return pool;
   }
 
-  void addSpillFile(SpillFile file) {
-    spillFiles = spillFiles == null ? new ArrayList<>() : spillFiles;
-    spillFiles.add(file);
+  void addResource(TaskResource resource) {
+    resources = resources == null ? new ArrayList<>() : resources;
+    resources.add(resource);
   }
 
-  void removeSpillFile(SpillFile file) {
-    Objects.requireNonNull(spillFiles).remove(file);
+  void removeResource(TaskResource resource) {
+    Objects.requireNonNull(resources).remove(resource);
   }
 
-  /** Returns the whole reservation to the pool and closes the spill files. Idempotent. */
+  /** Returns the whole reservation to the pool and closes the resources. Idempotent. */
   @Override
   public void close() {
+    if (resources != null) {
+      List.copyOf(resources).forEach(TaskResource::close);
+    }
     if (reservedBytes > 0) {
       pool.release(reservedBytes);
     }
     reservedBytes = 0;
     usedBytes = 0;
-    if (spillFiles != null) {
-      List.copyOf(spillFiles).forEach(SpillFile::close);
-    }
   }
 }

@@ -17,11 +17,6 @@ public final class MemoryPool {
   private final AtomicLong spillBytes = new AtomicLong();
   private final AtomicLong totalSpilledBytes = new AtomicLong();
 
-  /** Creates a pool of {@code capacityBytes} that spills to the system's temporary directory. */
-  public MemoryPool(long capacityBytes) {
-    this(capacityBytes, Path.of(System.getProperty("java.io.tmpdir")));
-  }
-
   /** Creates a pool of {@code capacityBytes} that spills to {@code spillDirectory}. */
   public MemoryPool(long capacityBytes, Path spillDirectory) {
     this.capacityBytes = capacityBytes;

@@ -60,7 +60,7 @@ public final class PlanCompiler {
       case PlanNode.RangeScan node -> {
         CompiledRead read =
             new CompiledRead(node.read(), node.read().table().getClusteredIndex(), false);
-        yield context -> new RangeScanOperator(context, read);
+        yield context -> new RangeScanOperator(context, node.read(), read);
       }
       case PlanNode.ValueRows node -> compileValues(node);
       case PlanNode.Series node -> {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * A temporary file of batches in several streams. It is closed when all streams were read, or with
  * the task's memory account.
  */
-final class SpillFile implements AutoCloseable {
+final class SpillFile implements TaskResource {
   private final TaskContext context;
   private final TemporaryFile file;
   private final BatchCodec codec = new BatchCodec();
@@ -35,7 +35,7 @@ final class SpillFile implements AutoCloseable {
     codec.writeBatch(writer, batch);
     if (!isOpen) {
       isOpen = true;
-      context.memory().addSpillFile(this);
+      context.memory().addResource(this);
     }
     getStream(streamIndex).add(file.appendBytes(writer.toBytes().unwrap()));
     unreadPageCount++;
@@ -59,7 +59,7 @@ final class SpillFile implements AutoCloseable {
   public void close() {
     if (isOpen) {
       isOpen = false;
-      context.memory().removeSpillFile(this);
+      context.memory().removeResource(this);
       file.close();
     }
   }

@@ -1,8 +1,10 @@
 package dev.muro.exec.operator;
 
 import dev.muro.common.Span;
+import dev.muro.exec.block.BlockSource;
 import dev.muro.exec.plan.PlanNode;
 import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
 
 /** What the operators of a task need from the thread and the stage that run them. */
 @FunctionalInterface
@@ -19,6 +21,11 @@ public interface TaskHost {
    */
   default Iterator<Span> iterateSuffixRanges() {
     throw new IllegalStateException("a range scan needs a distributed task");
+  }
+
+  /** Returns the node's column blocks at the query's timestamp, or null if there are none. */
+  default @Nullable BlockSource getBlockSource() {
+    return null;
   }
 
   /** Returns the task's rows of the exchange with the identifier {@code nodeId}. */

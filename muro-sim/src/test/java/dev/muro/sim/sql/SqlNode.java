@@ -10,6 +10,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
 import dev.muro.common.SqlState;
 import dev.muro.exec.ExecutionLimits;
+import dev.muro.exec.distributed.LocalStorage;
 import dev.muro.exec.schedule.SpanSampler;
 import dev.muro.net.RelayingTransport;
 import dev.muro.net.Transport;
@@ -99,6 +100,7 @@ final class SqlNode {
             statistics,
             SpanSampler.of(data.replicas().getAdmin()),
             _ -> List.of(),
+            LocalStorage.TEMPORARY,
             LIMITS);
     // Stops the platform threads of distributed queries. No statement here is distributed.
     queries.close();

@@ -1,7 +1,9 @@
 package dev.muro.txn.api;
 
+import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** A lock-free, read-only view at one timestamp. It holds back version collection until closed. */
 public interface KvSnapshot extends KvReader, AutoCloseable {
@@ -24,6 +26,15 @@ public interface KvSnapshot extends KvReader, AutoCloseable {
   /** Returns the parts of {@code span} of which this site stores a copy, one per group. */
   default List<Span> listSpansInSite(Span span) {
     return List.of(span);
+  }
+
+  /**
+   * Opens this node's copy of the part of {@code span} that lies in the group of {@code key}, for
+   * direct reads at the timestamp. It waits and fails like a scan of that part. Only a fresh, fixed
+   * snapshot has local views.
+   */
+  default CompletableFuture<LocalView> openLocalView(Span span, Bytes key) {
+    return CompletableFuture.completedFuture(new LocalView.Absent());
   }
 
   /** Releases the snapshot. Idempotent. */

@@ -1,10 +1,13 @@
 package dev.muro.txn.gateway;
 
+import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.replica.GroupRoute;
+import dev.muro.replica.Layout;
 import dev.muro.txn.api.GroupUnavailableException;
+import dev.muro.txn.api.LocalView;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
 import dev.muro.txn.protocol.KeyRange;
@@ -62,6 +65,35 @@ final class FixedSnapshot extends Snapshot {
   @Override
   public void requireConfirmed(List<Span> spans) {
     checkConfirmed(KeyRange.ofSpans(spans));
+  }
+
+  @Override
+  public CompletableFuture<LocalView> openLocalView(Span span, Bytes key) {
+    NodeServices node = gateway.node();
+    Layout.Segment segment =
+        node.getLayout().partitionSpan(span).stream()
+            .filter(candidate -> candidate.span().contains(key))
+            .findFirst()
+            .orElseThrow();
+    if (staleness != null || !segment.route().descriptor().voters().contains(node.getSelf())) {
+      return super.openLocalView(span, key);
+    }
+    List<ReadRequest> probe = List.of(new ReadRequest.Scan(segment.span(), false, 1, 1));
+    Request.SnapshotRead request =
+        new Request.SnapshotRead(
+            segment.route().getGroupId(), schemaVersion, SnapshotMode.EXACT, timestamp, 0, probe);
+    // The ordinary read does the waiting, the retries and the errors, which the direct request
+    // lacks.
+    return read(probe)
+        .thenCompose(
+            _ ->
+                gateway.submit(
+                    () -> {
+                      CompletableFuture<LocalView> view = new CompletableFuture<>();
+                      node.getLocalViewOpener()
+                          .openLocalView(request, segment.span(), view::complete);
+                      return view;
+                    }));
   }
 
   /** Returns whether every group confirmed the timestamp as fresh. */

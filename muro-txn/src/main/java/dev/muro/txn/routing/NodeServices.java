@@ -18,6 +18,7 @@ import dev.muro.net.Transport;
 import dev.muro.replica.GroupDirectory;
 import dev.muro.replica.Layout;
 import dev.muro.storage.StoreView;
+import dev.muro.txn.api.LocalView;
 import dev.muro.txn.clock.HybridClock;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
@@ -63,6 +64,8 @@ public final class NodeServices {
   private final Map<NodeId, LinkStatistics> links = new HashMap<>();
   private long linksExpireNanos;
   private @Nullable GroupDirectory directory;
+  private LocalViewOpener localViewOpener =
+      (_, _, callback) -> callback.accept(new LocalView.Absent());
 
   /** Registers the transaction service with {@code transport}. */
   public NodeServices(Environment environment, ClusterTopology topology, Transport transport) {
@@ -95,6 +98,14 @@ public final class NodeServices {
               response -> reply.complete(new ClockedResponse(clock.getTimestamp(), response)));
           return reply;
         });
+  }
+
+  public LocalViewOpener getLocalViewOpener() {
+    return localViewOpener;
+  }
+
+  public void setLocalViewOpener(LocalViewOpener opener) {
+    localViewOpener = opener;
   }
 
   public NodeId getSelf() {

@@ -5,13 +5,16 @@ import static java.util.Objects.requireNonNull;
 import dev.muro.common.Environment;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
+import dev.muro.common.Span;
 import dev.muro.replica.GroupRoute;
 import dev.muro.replica.Replica;
 import dev.muro.replica.ReplicaStateMachine;
+import dev.muro.txn.api.LocalView;
 import dev.muro.txn.api.ValueTransformer;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.routing.CommitResolver;
+import dev.muro.txn.routing.KeyOwnership;
 import dev.muro.txn.routing.NodeServices;
 import dev.muro.txn.state.GroupState;
 import java.util.ArrayList;
@@ -89,6 +92,28 @@ public final class TxnServer implements ReplicaStateMachine.Factory {
       return;
     }
     reply.accept(new Response.NotLeader(route == null ? List.of() : List.of(route)));
+  }
+
+  /**
+   * Implements {@link LocalViewOpener}. The replica may have changed while it answered the probe.
+   */
+  public void openLocalView(Request.SnapshotRead probe, Span span, Consumer<LocalView> callback) {
+    GroupServer server = servers.get(probe.group());
+    handleRequest(
+        probe,
+        response -> {
+          if (response instanceof Response.SnapshotRows
+              && server != null
+              && !server.getCopy().isDiscarded()
+              && probe.timestamp() >= server.getContext().getLimits().collectionThreshold()
+              && KeyOwnership.ownsAll(
+                  server.getContext().replica().getDescriptor(), probe.listRanges())) {
+            callback.accept(
+                new LocalView.Open(span, server.getContext().replica().getStore().openScanView()));
+          } else {
+            callback.accept(new LocalView.Absent());
+          }
+        });
   }
 
   /** Answers the poll of {@code follower} for the groups that this node leads. */

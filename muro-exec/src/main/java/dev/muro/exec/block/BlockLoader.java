@@ -1,0 +1,230 @@
+package dev.muro.exec.block;
+
+import dev.muro.common.Bytes;
+import dev.muro.common.BytesReader;
+import dev.muro.common.BytesWriter;
+import dev.muro.common.Span;
+import dev.muro.exec.column.BatchCodec;
+import dev.muro.exec.column.ColumnBatch;
+import dev.muro.storage.mvcc.GetResult;
+import dev.muro.storage.mvcc.Mvcc;
+import dev.muro.types.RowCodec;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts a block into a {@link BlockReader}, exact at a view's timestamp, and offers the work that
+ * this took to the index. Not thread-safe.
+ */
+final class BlockLoader implements AutoCloseable {
+  /** The decoded size at which a block of wide rows ends. */
+  private static final long MAX_BLOCK_BYTES = 2 << 20;
+
+  /** A patch is merged into the base when it has this fraction of a block's rows. */
+  private static final int MAX_PATCH_DIVISOR = 32;
+
+  private final ColumnStore store;
+  private final BatchCodec codec = new BatchCodec();
+  private final BytesWriter writer = new BytesWriter();
+  private final BlockReader reader = new BlockReader(codec);
+  private ColumnBatch mergedRows = new ColumnBatch(0);
+
+  /** The keys just read that have a version above the view's timestamp. */
+  private final List<Bytes> newerKeys = new ArrayList<>();
+
+  /** The highest version of the other keys just read. */
+  private long maxTimestamp;
+
+  private long rowBytes;
+
+  BlockLoader(ColumnStore store) {
+    this.store = store;
+  }
+
+  BlockReader getReader() {
+    return reader;
+  }
+
+  /** Returns whether scanning the span is cheaper than patching, or the block should be cut. */
+  boolean isWorthRebuilding(ColumnBlock block, List<Bytes> changedKeys) {
+    int blockRowCount = store.limits.blockRowCount();
+    return changedKeys.size() > blockRowCount / 4 || block.base.rowCount() > 2 * blockRowCount;
+  }
+
+  /** Reads the first rows of {@code span} from the store. */
+  ColumnBlock buildBlock(Span span, int[] columns, SourceView view) {
+    ColumnBatch rows = reader.startBase(columns.length + 1);
+    startReading(0);
+    Span remainder =
+        Mvcc.visitSpan(
+            view.store(),
+            span,
+            view.timestamp(),
+            (key, version) -> {
+              recordVersion(key, version, view);
+              if (version.value() != null) {
+                appendRow(rows, columns, key, version.value());
+              }
+              return rows.getRowCount() + newerKeys.size() < store.limits.blockRowCount()
+                  && rowBytes < MAX_BLOCK_BYTES;
+            });
+    store.builtRowCount.addAndGet(rows.getRowCount());
+    BlockFile file = store.index.makeRoom() ? store.writeFile(rows, codec, writer) : null;
+    ColumnBlock block =
+        new ColumnBlock(
+            remainder == null ? span : new Span(span.start(), remainder.start()),
+            columns,
+            file == null ? BlockFile.describeUnwritten(rows.getRowCount()) : file,
+            maxTimestamp,
+            BlockPatch.EMPTY,
+            view.openedSequence());
+    reader.finishBase(block.base);
+    if (file != null && !store.index.installBlock(block, null, view, newerKeys)) {
+      file.deleteFile();
+    }
+    return block;
+  }
+
+  /** Returns {@code block} with {@code changedKeys} applied, or null if its file is unreadable. */
+  @Nullable ColumnBlock openBlock(ColumnBlock block, List<Bytes> changedKeys, SourceView view) {
+    reader.openBase(block.base, block.columns.length + 1);
+    boolean isPatchTooNew = block.patch.timestamp() > view.timestamp();
+    if (changedKeys.isEmpty() && !isPatchTooNew) {
+      reader.setPatch(block.patch);
+      return block;
+    }
+    try {
+      BlockPatch patch = buildPatch(block, changedKeys, view, isPatchTooNew);
+      reader.setPatch(patch);
+      ColumnBlock patched =
+          new ColumnBlock(
+              block.span,
+              block.columns,
+              block.base,
+              block.baseTimestamp,
+              patch,
+              view.openedSequence());
+      if (!isPatchTooNew) {
+        installPatch(block, patched, view);
+      }
+      return patched;
+    } catch (UncheckedIOException _) {
+      store.index.dropBlock(block);
+      return null;
+    }
+  }
+
+  @Override
+  public void close() {
+    reader.close();
+  }
+
+  private void startReading(long timestamp) {
+    newerKeys.clear();
+    maxTimestamp = timestamp;
+    rowBytes = 0;
+  }
+
+  private void recordVersion(Bytes key, GetResult version, SourceView view) {
+    if (version.newestTimestamp() > view.timestamp()) {
+      newerKeys.add(key);
+    } else {
+      maxTimestamp = Math.max(maxTimestamp, version.newestTimestamp());
+    }
+  }
+
+  /** Appends the {@code columns} of an encoded row, which are NULL if it is absent or too short. */
+  private void appendRow(ColumnBatch rows, int[] columns, Bytes key, @Nullable Bytes encodedRow) {
+    BytesReader values = new BytesReader(encodedRow == null ? Bytes.EMPTY : encodedRow);
+    int valueCount = encodedRow == null ? 0 : values.readVarInt();
+    int nextColumn = 0;
+    for (int index = 0; index < columns.length; index++) {
+      for (; nextColumn < Math.min(columns[index], valueCount); nextColumn++) {
+        RowCodec.skipValue(values);
+      }
+      int start = values.position();
+      rows.getColumn(index)
+          .appendValue(nextColumn++ < valueCount ? RowCodec.readValue(values) : null);
+      rowBytes += Math.max(Long.BYTES, values.position() - start);
+    }
+    rows.getColumn(columns.length).appendValue(key);
+    rowBytes += key.length();
+    rows.setRowCount(rows.getRowCount() + 1);
+  }
+
+  /** Merges the old patch with the changed keys; {@code rereadsAll} also reads its keys again. */
+  private BlockPatch buildPatch(
+      ColumnBlock block, List<Bytes> changedKeys, SourceView view, boolean rereadsAll) {
+    List<BlockPatch.Entry> oldEntries = block.patch.entries();
+    List<BlockPatch.Entry> entries = new ArrayList<>(oldEntries.size() + changedKeys.size());
+    ColumnBatch rows = new ColumnBatch(block.columns.length + 1);
+    startReading(block.patch.timestamp());
+    int oldIndex = 0;
+    int changedIndex = 0;
+    while (oldIndex < oldEntries.size() || changedIndex < changedKeys.size()) {
+      int order =
+          oldIndex == oldEntries.size()
+              ? 1
+              : changedIndex == changedKeys.size()
+                  ? -1
+                  : oldEntries.get(oldIndex).key().compareTo(changedKeys.get(changedIndex));
+      BlockPatch.Entry old = order <= 0 ? oldEntries.get(oldIndex++) : null;
+      if (old != null && order < 0 && !rereadsAll) {
+        entries.add(old);
+        rows.appendFrom(block.patch.rows(), oldIndex - 1);
+        continue;
+      }
+      Bytes key = old != null ? old.key() : changedKeys.get(changedIndex);
+      changedIndex += order >= 0 ? 1 : 0;
+      GetResult version = Mvcc.get(view.store(), key, view.timestamp());
+      recordVersion(key, version, view);
+      appendRow(rows, block.columns, key, version.value());
+      int position = old != null ? old.basePosition() : reader.findBaseRow(key);
+      boolean replacesBaseRow =
+          old != null ? old.replacesBaseRow() : reader.hasBaseKey(position, key);
+      entries.add(new BlockPatch.Entry(key, position, replacesBaseRow, version.value() == null));
+    }
+    return new BlockPatch(entries, rows, maxTimestamp);
+  }
+
+  private void installPatch(ColumnBlock original, ColumnBlock patched, SourceView view) {
+    if (patched.patch.entries().size() <= store.limits.blockRowCount() / MAX_PATCH_DIVISOR
+        && patched.patch.estimateHeapBytes() < MAX_BLOCK_BYTES / MAX_PATCH_DIVISOR * 2
+        && !store.isShortOfHeap()) {
+      var _ = store.index.installBlock(patched, original, view, newerKeys);
+      return;
+    }
+    int baseRowCount = patched.base.rowCount();
+    int count = reader.listRows(patched.span, 0, baseRowCount, baseRowCount);
+    int width = patched.columns.length + 1;
+    mergedRows = mergedRows.getWidth() == width ? mergedRows : new ColumnBatch(width);
+    for (int index = 0; index < width; index++) {
+      mergedRows.getColumn(index).gather(reader.getColumn(index), reader.getOrderedRows(), count);
+    }
+    mergedRows.setRowCount(count);
+    BlockFile file = store.writeFile(mergedRows, codec, writer);
+    if (file == null
+        || file.getSizeBytes() > 2 * MAX_BLOCK_BYTES
+        || store.getDiskBytes() > store.limits.diskBytes() + 2 * MAX_BLOCK_BYTES) {
+      store.index.dropBlock(original);
+    } else {
+      long timestamp = Math.max(patched.baseTimestamp, patched.patch.timestamp());
+      ColumnBlock merged =
+          new ColumnBlock(
+              patched.span,
+              patched.columns,
+              file,
+              timestamp,
+              BlockPatch.EMPTY,
+              view.openedSequence());
+      if (store.index.installBlock(merged, original, view, newerKeys)) {
+        return;
+      }
+    }
+    if (file != null) {
+      file.deleteFile();
+    }
+  }
+}

@@ -1,0 +1,240 @@
+package dev.muro.exec.block;
+
+import dev.muro.catalog.StorageKeys;
+import dev.muro.common.Bytes;
+import dev.muro.common.Span;
+import dev.muro.exec.column.ColumnBatch;
+import dev.muro.exec.column.Vector;
+import dev.muro.exec.kernel.VectorFilter;
+import dev.muro.storage.StoreView;
+import dev.muro.txn.api.LocalView;
+import dev.muro.types.EvaluationContext;
+import dev.muro.types.expr.Expression;
+import dev.muro.types.expr.Expressions;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the rows of one key space that pass a filter, in key order and exact at one timestamp, from
+ * the node's column blocks. It builds the blocks that are missing. Not thread-safe.
+ */
+public final class BlockScan implements AutoCloseable {
+  /**
+   * What to read. A table row has {@code columnCount} columns and then the storage key.
+   *
+   * @param cachedColumns the columns that a new block should hold besides those that are read
+   */
+  public record Request(
+      int keySpaceId,
+      int columnCount,
+      Expression filter,
+      List<Integer> outputColumns,
+      BitSet cachedColumns) {}
+
+  private final BlockSource source;
+  private final BlockIndex index;
+  private final Request request;
+  private final VectorFilter filter;
+  private final int[] filterColumns;
+  private final BitSet readColumns;
+  private final BlockLoader loader;
+  private final ColumnBatch tableRows;
+  private final ColumnBatch output;
+  private @Nullable SourceView view;
+
+  /** The block in the reader. It stays there for the next range, which often continues in it. */
+  private @Nullable ColumnBlock block;
+
+  private Bytes position = Bytes.EMPTY;
+  private Bytes end = Bytes.EMPTY;
+
+  /** Creates a scan that has no range yet. */
+  public BlockScan(BlockSource source, Request request, EvaluationContext evaluation) {
+    this.source = source;
+    this.request = request;
+    index = source.store().index;
+    filter = new VectorFilter(request.filter(), evaluation);
+    readColumns = Expressions.getReferencedColumns(request.filter());
+    filterColumns = readColumns.stream().toArray();
+    request.outputColumns().forEach(readColumns::set);
+    readColumns.clear(request.columnCount());
+    loader = new BlockLoader(source.store());
+    tableRows = new ColumnBatch(request.columnCount() + 1);
+    output = new ColumnBatch(request.outputColumns().size());
+  }
+
+  /** Starts on the keys with {@code suffixes}. */
+  public void startRange(Span suffixes) {
+    position = StorageKeys.createKey(request.keySpaceId(), suffixes.start());
+    end = StorageKeys.createKey(request.keySpaceId(), suffixes.end());
+  }
+
+  public boolean isRangeFinished() {
+    return position.compareTo(end) >= 0;
+  }
+
+  /** Returns the suffixes that are not yet read. */
+  public Span getRemainingSuffixes() {
+    return new Span(StorageKeys.getSuffix(position), StorageKeys.getSuffix(end));
+  }
+
+  public long estimateHeapBytes() {
+    return loader.getReader().estimateHeapBytes() + output.estimateHeapBytes();
+  }
+
+  /**
+   * Reads the range's next block. Returns its rows, possibly none, which are valid until the next
+   * call; or null, without advancing, if this node can't serve the next key.
+   */
+  public @Nullable ColumnBatch readBlock() {
+    for (boolean mustBuild = false; ; mustBuild = true) {
+      ColumnBlock current =
+          block != null && block.span.contains(position) ? block : loadBlock(mustBuild);
+      block = current;
+      if (current == null) {
+        return null;
+      }
+      Span span = new Span(position, Bytes.min(end, current.span.end()));
+      try {
+        readRows(current, span);
+        position = span.end();
+        return output;
+      } catch (UncheckedIOException _) {
+        // The file was replaced or is damaged. A block that was just built is not read from disk.
+        index.dropBlock(current);
+        block = null;
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    closeView();
+    loader.close();
+  }
+
+  private @Nullable ColumnBlock loadBlock(boolean mustBuild) {
+    SourceView current = view != null && view.span().contains(position) ? view : openView();
+    BlockIndex.Lookup lookup = index.findBlock(position, true);
+    ColumnBlock found = lookup.block();
+    if (current != null
+        && (current.requestSequence() < lookup.minSequence()
+            || (found != null && !current.isAtOrAfter(found)))) {
+      current = openView();
+      lookup = index.findBlock(position, true);
+      found = lookup.block();
+    }
+    if (current == null) {
+      return null;
+    }
+    if (found != null
+        && !mustBuild
+        && canServe(found, current)
+        && !loader.isWorthRebuilding(found, lookup.changedKeys())) {
+      ColumnBlock patched = loader.openBlock(found, lookup.changedKeys(), current);
+      if (patched != null) {
+        return patched;
+      }
+    }
+    BitSet columns = found == null ? new BitSet() : found.getColumnSet();
+    columns.or(readColumns);
+    columns.or(request.cachedColumns());
+    Bytes limit =
+        Bytes.min(
+            current.span().end(), Objects.requireNonNullElse(lookup.nextStart(), Span.ALL.end()));
+    return loader.buildBlock(new Span(position, limit), columns.stream().toArray(), current);
+  }
+
+  private boolean canServe(ColumnBlock candidate, SourceView current) {
+    return current.isAtOrAfter(candidate)
+        && current.span().contains(candidate.span)
+        && candidate.baseTimestamp <= current.timestamp()
+        && readColumns.stream()
+            .allMatch(column -> Arrays.binarySearch(candidate.columns, column) >= 0);
+  }
+
+  private @Nullable SourceView openView() {
+    closeView();
+    index.trackKeySpace(request.keySpaceId());
+    ChangeLog log = source.store().log;
+    long requestSequence = log.takeSequence();
+    LocalView local =
+        source
+            .views()
+            .apply(
+                StorageKeys.createSpan(request.keySpaceId(), StorageKeys.ALL_SUFFIXES), position);
+    if (local instanceof LocalView.Open(Span span, StoreView store)) {
+      view = new SourceView(store, span, source.timestamp(), requestSequence, log.takeSequence());
+    }
+    return view;
+  }
+
+  private void closeView() {
+    if (view != null) {
+      view.store().close();
+      view = null;
+    }
+  }
+
+  private void readRows(ColumnBlock current, Span span) {
+    BlockReader reader = loader.getReader();
+    boolean skipsBase = isBaseExcluded(current);
+    int baseStart = 0;
+    int baseEnd = 0;
+    if (!skipsBase) {
+      baseStart = span.start().equals(current.span.start()) ? 0 : reader.findBaseRow(span.start());
+      baseEnd =
+          span.end().equals(current.span.end())
+              ? current.base.rowCount()
+              : reader.findBaseRow(span.end());
+    }
+    boolean isPrefix = baseStart == 0 && current.patch.entries().isEmpty();
+    int count =
+        isPrefix
+            ? baseEnd
+            : reader.listRows(span, baseStart, baseEnd, skipsBase ? 0 : current.base.rowCount());
+    if (count > 0) {
+      for (int column : filterColumns) {
+        tableRows.setColumn(column, getColumn(current, column, skipsBase));
+      }
+      count = filter.selectRows(tableRows, isPrefix ? null : reader.getOrderedRows(), count);
+    }
+    for (int column = 0; count > 0 && column < output.getWidth(); column++) {
+      output
+          .getColumn(column)
+          .gather(
+              getColumn(current, request.outputColumns().get(column), skipsBase),
+              filter.getSelectedRows(),
+              count);
+    }
+    output.setRowCount(count);
+  }
+
+  private Vector getColumn(ColumnBlock current, int tableColumn, boolean skipsBase) {
+    int stored =
+        tableColumn == request.columnCount()
+            ? current.columns.length
+            : Arrays.binarySearch(current.columns, tableColumn);
+    return skipsBase
+        ? current.patch.rows().getColumn(stored)
+        : loader.getReader().getColumn(stored);
+  }
+
+  private boolean isBaseExcluded(ColumnBlock current) {
+    for (int column : filterColumns) {
+      if (column < request.columnCount() && !current.base.pages().isEmpty()) {
+        BlockFile.Page page =
+            current.base.pages().get(Arrays.binarySearch(current.columns, column));
+        if (page.range() != null
+            && filter.excludesRange(column, page.kind(), page.scale(), page.range())) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,58 @@
+package dev.muro.exec.block;
+
+import dev.muro.common.Span;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/**
+ * The rows of a span: a base in a file, overridden by a patch on the heap. Apart from the keys that
+ * the index lists as changed, these are the newest versions. Immutable except for its time of use.
+ */
+final class ColumnBlock {
+  final Span span;
+
+  /** The indexes of the stored table columns, ascending. The key is stored after them. */
+  final int[] columns;
+
+  final BlockFile base;
+
+  /** A reader below this timestamp must not see the base. */
+  final long baseTimestamp;
+
+  final BlockPatch patch;
+
+  /** The {@link SourceView#openedSequence} of the last view that contributed. */
+  final long viewSequence;
+
+  /** Guarded by the index. */
+  long usedAtNanos;
+
+  ColumnBlock(
+      Span span,
+      int[] columns,
+      BlockFile base,
+      long baseTimestamp,
+      BlockPatch patch,
+      long viewSequence) {
+    this.span = span;
+    this.columns = columns;
+    this.base = base;
+    this.baseTimestamp = baseTimestamp;
+    this.patch = patch;
+    this.viewSequence = viewSequence;
+  }
+
+  BitSet getColumnSet() {
+    BitSet set = new BitSet();
+    Arrays.stream(columns).forEach(set::set);
+    return set;
+  }
+
+  long estimateHeapBytes() {
+    return 400
+        + 80L * columns.length
+        + span.start().length()
+        + span.end().length()
+        + patch.estimateHeapBytes();
+  }
+}

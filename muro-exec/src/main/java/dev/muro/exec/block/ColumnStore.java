@@ -1,0 +1,170 @@
+package dev.muro.exec.block;
+
+import dev.muro.common.Bytes;
+import dev.muro.common.BytesWriter;
+import dev.muro.common.Span;
+import dev.muro.exec.column.BatchCodec;
+import dev.muro.exec.column.ColumnBatch;
+import dev.muro.storage.Store;
+import dev.muro.storage.StoreView;
+import dev.muro.storage.mvcc.Mvcc;
+import dev.muro.storage.mvcc.ObservedStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The column blocks of one node. Thread-safe. */
+public final class ColumnStore {
+  private static final long MAINTENANCE_INTERVAL_MILLIS = 200;
+
+  /** With the interval above, maintenance takes at most a fortieth of a core. */
+  private static final long MAINTENANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  private static final long PURGE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(20);
+  private static final long MAX_UNUSED_NANOS = TimeUnit.HOURS.toNanos(24);
+
+  /** Bounds the disk that a block may take from a nearly full store. */
+  private static final long MIN_FREE_DISK_BYTES = 1L << 30;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(ColumnStore.class);
+
+  final BlockLimits limits;
+  final ChangeLog log = new ChangeLog();
+  final BlockIndex index;
+  final AtomicLong builtRowCount = new AtomicLong();
+
+  private final Path directory;
+  private final Store store;
+  private final AtomicLong fileCount = new AtomicLong();
+  private final AtomicBoolean hasLoggedFailure = new AtomicBoolean();
+
+  /** These three belong to {@link #runMaintenance}. */
+  private Bytes refreshPosition = Span.USER.start();
+
+  private long purgedAtNanos = System.nanoTime();
+  private long purgeSequence;
+
+  /** Creates an empty cache of {@code store}, and deletes what {@code directory} holds. */
+  public ColumnStore(Store store, Path directory, BlockLimits limits) throws IOException {
+    this.store = new ObservedStore(store, log);
+    this.directory = Files.createDirectories(directory);
+    this.limits = limits;
+    index = new BlockIndex(log, limits);
+    try (Stream<Path> files = Files.list(directory)) {
+      for (Path file : files.toList()) {
+        Files.delete(file);
+      }
+    }
+  }
+
+  /** Returns the store through which all writes must go. */
+  public Store getObservedStore() {
+    return store;
+  }
+
+  /** Returns how many rows were read from the store to build blocks. */
+  public long getBuiltRowCount() {
+    return builtRowCount.get();
+  }
+
+  public long getHeapBytes() {
+    return index.getHeapBytes();
+  }
+
+  public long getDiskBytes() {
+    return index.getDiskBytes();
+  }
+
+  /** Starts a thread that calls {@link #runMaintenance} until the result is closed. */
+  public AutoCloseable startMaintenance() {
+    ScheduledExecutorService thread =
+        Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("column-blocks").daemon().factory());
+    thread.scheduleWithFixedDelay(
+        () -> {
+          try {
+            runMaintenance();
+          } catch (RuntimeException e) {
+            LOGGER.warn("maintenance of the column blocks failed", e);
+          }
+        },
+        MAINTENANCE_INTERVAL_MILLIS,
+        MAINTENANCE_INTERVAL_MILLIS,
+        TimeUnit.MILLISECONDS);
+    return thread;
+  }
+
+  /** Applies changes to some blocks, so that neither they nor the next scan's work pile up. */
+  public synchronized void runMaintenance() {
+    long startNanos = System.nanoTime();
+    if (startNanos - purgedAtNanos > PURGE_INTERVAL_NANOS) {
+      index.dropBlocksUnusedFor(MAX_UNUSED_NANOS);
+      index.forgetUncoveredChanges(purgeSequence);
+      purgeSequence = log.takeSequence();
+      purgedAtNanos = startNanos;
+    }
+    int minChangeCount = Math.max(1, limits.blockRowCount() / (isShortOfHeap() ? 512 : 64));
+    try (BlockLoader loader = new BlockLoader(this)) {
+      do {
+        BlockIndex.Lookup lookup = index.findBlock(refreshPosition, false);
+        if (lookup.changedKeys().size() >= minChangeCount) {
+          refreshBlock(loader);
+        }
+        refreshPosition = Objects.requireNonNullElse(lookup.nextStart(), Span.USER.start());
+      } while (!refreshPosition.equals(Span.USER.start())
+          && System.nanoTime() - startNanos < MAINTENANCE_NANOS);
+    }
+  }
+
+  boolean isShortOfHeap() {
+    return index.getHeapBytes() > limits.heapBytes() / 2;
+  }
+
+  /** Writes {@code rows} to a new file. Returns null if there is no room or the write fails. */
+  @Nullable BlockFile writeFile(ColumnBatch rows, BatchCodec codec, BytesWriter writer) {
+    if (directory.toFile().getUsableSpace() < Math.min(MIN_FREE_DISK_BYTES, limits.diskBytes())) {
+      index.dropBlocksUnusedFor(0);
+      return null;
+    }
+    try {
+      return BlockFile.writeRows(
+          directory.resolve(fileCount.incrementAndGet() + ".block"), rows, codec, writer);
+    } catch (IOException e) {
+      if (!hasLoggedFailure.getAndSet(true)) {
+        LOGGER.warn(
+            "cannot write a column block in {}; scans read the store instead", directory, e);
+      }
+      return null;
+    }
+  }
+
+  /** Needs no closed timestamp: a block records how new its rows are, and each reader checks it. */
+  private void refreshBlock(BlockLoader loader) {
+    long requestSequence = log.takeSequence();
+    try (StoreView storeView = store.openScanView()) {
+      long openedSequence = log.takeSequence();
+      BlockIndex.Lookup lookup = index.findBlock(refreshPosition, false);
+      ColumnBlock block = lookup.block();
+      if (block != null) {
+        SourceView view =
+            new SourceView(
+                storeView, block.span, Mvcc.MAX_TIMESTAMP, requestSequence, openedSequence);
+        if (loader.isWorthRebuilding(block, lookup.changedKeys())) {
+          index.dropBlock(block);
+        } else if (view.isAtOrAfter(block)) {
+          var _ = loader.openBlock(block, lookup.changedKeys(), view);
+        }
+      }
+    }
+  }
+}

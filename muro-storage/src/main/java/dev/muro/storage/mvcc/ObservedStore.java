@@ -1,0 +1,131 @@
+package dev.muro.storage.mvcc;
+
+import dev.muro.common.Bytes;
+import dev.muro.common.Span;
+import dev.muro.storage.Direction;
+import dev.muro.storage.RangeExport;
+import dev.muro.storage.RangeImport;
+import dev.muro.storage.Store;
+import dev.muro.storage.StoreIterator;
+import dev.muro.storage.StoreKeys;
+import dev.muro.storage.StoreView;
+import dev.muro.storage.WriteBatch;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A store that reports the changes of user keys to a listener. */
+public final class ObservedStore implements Store {
+  private static final Span NEWEST_VERSIONS = VersionCodec.getNewestRange(Span.ALL);
+
+  private final Store store;
+  private final StoreListener listener;
+
+  /** Wraps {@code store}, which nobody may change directly from now on. */
+  public ObservedStore(Store store, StoreListener listener) {
+    this.store = store;
+    this.listener = listener;
+  }
+
+  @Override
+  public WriteBatch createBatch() {
+    return store.createBatch();
+  }
+
+  @Override
+  public void write(WriteBatch batch) {
+    store.write(batch);
+    reportReplacements(batch.getDeletedRanges());
+    if (listener.isListening()) {
+      for (Map.Entry<Bytes, @Nullable Bytes> write : batch.getPointWrites().entrySet()) {
+        if (write.getValue() != null && write.getKey().get(0) == StoreKeys.NEWEST_VERSION_SECTION) {
+          listener.recordWrite(VersionCodec.decodeNewestKey(write.getKey()));
+        }
+      }
+    }
+  }
+
+  @Override
+  public RangeImport openImport() {
+    RangeImport staged = store.openImport();
+    return new RangeImport() {
+      @Override
+      public void appendChunk(Bytes chunk) {
+        staged.appendChunk(chunk);
+      }
+
+      @Override
+      public void finishStaging() {
+        staged.finishStaging();
+      }
+
+      @Override
+      public void commit(List<Span> clearedRanges) {
+        // A view that is opened during the commit can see any part of it.
+        reportReplacements(clearedRanges);
+        try {
+          staged.commit(clearedRanges);
+        } finally {
+          reportReplacements(clearedRanges);
+        }
+      }
+
+      @Override
+      public void close() {
+        staged.close();
+      }
+    };
+  }
+
+  @Override
+  public @Nullable Bytes get(Bytes key) {
+    return store.get(key);
+  }
+
+  @Override
+  public StoreIterator openIterator(Span range, Direction direction) {
+    return store.openIterator(range, direction);
+  }
+
+  @Override
+  public StoreView openView() {
+    return store.openView();
+  }
+
+  @Override
+  public StoreView openScanView() {
+    return store.openScanView();
+  }
+
+  @Override
+  public void flush() {
+    store.flush();
+  }
+
+  @Override
+  public long estimateSizeBytes(Span range) {
+    return store.estimateSizeBytes(range);
+  }
+
+  @Override
+  public RangeExport openExport(List<Span> ranges) {
+    return store.openExport(ranges);
+  }
+
+  @Override
+  public void close() {
+    store.close();
+  }
+
+  private void reportReplacements(List<Span> storeRanges) {
+    for (Span range : storeRanges) {
+      Span newest = range.intersect(NEWEST_VERSIONS);
+      if (newest != null) {
+        listener.recordReplacement(
+            new Span(
+                VersionCodec.decodeNewestKey(newest.start()),
+                VersionCodec.decodeNewestKey(newest.end())));
+      }
+    }
+  }
+}
