@@ -35,6 +35,7 @@ final class SortOperator implements Operator {
 
   private @Nullable SpillFile spillFile;
   private int runCount;
+  private long maxRunBytes;
   private @Nullable Operator output;
 
   SortOperator(
@@ -105,7 +106,7 @@ final class SortOperator implements Operator {
     }
     if (spillFile != null) {
       writeRun();
-      return mergeRuns(spillFile);
+      return mergeAllRuns(spillFile);
     }
     sortAndTruncate();
     Iterator<@Nullable Object[]> sortedRows = rows.iterator();
@@ -171,30 +172,52 @@ final class SortOperator implements Operator {
     }
     sortAndTruncate();
     spillFile = spillFile == null ? new SpillFile(context) : spillFile;
-    ColumnBatch page = new ColumnBatch(rows.getFirst().length);
-    long pageBytes = 0;
-    for (int index = 0; index < rows.size(); index++) {
-      page.appendRow(rows.get(index));
-      pageBytes += MemoryAccount.estimateRowBytes(rows.get(index));
-      if (pageBytes >= PAGE_BYTES || index == rows.size() - 1) {
-        spillFile.writeBatch(runCount, page);
-        page.clear();
-        pageBytes = 0;
-      }
-    }
+    Iterator<@Nullable Object[]> sortedRows = rows.iterator();
+    writeRows(() -> Rows.takeBatch(sortedRows), spillFile, runCount);
+    maxRunBytes = Math.max(maxRunBytes, rowBytes);
     runCount++;
     rows = new ArrayList<>();
     rowBytes = 0;
     memory.resize(0);
   }
 
-  private Operator mergeRuns(SpillFile file) {
-    memory.resize(runCount * PAGE_BYTES);
+  private static void writeRows(Operator source, SpillFile file, int runIndex) {
+    RowIterator sortedRows = new RowIterator(source);
+    ColumnBatch page = new ColumnBatch(sortedRows.hasRow() ? sortedRows.peekRow().length : 0);
+    long pageBytes = 0;
+    while (sortedRows.hasRow()) {
+      pageBytes += MemoryAccount.estimateRowBytes(sortedRows.peekRow());
+      page.appendRow(sortedRows.takeRow());
+      if (pageBytes >= PAGE_BYTES || !sortedRows.hasRow()) {
+        file.writeBatch(runIndex, page);
+        page.clear();
+        pageBytes = 0;
+      }
+    }
+  }
+
+  /** Merges in several passes if one page of every run needs more memory than a run had. */
+  private Operator mergeAllRuns(SpillFile firstFile) {
+    int fanIn = Math.clamp(maxRunBytes / PAGE_BYTES, 2, Math.max(2, runCount));
+    memory.resize(fanIn * PAGE_BYTES);
+    SpillFile file = firstFile;
+    for (; runCount > fanIn; runCount = Math.ceilDiv(runCount, fanIn)) {
+      SpillFile merged = new SpillFile(context);
+      for (int start = 0; start < runCount; start += fanIn) {
+        writeRows(mergeRuns(file, start, Math.min(runCount, start + fanIn)), merged, start / fanIn);
+      }
+      file.close();
+      file = merged;
+    }
+    return mergeRuns(file, 0, runCount);
+  }
+
+  private Operator mergeRuns(SpillFile file, int startRun, int endRun) {
     PriorityQueue<Run> runs =
         new PriorityQueue<>(
             Comparator.comparing((Run run) -> run.rows().peekRow(), comparator)
                 .thenComparingInt(Run::index));
-    for (int index = 0; index < runCount; index++) {
+    for (int index = startRun; index < endRun; index++) {
       Run run = new Run(index, new RowIterator(file.readStream(index)));
       if (run.rows().hasRow()) {
         runs.add(run);
