@@ -23,5 +23,10 @@
       <groupId>org.apache.datasketches</groupId>
       <artifactId>datasketches-java</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.muro</groupId>
+      <artifactId>muro-simenv</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

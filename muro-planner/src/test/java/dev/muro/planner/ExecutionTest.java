@@ -126,6 +126,27 @@ class ExecutionTest {
   }
 
   @Test
+  void cancellationInterruptsLike() {
+    AtomicInteger checkCount = new AtomicInteger();
+    // Without an interruption, the match takes 10^12 steps.
+    StatementPlan plan =
+        cluster.plan("SELECT repeat('a', $1::int) LIKE '%' || repeat('a', 1000000) || 'b'");
+    assertThatThrownBy(
+            () ->
+                readToEnd(
+                    cluster.open(
+                        plan,
+                        () -> {
+                          if (checkCount.incrementAndGet() > 10) {
+                            throw new MuroException(
+                                SqlState.QUERY_CANCELED, "cancelled by the test");
+                          }
+                        },
+                        2_000_000L)))
+        .hasMessageContaining("cancelled by the test");
+  }
+
+  @Test
   void cancellationStopsTheTasksOfAllNodes() {
     AtomicBoolean isCancelled = new AtomicBoolean();
     ResultCursor cursor =

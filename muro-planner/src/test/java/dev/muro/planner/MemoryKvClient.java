@@ -1,16 +1,28 @@
 package dev.muro.planner;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.ClusterTopology;
+import dev.muro.common.Disk;
 import dev.muro.common.Invariants;
 import dev.muro.common.Span;
+import dev.muro.exec.block.BlockLimits;
+import dev.muro.exec.block.ColumnStore;
+import dev.muro.simenv.Simulation;
+import dev.muro.storage.WriteBatch;
+import dev.muro.storage.memory.MemoryStore;
+import dev.muro.storage.mvcc.Mvcc;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
+import dev.muro.txn.api.LocalView;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
 import dev.muro.txn.api.SnapshotRestartException;
 import dev.muro.txn.api.WorkloadSample;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,10 +32,20 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 
 /** A single-version store for tests that never write and read concurrently. */
 final class MemoryKvClient implements KvClient {
   private final NavigableMap<Bytes, Bytes> entries = new ConcurrentSkipListMap<>();
+
+  /** Set by {@link #enableBlocks}. Its store then has a version of every write. */
+  private ColumnStore columnStore;
+
+  private volatile long lastTimestamp = 1;
+
+  /** Selects the keys at which a scan finds a local copy. */
+  volatile Predicate<Bytes> hasLocalCopy = _ -> true;
+
   final AtomicInteger openSnapshotCount = new AtomicInteger();
   final AtomicInteger roundCount = new AtomicInteger();
   final AtomicInteger returnedRowCount = new AtomicInteger();
@@ -36,6 +58,31 @@ final class MemoryKvClient implements KvClient {
 
   /** A {@link GatewayKvClient} rejects adaptive reads with a lower schema version. */
   volatile long minimumSchemaVersion;
+
+  /** Lets scans read column blocks of a few rows each. Call it before the first write. */
+  ColumnStore enableBlocks(Path directory) {
+    Disk disk =
+        new Simulation(1, ClusterTopology.createUniform(1, 1)).getNodes().getFirst().getDisk();
+    try {
+      columnStore =
+          new ColumnStore(new MemoryStore(disk), directory, new BlockLimits(8 << 20, 8 << 20, 16));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return columnStore;
+  }
+
+  private synchronized void writeVersion(Bytes key, Bytes value) {
+    if (columnStore != null) {
+      WriteBatch batch = columnStore.getObservedStore().createBatch();
+      if (value == null) {
+        Mvcc.delete(batch, key, ++lastTimestamp);
+      } else {
+        Mvcc.put(batch, key, ++lastTimestamp, value);
+      }
+      columnStore.getObservedStore().write(batch);
+    }
+  }
 
   List<KeyValue> listEntries(Span span) {
     return readScan(span, false, Integer.MAX_VALUE).rows();
@@ -151,7 +198,15 @@ final class MemoryKvClient implements KvClient {
 
     @Override
     public long getTimestamp() {
-      return 1;
+      return lastTimestamp;
+    }
+
+    @Override
+    public CompletableFuture<LocalView> openLocalView(Span span, Bytes key) {
+      return CompletableFuture.completedFuture(
+          hasLocalCopy.test(key)
+              ? new LocalView.Open(span, columnStore.getObservedStore().openScanView())
+              : new LocalView.Absent());
     }
 
     @Override
@@ -185,11 +240,13 @@ final class MemoryKvClient implements KvClient {
     @Override
     public void put(Bytes key, Bytes value) {
       entries.put(key, value);
+      writeVersion(key, value);
     }
 
     @Override
     public void delete(Bytes key) {
       entries.remove(key);
+      writeVersion(key, null);
     }
 
     @Override

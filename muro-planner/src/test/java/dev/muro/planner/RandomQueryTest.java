@@ -8,6 +8,7 @@ import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.LogicalPlan;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.types.QuerySettings;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Compares random queries with the reference evaluation. Random statistics and layouts make the
@@ -27,6 +29,8 @@ class RandomQueryTest {
   private static final int SEED_COUNT = Integer.getInteger("muro.querySeeds", 8);
   private static final int QUERIES_PER_SEED = 120;
 
+  @TempDir Path blockDirectory;
+
   @Test
   void returnsTheRowsOfTheReferenceEvaluation() throws InterruptedException {
     Set<String> operators = new TreeSet<>();
@@ -34,7 +38,7 @@ class RandomQueryTest {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       Random random = new Random(seed);
       QueryGenerator generator = new QueryGenerator(random);
-      try (TestCluster cluster = new TestCluster(128 << 20)) {
+      try (TestCluster cluster = new TestCluster(128 << 20, blockDirectory)) {
         cluster.execute(QueryGenerator.SCHEMA);
         cluster.execute(generator.generateInserts());
         for (int index = 0; index < QUERIES_PER_SEED; index++) {
@@ -151,6 +155,8 @@ class RandomQueryTest {
     }
     cluster.splitAt(boundaries);
     randomizeHints(cluster, new Random(boundaries.hashCode()));
+    int localShare = Math.floorMod(boundaries.hashCode(), 4);
+    cluster.store.hasLocalCopy = key -> Math.floorMod(key.hashCode(), 3) < localShare;
     cluster.store.maxScanRows = random.nextBoolean() ? 3 : Integer.MAX_VALUE;
   }
 }

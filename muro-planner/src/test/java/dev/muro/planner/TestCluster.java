@@ -32,6 +32,7 @@ import dev.muro.sql.plan.BoundStatement;
 import dev.muro.table.KeyHints;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.types.EvaluationContext;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -91,6 +92,17 @@ final class TestCluster implements AutoCloseable {
   private volatile Layout layout;
 
   TestCluster(long memoryBytes) {
+    this(memoryBytes, null);
+  }
+
+  /**
+   * Creates a cluster whose nodes share column blocks in {@code blockDirectory}, unless it is null.
+   */
+  TestCluster(long memoryBytes, Path blockDirectory) {
+    LocalStorage storage =
+        blockDirectory == null
+            ? LocalStorage.TEMPORARY
+            : new LocalStorage(store.enableBlocks(blockDirectory), blockDirectory);
     splitAt(List.of());
     CostModel model = CostModel.of(NetworkModel.builder(topology.getSites()).build());
     SystemViewSource systemViews = _ -> List.of();
@@ -104,7 +116,7 @@ final class TestCluster implements AutoCloseable {
                   new GatewayKvClient(store, new RoundCounter(node), true),
                   engines.isEmpty() ? new GatewayHints() : KeyHints.NONE,
                   systemViews,
-                  LocalStorage.TEMPORARY),
+                  storage),
               new MemoryShippingTransport(node),
               Thread::startVirtualThread,
               () -> layout,

@@ -26,6 +26,9 @@ public final class EvaluationContext {
   private final ZoneId timeZone;
   private final Map<String, String> settings;
 
+  /** Set only while a copy is created. */
+  private @Nullable Cancellation cancellation;
+
   /** Creates a context. The caller must not modify {@code parameters} or {@code settings}. */
   public EvaluationContext(
       @Nullable Object[] parameters,
@@ -65,6 +68,20 @@ public final class EvaluationContext {
   /** Returns a copy whose parameter values are {@code newParameters}. */
   public EvaluationContext withParameters(@Nullable Object[] newParameters) {
     return new EvaluationContext(newParameters, transactionTime, statementTime, timeZone, settings);
+  }
+
+  /** Returns a copy whose {@link #checkCancellation} asks {@code newCancellation}. */
+  public EvaluationContext withCancellation(Cancellation newCancellation) {
+    EvaluationContext copy = withParameters(parameters);
+    copy.cancellation = newCancellation;
+    return copy;
+  }
+
+  /** Called by functions whose time can be far above the size of their arguments. */
+  public void checkCancellation() {
+    if (cancellation != null) {
+      cancellation.checkCancellation();
+    }
   }
 
   /** Returns a copy without the session's settings. */

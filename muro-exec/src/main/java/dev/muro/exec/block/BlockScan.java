@@ -67,7 +67,18 @@ public final class BlockScan implements AutoCloseable {
     output = new ColumnBatch(request.outputColumns().size());
   }
 
-  /** Starts on the keys with {@code suffixes}. */
+  /** Returns up to which of {@code suffixes} this node can serve them, or null for none at all. */
+  public @Nullable Bytes findLocalEnd(Span suffixes) {
+    Span keys = StorageKeys.createSpan(request.keySpaceId(), suffixes);
+    if (view == null || !view.span().contains(keys.start())) {
+      replaceView(keys.start(), keys.start().successor());
+    }
+    return view != null && view.span().contains(keys.start())
+        ? StorageKeys.getSuffix(Bytes.min(keys.end(), view.span().end()))
+        : null;
+  }
+
+  /** Starts on the keys with {@code suffixes}, which {@link #findLocalEnd} has just accepted. */
   public void startRange(Span suffixes) {
     position = StorageKeys.createKey(request.keySpaceId(), suffixes.start());
     end = StorageKeys.createKey(request.keySpaceId(), suffixes.end());
@@ -77,27 +88,16 @@ public final class BlockScan implements AutoCloseable {
     return position.compareTo(end) >= 0;
   }
 
-  /** Returns the suffixes that are not yet read. */
-  public Span getRemainingSuffixes() {
-    return new Span(StorageKeys.getSuffix(position), StorageKeys.getSuffix(end));
-  }
-
   public long estimateHeapBytes() {
     return loader.getReader().estimateHeapBytes() + output.estimateHeapBytes();
   }
 
-  /**
-   * Reads the range's next block. Returns its rows, possibly none, which are valid until the next
-   * call; or null, without advancing, if this node can't serve the next key.
-   */
-  public @Nullable ColumnBatch readBlock() {
+  /** Reads the next block of the range. Its rows, possibly none, are valid until the next call. */
+  public ColumnBatch readBlock() {
     for (boolean mustBuild = false; ; mustBuild = true) {
       ColumnBlock current =
           block != null && block.span.contains(position) ? block : loadBlock(mustBuild);
       block = current;
-      if (current == null) {
-        return null;
-      }
       Span span = new Span(position, Bytes.min(end, current.span.end()));
       try {
         readRows(current, span);
@@ -117,19 +117,16 @@ public final class BlockScan implements AutoCloseable {
     loader.close();
   }
 
-  private @Nullable ColumnBlock loadBlock(boolean mustBuild) {
-    SourceView current = view != null && view.span().contains(position) ? view : openView();
+  private ColumnBlock loadBlock(boolean mustBuild) {
+    SourceView current = Objects.requireNonNull(view, "view");
     BlockIndex.Lookup lookup = index.findBlock(position, true);
     ColumnBlock found = lookup.block();
-    if (current != null
-        && (current.requestSequence() < lookup.minSequence()
-            || (found != null && !current.isAtOrAfter(found)))) {
-      current = openView();
+    if (current.requestSequence() < lookup.minSequence()
+        || (found != null && !current.isAtOrAfter(found))) {
+      replaceView(position, end);
+      current = Objects.requireNonNull(view, "view");
       lookup = index.findBlock(position, true);
       found = lookup.block();
-    }
-    if (current == null) {
-      return null;
     }
     if (found != null
         && !mustBuild
@@ -157,20 +154,23 @@ public final class BlockScan implements AutoCloseable {
             .allMatch(column -> Arrays.binarySearch(candidate.columns, column) >= 0);
   }
 
-  private @Nullable SourceView openView() {
-    closeView();
+  /** Opens a new view at {@code start}, but keeps the old one unless it reaches {@code minEnd}. */
+  private void replaceView(Bytes start, Bytes minEnd) {
     index.trackKeySpace(request.keySpaceId());
     ChangeLog log = source.store().log;
     long requestSequence = log.takeSequence();
     LocalView local =
         source
             .views()
-            .apply(
-                StorageKeys.createSpan(request.keySpaceId(), StorageKeys.ALL_SUFFIXES), position);
+            .apply(StorageKeys.createSpan(request.keySpaceId(), StorageKeys.ALL_SUFFIXES), start);
     if (local instanceof LocalView.Open(Span span, StoreView store)) {
+      if (span.end().compareTo(minEnd) < 0) {
+        store.close();
+        return;
+      }
+      closeView();
       view = new SourceView(store, span, source.timestamp(), requestSequence, log.takeSequence());
     }
-    return view;
   }
 
   private void closeView() {

@@ -3,7 +3,6 @@ package dev.muro.exec.operator;
 import dev.muro.types.Values;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One task's use of the {@link MemoryPool}. Not thread-safe. */
@@ -68,7 +67,9 @@ public final class MemoryAccount implements AutoCloseable {
   }
 
   void removeResource(TaskResource resource) {
-    Objects.requireNonNull(resources).remove(resource);
+    if (resources != null) {
+      resources.remove(resource);
+    }
   }
 
   /** Returns the whole reservation to the pool and closes the resources. Idempotent. */

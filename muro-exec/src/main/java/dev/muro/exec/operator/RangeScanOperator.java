@@ -1,55 +1,98 @@
 package dev.muro.exec.operator;
 
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.TableLayout;
+import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.exec.block.BlockScan;
 import dev.muro.exec.block.BlockSource;
 import dev.muro.exec.column.ColumnBatch;
 import dev.muro.exec.plan.TableRead;
+import dev.muro.table.TableCursor;
+import dev.muro.table.TableScan;
 import dev.muro.types.TypeKind;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a table's rows in the task's suffix ranges, in storage key order. */
-final class RangeScanOperator implements ColumnOperator {
+/**
+ * Reads a table's rows in the task's suffix ranges: from column blocks where this node has a copy,
+ * and through the table layer elsewhere. They are in storage key order if that key is an output.
+ */
+final class RangeScanOperator implements ColumnOperator, TaskResource {
+  private static final int REQUEST_ROWS = 4096;
+
   /** A block of a table with more fixed-width columns holds only those that were read. */
   private static final int MAX_CACHED_COLUMN_COUNT = 16;
 
+  private final TaskContext context;
+  private final TableRead tableRead;
+  private final CompiledRead read;
+  private final TableScan scan;
   private final Iterator<Span> ranges;
-  private final PartScan part;
+  private final MemoryReservation memory;
+
+  /** One per slice; empty if blocks can't serve this scan. */
+  private final List<BlockScan> slices = new ArrayList<>();
+
+  private final ColumnOperator rows = new RowConverter(this::readRows);
+  private @Nullable TableCursor cursor;
+
+  /** The part of the current range that has one source, and what follows it in that range. */
+  private ColumnOperator segment = rows;
+
+  private Span remainder = new Span(Bytes.EMPTY, Bytes.EMPTY);
 
   RangeScanOperator(TaskContext context, TableRead tableRead, CompiledRead read) {
+    this.context = context;
+    this.tableRead = tableRead;
+    this.read = read;
+    scan = read.getScan(context.evaluation());
     ranges = context.host().iterateSuffixRanges();
-    TableDescriptor table = tableRead.table();
+    memory = new MemoryReservation(context.memory());
     BlockSource source = context.host().getBlockSource();
-    BlockScan blocks = null;
-    if (source != null && !table.layout().isFragmented()) {
-      blocks =
-          new BlockScan(
-              source,
-              new BlockScan.Request(
-                  table.id(),
-                  table.columns().size(),
-                  tableRead.filter(),
-                  tableRead.outputColumns(),
-                  listCachedColumns(table)),
-              context.evaluation());
+    TableDescriptor table = tableRead.table();
+    TableLayout layout = table.layout();
+    if (source != null
+        && layout.listGroups(scan.projection()).size() == 1
+        && !(layout.isSliced() && table.isBeingRewritten())) {
+      context.memory().addResource(this);
+      BitSet cachedColumns = listCachedColumns(table);
+      for (int keySpaceId : layout.listKeySpaces(scan.projection(), scan.slices())) {
+        BlockScan.Request request =
+            new BlockScan.Request(
+                keySpaceId,
+                table.columns().size(),
+                tableRead.filter(),
+                tableRead.outputColumns(),
+                cachedColumns);
+        slices.add(new BlockScan(source, request, context.evaluation()));
+      }
     }
-    part = new PartScan(context, read, read.getScan(), blocks);
   }
 
   @Override
   public @Nullable ColumnBatch nextColumns() {
-    ColumnBatch batch = part.nextColumns();
-    while (batch == null && ranges.hasNext()) {
-      part.startRange(ranges.next());
-      batch = part.nextColumns();
+    ColumnBatch batch = segment.nextColumns();
+    while (batch == null && (!remainder.isEmpty() || ranges.hasNext())) {
+      segment = openSegment(remainder.isEmpty() ? ranges.next() : remainder);
+      batch = segment.nextColumns();
     }
     if (batch == null) {
-      part.close();
+      close();
     }
     return batch;
+  }
+
+  @Override
+  public void close() {
+    context.memory().removeResource(this);
+    slices.forEach(BlockScan::close);
+    slices.clear();
+    segment = rows;
+    memory.resize(0);
   }
 
   /** Reading the store costs far more than storing narrow columns that a later query may need. */
@@ -60,5 +103,52 @@ final class RangeScanOperator implements ColumnOperator {
       columns.set(column, !kind.isCharacter() && kind != TypeKind.BYTEA);
     }
     return columns.cardinality() <= MAX_CACHED_COLUMN_COUNT ? columns : new BitSet();
+  }
+
+  private ColumnOperator openSegment(Span range) {
+    if (!memory.tryResize(slices.stream().mapToLong(BlockScan::estimateHeapBytes).sum())) {
+      // Rows are slower, but need no buffers for each slice.
+      close();
+    }
+    Bytes end = slices.isEmpty() || range.isEmpty() ? null : range.end();
+    for (int index = 0; index < slices.size() && end != null; index++) {
+      end = slices.get(index).findLocalEnd(new Span(range.start(), end));
+    }
+    remainder = new Span(end == null ? range.end() : end, range.end());
+    if (end == null) {
+      cursor = context.tableReader().scanSuffixes(scan, range);
+      return rows;
+    }
+    Span suffixes = new Span(range.start(), end);
+    List<ColumnOperator> inputs =
+        slices.stream().map(slice -> readBlocks(slice, suffixes)).toList();
+    TableDescriptor table = tableRead.table();
+    return table.layout().isSliced() && tableRead.outputColumns().contains(table.columns().size())
+        ? new SliceMerger(inputs, tableRead)
+        : new ConcatenationOperator(inputs.size(), inputs::get);
+  }
+
+  private ColumnOperator readBlocks(BlockScan slice, Span suffixes) {
+    slice.startRange(suffixes);
+    return () -> {
+      while (!slice.isRangeFinished()) {
+        context.checkpoint();
+        ColumnBatch batch = slice.readBlock();
+        if (batch.getRowCount() > 0) {
+          return batch;
+        }
+      }
+      return null;
+    };
+  }
+
+  private @Nullable RowBatch readRows() {
+    context.checkpoint();
+    List<TableCursor.Match> matches = cursor == null ? null : cursor.readNext(REQUEST_ROWS);
+    if (matches == null) {
+      cursor = null;
+      return null;
+    }
+    return read.toOutputBatch(matches, context.evaluation());
   }
 }

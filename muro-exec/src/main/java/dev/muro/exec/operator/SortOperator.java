@@ -81,6 +81,9 @@ final class SortOperator implements Operator {
       output = () -> null;
       rows = List.of();
       memory.resize(0);
+      if (spillFile != null) {
+        spillFile.close();
+      }
     }
     return batch;
   }
@@ -208,6 +211,7 @@ final class SortOperator implements Operator {
       }
       file.close();
       file = merged;
+      spillFile = merged;
     }
     return mergeRuns(file, 0, runCount);
   }

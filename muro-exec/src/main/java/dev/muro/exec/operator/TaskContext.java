@@ -16,6 +16,11 @@ public record TaskContext(
     MemoryAccount memory,
     TaskHost host,
     @Nullable PlanCounters counters) {
+  /** Makes long functions of {@code evaluation} end when {@code host} is cancelled. */
+  public TaskContext {
+    evaluation = evaluation.withCancellation(host);
+  }
+
   /** Called once per batch by every operator that produces rows without reading an input. */
   void checkpoint() {
     host.checkCancellation();

@@ -3,14 +3,13 @@ package dev.muro.exec.operator;
 import dev.muro.common.Span;
 import dev.muro.exec.block.BlockSource;
 import dev.muro.exec.plan.PlanNode;
+import dev.muro.types.Cancellation;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /** What the operators of a task need from the thread and the stage that run them. */
 @FunctionalInterface
-public interface TaskHost {
-  /** Throws if the query was cancelled, timed out or failed elsewhere. */
-  void checkCancellation();
+public interface TaskHost extends Cancellation {
 
   /** Lets another task compute if this one has had its share. */
   default void yieldCpu() {}

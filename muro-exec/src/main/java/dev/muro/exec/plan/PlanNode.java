@@ -40,7 +40,7 @@ public sealed interface PlanNode {
    */
   record IndexSeek(TableRead read, IndexAccess access, RowLimit expectedRows) implements PlanNode {}
 
-  /** Reads a table's rows in the suffix ranges of the task, in storage key order. */
+  /** Reads a table's rows in the task's suffix ranges, ordered if the storage key is an output. */
   record RangeScan(TableRead read) implements PlanNode {}
 
   /** Rows of expressions without column references. */

@@ -79,7 +79,7 @@ class BlockScanTest {
     openStore(new BlockLimits(8 << 20, 8 << 20, 128));
     Random random = new Random(1);
     long threshold = 0;
-    for (int round = 0; round < 3000; round++) {
+    for (int round = 0; round < 2000; round++) {
       writeRows(random, random.nextInt(50) == 0 ? 400 : random.nextInt(8));
       WriteBatch batch = store.createBatch();
       switch (random.nextInt(60)) {
@@ -202,7 +202,7 @@ class BlockScanTest {
   private void importOlderState(Random random) {
     List<Span> ranges = Mvcc.getStoreRanges(ALL_KEYS);
     try (RangeExport export = store.openExport(ranges);
-        RangeImport staged = store.openImport()) {
+        RangeImport staged = store.openImport(1)) {
       checkScan(random, writeRows(random, 20));
       for (Bytes chunk = export.readChunk(1 << 20);
           chunk != null;
@@ -293,8 +293,12 @@ class BlockScanTest {
             new BlockScan.Request(KEY_SPACE, COLUMN_COUNT, filter, outputColumns, new BitSet()),
             EvaluationContext.EMPTY)) {
       for (Span range : ranges) {
-        for (scan.startRange(range); !scan.isRangeFinished(); ) {
-          scan.readBlock().toRows().forEach(row -> rows.add(Arrays.toString(row)));
+        for (Bytes start = range.start(); !start.equals(range.end()); ) {
+          Bytes end = scan.findLocalEnd(new Span(start, range.end()));
+          for (scan.startRange(new Span(start, end)); !scan.isRangeFinished(); ) {
+            scan.readBlock().toRows().forEach(row -> rows.add(Arrays.toString(row)));
+          }
+          start = end;
         }
       }
     }

@@ -9,8 +9,8 @@ import dev.muro.storage.StoreReader;
 import dev.muro.storage.WriteBatch;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import java.util.function.BiPredicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -12,6 +12,7 @@ import dev.muro.storage.StoreView;
 import dev.muro.storage.WriteBatch;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
 
 /** A store that reports the changes of user keys to a listener. */
@@ -46,9 +47,34 @@ public final class ObservedStore implements Store {
   }
 
   @Override
-  public RangeImport openImport() {
-    RangeImport staged = store.openImport();
+  public List<Long> listImports() {
+    return store.listImports();
+  }
+
+  @Override
+  public RangeImport openImport(long id) {
+    RangeImport staged = store.openImport(id);
     return new RangeImport() {
+      @Override
+      public List<Integer> listParts() {
+        return staged.listParts();
+      }
+
+      @Override
+      public NavigableMap<Bytes, Bytes> readPart(int part) {
+        return staged.readPart(part);
+      }
+
+      @Override
+      public void replacePart(int part, NavigableMap<Bytes, Bytes> entries) {
+        staged.replacePart(part, entries);
+      }
+
+      @Override
+      public void discard() {
+        staged.discard();
+      }
+
       @Override
       public void appendChunk(Bytes chunk) {
         staged.appendChunk(chunk);

@@ -2,20 +2,27 @@ package dev.muro.types.function;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.types.EvaluationContext;
 
 /** Matches LIKE patterns, whose escape character is the backslash. */
 final class LikePatterns {
   private static final char ESCAPE = '\\';
 
+  private static final int STEPS_PER_CANCELLATION_CHECK = 1 << 20;
+
   private LikePatterns() {}
 
   /** Backtracks only to the last {@code %}, so the time is at most the product of the lengths. */
-  static boolean matchPattern(String text, String pattern) {
+  static boolean matchPattern(String text, String pattern, EvaluationContext context) {
+    int stepCount = 0;
     int textIndex = 0;
     int patternIndex = 0;
     int retryPatternIndex = -1;
     int retryTextIndex = 0;
     while (textIndex < text.length()) {
+      if (++stepCount % STEPS_PER_CANCELLATION_CHECK == 0) {
+        context.checkCancellation();
+      }
       boolean hasToken = patternIndex < pattern.length();
       if (hasToken && pattern.charAt(patternIndex) == '%') {
         retryPatternIndex = ++patternIndex;

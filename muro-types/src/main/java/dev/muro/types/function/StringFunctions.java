@@ -38,12 +38,23 @@ final class StringFunctions {
   }
 
   private static void registerPredicates(FunctionList functions) {
-    registerBinary(functions, "~~", BOOLEAN, LikePatterns::matchPattern);
-    registerBinary(
-        functions,
-        "~~*",
-        BOOLEAN,
-        (text, pattern) -> LikePatterns.matchPattern(toLowerCase(text), toLowerCase(pattern)));
+    for (TypeKind kind : List.of(TEXT, TypeKind.CHAR)) {
+      functions.addImmutable(
+          "~~",
+          List.of(kind, TEXT),
+          BOOLEAN,
+          (arguments, context) ->
+              LikePatterns.matchPattern(arguments[0].toString(), (String) arguments[1], context));
+      functions.addImmutable(
+          "~~*",
+          List.of(kind, TEXT),
+          BOOLEAN,
+          (arguments, context) ->
+              LikePatterns.matchPattern(
+                  toLowerCase(arguments[0].toString()),
+                  toLowerCase((String) arguments[1]),
+                  context));
+    }
     registerBinary(functions, "like_escape", TEXT, LikePatterns::convertEscape);
     registerBinary(functions, "starts_with", BOOLEAN, String::startsWith);
   }
@@ -125,20 +136,6 @@ final class StringFunctions {
         TypeKind.CHAR,
         INT4,
         value -> (long) value.toString().getBytes(StandardCharsets.UTF_8).length);
-    functions.addBinary(
-        "~~",
-        TypeKind.CHAR,
-        TEXT,
-        BOOLEAN,
-        (value, pattern) -> LikePatterns.matchPattern(value.toString(), (String) pattern));
-    functions.addBinary(
-        "~~*",
-        TypeKind.CHAR,
-        TEXT,
-        BOOLEAN,
-        (value, pattern) ->
-            LikePatterns.matchPattern(
-                toLowerCase(value.toString()), toLowerCase((String) pattern)));
   }
 
   private static void registerBytea(FunctionList functions) {
