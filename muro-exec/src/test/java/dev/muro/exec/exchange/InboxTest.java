@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.muro.common.Bytes;
 import dev.muro.common.Invariants;
 import dev.muro.common.NodeId;
+import dev.muro.exec.distributed.LocalStorage;
 import dev.muro.exec.operator.MemoryPool;
 import java.util.Arrays;
 import java.util.List;
@@ -26,7 +27,9 @@ class InboxTest {
   private final AtomicLong creditedBytes = new AtomicLong();
   private final Inbox inbox =
       new Inbox(
-          WINDOW_BYTES, new MemoryPool(1 << 20), (_, bytes) -> creditedBytes.addAndGet(bytes));
+          WINDOW_BYTES,
+          new MemoryPool(1 << 20, LocalStorage.TEMPORARY.spillDirectory()),
+          (_, bytes) -> creditedBytes.addAndGet(bytes));
 
   @Test
   void theEndMayOvertakePages() {

@@ -11,6 +11,7 @@ import dev.muro.replica.Replica;
 import dev.muro.replica.ReplicaStateMachine;
 import dev.muro.txn.api.LocalView;
 import dev.muro.txn.api.ValueTransformer;
+import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.routing.CommitResolver;
@@ -94,25 +95,35 @@ public final class TxnServer implements ReplicaStateMachine.Factory {
     reply.accept(new Response.NotLeader(route == null ? List.of() : List.of(route)));
   }
 
-  /**
-   * Implements {@link LocalViewOpener}. The replica may have changed while it answered the probe.
-   */
+  /** Implements {@link LocalViewOpener}. */
   public void openLocalView(Request.SnapshotRead probe, Span span, Consumer<LocalView> callback) {
     GroupServer server = servers.get(probe.group());
     handleRequest(
         probe,
         response -> {
-          if (response instanceof Response.SnapshotRows
-              && server != null
-              && !server.getCopy().isDiscarded()
-              && probe.timestamp() >= server.getContext().getLimits().collectionThreshold()
-              && KeyOwnership.ownsAll(
-                  server.getContext().replica().getDescriptor(), probe.listRanges())) {
-            callback.accept(
-                new LocalView.Open(span, server.getContext().replica().getStore().openScanView()));
-          } else {
+          if (server == null || !(response instanceof Response.SnapshotRows)) {
             callback.accept(new LocalView.Absent());
+            return;
           }
+          // A leader answers from outcomes that are not yet applied, but a view has only the store.
+          GroupContext group = server.getContext();
+          List<KeyRange> ranges = probe.listRanges();
+          group
+              .waitList()
+              .waitUntil(
+                  new Call(_ -> callback.accept(new LocalView.Absent()), node.getMonotonicNanos()),
+                  () -> group.findPrepares(ranges, probe.timestamp()).isEmpty(),
+                  () -> {
+                    // The replica may have changed during either wait.
+                    boolean isValid =
+                        !server.getCopy().isDiscarded()
+                            && probe.timestamp() >= group.getLimits().collectionThreshold()
+                            && KeyOwnership.ownsAll(group.replica().getDescriptor(), ranges);
+                    callback.accept(
+                        isValid
+                            ? new LocalView.Open(span, group.replica().getStore().openScanView())
+                            : new LocalView.Absent());
+                  });
         });
   }
 
