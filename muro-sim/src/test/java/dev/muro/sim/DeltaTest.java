@@ -110,6 +110,20 @@ class DeltaTest {
   }
 
   @Test
+  void hundredClientsAcrossASlowLinkDoNotWaitForEachOther() {
+    List<CompletableFuture<Long>> transferMillis = new ArrayList<>();
+    for (int client = 0; client < 100; client++) {
+      transferMillis.add(
+          measureMillis(
+              bank.runTransfer(HOME_LEADER, FAR_ACCOUNT, HOME_ACCOUNT, 10, Method.RESERVED_DELTA)));
+    }
+
+    assertThat(Collections.max(cluster.await(Futures.collectAll(transferMillis))))
+        .isLessThan(80 + FAR_COMMIT_MILLIS + 8);
+    assertThat(cluster.await(bank.readAccount(HOME_LEADER, FAR_ACCOUNT)).balance()).isZero();
+  }
+
+  @Test
   void debitWaitsForTheOutcomeOfAPendingDebit() {
     KvTransaction pending = reserveDelta(-600);
     var debit = bank.runTransfer(HOME_LEADER, HOME_ACCOUNT, NEAR_ACCOUNT, 600, Method.DELTA);
