@@ -26,5 +26,5 @@ The catalog is one key, so the ordinary commit makes it atomic with the rows. Th
 ## Cost
 
 `pgbench -i` (100,000 accounts) took 20.7 s on three emulated sites that shared three busy cores: 6.3 s for the load and
-13.6 s for `ADD PRIMARY KEY`, which rewrites the table in one transaction. That bounds it by the 32 MiB write limit. An
-online rewrite would lift the bound, and is not built.
+13.6 s for `ADD PRIMARY KEY`, which rewrites the table in one transaction. That bounds it by the 32 MiB write limit. The
+[online rewrite](online-rewrite.md) later lifted the bound.

@@ -11,8 +11,8 @@ public sealed interface LayoutChange {
   /**
    * Sets the column groups and the slices. Suffixes and secondary indexes stay.
    *
-   * <p>A part that only loses columns or rows keeps its key space, and is not copied. Of the groups
-   * that are cut from one, the last keeps it, so list the widest group last.
+   * <p>A part that only loses columns, or only gains or loses rows, keeps its key space. Of the
+   * groups that are cut from one, the last keeps it, so list the widest group last.
    *
    * @param columnGroups the groups after group 0, which has all other columns. Key columns and the
    *     slice column stay in group 0, and columns that share a CHECK go to the first of their

@@ -69,19 +69,27 @@ final class LayoutFactory {
     return table.withStorage(indexes, layout);
   }
 
-  /** Returns a key space that already has the part's rows and columns, or else a new one. */
+  /**
+   * Returns a key space that already has the part's columns and all its rows, or exactly its
+   * columns and some of its rows. Otherwise returns a new one.
+   */
   private int chooseKeySpace(
-      List<Integer> columns, boolean needsEveryRow, int sliceColumn, Span values) {
+      List<Integer> columns, boolean isGroupZero, int sliceColumn, Span values) {
     TableLayout old = table.layout();
     for (int slice = 0; slice < old.slices().size(); slice++) {
-      boolean hasRows =
-          old.slices().size() == 1
-              || (old.sliceColumn() == sliceColumn && old.getSliceValues(slice).contains(values));
-      for (int group = 0;
-          hasRows && group < (needsEveryRow ? 1 : old.columnGroups().size());
-          group++) {
-        if (old.columnGroups().get(group).containsAll(columns)
-            && reusableKeySpaces.remove(old.getKeySpaceId(slice, group))) {
+      boolean hasSameColumn = old.sliceColumn() == sliceColumn;
+      boolean hasAllRows =
+          old.slices().size() == 1 || (hasSameColumn && old.getSliceValues(slice).contains(values));
+      boolean hasSomeRows =
+          sliceColumn == TableLayout.UNSLICED
+              || (hasSameColumn && old.getSliceValues(slice).overlaps(values));
+      for (int group = 0; group < (isGroupZero ? 1 : old.columnGroups().size()); group++) {
+        List<Integer> oldColumns = old.columnGroups().get(group);
+        boolean fits =
+            hasAllRows
+                ? oldColumns.containsAll(columns)
+                : hasSomeRows && oldColumns.equals(columns);
+        if (fits && reusableKeySpaces.remove(old.getKeySpaceId(slice, group))) {
           return old.getKeySpaceId(slice, group);
         }
       }

@@ -71,6 +71,11 @@ class TableLayoutTest extends ClusterTestBase {
     assertThat(Long.parseLong(copiedBytes.getFirst())).isBetween(1000L, 60_000L);
     // One row lies above the bound.
     assertThat(Long.parseLong(copiedBytes.getLast())).isBetween(3000L, 3100L);
+    executeSql("ALTER TABLE postings SET (slice_bounds = '2000')");
+    assertThat(
+            executeSql(
+                "SELECT max(bytes_copied) < 60000 FROM muro.rewrites WHERE table_name = 'postings'"))
+        .containsExactly("t");
     assertThat(executeSql("SELECT count(*), sum(length(document)) FROM postings"))
         .containsExactly("1000|3000000");
     assertSqlState("23505", "INSERT INTO postings VALUES (1, 2000, NULL)");

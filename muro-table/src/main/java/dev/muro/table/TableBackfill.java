@@ -139,14 +139,15 @@ public record TableBackfill(Catalog catalog, TableDescriptor table, Pass pass) {
     return new SliceRange(start, end);
   }
 
+  /**
+   * Returns whether the rows of both slices must be put into, or deleted from, a key space of
+   * {@code shadowSlice}.
+   */
   private boolean needsPass(TableLayout.Slice slice, TableLayout.Slice shadowSlice) {
     List<Integer> used = table.listKeySpaces();
     return shadowSlice.keySpaceIds().stream()
-        .anyMatch(
-            id ->
-                pass == Pass.COPY
-                    ? !used.contains(id)
-                    : used.contains(id) && !slice.keySpaceIds().contains(id) && id != table.id());
+        .filter(id -> id != table.id() && !slice.keySpaceIds().contains(id))
+        .anyMatch(id -> pass == Pass.COPY || used.contains(id));
   }
 
   private boolean needsEveryRow(TableDescriptor form) {

@@ -12,6 +12,7 @@ import dev.muro.server.schema.RewriteProtocol.PassProgress;
 import dev.muro.server.schema.RewriteProtocol.RunPass;
 import dev.muro.table.TableBackfill;
 import dev.muro.txn.api.KvSnapshot;
+import dev.muro.txn.api.SnapshotRestartException;
 import dev.muro.txn.api.StaleSchemaException;
 import dev.muro.types.EvaluationContext;
 import java.time.Duration;
@@ -99,11 +100,7 @@ final class PassWorker {
     long startNanos = context.getNowNanos();
     Span suffixes = requireNonNull(before.remainder());
     long version = backfill.catalog().version();
-    Bytes end;
-    // A locked scan locks all of its span, however few rows it returns.
-    try (KvSnapshot snapshot = context.client().beginAdaptiveSnapshot(version)) {
-      end = backfill.findBatchEnd(snapshot, suffixes, batchRows);
-    }
+    Bytes end = findBatchEnd(backfill, suffixes);
     int[] attemptCount = {0};
     Transactions.Committed<TableBackfill.Batch> committed =
         Transactions.runWithRetries(
@@ -135,6 +132,22 @@ final class PassWorker {
         before.writtenBytes() + batch.writtenBytes(),
         Math.max(before.timestamp(), committed.timestamp()),
         null);
+  }
+
+  /**
+   * Reads without locks, because a locked scan locks all of its span, however few rows it returns.
+   */
+  private Bytes findBatchEnd(TableBackfill backfill, Span suffixes) {
+    try (KvSnapshot snapshot =
+        context.client().beginAdaptiveSnapshot(backfill.catalog().version())) {
+      while (true) {
+        try {
+          return backfill.findBatchEnd(snapshot, suffixes, batchRows);
+        } catch (SnapshotRestartException _) {
+          // The snapshot bounds the number of restarts.
+        }
+      }
+    }
   }
 
   /**

@@ -23,8 +23,7 @@ final class RewriteSteps {
       NodeId coordinator) {
     Catalog catalog = Rewrites.begin(stored.catalog(), target, evaluation);
     long id = catalog.version();
-    Phase phase =
-        Rewrites.listShadowSpans(catalog, id).isEmpty() ? Phase.BACKFILLING : Phase.PLACING;
+    Phase phase = hasShadowData(catalog, id) ? Phase.PLACING : Phase.BACKFILLING;
     RewriteJob job =
         new RewriteJob(
             id,
@@ -76,15 +75,16 @@ final class RewriteSteps {
         stored, switches ? Rewrites.switchForms(catalog, job.id()) : catalog, job, next);
   }
 
-  /** A shadow that differs only in its constraints or names has no data to remove. */
   private static Phase choosePhaseAfterWrites(Catalog catalog, RewriteJob job) {
-    boolean hasOwnData =
-        !Rewrites.listShadowSpans(catalog, job.id()).isEmpty()
-            || Rewrites.listTables(catalog, job.id()).stream()
-                .anyMatch(
-                    table ->
-                        !table.layout().equals(requireNonNull(table.shadow()).table().layout()));
-    return hasOwnData ? Phase.RETIRED : Phase.FINISHED;
+    return hasShadowData(catalog, job.id()) ? Phase.RETIRED : Phase.FINISHED;
+  }
+
+  /** A shadow that differs only in its constraints or names has no entries of its own. */
+  private static boolean hasShadowData(Catalog catalog, long rewriteId) {
+    return !Rewrites.listShadowSpans(catalog, rewriteId).isEmpty()
+        || Rewrites.listTables(catalog, rewriteId).stream()
+            .anyMatch(
+                table -> !table.layout().equals(requireNonNull(table.shadow()).table().layout()));
   }
 
   private static boolean hasUnfilledColumns(Catalog catalog, RewriteJob job) {
