@@ -12,6 +12,7 @@ import dev.muro.exec.schedule.CopySource;
 import dev.muro.planner.physical.PlanningEnvironment;
 import dev.muro.replica.GroupRoute;
 import dev.muro.replica.Layout;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -22,6 +23,12 @@ import java.util.function.ToDoubleFunction;
 
 /** Prices the copies at which a stage can scan a group. */
 final class CopyChooser implements CopySource {
+  /**
+   * A scan with more core time is priced without delays. They overlap its work, and would
+   * concentrate it on the few copies near the gateway.
+   */
+  private static final double LARGE_SCAN_CPU_SECONDS = 0.05;
+
   private final Supplier<PlanningEnvironment> environments;
 
   CopyChooser(Supplier<PlanningEnvironment> environments) {
@@ -68,11 +75,19 @@ final class CopyChooser implements CopySource {
               : model.estimateRoundTrip(site, topology.getSiteOf(route.leader()), 0, 0);
       Cost transfer =
           model.estimateRoundTrip(gatewaySite, site, 0, share * placement.outputBytes());
-      scores.put(node, Objective.ANALYTIC.computeScore(closing.then(scan).then(transfer)));
+      Cost idleTrip = model.estimateRoundTrip(gatewaySite, site, 0, 0);
+      double delayScore = Objective.ANALYTIC.computeScore(closing.then(idleTrip));
+      double score = Objective.ANALYTIC.computeScore(closing.then(scan).then(transfer));
+      scores.put(
+          node, scan.cpuSeconds() > share * LARGE_SCAN_CPU_SECONDS ? score - delayScore : score);
     }
     double bestScore = Collections.min(scores.values());
-    return scores.entrySet().stream()
-        .map(entry -> new Copy(entry.getKey(), bestScore > 0 ? entry.getValue() / bestScore : 1))
-        .toList();
+    List<Copy> copies = new ArrayList<>();
+    scores.forEach(
+        (node, score) -> copies.add(new Copy(node, bestScore > 0 ? score / bestScore : 1)));
+    voters.stream()
+        .filter(node -> !nodes.contains(node))
+        .forEach(node -> copies.add(new Copy(node, Copy.STANDBY_COST)));
+    return copies;
   }
 }

@@ -91,7 +91,9 @@ public final class SkewCommand implements Callable<Integer> {
       if (!skipsLoad) {
         tables.loadTables(connection);
       }
-      statement.execute("SET muro.join_method = repartition; SET muro.reduction = 'none'");
+      statement.execute(
+          "SET muro.join_method = repartition; SET muro.reduction = 'none';"
+              + " SET muro.copy = cheapest; SET muro.join_site = 'data'");
       return measureVariants(listVariants(tables), statement, slowNode) ? 0 : 1;
     } catch (SQLException e) {
       throw new IOException("SQLSTATE " + e.getSQLState() + ": " + e.getMessage(), e);
@@ -133,13 +135,12 @@ public final class SkewCommand implements Callable<Integer> {
         }
       }
     }
-    String report = formatReport(variants);
+    System.out.println(formatReport(variants) + "Every answer was right.");
     for (Variant variant : printsPlans ? variants : List.<Variant>of()) {
       System.out.println(variant.name() + ":");
       runVariant(variant, "EXPLAIN ANALYZE " + variant.query().sql(), statement, slowNode)
           .forEach(System.out::println);
     }
-    System.out.println(report + "Every answer was right.");
     return true;
   }
 

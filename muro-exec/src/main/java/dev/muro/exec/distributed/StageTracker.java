@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.muro.common.Invariants;
 import dev.muro.common.NodeId;
 import dev.muro.exec.exchange.Inbox;
-import dev.muro.exec.plan.StagePlacement;
 import dev.muro.exec.schedule.Chunk;
 import dev.muro.exec.schedule.ChunkAssignment;
 import dev.muro.exec.schedule.ChunkBalancer;
@@ -55,9 +54,9 @@ final class StageTracker {
     initialUnitCount = assignment == null ? nodes.nodes().size() : assignment.chunks().size();
     unfinishedUnits.set(0, initialUnitCount);
     chunks =
-        assignment != null && stage.exchange().placement() instanceof StagePlacement.AtData data
-            ? new ChunkBalancer(assignment, data, context)
-            : null;
+        assignment == null
+            ? null
+            : new ChunkBalancer(assignment, stage.getScanPlacement(), context);
     SplittableJoin join = graph.findJoin(stage.id());
     partitions =
         join == null ? null : new PartitionBalancer(join, nodes.partitionOwners(), context);

@@ -3,6 +3,7 @@ package dev.muro.exec.schedule;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
+import dev.muro.common.SiteId;
 import dev.muro.common.Span;
 import dev.muro.exec.plan.StagePlacement;
 import dev.muro.replica.GroupRoute;
@@ -48,11 +49,15 @@ public record ChunkAssignment(List<SizedChunk> chunks, List<NodeId> owners, Set<
     return new ChunkAssignment(List.of(chunk), List.of(node), Set.of(node));
   }
 
-  /** Spreads {@code chunks} over their copies, so that all nodes should end at the same time. */
+  /**
+   * Spreads {@code chunks} over their copies, so that all nodes should end at the same time. If the
+   * stage {@code hasInputs}, standby copies join it only in the sites that get those anyway.
+   */
   static ChunkAssignment create(
       List<SizedChunk> chunks,
       StagePlacement.AtData placement,
       Layout layout,
+      boolean hasInputs,
       SchedulingContext context) {
     Map<GroupId, List<SizedChunk>> chunksByGroup = new LinkedHashMap<>();
     for (SizedChunk chunk : chunks) {
@@ -62,6 +67,7 @@ public record ChunkAssignment(List<SizedChunk> chunks, List<NodeId> owners, Set<
     Set<NodeId> leaders =
         layout.getRoutes().stream().map(GroupRoute::leader).collect(Collectors.toSet());
     Set<NodeId> nodes = new TreeSet<>();
+    Set<NodeId> standbyNodes = new TreeSet<>();
     List<GroupShare> shares = new ArrayList<>();
     for (List<SizedChunk> groupChunks : chunksByGroup.values()) {
       List<CopySource.Copy> copies =
@@ -70,7 +76,7 @@ public record ChunkAssignment(List<SizedChunk> chunks, List<NodeId> owners, Set<
               layout.locateKey(groupChunks.getFirst().locator()),
               (double) groupChunks.size() / chunks.size());
       if (groupChunks.size() > 1) {
-        copies.forEach(copy -> nodes.add(copy.node()));
+        copies.forEach(copy -> (copy.isStandby() ? standbyNodes : nodes).add(copy.node()));
       }
       shares.add(
           new GroupShare(groupChunks, computeSlowdowns(copies, leaders, context), new TreeMap<>()));
@@ -90,6 +96,10 @@ public record ChunkAssignment(List<SizedChunk> chunks, List<NodeId> owners, Set<
                 }
               });
     }
+    Set<SiteId> sites =
+        nodes.stream().map(context.topology()::getSiteOf).collect(Collectors.toSet());
+    standbyNodes.removeIf(node -> hasInputs && !sites.contains(context.topology().getSiteOf(node)));
+    nodes.addAll(standbyNodes);
     return new ChunkAssignment(chunks, List.of(owners), nodes);
   }
 

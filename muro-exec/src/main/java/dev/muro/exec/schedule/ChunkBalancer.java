@@ -34,6 +34,9 @@ public final class ChunkBalancer {
   /** A node counts as having the median rate unless its own is this many times lower. */
   private static final double SLOW_NODE_RATIO = 2;
 
+  /** A node that has begun this many chunks has a rate, however soon it did so. */
+  private static final int MIN_FAST_CHUNK_COUNT = 3;
+
   private static final class Entry {
     final SizedChunk sized;
     NodeId owner;
@@ -45,6 +48,9 @@ public final class ChunkBalancer {
 
     /** The stage's nodes that store the chunk. */
     List<NodeId> copies = List.of();
+
+    /** Those of them that the plan has chosen. */
+    List<NodeId> chosenCopies = List.of();
 
     boolean hasCopyOutsideStage;
 
@@ -58,6 +64,7 @@ public final class ChunkBalancer {
     final RateEstimator rate = new RateEstimator();
     long startedBytes;
     double setupSeconds;
+    boolean isSlow;
     double bytesPerSecond;
     double remainingSeconds;
   }
@@ -139,8 +146,10 @@ public final class ChunkBalancer {
       if (entry.isStarted || entry.target != null || entry.copies.isEmpty()) {
         continue;
       }
-      NodeId target = findEarliestNode(context.loads().removeBusyNodes(entry.copies), entry);
       Worker owner = getWorker(entry.owner);
+      List<NodeId> candidates =
+          owner.isSlow || entry.chosenCopies.isEmpty() ? entry.copies : entry.chosenCopies;
+      NodeId target = findEarliestNode(context.loads().removeBusyNodes(candidates), entry);
       double imbalance = revocations.containsKey(entry.owner) ? 1 : TOLERATED_IMBALANCE;
       boolean isFaster =
           hasRates
@@ -227,7 +236,13 @@ public final class ChunkBalancer {
   /** Returns false if no node's rate is known yet; all are then taken to be equal. */
   private boolean estimateRemainingTimes() {
     double halfChunkBytes = totalBytes / (2.0 * entries.size());
-    workers.values().forEach(each -> each.bytesPerSecond = each.rate.estimateRate(halfChunkBytes));
+    workers
+        .values()
+        .forEach(
+            each ->
+                each.bytesPerSecond =
+                    each.rate.estimateRate(
+                        halfChunkBytes, MIN_FAST_CHUNK_COUNT * 2 * halfChunkBytes));
     double medianRate =
         RateEstimator.findMedian(
             workers.values().stream().map(worker -> worker.bytesPerSecond).toList());
@@ -240,7 +255,8 @@ public final class ChunkBalancer {
         worker.bytesPerSecond =
             medianRate * (medianSetupSeconds + MOVE_SECONDS) / (worker.setupSeconds + MOVE_SECONDS);
       }
-      if (!(worker.bytesPerSecond < medianRate / SLOW_NODE_RATIO)) {
+      worker.isSlow = worker.bytesPerSecond < medianRate / SLOW_NODE_RATIO;
+      if (!worker.isSlow) {
         worker.bytesPerSecond = Double.isNaN(medianRate) ? 1 : medianRate;
       }
       // A node is, on average, halfway through the chunk that it has begun.
@@ -261,18 +277,24 @@ public final class ChunkBalancer {
       return;
     }
     layoutVersion = layout.getVersion();
-    Map<GroupId, List<NodeId>> copiesByGroup = new HashMap<>();
+    Map<GroupId, List<CopySource.Copy>> copiesByGroup = new HashMap<>();
     for (Entry entry : entries) {
       GroupRoute route = layout.locateKey(entry.sized.locator());
-      List<NodeId> copies =
+      List<CopySource.Copy> copies =
           copiesByGroup.computeIfAbsent(
               route.getGroupId(),
               _ ->
                   context.listCopies(placement, route, 1).stream()
-                      .map(CopySource.Copy::node)
-                      .filter(node -> !lostNodes.contains(node))
+                      .filter(copy -> !lostNodes.contains(copy.node()))
                       .toList());
-      entry.copies = copies.stream().filter(workers::containsKey).toList();
+      entry.copies =
+          copies.stream().map(CopySource.Copy::node).filter(workers::containsKey).toList();
+      entry.chosenCopies =
+          copies.stream()
+              .filter(copy -> !copy.isStandby())
+              .map(CopySource.Copy::node)
+              .filter(workers::containsKey)
+              .toList();
       entry.hasCopyOutsideStage = entry.copies.size() < copies.size();
     }
   }

@@ -14,7 +14,14 @@ public interface CopySource {
    *
    * @param relativeCost the cost of reading there and sending the output; 1 for the cheapest copy
    */
-  record Copy(NodeId node, double relativeCost) {}
+  record Copy(NodeId node, double relativeCost) {
+    /** The cost of a copy that the plan has not chosen. It replaces a busy, slow or lost one. */
+    public static final double STANDBY_COST = 1000;
+
+    boolean isStandby() {
+      return relativeCost >= STANDBY_COST;
+    }
+  }
 
   /** Returns the present layout, which changes while a query runs. */
   Layout getLayout();

@@ -25,6 +25,9 @@ public final class PartitionBalancer {
   /** An owner must also have this many times the median backlog. */
   private static final double MIN_BACKLOG_RATIO = 2;
 
+  /** An owner is slow if the median owner reads this many times as fast. */
+  private static final double SLOW_OWNER_RATIO = 4;
+
   /** Each helper receives all rows of the undivided side. */
   private static final int MAX_HELPERS_PER_PARTITION = 8;
 
@@ -35,14 +38,22 @@ public final class PartitionBalancer {
     final RateEstimator rate = new RateEstimator();
     final Set<NodeId> helpers = new HashSet<>();
     long buildRowCount;
+    long receivedRowCount;
+    boolean isAwaitingBuildRows;
     long unreadRowCount;
     long unreadBuildRowCount;
     boolean isFinished;
     @Nullable JoinSide dividedSide;
 
+    double estimateRate() {
+      return rate.estimateRate(1, Double.POSITIVE_INFINITY);
+    }
+
     double estimateBacklogSeconds() {
-      double rowsPerSecond = rate.estimateRate(1);
-      return isFinished || Double.isNaN(rowsPerSecond) ? 0 : unreadRowCount / rowsPerSecond;
+      double rowsPerSecond = estimateRate();
+      return isFinished || isAwaitingBuildRows || Double.isNaN(rowsPerSecond)
+          ? 0
+          : unreadRowCount / rowsPerSecond;
     }
   }
 
@@ -65,9 +76,11 @@ public final class PartitionBalancer {
       partition.buildRowCount = build.receivedRowCount();
       partition.unreadBuildRowCount = build.unreadRowCount();
       partition.unreadRowCount = probe.unreadRowCount() + build.unreadRowCount();
-      long receivedRowCount = probe.receivedRowCount() + build.receivedRowCount();
+      partition.receivedRowCount = probe.receivedRowCount() + build.receivedRowCount();
+      partition.isAwaitingBuildRows =
+          build.unreadRowCount() == 0 && probe.unreadRowCount() == probe.receivedRowCount();
       partition.rate.recordProgress(
-          workNanos, (double) (receivedRowCount - partition.unreadRowCount));
+          workNanos, (double) (partition.receivedRowCount - partition.unreadRowCount));
     }
   }
 
@@ -92,7 +105,8 @@ public final class PartitionBalancer {
     partitions.forEach(
         (owner, partition) -> {
           double seconds = requireNonNull(backlogs.get(owner));
-          JoinSide side = seconds > thresholdSeconds ? chooseSide(partition) : null;
+          JoinSide side =
+              seconds > thresholdSeconds && isSlowOrHeavy(partition) ? chooseSide(partition) : null;
           if (side == null) {
             return;
           }
@@ -117,6 +131,20 @@ public final class PartitionBalancer {
                   });
         });
     return splits;
+  }
+
+  /** A backlog alone may come from another stage's use of the core, and then passes by itself. */
+  private boolean isSlowOrHeavy(Partition partition) {
+    List<Partition> others =
+        partitions.values().stream().filter(other -> !other.equals(partition)).toList();
+    double medianRate =
+        RateEstimator.findMedian(others.stream().map(other -> other.estimateRate()).toList());
+    double medianRowCount =
+        RateEstimator.findMedian(
+            others.stream().map(other -> (double) other.receivedRowCount).toList());
+    return Double.isNaN(medianRate)
+        || partition.estimateRate() < medianRate / SLOW_OWNER_RATIO
+        || partition.receivedRowCount > MIN_BACKLOG_RATIO * medianRowCount;
   }
 
   /** Divides the build side if it is the heavy one, and otherwise the probe side. */

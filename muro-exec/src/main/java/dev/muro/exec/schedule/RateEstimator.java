@@ -33,11 +33,13 @@ final class RateEstimator {
    * Returns the amount per second, or NaN if it is unknown yet.
    *
    * @param minAmount assumed for a window without progress, since progress is reported in steps
+   * @param sufficientAmount gives a rate even if it took very little time
    */
-  double estimateRate(double minAmount) {
+  double estimateRate(double minAmount, double sufficientAmount) {
     long nanos = points.getLast().workNanos() - points.getFirst().workNanos();
     double amount = points.getLast().amount() - points.getFirst().amount();
-    return nanos < MIN_WORK_NANOS ? Double.NaN : Math.max(amount, minAmount) * 1e9 / nanos;
+    boolean isKnown = nanos >= MIN_WORK_NANOS || amount >= sufficientAmount;
+    return isKnown ? Math.max(amount, minAmount) * 1e9 / nanos : Double.NaN;
   }
 
   /** Returns the median of the {@code values} that are numbers, or NaN. */

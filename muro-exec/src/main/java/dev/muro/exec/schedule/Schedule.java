@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -39,8 +40,12 @@ public record Schedule(
             case StagePlacement.AtGateway _ -> gateway;
             case StagePlacement.AtInputs _ -> inputNodes;
             case StagePlacement.AtSite(var site) -> listSiteNodes(site, context);
-            case StagePlacement.AtData placement -> {
-              ChunkAssignment assignment = assignChunks(placement, context);
+            case StagePlacement.AtData _ -> {
+              ChunkAssignment assignment =
+                  assignChunks(
+                      stage.getScanPlacement(),
+                      !Stage.listStages(stage.exchange().input()).isEmpty(),
+                      context);
               schedule.chunksByStage.put(stage.id(), assignment);
               yield assignment.nodes();
             }
@@ -53,7 +58,7 @@ public record Schedule(
       if (stage.exchange().routing() instanceof Routing.Repartition) {
         inputNodesByStage
             .computeIfAbsent(stage.consumerStageId(), _ -> new TreeSet<>())
-            .addAll(nodes);
+            .addAll(schedule.listStartingNodes(stage.id()));
       }
     }
     return schedule;
@@ -62,22 +67,32 @@ public record Schedule(
   /** Returns the nodes that have work in each stage at its start. */
   public Map<Integer, List<NodeId>> listStartingNodes() {
     Map<Integer, List<NodeId>> startingNodes = new TreeMap<>();
-    nodesByStage.forEach((stageId, nodes) -> startingNodes.put(stageId, nodes.nodes()));
-    chunksByStage.forEach(
-        (stageId, chunks) ->
-            startingNodes.put(stageId, List.copyOf(chunks.groupByOwner().keySet())));
+    nodesByStage
+        .keySet()
+        .forEach(stageId -> startingNodes.put(stageId, listStartingNodes(stageId)));
     return startingNodes;
   }
 
+  private List<NodeId> listStartingNodes(int stageId) {
+    ChunkAssignment chunks = chunksByStage.get(stageId);
+    return chunks == null
+        ? Objects.requireNonNull(nodesByStage.get(stageId)).nodes()
+        : List.copyOf(chunks.groupByOwner().keySet());
+  }
+
   private static ChunkAssignment assignChunks(
-      StagePlacement.AtData placement, SchedulingContext context) {
+      StagePlacement.AtData placement, boolean hasInputs, SchedulingContext context) {
     if (context.isLocal()) {
       return ChunkAssignment.createLocal(context.gateway());
     }
     Layout layout = context.copies().getLayout();
     double tableBytes = context.copies().estimateStoredBytes(placement.table());
     return ChunkAssignment.create(
-        context.cutter().cutTable(placement, layout, tableBytes), placement, layout, context);
+        context.cutter().cutTable(placement, layout, tableBytes),
+        placement,
+        layout,
+        hasInputs,
+        context);
   }
 
   private static List<NodeId> listSiteNodes(SiteId site, SchedulingContext context) {

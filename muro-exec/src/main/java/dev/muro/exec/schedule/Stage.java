@@ -1,6 +1,8 @@
 package dev.muro.exec.schedule;
 
 import dev.muro.exec.plan.PlanNode;
+import dev.muro.exec.plan.Routing;
+import dev.muro.exec.plan.StagePlacement;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -16,6 +18,15 @@ public record Stage(int id, PlanNode.Exchange exchange, int consumerStageId) {
 
   /** A plan node, its identifier and the stage that runs it. An exchange is run by its reader. */
   public record Member(int nodeId, PlanNode node, int stageId) {}
+
+  /** Returns the placement of a stage at the data. Only gathered output counts as the gateway's. */
+  public StagePlacement.AtData getScanPlacement() {
+    StagePlacement.AtData data = (StagePlacement.AtData) exchange.placement();
+    return exchange.routing() instanceof Routing.Gather
+        ? data
+        : new StagePlacement.AtData(
+            data.table(), data.cutDepth(), data.scannedRowCount(), 0, data.copies());
+  }
 
   /** Returns the stages of {@code plan}, each after the stages that it reads. */
   public static List<Stage> listStages(PlanNode plan) {

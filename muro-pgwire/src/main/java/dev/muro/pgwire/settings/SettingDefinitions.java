@@ -50,7 +50,7 @@ final class SettingDefinitions {
           define("max_identifier_length", "63", null),
           define(SessionValues.DATABASE, "", null),
           define(Settings.MAX_STALENESS, "0", SettingValues::normalizeDuration),
-          defineChoice(QuerySettings.COPY, "leader", "nearest"),
+          defineChoice(QuerySettings.COPY, "leader", "nearest", "cheapest"),
           define(QuerySettings.COST_WEIGHT, "0.5", SettingValues::normalizeFraction),
           defineChoice(
               QuerySettings.JOIN_METHOD, "colocated", "lookup", "broadcast", "repartition"),
