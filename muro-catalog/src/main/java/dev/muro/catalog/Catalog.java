@@ -19,10 +19,15 @@ import org.jspecify.annotations.Nullable;
  * One version of the schema. A change returns the next version and touches no data.
  *
  * @param tables the tables by identifier, in order of creation
+ * @param views the views by name; {@link Views} changes them
  */
-public record Catalog(long version, int nextKeySpaceId, Map<Integer, TableDescriptor> tables) {
+public record Catalog(
+    long version,
+    int nextKeySpaceId,
+    Map<Integer, TableDescriptor> tables,
+    Map<String, ViewDescriptor> views) {
   /** The schema of a new cluster. Lower key spaces belong to the system. */
-  public static final Catalog EMPTY = new Catalog(1, 256, Map.of());
+  public static final Catalog EMPTY = new Catalog(1, 256, Map.of(), Map.of());
 
   /** Returns the table called {@code name}. */
   public Optional<TableDescriptor> findTable(String name) {
@@ -187,12 +192,12 @@ public record Catalog(long version, int nextKeySpaceId, Map<Integer, TableDescri
       }
       remaining.put(table.id(), table.withConstraints(List.copyOf(keptKeys), table.checks()));
     }
-    return new Catalog(version + 1, nextKeySpaceId, Collections.unmodifiableMap(remaining));
+    return new Catalog(version + 1, nextKeySpaceId, Collections.unmodifiableMap(remaining), views);
   }
 
   /** Returns the next version with the same tables. */
   public Catalog incrementVersion() {
-    return new Catalog(version + 1, nextKeySpaceId, tables);
+    return new Catalog(version + 1, nextKeySpaceId, tables, views);
   }
 
   /** Returns the index called {@code name}, which may belong to a shadow. */
@@ -216,9 +221,10 @@ public record Catalog(long version, int nextKeySpaceId, Map<Integer, TableDescri
                     SqlState.UNDEFINED_OBJECT, "index \"" + index.name() + "\" does not exist"));
   }
 
-  /** Returns whether a table or an index is called {@code name}. */
+  /** Returns whether a table, a view or an index is called {@code name}. */
   public boolean containsName(String name) {
     return findTable(name).isPresent()
+        || views.containsKey(name)
         || findIndex(name).isPresent()
         || tables.values().stream()
             .anyMatch(
@@ -265,7 +271,8 @@ public record Catalog(long version, int nextKeySpaceId, Map<Integer, TableDescri
     return new Catalog(
         version + 1,
         Math.max(nextKeySpaceId, lastKeySpaceId + 1),
-        Collections.unmodifiableMap(newTables));
+        Collections.unmodifiableMap(newTables),
+        views);
   }
 
   /** A shadow with the same suffixes is included, so that it is cut and moved with its rows. */

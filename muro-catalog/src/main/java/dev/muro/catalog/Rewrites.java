@@ -53,7 +53,8 @@ public final class Rewrites {
               .withColumns(table.name(), columns)
               .withShadow(new Shadow(rewriteId, newForm, changesPath, Shadow.Mode.UNMAINTAINED)));
     }
-    return new Catalog(rewriteId, target.nextKeySpaceId(), Collections.unmodifiableMap(tables));
+    return new Catalog(
+        rewriteId, target.nextKeySpaceId(), Collections.unmodifiableMap(tables), target.views());
   }
 
   /** Returns the tables that have a shadow of {@code rewriteId}. */
@@ -221,6 +222,9 @@ public final class Rewrites {
       tables.put(mapped.id(), mapped);
     }
     return new Catalog(
-        catalog.version() + 1, catalog.nextKeySpaceId(), Collections.unmodifiableMap(tables));
+        catalog.version() + 1,
+        catalog.nextKeySpaceId(),
+        Collections.unmodifiableMap(tables),
+        catalog.views());
   }
 }

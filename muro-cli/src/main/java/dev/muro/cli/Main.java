@@ -1,6 +1,7 @@
 package dev.muro.cli;
 
 import dev.muro.bench.BenchCommand;
+import dev.muro.bench.plans.PlansCommand;
 import dev.muro.bench.skew.SkewCommand;
 import dev.muro.cli.cluster.LocalCluster;
 import java.io.IOException;
@@ -21,6 +22,7 @@ import picocli.CommandLine.ParseResult;
       DemoCommand.class,
       ClusterCommand.class,
       BenchCommand.class,
+      PlansCommand.class,
       CompareCommand.class,
       SkewCommand.class,
       CheckCommand.class,

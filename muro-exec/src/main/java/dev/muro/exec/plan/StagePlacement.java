@@ -12,12 +12,14 @@ public sealed interface StagePlacement {
    * One copy of each suffix range of a table.
    *
    * @param table the largest table that the stage scans
+   * @param keySpaceId the largest part of it that is scanned, whose copies run the stage
    * @param cutDepth ranges are cut only between different values of this many leading suffix values
    * @param scannedRowCount estimated rows that the stage reads
    * @param outputBytes estimated bytes that the stage sends
    */
   record AtData(
       TableDescriptor table,
+      int keySpaceId,
       int cutDepth,
       long scannedRowCount,
       long outputBytes,

@@ -52,7 +52,7 @@ public final class ChunkCutter {
       StagePlacement.AtData placement, Layout layout, double tableBytes) {
     List<Layout.Segment> segments =
         layout.partitionSpan(
-            StorageKeys.createSpan(placement.table().id(), StorageKeys.ALL_SUFFIXES));
+            StorageKeys.createSpan(placement.keySpaceId(), StorageKeys.ALL_SUFFIXES));
     SpanSampler.Sample uncut =
         new SpanSampler.Sample((long) tableBytes / segments.size(), List.of());
     List<CompletableFuture<SpanSampler.Sample>> segmentSamples = new ArrayList<>();

@@ -16,9 +16,11 @@ import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /** Plans the ways to read one table: index seeks from the gateway, or a scan at the data. */
 final class AccessPlanner {
@@ -90,13 +92,17 @@ final class AccessPlanner {
         table.forUpdate());
   }
 
-  /** Prices {@code rangeCount} seeks from {@code reader} that find {@code rowCount} rows in all. */
+  /**
+   * Prices {@code rangeCount} seeks from {@code reader}, for {@code probeRowCount} rows of a join,
+   * that find {@code rowCount} rows in all.
+   */
   Cost priceSeeks(
       Relation.Table table,
       IndexMatch match,
       Footprint reader,
       double rangeCount,
       double rowCount,
+      double probeRowCount,
       BitSet required) {
     IndexDescriptor index = match.index();
     TableDescriptor parent = search.catalog.findParent(table.descriptor());
@@ -110,7 +116,9 @@ final class AccessPlanner {
     double batchCount =
         Math.max(
             1,
-            Math.max(rangeCount / RANGES_PER_ROUND, rowCount / ROWS_PER_ROUND)
+            Math.max(
+                    rangeCount / RANGES_PER_ROUND,
+                    Math.max(rowCount, probeRowCount / 2) / ROWS_PER_ROUND)
                 / reader.getNodeCount());
     double roundCount = batchCount * (1 + (readsParent ? 1 : 0) + (readsRows ? 1 : 0));
     double bytes =
@@ -120,7 +128,11 @@ final class AccessPlanner {
         search.pricer.locateData(
             table.descriptor(), List.of(table.descriptor().id()), CopyPreference.LEADER);
     return reader
-        .spreadWork(search.model.estimateSeeks(seekCount, rowCount, bytes))
+        .spreadWork(
+            search
+                .model
+                .estimateSeeks(seekCount, rowCount, bytes)
+                .then(search.model.estimateHashJoin(probeRowCount, rowCount, 0)))
         .then(search.pricer.priceReads(reader, data, roundCount, bytes + seekCount * SEEK_BYTES));
   }
 
@@ -215,6 +227,7 @@ final class AccessPlanner {
                 gateway,
                 match.getRangeCount(),
                 readRows,
+                0,
                 Variables.addReferences(required, filter))),
         isOrdered
             ? Distribution.of(Distribution.Kind.ORDERED_GATEWAY, gateway, List.of())
@@ -241,6 +254,16 @@ final class AccessPlanner {
     double rowCount =
         search.estimator.getRowCount(descriptor)
             * search.estimator.estimateSliceFraction(descriptor, slices);
+    int largestSlice =
+        IntStream.range(0, layout.slices().size())
+            .filter(slices::containsSlice)
+            .boxed()
+            .max(
+                Comparator.comparingDouble(
+                    slice ->
+                        search.estimator.estimateSliceFraction(
+                            descriptor, new SliceRange(slice, slice + 1))))
+            .orElse(0);
     List<Distribution.PartitionKey> partitionKeys = new ArrayList<>();
     partitionKeys.add(
         new Distribution.PartitionKey(
@@ -256,7 +279,11 @@ final class AccessPlanner {
         new Distribution(
             Distribution.Kind.RANGES,
             footprint,
-            new Distribution.Ranges(descriptor.id(), (long) rowCount, descriptor.suffixDepth()),
+            new Distribution.Ranges(
+                descriptor.id(),
+                layout.getKeySpaceId(largestSlice, 0),
+                (long) rowCount,
+                descriptor.suffixDepth()),
             search.variables.hasRelative(table) ? Set.of(table.getKeyVariable()) : Set.of(),
             partitionKeys);
     List<Integer> outputs =
@@ -272,7 +299,7 @@ final class AccessPlanner {
         Price.ZERO
             .thenWait(search.pricer.priceLatency(search.pricer.getGateway(), footprint))
             .then(footprint.spreadWork(scan));
-    int lastSlice = Math.clamp(slices.end() - 1L, 0, layout.slices().size() - 1);
+
     List<Integer> groups = layout.listGroups(columns);
     for (int group : groups.subList(1, groups.size())) {
       double bytes = rowCount * search.estimator.estimateGroupBytes(descriptor, group);
@@ -280,8 +307,8 @@ final class AccessPlanner {
           price.then(
               priceRemoteParts(
                   descriptor,
-                  layout.getKeySpaceId(lastSlice, group),
-                  layout.getKeySpaceId(lastSlice, 0),
+                  layout.getKeySpaceId(largestSlice, group),
+                  layout.getKeySpaceId(largestSlice, 0),
                   footprint,
                   bytes));
     }

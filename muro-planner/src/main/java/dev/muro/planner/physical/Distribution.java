@@ -36,7 +36,7 @@ record Distribution(
   }
 
   /** The table whose suffixes are cut into ranges, between values of {@code cutDepth} columns. */
-  record Ranges(int tableId, long rowCount, int cutDepth) {}
+  record Ranges(int tableId, int keySpaceId, long rowCount, int cutDepth) {}
 
   /** Variables whose equal values are in one task if ranges are cut at {@code cutDepth} or less. */
   record PartitionKey(Set<Integer> variables, int cutDepth) {}
@@ -63,7 +63,7 @@ record Distribution(
     if (ranges == null || ranges.cutDepth() <= cutDepth) {
       return this;
     }
-    Ranges limited = new Ranges(ranges.tableId(), ranges.rowCount(), cutDepth);
+    Ranges limited = new Ranges(ranges.tableId(), ranges.keySpaceId(), ranges.rowCount(), cutDepth);
     return new Distribution(kind, footprint, limited, orderedKeys, partitionKeys);
   }
 
@@ -78,6 +78,7 @@ record Distribution(
     if (ranges != null) {
       return new StagePlacement.AtData(
           catalog.getTable(ranges.tableId()),
+          ranges.keySpaceId(),
           ranges.cutDepth(),
           ranges.rowCount(),
           (long) outputBytes,

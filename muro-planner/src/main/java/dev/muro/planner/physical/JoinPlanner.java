@@ -402,6 +402,7 @@ final class JoinPlanner {
                     distribution.footprint(),
                     keyCount * match.getRangeCount(),
                     readRows,
+                    probe.rows().expected(),
                     Variables.addReferences(needed, filter))),
         distribution,
         () ->

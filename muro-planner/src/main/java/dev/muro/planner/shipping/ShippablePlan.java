@@ -76,7 +76,8 @@ public final class ShippablePlan {
         default -> {}
       }
     }
-    Catalog usedCatalog = new Catalog(catalog.version(), catalog.nextKeySpaceId(), tables);
+    Catalog usedCatalog =
+        new Catalog(catalog.version(), catalog.nextKeySpaceId(), tables, Map.of());
     return roundCount > 1 ? new ShippablePlan(new PlanDefinition(plan.root(), usedCatalog)) : null;
   }
 

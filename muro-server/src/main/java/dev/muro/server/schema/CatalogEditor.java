@@ -7,6 +7,8 @@ import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.TableDefinition;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.ViewDescriptor;
+import dev.muro.catalog.Views;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.plan.BoundStatement;
@@ -37,6 +39,7 @@ record CatalogEditor(
             : catalog.createIndex(definition);
       }
       case BoundStatement.AlterTable alter -> {
+        Views.checkAlteration(catalog, alter.alteration());
         alter.notices().forEach(notices);
         Catalog result = catalog.alterTable(alter.alteration(), tableSizes);
         reportCascades(alter.alteration().tableName(), result);
@@ -46,9 +49,23 @@ record CatalogEditor(
           catalog.applyLayoutChange(layoutChange);
       case BoundStatement.Truncate truncate ->
           catalog.truncateTables(truncate.tableNames(), truncate.cascade());
-      case BoundStatement.DropTable drop ->
-          catalog.dropTables(
-              resolveNames("table", drop.tableNames(), catalog::findTable, drop.ifExists()),
+      case BoundStatement.DropTable drop -> {
+        List<TableDescriptor> tables =
+            resolveNames("table", drop.tableNames(), catalog::findTable, drop.ifExists());
+        yield Views.dropViews(
+                catalog, tables.stream().map(TableDescriptor::name).toList(), drop.cascade())
+            .dropTables(tables, drop.cascade());
+      }
+      case BoundStatement.CreateView(var view, var replace) ->
+          Views.createView(catalog, view, replace);
+      case BoundStatement.DropView drop ->
+          Views.dropViews(
+              catalog,
+              resolveNames(
+                  "view",
+                  drop.viewNames(),
+                  name -> Optional.ofNullable(catalog.views().get(name)).map(ViewDescriptor::name),
+                  drop.ifExists()),
               drop.cascade());
       case BoundStatement.DropIndex drop -> {
         Catalog result = catalog;
@@ -112,7 +129,7 @@ record CatalogEditor(
         notices.accept(new Notice(SqlState.SUCCESSFUL_COMPLETION, message + ", skipping"));
       } else {
         throw new MuroException(
-            kind.equals("table") ? SqlState.UNDEFINED_TABLE : SqlState.UNDEFINED_OBJECT, message);
+            kind.equals("index") ? SqlState.UNDEFINED_OBJECT : SqlState.UNDEFINED_TABLE, message);
       }
     }
     return found;

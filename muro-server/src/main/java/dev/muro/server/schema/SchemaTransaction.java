@@ -5,6 +5,8 @@ import dev.muro.catalog.Rewrites;
 import dev.muro.catalog.Shadow;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.ViewDescriptor;
+import dev.muro.catalog.Views;
 import dev.muro.common.Futures;
 import dev.muro.common.Span;
 import dev.muro.pgwire.engine.StatementContext;
@@ -82,14 +84,16 @@ public final class SchemaTransaction {
     Catalog before = original.catalog();
     Catalog after = current.catalog();
     if (after.nextKeySpaceId() == before.nextKeySpaceId()
-        && after.tables().equals(before.tables())) {
+        && after.tables().equals(before.tables())
+        && after.views().equals(before.views())) {
       store.requireMajority(transaction, original);
       store.announceCatalog(original, Futures.await(transaction.commit()));
       return;
     }
     StoredCatalog result =
         original.withCatalog(
-            new Catalog(before.version() + 1, after.nextKeySpaceId(), after.tables()));
+            new Catalog(
+                before.version() + 1, after.nextKeySpaceId(), after.tables(), after.views()));
     try {
       store.writeChange(
           transaction, new CatalogStore.Change(result, listFencedSpans(before, after)));
@@ -116,6 +120,14 @@ public final class SchemaTransaction {
             .map(key -> before.tables().get(key.referencedTableId()))
             .filter(Objects::nonNull)
             .forEach(target -> spans.add(target.getClusteredIndex().getSpan()));
+      }
+    }
+    // A gateway that still has a view's old text learns of the change from the view's tables.
+    for (ViewDescriptor view : before.views().values()) {
+      if (!view.equals(after.views().get(view.name()))) {
+        Views.listDependencies(before, view)
+            .forEach(
+                name -> before.findTable(name).ifPresent(table -> spans.addAll(table.listSpans())));
       }
     }
     return List.copyOf(spans);

@@ -74,6 +74,15 @@ public sealed interface Statement {
       List<TableConstraint> constraints)
       implements SchemaStatement {}
 
+  /** CREATE [OR REPLACE] VIEW. {@code sql} is the text of {@code query}. */
+  record CreateView(
+      QualifiedName name, boolean replace, List<String> columns, Query query, String sql)
+      implements SchemaStatement {}
+
+  /** DROP VIEW. */
+  record DropView(List<QualifiedName> names, boolean ifExists, boolean cascade)
+      implements SchemaStatement {}
+
   /** DROP TABLE. */
   record DropTable(List<QualifiedName> names, boolean ifExists, boolean cascade)
       implements SchemaStatement {}

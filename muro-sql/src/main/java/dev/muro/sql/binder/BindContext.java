@@ -23,6 +23,9 @@ final class BindContext {
   /** BETWEEN, CASE and NULLIF repeat an operand, so nesting them grows a tree exponentially. */
   private static final int MAX_EXPRESSION_NODE_COUNT = 1_000_000;
 
+  /** Views that each read another twice grow a statement exponentially. */
+  private static final int MAX_VIEW_REFERENCE_COUNT = 1000;
+
   /**
    * What GROUP BY needs to know about a column of a FROM item.
    *
@@ -35,6 +38,8 @@ final class BindContext {
   private final ExpressionBuilder builder;
   private final Map<ColumnReference, DeferredValue> deferredValues = new HashMap<>();
   private final Map<ColumnReference, ColumnOrigin> origins = new HashMap<>();
+  private final Set<String> namedRelations = new LinkedHashSet<>();
+  private int viewReferenceCount;
   private int nextColumnId;
   private int nestingDepth;
   private int expressionNodeCount;
@@ -173,6 +178,18 @@ final class BindContext {
       throw SqlErrors.createTooComplex(
           "statement has more than " + MAX_EXPRESSION_NODE_COUNT + " expression nodes");
     }
+  }
+
+  void countViewReference() {
+    if (++viewReferenceCount > MAX_VIEW_REFERENCE_COUNT) {
+      throw SqlErrors.createTooComplex(
+          "statement reads views more than " + MAX_VIEW_REFERENCE_COUNT + " times");
+    }
+  }
+
+  /** Returns the mutable set of the tables and views that the statement's FROM clauses name. */
+  Set<String> getNamedRelations() {
+    return namedRelations;
   }
 
   void recordVolatileCall() {

@@ -2,6 +2,7 @@ package dev.muro.sql.binder;
 
 import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.ViewDescriptor;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
@@ -97,6 +98,15 @@ final class FromBinder {
     Query.Locking lock = findLocking(alias);
     if (lock != null) {
       context.recordRowLocking();
+    }
+    context.getNamedRelations().add(item.name().name());
+    ViewDescriptor userView = context.getRelations().findView(item.name());
+    if (userView != null) {
+      if (lock != null) {
+        throw SqlErrors.createUnsupported("locking clause on a view");
+      }
+      return createSource(
+          new ViewBinder(context).bindReference(userView), alias, userView.columnNames());
     }
     TableDescriptor table = context.getRelations().resolveTable(item.name());
     return bindTable(table, item.alias(), lock != null && lock.exclusive());

@@ -2,6 +2,7 @@ package dev.muro.sql.binder;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.ViewDescriptor;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
@@ -23,7 +24,14 @@ record RelationResolver(Catalog catalog, List<SystemView> systemViews) {
         .orElse(null);
   }
 
+  @Nullable ViewDescriptor findView(QualifiedName name) {
+    return isInUserSchema(name) ? catalog.views().get(name.name()) : null;
+  }
+
   TableDescriptor resolveTable(QualifiedName name) {
+    if (findView(name) != null) {
+      throw SqlErrors.createUnsupported("use of view " + name + " as a table");
+    }
     if (findSystemView(name) != null) {
       throw new MuroException(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a table");
     }

@@ -70,6 +70,9 @@ final class SchemaBinder {
       }
       case Statement.DropTable drop ->
           new BoundStatement.DropTable(getNames(drop.names()), drop.ifExists(), drop.cascade());
+      case Statement.CreateView create -> new ViewBinder(context).bindCreation(create);
+      case Statement.DropView drop ->
+          new BoundStatement.DropView(getNames(drop.names()), drop.ifExists(), drop.cascade());
       case Statement.DropIndex drop ->
           new BoundStatement.DropIndex(getNames(drop.names()), drop.ifExists());
     };

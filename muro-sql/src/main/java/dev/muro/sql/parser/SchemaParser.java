@@ -37,12 +37,16 @@ final class SchemaParser {
 
   Statement parseDrop() {
     boolean table = tokens.accept("table");
-    if (!table && !tokens.accept("index", "concurrently") && !tokens.accept("index")) {
+    boolean view = !table && tokens.accept("view");
+    if (!table && !view && !tokens.accept("index", "concurrently") && !tokens.accept("index")) {
       throw createUnknownObjectError("DROP");
     }
     boolean ifExists = tokens.accept("if", "exists");
     List<QualifiedName> names = tokens.parseList(tokens::parseQualifiedName);
     boolean cascade = !tokens.accept("restrict") && tokens.accept("cascade");
+    if (view) {
+      return new Statement.DropView(names, ifExists, cascade);
+    }
     return table
         ? new Statement.DropTable(names, ifExists, cascade)
         : new Statement.DropIndex(names, ifExists);

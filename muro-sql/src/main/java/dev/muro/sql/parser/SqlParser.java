@@ -66,7 +66,10 @@ public final class SqlParser {
     SessionParser session = new SessionParser(tokens);
     Token first = tokens.next();
     return switch (first.text()) {
-      case "create" -> new SchemaParser(tokens, queries.getExpressionParser()).parseCreate();
+      case "create" ->
+          tokens.isAt("view") || tokens.isAt("or", "replace", "view")
+              ? parseCreateView()
+              : new SchemaParser(tokens, queries.getExpressionParser()).parseCreate();
       case "drop" -> new SchemaParser(tokens, queries.getExpressionParser()).parseDrop();
       case "alter" -> new SchemaParser(tokens, queries.getExpressionParser()).parseAlter();
       case "truncate" -> new SchemaParser(tokens, queries.getExpressionParser()).parseTruncate();
@@ -100,6 +103,26 @@ public final class SqlParser {
             : tokens.parseList(queries.getExpressionParser()::parseExpression);
     tokens.expect(")");
     return new Statement.Call(name, arguments);
+  }
+
+  private Statement parseCreateView() {
+    boolean replace = tokens.accept("or", "replace");
+    tokens.expect("view");
+    QualifiedName name = tokens.parseQualifiedName();
+    List<String> columns = tokens.parseOptionalColumnList();
+    rejectViewOptions();
+    tokens.expect("as");
+    int start = tokens.getPosition();
+    Query query = queries.parseQuery(queries.parseWith());
+    String sql = tokens.getTextSince(start).sql();
+    rejectViewOptions();
+    return new Statement.CreateView(name, replace, columns, query, sql);
+  }
+
+  private void rejectViewOptions() {
+    if (tokens.isAt("with")) {
+      throw SqlErrors.createUnsupported("CREATE VIEW with options");
+    }
   }
 
   private Statement parseExplainable() {

@@ -5,6 +5,7 @@ import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.TableAlteration;
 import dev.muro.catalog.TableDefinition;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.ViewDescriptor;
 import dev.muro.common.SqlState;
 import dev.muro.sql.ast.CopyOptions;
 import dev.muro.types.SqlType;
@@ -37,6 +38,8 @@ public record BoundStatement(
         case AlterTable _, SetLayout _ -> "ALTER TABLE";
         case Truncate _ -> "TRUNCATE TABLE";
         case DropTable _ -> "DROP TABLE";
+        case CreateView _ -> "CREATE VIEW";
+        case DropView _ -> "DROP VIEW";
         case DropIndex _ -> "DROP INDEX";
         case Maintenance maintenance -> maintenance.commandTag();
       };
@@ -108,6 +111,13 @@ public record BoundStatement(
   public record CreateTable(TableDefinition definition, boolean ifNotExists)
       implements SchemaChange {}
 
+  /** CREATE [OR REPLACE] VIEW. */
+  public record CreateView(ViewDescriptor view, boolean replace) implements SchemaChange {}
+
+  /** DROP VIEW. */
+  public record DropView(List<String> viewNames, boolean ifExists, boolean cascade)
+      implements SchemaChange {}
+
   /** DROP TABLE. */
   public record DropTable(List<String> tableNames, boolean ifExists, boolean cascade)
       implements SchemaChange {}
@@ -128,9 +138,7 @@ public record BoundStatement(
   /** TRUNCATE. */
   public record Truncate(List<String> tableNames, boolean cascade) implements SchemaChange {}
 
-  /**
-   * VACUUM or ANALYZE, which change nothing: nodes collect garbage and statistics by themselves.
-   */
+  /** VACUUM or ANALYZE, which collect the statistics of {@code tableNames} at once. */
   public record Maintenance(String commandTag, List<String> tableNames) implements SchemaChange {}
 
   /** CREATE INDEX. */

@@ -97,7 +97,7 @@ class SqlParserTest {
           CREATE TABLE t (a int REFERENCES u ON DELETE CASCADE)   | ON DELETE CASCADE
           CREATE TABLE t (a int UNIQUE DEFERRABLE)                | DEFERRABLE
           CREATE INDEX ON t (a) WHERE a > 0                       | partial index
-          CREATE VIEW v AS SELECT 1                               | CREATE VIEW
+          CREATE VIEW v AS SELECT 1 WITH CHECK OPTION             | CREATE VIEW
           SAVEPOINT s                                             | SAVEPOINT
           COPY t TO STDOUT                                        | COPY TO
           """)

@@ -1,0 +1,5 @@
+/** Owns the comparison of the planner's choices and predictions with measured executions. */
+@NullMarked
+package dev.muro.bench.plans;
+
+import org.jspecify.annotations.NullMarked;

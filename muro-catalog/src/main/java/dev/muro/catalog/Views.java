@@ -1,0 +1,123 @@
+package dev.muro.catalog;
+
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.types.SqlType;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** Creates and drops the views of a catalog, and keeps them valid when its tables change. */
+public final class Views {
+  private Views() {}
+
+  /** Adds {@code view}. With {@code replace} it may supersede a view whose columns it extends. */
+  public static Catalog createView(Catalog catalog, ViewDescriptor view, boolean replace) {
+    ViewDescriptor previous = catalog.views().get(view.name());
+    if (!replace) {
+      catalog.checkNameIsFree(view.name());
+    } else if (previous == null && catalog.containsName(view.name())) {
+      throw new MuroException(SqlState.WRONG_OBJECT_TYPE, "\"" + view.name() + "\" is not a view");
+    } else if (previous != null) {
+      checkReplacement(catalog, previous, view);
+    }
+    Map<String, ViewDescriptor> views = new LinkedHashMap<>(catalog.views());
+    views.put(view.name(), view);
+    return replaceViews(catalog, views);
+  }
+
+  /**
+   * Removes the views among {@code names}, and with {@code cascade} those that read any of them.
+   */
+  public static Catalog dropViews(Catalog catalog, List<String> names, boolean cascade) {
+    Map<String, ViewDescriptor> views = new LinkedHashMap<>(catalog.views());
+    names.forEach(views::remove);
+    for (ViewDescriptor view : List.copyOf(views.values())) {
+      Optional<String> dropped =
+          listDependencies(catalog, view).stream().filter(names::contains).findFirst();
+      if (dropped.isPresent() && !cascade) {
+        throw new MuroException(
+            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+            "cannot drop " + dropped.get() + " because view " + view.name() + " depends on it");
+      }
+      dropped.ifPresent(_ -> views.remove(view.name()));
+    }
+    return views.size() == catalog.views().size() ? catalog : replaceViews(catalog, views);
+  }
+
+  /** Fails with 0A000 if {@code alteration} could change the meaning of a view's text. */
+  public static void checkAlteration(Catalog catalog, TableAlteration alteration) {
+    String name = alteration.tableName();
+    for (ViewDescriptor view : catalog.views().values()) {
+      if (view.dependencies().contains(name)
+          && !(alteration.result().name().equals(name)
+              && describeColumns(alteration.result().columns())
+                  .equals(describeColumns(catalog.getTable(name).columns())))) {
+        throw new MuroException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "changing the name or the columns of table %s, which view %s reads, is not supported"
+                .formatted(name, view.name()));
+      }
+    }
+  }
+
+  /** Returns the names of all tables and views that {@code view} reads, through other views too. */
+  public static Set<String> listDependencies(Catalog catalog, ViewDescriptor view) {
+    Set<String> names = new LinkedHashSet<>();
+    Deque<String> pending = new ArrayDeque<>(view.dependencies());
+    while (!pending.isEmpty()) {
+      String name = pending.remove();
+      ViewDescriptor inner = catalog.views().get(name);
+      if (names.add(name) && inner != null) {
+        pending.addAll(inner.dependencies());
+      }
+    }
+    return names;
+  }
+
+  private static void checkReplacement(
+      Catalog catalog, ViewDescriptor previous, ViewDescriptor view) {
+    int columnCount = previous.columnNames().size();
+    if (view.columnNames().size() < columnCount
+        || !view.columnNames().subList(0, columnCount).equals(previous.columnNames())
+        || !view.columnTypes().subList(0, columnCount).equals(previous.columnTypes())) {
+      throw new MuroException(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "cannot drop, rename or change the type of a column of view " + view.name());
+    }
+    if (listDependencies(catalog, view).contains(view.name())) {
+      throw new MuroException(
+          SqlState.INVALID_OBJECT_DEFINITION, "view " + view.name() + " would read itself");
+    }
+    if (view.columnNames().size() > columnCount
+        && catalog.views().values().stream()
+            .anyMatch(other -> other.dependencies().contains(view.name()))) {
+      throw new MuroException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "adding a column to view "
+              + view.name()
+              + ", which another view reads, is not supported");
+    }
+  }
+
+  private static List<Map.Entry<String, SqlType>> describeColumns(List<ColumnDescriptor> columns) {
+    return columns.stream()
+        .filter(column -> !column.hidden())
+        .map(column -> Map.entry(column.name(), column.type()))
+        .toList();
+  }
+
+  private static Catalog replaceViews(Catalog catalog, Map<String, ViewDescriptor> views) {
+    return new Catalog(
+        catalog.version() + 1,
+        catalog.nextKeySpaceId(),
+        catalog.tables(),
+        Collections.unmodifiableMap(views));
+  }
+}

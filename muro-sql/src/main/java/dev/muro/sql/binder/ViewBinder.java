@@ -1,0 +1,65 @@
+package dev.muro.sql.binder;
+
+import dev.muro.catalog.ViewDescriptor;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.sql.SqlErrors;
+import dev.muro.sql.ast.Query;
+import dev.muro.sql.ast.Statement;
+import dev.muro.sql.parser.SqlParser;
+import dev.muro.sql.plan.BoundStatement;
+import dev.muro.types.SqlType;
+import dev.muro.types.expr.Expression;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Binds the definitions of views, and inlines their queries where a statement reads them. */
+final class ViewBinder {
+  private final BindContext context;
+
+  ViewBinder(BindContext context) {
+    this.context = context;
+  }
+
+  BoundStatement.CreateView bindCreation(Statement.CreateView create) {
+    QueryBlock block = new QueryBinder(context).bindQuery(create.query(), Scope.EMPTY);
+    Relation relation = new BlockPlanner(context).planBlock(block);
+    if (!context.getParameterTypes().isEmpty()) {
+      throw SqlErrors.createUnsupported("parameter in a view");
+    }
+    String name = RelationResolver.getUserObjectName(create.name());
+    if (create.columns().size() > block.getOutputNames().size()) {
+      throw new MuroException(
+          SqlState.SYNTAX_ERROR, "CREATE VIEW specifies more column names than columns");
+    }
+    List<String> columnNames =
+        FromBinder.applyColumnAliases(name, block.getOutputNames(), create.columns());
+    Set<String> seen = new HashSet<>();
+    for (String columnName : columnNames) {
+      if (!seen.add(columnName)) {
+        throw new MuroException(
+            SqlState.DUPLICATE_COLUMN, "column \"" + columnName + "\" specified more than once");
+      }
+    }
+    List<SqlType> types = relation.columns().stream().map(Expression::type).toList();
+    return new BoundStatement.CreateView(
+        new ViewDescriptor(
+            name, create.sql(), columnNames, types, List.copyOf(context.getNamedRelations())),
+        create.replace());
+  }
+
+  /** Returns the rows of {@code view}. Its text sees no name of the statement that reads it. */
+  Relation bindReference(ViewDescriptor view) {
+    context.countViewReference();
+    Set<String> outerNames = Set.copyOf(context.getNamedRelations());
+    Query query = ((Statement.Select) SqlParser.parse(view.sql()).getFirst()).query();
+    Relation relation =
+        context.bindNested(
+            () ->
+                new BlockPlanner(context)
+                    .planBlock(new QueryBinder(context).bindQuery(query, Scope.EMPTY)));
+    context.getNamedRelations().retainAll(outerNames);
+    return relation;
+  }
+}
