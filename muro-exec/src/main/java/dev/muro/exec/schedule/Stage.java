@@ -25,7 +25,12 @@ public record Stage(int id, PlanNode.Exchange exchange, int consumerStageId) {
     return exchange.routing() instanceof Routing.Gather
         ? data
         : new StagePlacement.AtData(
-            data.table(), data.cutDepth(), data.scannedRowCount(), 0, data.copies());
+            data.table(),
+            data.keySpaceId(),
+            data.cutDepth(),
+            data.scannedRowCount(),
+            0,
+            data.copies());
   }
 
   /** Returns the stages of {@code plan}, each after the stages that it reads. */
