@@ -55,6 +55,18 @@ the build side's bytes on paced links; I take it that owners that waited for the
 rules were changed, and that run has not been repeated. A run on 41 × 2 nodes failed before its first query: the cluster
 was not up after 90 s, and a move found its new member silent.
 
+**Building looked like slowness.** Four helpers still started in the undisturbed uniform join of the table above. An
+owner that was building its table was compared with owners that were already probing. Rates are now compared within a
+phase, and a lag must last three rounds. In one EXPLAIN ANALYZE of each variant, only the slow node then got helpers.
+That run, at a load average of 44, gave 842 ms for uniform keys (710 without the remedies), 972 ms for skewed keys (758),
+1,850 ms with a slow node (3,016), and 427 and 473 ms for the scan (1,889). So on five nodes splitting shows no gain in
+time, and may cost some.
+
+**A slow join node misses 1.5×.** Its chunks move, but its partition's pages still pass through it, and it sends each
+helper the whole build side. I guessed that its pacer, which runs a tenth of the time, was the limit. Letting the pacer
+catch up by 30 ms instead of 0.5 ms gave 1,721 ms, no better, and was dropped. Producers would have to send a slow
+owner's rows elsewhere, as they do for a heavy key. The case was not profiled.
+
 **The first pacer overshot.** It grew by a quarter per round, and fell by a quarter in each round with a queue, also
 while the queue was already draining. `LinkPacerTest` models one sender that always has pages for 120 s:
 

@@ -28,6 +28,9 @@ public final class PartitionBalancer {
   /** An owner is slow if the median owner reads this many times as fast. */
   private static final double SLOW_OWNER_RATIO = 4;
 
+  /** A lag must show in this many successive rounds, so that one pause starts no helper. */
+  private static final int MIN_LAGGING_COUNT = 3;
+
   /** Each helper receives all rows of the undivided side. */
   private static final int MAX_HELPERS_PER_PARTITION = 8;
 
@@ -40,6 +43,12 @@ public final class PartitionBalancer {
     long buildRowCount;
     long receivedRowCount;
     boolean isAwaitingBuildRows;
+    boolean isProbing;
+
+    /** The last rate before the first probe row. Building is slower per row than probing. */
+    double buildRate = Double.NaN;
+
+    int laggingCount;
     long unreadRowCount;
     long unreadBuildRowCount;
     boolean isFinished;
@@ -81,6 +90,10 @@ public final class PartitionBalancer {
           build.unreadRowCount() == 0 && probe.unreadRowCount() == probe.receivedRowCount();
       partition.rate.recordProgress(
           workNanos, (double) (partition.receivedRowCount - partition.unreadRowCount));
+      partition.isProbing = probe.unreadRowCount() < probe.receivedRowCount();
+      if (!partition.isProbing) {
+        partition.buildRate = partition.estimateRate();
+      }
     }
   }
 
@@ -105,8 +118,10 @@ public final class PartitionBalancer {
     partitions.forEach(
         (owner, partition) -> {
           double seconds = requireNonNull(backlogs.get(owner));
+          boolean isLagging = seconds > thresholdSeconds && isSlowOrHeavy(partition);
+          partition.laggingCount = isLagging ? partition.laggingCount + 1 : 0;
           JoinSide side =
-              seconds > thresholdSeconds && isSlowOrHeavy(partition) ? chooseSide(partition) : null;
+              partition.laggingCount >= MIN_LAGGING_COUNT ? chooseSide(partition) : null;
           if (side == null) {
             return;
           }
@@ -138,7 +153,10 @@ public final class PartitionBalancer {
     List<Partition> others =
         partitions.values().stream().filter(other -> !other.equals(partition)).toList();
     double medianRate =
-        RateEstimator.findMedian(others.stream().map(other -> other.estimateRate()).toList());
+        RateEstimator.findMedian(
+            others.stream()
+                .map(other -> partition.isProbing ? other.estimateRate() : other.buildRate)
+                .toList());
     double medianRowCount =
         RateEstimator.findMedian(
             others.stream().map(other -> (double) other.receivedRowCount).toList());
