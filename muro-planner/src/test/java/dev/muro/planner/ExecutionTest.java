@@ -9,6 +9,8 @@ import dev.muro.exec.ResultCursor;
 import java.math.BigDecimal;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -123,6 +125,25 @@ class ExecutionTest {
         "SELECT count(*) FROM generate_series(1, 9000000) a(x), generate_series(1, 9000000) b(y) WHERE x + y < 0",
         SqlState.OUT_OF_MEMORY);
     assertThat(cluster.query(LARGE_RESULT + " ORDER BY 2 LIMIT 3")).hasSize(3);
+  }
+
+  @Test
+  void fetchedRowsCountAgainstTheMemoryLimit() {
+    try (TestCluster small = new TestCluster(4 << 20)) {
+      small.execute("CREATE TABLE documents (id int PRIMARY KEY, body text)");
+      for (int id = 0; id < 100; id++) {
+        small.execute("INSERT INTO documents VALUES (" + id + ", repeat('x', 100000))");
+      }
+      String query = "SELECT id FROM documents WHERE id IN (%s)";
+      small.setRowCount("documents", 1e7);
+      assertThat(small.query(query.formatted(listNumbers(20)))).hasSize(20);
+      assertThatThrownBy(() -> small.query(query.formatted(listNumbers(100))))
+          .hasMessageContaining("memory limit");
+    }
+  }
+
+  private static String listNumbers(int count) {
+    return IntStream.range(0, count).mapToObj(Integer::toString).collect(Collectors.joining(","));
   }
 
   @Test

@@ -30,12 +30,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads rows through a snapshot or a transaction, for one execution of a statement. */
 public final class TableReader {
+  /** A round of at most this many requests is not part of {@link #getFetchedBytes}. */
+  public static final int MAX_UNCOUNTED_REQUESTS = 16;
+
   private final Catalog catalog;
   private final KvReader source;
   private final KeyHints hints;
 
   /** Null in a transaction, whose own writes may move or delete a row that it has read. */
   private final @Nullable RecentRows recentRows;
+
+  private long fetchedBytes;
 
   /** Creates a reader of the tables of {@code catalog}. */
   public TableReader(Catalog catalog, KvReader source, KeyHints hints) {
@@ -178,6 +183,13 @@ public final class TableReader {
     List<ReadResult> results =
         Futures.await(
             forUpdate ? ((KvTransaction) source).readForUpdate(requests) : source.read(requests));
+    if (requests.size() > MAX_UNCOUNTED_REQUESTS) {
+      for (ReadResult result : results) {
+        for (KeyValue row : result.rows()) {
+          fetchedBytes += row.key().length() + row.value().length();
+        }
+      }
+    }
     if (recentRows != null) {
       recentRows.addResults(results);
     }
@@ -337,5 +349,10 @@ public final class TableReader {
       }
     }
     return unresolved;
+  }
+
+  /** Returns the stored bytes that the large rounds of this reader have returned. */
+  public long getFetchedBytes() {
+    return fetchedBytes;
   }
 }

@@ -18,6 +18,8 @@ final class IndexSeekOperator implements Operator {
   private int nextRangeIndex;
   private int requestRowCount;
   private @Nullable TableCursor cursor;
+  private int cursorRangeCount;
+  private @Nullable FetchBudget budget;
 
   IndexSeekOperator(
       TaskContext context, CompiledRead read, CompiledAccess access, long expectedRowCount) {
@@ -32,14 +34,19 @@ final class IndexSeekOperator implements Operator {
     while (cursor != null || nextRangeIndex < ranges.size()) {
       context.checkpoint();
       if (cursor == null) {
-        int end = Math.min(ranges.size(), nextRangeIndex + CompiledAccess.MAX_RANGES_PER_SEEK);
+        int end = Math.min(ranges.size(), nextRangeIndex + FetchBudget.getMaxRangeCount(budget));
+        cursorRangeCount = end - nextRangeIndex;
+        budget = FetchBudget.createIfNeeded(budget, cursorRangeCount, context);
         cursor =
             context
                 .tableReader()
                 .seek(read.getScan(context.evaluation()), ranges.subList(nextRangeIndex, end));
         nextRangeIndex = end;
       }
-      List<TableCursor.Match> matches = cursor.readNext(requestRowCount);
+      List<TableCursor.Match> matches =
+          budget == null
+              ? cursor.readNext(requestRowCount)
+              : budget.readNext(cursor, cursorRangeCount, requestRowCount);
       if (matches != null) {
         requestRowCount = Math.min(MAX_REQUEST_ROWS, requestRowCount * GROWTH_FACTOR);
         return read.toOutputBatch(matches, context.evaluation());

@@ -5,7 +5,7 @@ import java.util.Arrays;
 
 /** The build side of a hash join: its rows, in one linked list per key. */
 final class JoinTable {
-  static final int END = -1;
+  static final int END = KeyTable.ABSENT;
 
   private final KeyTable keys;
   private final ColumnBatch rows;
@@ -14,6 +14,7 @@ final class JoinTable {
   private int[] firstRows = {};
 
   private int[] nextRows = {};
+  private boolean hasNullKeys;
 
   JoinTable(int keyWidth, int rowWidth) {
     keys = new KeyTable(keyWidth);
@@ -60,12 +61,17 @@ final class JoinTable {
         firstRows[keyIndexes[row]] = firstRow + row;
       }
     }
+    hasNullKeys |= hasNullKey;
     return hasNullKey;
   }
 
   /** Returns the first row or {@link #END} for each of {@code probeKeys}, in a reused array. */
   int[] findFirstRows(ColumnBatch probeKeys) {
     int[] found = keys.findKeys(probeKeys, false);
+    if (hasUniqueKeys() && !hasNullKeys) {
+      // Each key then has the index of its row.
+      return found;
+    }
     for (int row = 0; row < probeKeys.getRowCount(); row++) {
       found[row] = found[row] == KeyTable.ABSENT ? END : firstRows[found[row]];
     }
@@ -74,7 +80,11 @@ final class JoinTable {
 
   /** Returns the row after {@code row} with the same key, or {@link #END}. */
   int getNextRow(int row) {
-    return nextRows[row];
+    return hasUniqueKeys() ? END : nextRows[row];
+  }
+
+  private boolean hasUniqueKeys() {
+    return keys.size() == rows.getRowCount();
   }
 
   private static int[] growList(int[] list, int length) {

@@ -18,6 +18,7 @@ final class KeyTable {
   private long[] keyHashes = new long[8];
   private long[] rowHashes = {};
   private int[] rowKeyIndexes = {};
+  private int[] pendingRows = {};
 
   KeyTable(int width) {
     keys = new ColumnBatch(width);
@@ -50,6 +51,7 @@ final class KeyTable {
     rowHashes = VectorHashes.hashRows(input, rowHashes);
     if (rowKeyIndexes.length < count) {
       rowKeyIndexes = new int[count + count / 4];
+      pendingRows = new int[rowKeyIndexes.length];
     }
     // The hash of one long is a bijection, so it identifies the key.
     boolean isHashExact =
@@ -57,7 +59,9 @@ final class KeyTable {
             || (keys.getWidth() == 1
                 && isPlainLong(input.getColumn(0))
                 && (size() == 0 || isPlainLong(keys.getColumn(0))));
-    for (int row = 0; row < count; row++) {
+    int pendingCount = probeFirstSlots(count, isHashExact);
+    for (int index = 0; index < pendingCount; index++) {
+      int row = pendingRows[index];
       long hash = rowHashes[row];
       int mask = slots.length - 1;
       int slot = (int) hash & mask;
@@ -70,6 +74,26 @@ final class KeyTable {
       rowKeyIndexes[row] = keyIndex == ABSENT && addsKeys ? addKey(input, row, slot) : keyIndex;
     }
     return rowKeyIndexes;
+  }
+
+  /**
+   * Resolves the rows whose key is in its first slot, lists the others in {@code pendingRows} and
+   * returns their count. These loops have no branch on the data, so their cache misses overlap.
+   */
+  private int probeFirstSlots(int count, boolean isHashExact) {
+    int mask = slots.length - 1;
+    for (int row = 0; row < count; row++) {
+      rowKeyIndexes[row] = slots[(int) rowHashes[row] & mask] - 1;
+    }
+    int pendingCount = 0;
+    int inexact = isHashExact ? 0 : 1;
+    for (int row = 0; row < count; row++) {
+      int keyIndex = rowKeyIndexes[row];
+      long difference = keyHashes[keyIndex & ~(keyIndex >> 31)] ^ rowHashes[row];
+      pendingRows[pendingCount] = row;
+      pendingCount += (int) ((difference | -difference) >>> 63) | (keyIndex >>> 31) | inexact;
+    }
+    return pendingCount;
   }
 
   private static boolean isPlainLong(Vector vector) {

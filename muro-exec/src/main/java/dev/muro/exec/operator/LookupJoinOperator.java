@@ -36,6 +36,7 @@ final class LookupJoinOperator implements Operator {
   private final List<ProbeRow> probeRows = new ArrayList<>();
   private List<List<ProbeRow>> probeRowsByRange = List.of();
   private @Nullable TableCursor cursor;
+  private @Nullable FetchBudget budget;
   private Iterator<TableCursor.Match> matches = Collections.emptyIterator();
 
   LookupJoinOperator(
@@ -62,7 +63,10 @@ final class LookupJoinOperator implements Operator {
       if (cursor == null) {
         cursor = seekProbeRows();
       }
-      List<TableCursor.Match> nextMatches = cursor.readNext(REQUEST_ROWS);
+      List<TableCursor.Match> nextMatches =
+          budget == null
+              ? cursor.readNext(REQUEST_ROWS)
+              : budget.readNext(cursor, Math.max(1, probeRowsByRange.size()), REQUEST_ROWS);
       if (nextMatches == null) {
         probeRows.forEach(row -> matcher.finishProbeRow(row.values, row.hasMatch, output));
         cursor = null;
@@ -79,7 +83,7 @@ final class LookupJoinOperator implements Operator {
   private TableCursor seekProbeRows() {
     Map<IndexRange, List<ProbeRow>> ranges = new LinkedHashMap<>();
     probeRows.clear();
-    while (ranges.size() < CompiledAccess.MAX_RANGES_PER_SEEK
+    while (ranges.size() < FetchBudget.getMaxRangeCount(budget)
         && probeRows.size() < REQUEST_ROWS
         && probe.hasRow()) {
       ProbeRow row = new ProbeRow(probe.takeRow());
@@ -89,6 +93,7 @@ final class LookupJoinOperator implements Operator {
       }
     }
     probeRowsByRange = new ArrayList<>(ranges.values());
+    budget = FetchBudget.createIfNeeded(budget, ranges.size(), context);
     return context
         .tableReader()
         .seek(read.getScan(context.evaluation()), new ArrayList<>(ranges.keySet()));

@@ -1,0 +1,67 @@
+# Column blocks and vectorized operators
+
+## Problem
+
+Audits read RocksDB row by row through MVCC and computed on `Object[]` rows. They took 4 to 6 s on 4 million history
+rows. Reading and decoding the store costs about 1 µs and 400 bytes of garbage per row (the first scan below), so no
+faster operator could have reached 20 ns a row without another source of rows.
+
+## Decisions
+
+The rejected options in this section were rejected by arithmetic. None was built.
+
+**A cache, not a second store.** Blocks that Raft replicates would have to follow every split, move and repair. A cache
+that is derived from the local store needs two hooks: written keys, and replaced spans. It holds values by column index
+and knows no schema, so a schema change does not concern it.
+
+**Patches, not rebuilds.** At 2,400 written rows a second, every one of 500 blocks is dirty at every audit. Rebuilding
+them is the first scan again. Reading the changed keys at each query would grow without end. A patch reads each written
+key once, and is merged at 256 rows without reading the store.
+
+**The write path passes keys, not values.** Decoding rows on the node loop would cost the tellers. A key that is newer
+than the query's timestamp simply stays changed, so commits that are applied out of timestamp order need no special case.
+
+**One vector class.** Every representation is a `long[]`; text is an offset and a length. Gathering, the inner step of
+filters and joins, is then one loop for all types and copies no bytes. Plans carry no column types, so the values choose.
+
+**Overflow repeats the batch in the row evaluator.** Errors, scales and large numbers are therefore written once.
+
+**Lookup joins stay on rows.** A teller's join has a few rows, for which vectors only add allocations. The price is a
+second, short implementation of the join kinds (`JoinMatcher` beside `JoinPairs`).
+
+## Measurements
+
+`OperatorBenchmark`, 4 million rows, milliseconds of one thread's CPU time, median of 12 (DuckDB: of 3). The machine was
+shared, with a load average of 19 to 47, and the unchanged queries show how much that moves the figures. Each version
+ran once, so only the change of the hash join is likely to be more than noise.
+
+| Query | First version | DuckDB then | Two-pass probe | DuckDB then |
+|---|---|---|---|---|
+| Filter and sum | 56 | 15 | 46 | 29 |
+| 719 groups | 85 | 33 | 77 | 40 |
+| Path join, 4% of the rows | 116 | 60 | 176 | 85 |
+| Path join, all rows | 395 | 646 | 445 | 582 |
+| Anti join | 60 | 151 | 86 | 248 |
+| Hash join with 500,000 rows | 1,230 | 56 | 766 | 88 |
+| 500,000 groups, top 10 | 544 | 356 | 329 | 217 |
+
+The worst gap was the hash join. It was not profiled; the guess was its chain of five dependent loads per row (slot, hash,
+list head, next row, value). The second version probes first slots in branch-free passes, and skips both lists when the keys are
+unique. The two changes were measured only together. The join still misses the target of twice DuckDB's time by far.
+The benchmark's keys are dense, which probably lets DuckDB index an array instead of hashing; that was not checked, and
+neither an array nor radix partitioning was tried here.
+
+At 40 million rows the first version took 405, 453, 941 and 3,462 ms for the first four queries, and DuckDB 184, 196, 543
+and 8,590 ms. The first scan took 32 s.
+
+`muro bench audits --profile small --document-bytes 50 --rate 600 --audit-repeats 8` on three sites of one node, in one run at a
+load average of about 70, gave medians of 0.13 s (trial balance), 0.25 s (dormant accounts), 0.34 s (segment totals and skewed
+exposure), 0.39 s (high risk) and 0.79 s (flows). That includes the distributed executor's own changes, and was not
+alternated with the old version.
+
+## What went wrong
+
+- The first local view was opened as soon as a one-row scan had been answered. Meanwhile leaders had begun to answer
+  from outcomes that are appended but not applied, so the view could have lacked a committed transfer. It now waits for
+  those prepares. Reading the other change found this, not a test.
+- The sort's merge held one page of every run, which exceeded a 512 KiB budget in `SpillingTest`. It now merges in passes.

@@ -1,0 +1,51 @@
+package dev.muro.exec.operator;
+
+import dev.muro.table.TableCursor;
+import dev.muro.table.TableReader;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Accounts for the rows that rounds of many keys fetch, and sizes later rounds by them. */
+final class FetchBudget {
+  private static final long TARGET_ROUND_BYTES = 2 << 20;
+
+  private final TableReader reader;
+  private final MemoryReservation memory;
+  private long bytesPerRange = TARGET_ROUND_BYTES / CompiledAccess.MAX_RANGES_PER_SEEK;
+
+  FetchBudget(TaskContext context) {
+    reader = context.tableReader();
+    memory = new MemoryReservation(context.memory());
+  }
+
+  /** Returns {@code budget}, or a new one if it is null and {@code rangeCount} needs one. */
+  static @Nullable FetchBudget createIfNeeded(
+      @Nullable FetchBudget budget, int rangeCount, TaskContext context) {
+    return budget == null && rangeCount > TableReader.MAX_UNCOUNTED_REQUESTS
+        ? new FetchBudget(context)
+        : budget;
+  }
+
+  /** Returns the most ranges of the next seek. */
+  static int getMaxRangeCount(@Nullable FetchBudget budget) {
+    return budget == null
+        ? CompiledAccess.MAX_RANGES_PER_SEEK
+        : Math.clamp(
+            TARGET_ROUND_BYTES / budget.bytesPerRange,
+            TableReader.MAX_UNCOUNTED_REQUESTS + 1,
+            CompiledAccess.MAX_RANGES_PER_SEEK);
+  }
+
+  /** Calls {@link TableCursor#readNext}. Its rows stay accounted for until the next call. */
+  @Nullable List<TableCursor.Match> readNext(TableCursor cursor, int rangeCount, int rowCount) {
+    memory.resize(rangeCount * bytesPerRange);
+    long startBytes = reader.getFetchedBytes();
+    List<TableCursor.Match> matches = cursor.readNext(rowCount);
+    long bytes = reader.getFetchedBytes() - startBytes;
+    memory.resize(bytes);
+    if (bytes > 0) {
+      bytesPerRange = Math.ceilDiv(bytes, rangeCount);
+    }
+    return matches;
+  }
+}
