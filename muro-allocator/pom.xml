@@ -21,6 +21,10 @@
     </dependency>
     <dependency>
       <groupId>dev.muro</groupId>
+      <artifactId>muro-planner</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.muro</groupId>
       <artifactId>muro-txn</artifactId>
     </dependency>
     <dependency>

@@ -3,8 +3,10 @@ package dev.muro.allocator;
 import dev.muro.allocator.moves.AllocatorStore;
 import dev.muro.allocator.search.NodeResources;
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.LayoutRewriter;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.replica.GroupDirectory;
+import dev.muro.txn.api.KvClient;
 import java.util.function.Supplier;
 
 /**
@@ -18,4 +20,6 @@ public record AllocatorDependencies(
     GroupAdmin admin,
     AllocatorStore store,
     Supplier<Catalog> catalog,
-    Supplier<NodeResources> resources) {}
+    Supplier<NodeResources> resources,
+    LayoutRewriter rewriter,
+    KvClient client) {}

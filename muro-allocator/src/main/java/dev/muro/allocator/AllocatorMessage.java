@@ -4,6 +4,7 @@ import dev.muro.allocator.search.NodeResources;
 import dev.muro.allocator.workload.OperationSample;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
+import dev.muro.planner.workload.StatementCount;
 import java.util.List;
 import java.util.Map;
 
@@ -20,6 +21,7 @@ sealed interface AllocatorMessage {
   /** From every node to its site's agent. It also shows that the node is alive. */
   record NodeReport(
       List<OperationSample> samples,
+      List<StatementCount> statements,
       List<LedGroup> groups,
       NodeResources resources,
       int roundTripsHash)
@@ -32,6 +34,7 @@ sealed interface AllocatorMessage {
    */
   record SiteReport(
       List<OperationSample> samples,
+      List<StatementCount> statements,
       List<LedGroup> groups,
       Map<NodeId, NodeResources> liveNodes,
       List<Integer> roundTripMicros,

@@ -48,6 +48,8 @@ public final class AllocatorNode {
   private final NetworkModel configuredNetwork;
   private final WorkloadSampler sampler;
   private final SiteAgent agent;
+  private final StatementReporter statementReporter;
+  private volatile @Nullable PlannerAccess planner;
   private RoundTripTable roundTrips;
   private volatile CostModel costModel;
   private @Nullable GlobalAllocator global;
@@ -74,6 +76,7 @@ public final class AllocatorNode {
     // A node takes twice its share, since clients need not use all nodes of a site.
     int nodeBudget = Math.min(siteBudget, Math.ceilDiv(2 * siteBudget, siteNodeCount));
     this.sampler = new WorkloadSampler(nodeBudget, environment.random());
+    this.statementReporter = new StatementReporter(environment);
     this.agent = new SiteAgent(topology, new SampleReservoir(siteBudget, environment.random()));
   }
 
@@ -85,6 +88,11 @@ public final class AllocatorNode {
   /** Returns the model with all sites' measured round trips; a new instance when they change. */
   public CostModel getCostModel() {
     return costModel;
+  }
+
+  /** Lets the allocator see this node's statements, and plan them. Until then it sees only keys. */
+  public void attachPlanner(PlannerAccess access) {
+    planner = access;
   }
 
   /** Starts reporting, and allocating whenever this node leads the system group. */
@@ -114,18 +122,23 @@ public final class AllocatorNode {
     environment.loop().schedule(REPORT_INTERVAL_NANOS, () -> reportNode(dependencies, reporter));
     environment.loop().schedule(FORWARD_DELAY_NANOS, () -> reportSite(dependencies));
     NodeId self = environment.nodeId();
+    PlannerAccess access = planner;
     List<LedGroup> groups = reporter.listLedGroups();
     sendMessage(
         SiteAgent.findAgent(topology, self, transport.getLinkStatistics()),
         new NodeReport(
-            sampler.drain(), groups, dependencies.resources().get(), roundTrips.hashCode()));
+            sampler.drain(),
+            access == null ? List.of() : statementReporter.drainCounts(access.statements()),
+            groups,
+            dependencies.resources().get(),
+            roundTrips.hashCode()));
     boolean leadsSystemGroup =
         groups.stream().anyMatch(group -> group.groupId().equals(GroupDescriptor.SYSTEM_GROUP));
     if (leadsSystemGroup) {
       if (global == null) {
         global = new GlobalAllocator(environment, topology, dependencies);
       }
-      global.tick(costModel);
+      global.tick(costModel, access);
     } else if (global != null) {
       global.stop();
       global = null;

@@ -8,7 +8,6 @@ import dev.muro.allocator.policy.AllocatorPolicy;
 import dev.muro.allocator.search.AllocationSearch;
 import dev.muro.allocator.search.Assignment;
 import dev.muro.allocator.search.ClusterState;
-import dev.muro.allocator.search.CopyGains;
 import dev.muro.allocator.search.Decision;
 import dev.muro.allocator.search.Families;
 import dev.muro.allocator.search.GroupState;
@@ -75,6 +74,7 @@ final class GlobalAllocator {
   private final ClusterTopology topology;
   private final AllocatorDependencies dependencies;
   private final MoveExecutor executor;
+  private final DesignLoop design;
   private final SampleWindow window = new SampleWindow();
   private final Map<GroupId, LedGroup> reportedGroups = new HashMap<>();
   private final Map<NodeId, Double> lastReportSeconds = new HashMap<>();
@@ -115,7 +115,9 @@ final class GlobalAllocator {
             topology,
             dependencies.directory(),
             dependencies.admin(),
-            dependencies.store());
+            dependencies.store(),
+            dependencies.rewriter());
+    this.design = new DesignLoop(environment, dependencies);
     executor.start();
   }
 
@@ -125,13 +127,14 @@ final class GlobalAllocator {
         origin,
         hintMisses.filterSamples(origin, report.samples(), listHintedKeySpaces(), nowSeconds),
         nowSeconds);
+    design.addCounts(origin, report.statements());
     resources.putAll(report.liveNodes());
     report.liveNodes().keySet().forEach(node -> lastReportSeconds.put(node, nowSeconds));
     report.groups().forEach(group -> reportedGroups.put(group.groupId(), group));
   }
 
   /** Called once per reporting interval. Starts a round of the search when one is due. */
-  void tick(CostModel latestCostModel) {
+  void tick(CostModel latestCostModel, @Nullable PlannerAccess planner) {
     costModel = latestCostModel;
     if (tickCount++ % POLICY_RELOAD_TICKS == 0 || policy == null) {
       var _ = loadPolicy();
@@ -147,7 +150,14 @@ final class GlobalAllocator {
       lastSuspectNodes = suspectNodes;
       ticksUntilRound = ROUND_TICKS;
       AllocationSearch loadedSearch = search;
-      describeCluster().ifPresent(cluster -> runRound(loadedSearch, cluster));
+      ClusterState cluster = describeCluster().orElse(null);
+      if (cluster != null) {
+        Workload workload = window.getWorkload(getNowSeconds());
+        runRound(loadedSearch, cluster, workload);
+        if (planner != null) {
+          design.runIfDue(planner, cluster, workload, this::startIfAllowed);
+        }
+      }
     }
   }
 
@@ -163,11 +173,10 @@ final class GlobalAllocator {
                 environment.loop());
   }
 
-  private void runRound(AllocationSearch loadedSearch, ClusterState cluster) {
+  private void runRound(AllocationSearch loadedSearch, ClusterState cluster, Workload workload) {
     record Result(
         List<Decision> decisions, SearchMemory memory, Map<GroupId, Double> realizedGains) {}
     double nowSeconds = getNowSeconds();
-    Workload workload = window.getWorkload(nowSeconds);
     List<MoveExecutor.FinishedMove> finishedMoves = executor.drainMovesToEvaluate();
     Map<GroupId, Assignment> previous = new TreeMap<>();
     finishedMoves.forEach(
@@ -188,9 +197,7 @@ final class GlobalAllocator {
               if (failure != null) {
                 LOG.error("the allocation search failed; the layout is unchanged", failure);
               } else if (!stopped) {
-                result.decisions().stream()
-                    .filter(this::isStillAllowed)
-                    .forEach(executor::startMove);
+                result.decisions().forEach(this::startIfAllowed);
                 if (!result.decisions().isEmpty()
                     || (++roundCount % MEMORY_SAVE_ROUNDS == 0 && !workload.batches().isEmpty())) {
                   var _ = dependencies.store().writeMemory(result.memory());
@@ -228,7 +235,7 @@ final class GlobalAllocator {
             Map.copyOf(resources),
             policy,
             Set.copyOf(holdEndSeconds.keySet()),
-            CopyGains.NONE,
+            design.getCopyGains(),
             environment.clock().getWallNanos()));
   }
 
@@ -282,11 +289,13 @@ final class GlobalAllocator {
   }
 
   /** An operator may have intervened while the search ran. */
-  private boolean isStillAllowed(Decision decision) {
-    return decision.kind() == Decision.Kind.REPAIR
+  private void startIfAllowed(Decision decision) {
+    if (decision.kind() == Decision.Kind.REPAIR
         || (policy != null
             && !policy.paused()
-            && decision.listGroups().stream().noneMatch(holdEndSeconds::containsKey));
+            && decision.listGroups().stream().noneMatch(holdEndSeconds::containsKey))) {
+      var _ = executor.startMove(decision);
+    }
   }
 
   private CompletableFuture<Void> loadPolicy() {

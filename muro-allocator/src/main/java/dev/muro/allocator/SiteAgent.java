@@ -9,6 +9,7 @@ import dev.muro.common.ClusterTopology;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
 import dev.muro.net.LinkStatistics;
+import dev.muro.planner.workload.StatementCount;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ final class SiteAgent {
   private final ClusterTopology topology;
   private final SampleReservoir reservoir;
   private final Map<NodeId, List<LedGroup>> groupsByNode = new LinkedHashMap<>();
+  private final Map<Long, StatementCount> statements = new LinkedHashMap<>();
   private final Map<NodeId, NodeResources> resourcesByNode = new LinkedHashMap<>();
 
   SiteAgent(ClusterTopology topology, SampleReservoir reservoir) {
@@ -42,6 +44,15 @@ final class SiteAgent {
 
   void addReport(NodeId source, NodeReport report) {
     report.samples().forEach(reservoir::add);
+    for (StatementCount count : report.statements()) {
+      statements.merge(
+          count.fingerprint(),
+          count,
+          (old, added) ->
+              added.withCounts(
+                  old.executionCount() + added.executionCount(),
+                  old.rowCount() + added.rowCount()));
+    }
     groupsByNode.put(source, report.groups());
     resourcesByNode.put(source, report.resources());
   }
@@ -54,11 +65,13 @@ final class SiteAgent {
     SiteReport report =
         new SiteReport(
             reservoir.drain(),
+            List.copyOf(statements.values()),
             groupsByNode.values().stream().flatMap(List::stream).toList(),
             new LinkedHashMap<>(resourcesByNode),
             computeRoundTripMicros(links),
             roundTripsHash);
     groupsByNode.clear();
+    statements.clear();
     resourcesByNode.clear();
     return Optional.of(report);
   }

@@ -3,6 +3,9 @@ package dev.muro.allocator;
 import dev.muro.allocator.moves.AllocatorStore;
 import dev.muro.allocator.search.NodeResources;
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.LayoutChange;
+import dev.muro.catalog.LayoutRewriter;
+import dev.muro.catalog.RewriteJob;
 import dev.muro.common.Bytes;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
@@ -16,6 +19,7 @@ import dev.muro.storage.memory.MemoryStore;
 import dev.muro.txn.TxnNode;
 import dev.muro.txn.api.KvClient;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +32,24 @@ final class SimulatedDatabase {
   /** The components of one running node. */
   record Node(
       ReplicaManager replicas, KvClient client, AllocatorNode allocator, AllocatorStore moves) {}
+
+  /** These nodes have no SQL layer, and so no statements that could ask for a rewrite. */
+  private static final class FixedSchema implements LayoutRewriter {
+    @Override
+    public CompletableFuture<Long> startRewrite(LayoutChange change, String reason) {
+      throw new AssertionError("unexpected rewrite: " + reason);
+    }
+
+    @Override
+    public List<RewriteJob> listRewrites() {
+      return List.of();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> cancelRewrite(long rewriteId) {
+      return CompletableFuture.completedFuture(false);
+    }
+  }
 
   final Simulation simulation;
   final ClusterTopology topology;
@@ -79,7 +101,9 @@ final class SimulatedDatabase {
             replicas.getAdmin(),
             moves,
             () -> catalog,
-            () -> NodeResources.DEFAULT));
+            () -> NodeResources.DEFAULT,
+            new FixedSchema(),
+            transactions.getClient()));
     return new Node(replicas, transactions.getClient(), allocator, moves);
   }
 }

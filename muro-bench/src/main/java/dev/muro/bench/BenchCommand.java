@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import dev.muro.bench.cluster.ClusterFile;
 import dev.muro.bench.report.BenchReport;
 import dev.muro.bench.report.LatencyPlot;
+import dev.muro.bench.report.MeasuredObjective;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,6 +47,13 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(names = "--plot", paramLabel = "FILE", description = "Also plot the latency as SVG.")
   private @Nullable Path plotPath;
 
+  @Option(
+      names = "--baseline",
+      paramLabel = "FILE",
+      description =
+          "The --json report of a run with --layout static, to normalize the objective to.")
+  private @Nullable Path baselinePath;
+
   @Mixin private BenchOptions options = new BenchOptions();
 
   @Option(
@@ -71,12 +79,19 @@ public final class BenchCommand implements Callable<Integer> {
     try {
       LocalAccess access =
           clusterDirectory == null ? LocalAccess.NONE : localAccess.apply(clusterDirectory);
+      ObjectMapper mapper =
+          new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+      MeasuredObjective baseline =
+          baselinePath == null
+              ? null
+              : MeasuredObjective.ofReport(mapper.readTree(baselinePath.toFile()));
       BenchReport report = Benchmark.run(resolveClusterPath(), options, access, System.out);
       if (jsonPath != null) {
-        new ObjectMapper()
-            .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-            .writerWithDefaultPrettyPrinter()
-            .writeValue(jsonPath.toFile(), report);
+        mapper.writerWithDefaultPrettyPrinter().writeValue(jsonPath.toFile(), report);
+      }
+      if (baseline != null) {
+        System.out.println(
+            MeasuredObjective.ofReport(mapper.valueToTree(report)).formatComparison(baseline));
       }
       if (plotPath != null) {
         Files.writeString(plotPath, LatencyPlot.renderSvg(report));

@@ -4,6 +4,7 @@ import dev.muro.bench.bank.BankParameters;
 import dev.muro.bench.bank.IdLayout;
 import dev.muro.bench.bank.Profile;
 import dev.muro.bench.cluster.ClusterFile;
+import dev.muro.bench.cluster.LayoutMode;
 import dev.muro.bench.driver.LoadSchedule;
 import dev.muro.bench.driver.Scenario;
 import dev.muro.bench.driver.TrafficPlan;
@@ -134,6 +135,12 @@ public final class BenchOptions implements Cloneable {
       names = "--outage-seconds",
       description = "How long the hot site stays lost. Default: a third of --seconds.")
   public @Nullable Integer outageSeconds;
+
+  @Option(
+      names = "--layout",
+      description =
+          "joint, static, sequential or replicate-hot. Default: the cluster's present mode.")
+  public @Nullable LayoutMode layoutMode;
 
   @Override
   public BenchOptions clone() {

@@ -129,6 +129,10 @@ public final class Benchmark {
     Double loadSeconds = loadBank();
     List<Audit> audits = options.skipAudits ? List.of() : Audit.createAll(bank);
     createScenarioTables();
+    if (options.layoutMode != null) {
+      output.println("layout   " + options.layoutMode);
+      options.layoutMode.applyTo(cluster, "regions", 1, "products");
+    }
     BankState initialState = readState();
     initialState.checkConsistency(context.violations());
     try (HeadOffice headOffice =

@@ -71,7 +71,9 @@ public record DataServices(
                 replicas.getAdmin(),
                 moves,
                 catalog::getCatalog,
-                resources));
+                resources,
+                rewrites,
+                transactions.getClient()));
     return new DataServices(
         replicas,
         transactions.getClient(),

@@ -1,6 +1,7 @@
 package dev.muro.server;
 
 import dev.muro.allocator.FragmentView;
+import dev.muro.allocator.PlannerAccess;
 import dev.muro.allocator.search.NodeResources;
 import dev.muro.catalog.Catalog;
 import dev.muro.common.ClusterTopology;
@@ -257,6 +258,7 @@ public final class MuroNode implements AutoCloseable {
             new LocalStorage(columns, directory.getSpillDirectory()),
             limits);
     register(queries);
+    data.allocator().attachPlanner(new PlannerAccess(statements, queries::createEnvironment));
     scheduleRefresh("hints", () -> hints.retainIndexes(catalog.getCatalog()));
     register(columns.startMaintenance());
     scheduleRefresh("catalog", catalogStore::refreshCache);

@@ -3,6 +3,9 @@ package dev.muro.allocator.moves;
 import dev.muro.allocator.search.Action;
 import dev.muro.allocator.search.Assignment;
 import dev.muro.allocator.search.Decision;
+import dev.muro.catalog.LayoutChange;
+import dev.muro.catalog.LayoutRewriter;
+import dev.muro.catalog.RewriteJob;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
 import dev.muro.common.Futures;
@@ -59,6 +62,7 @@ public final class MoveExecutor {
   private final GroupDirectory directory;
   private final GroupAdmin admin;
   private final AllocatorStore store;
+  private final LayoutRewriter rewriter;
   private final Map<GroupId, Action> pendingActions = new LinkedHashMap<>();
 
   /** The moves that this executor has begun, until a load shows them as finished. */
@@ -79,7 +83,9 @@ public final class MoveExecutor {
       ClusterTopology topology,
       GroupDirectory directory,
       GroupAdmin admin,
-      AllocatorStore store) {
+      AllocatorStore store,
+      LayoutRewriter rewriter) {
+    this.rewriter = rewriter;
     this.environment = environment;
     this.topology = topology;
     this.directory = directory;
@@ -180,7 +186,47 @@ public final class MoveExecutor {
     if (group != null && move.decision().action() instanceof Action.Reassign) {
       previousAssignments.put(move.moveId(), Assignment.of(group));
     }
-    runStep(move, 0, 0);
+    if (move.decision().action() instanceof Action.Rewrite(LayoutChange change)) {
+      beginRewrite(move, change);
+    } else {
+      runStep(move, 0, 0);
+    }
+  }
+
+  /**
+   * The rewrite is a durable job of its own. Its reason names the move, so a successor finds it.
+   */
+  private void beginRewrite(MoveRecord move, LayoutChange change) {
+    String reason = "move " + move.moveId() + ": " + move.decision().reason();
+    continueOnLoop(
+        rewriter.listRewrites().stream()
+            .filter(job -> job.reason().equals(reason))
+            .findFirst()
+            .map(job -> CompletableFuture.completedFuture(job.id()))
+            .orElseGet(() -> rewriter.startRewrite(change, reason)),
+        jobId -> awaitRewrite(move, jobId),
+        failure -> finishMove(move, MoveRecord.State.FAILED, failure.toString()));
+  }
+
+  private void awaitRewrite(MoveRecord move, long jobId) {
+    List<RewriteJob> jobs = rewriter.listRewrites();
+    RewriteJob job = jobs.stream().filter(other -> other.id() == jobId).findFirst().orElse(null);
+    boolean cancelled = cancelledMoveIds.contains(move.moveId());
+    if (job == null && jobs.stream().anyMatch(other -> other.id() > jobId)) {
+      finishMove(
+          move, MoveRecord.State.FAILED, "the outcome of rewrite " + jobId + " is no longer kept");
+    } else if (job == null || !job.isFinished()) {
+      if (cancelled) {
+        var _ = rewriter.cancelRewrite(jobId);
+      }
+      retryLater(() -> awaitRewrite(move, jobId));
+    } else if (job.failure() == null) {
+      finishMove(move.addCopiedBytes(job.copiedBytes()), MoveRecord.State.DONE, "");
+    } else if (cancelled) {
+      finishMove(move, MoveRecord.State.CANCELLED, "");
+    } else {
+      finishMove(move, MoveRecord.State.FAILED, job.failure().message());
+    }
   }
 
   private void resumeMoves(List<MoveRecord> moves) {

@@ -38,6 +38,8 @@ public sealed interface MoveStep {
     return switch (action) {
       case Action.Merge(GroupId sourceId) ->
           layout.findGroup(sourceId) == null ? new Done() : new MergeFrom(sourceId);
+      case Action.Rewrite _ ->
+          throw new IllegalArgumentException("action " + action + " has no group steps");
       case Action.Split(List<List<Span>> parts) -> findSplitStep(parts, group.descriptor());
       case Action.Reassign(Assignment target) -> findReassignStep(target, group, topology);
     };

@@ -11,6 +11,9 @@ import java.util.List;
 public record Decision(
     GroupId groupId, Kind kind, Action action, String reason, double predictedGain) {
 
+  /** The group of every rewrite, so that one runs at a time. */
+  public static final GroupId NO_GROUP = new GroupId(0);
+
   /** The most expensive thing that the action does. */
   public enum Kind {
     SPLIT,
@@ -19,12 +22,8 @@ public record Decision(
     REPLICAS,
     REPAIR,
     REBALANCE,
-    MERGE;
-
-    /** Returns whether moves of this kind can copy data between nodes. */
-    public boolean copiesData() {
-      return this == REPLICAS || this == REPAIR || this == REBALANCE;
-    }
+    MERGE,
+    REWRITE;
 
     /** Returns the kind of a move from {@code current} to {@code target}. */
     public static Kind ofReassignment(Assignment current, Assignment target) {

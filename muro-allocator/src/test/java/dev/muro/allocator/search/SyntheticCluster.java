@@ -210,6 +210,8 @@ final class SyntheticCluster {
               group.id(),
               SpanSets.union(group.spans(), groups.remove(sourceId).spans()),
               group.assignment());
+      case Action.Rewrite _ ->
+          throw new AssertionError("the placement search decided on a rewrite");
       case Action.Split(List<List<Span>> parts) -> {
         List<Span> remainder = group.spans();
         for (List<Span> part : parts) {

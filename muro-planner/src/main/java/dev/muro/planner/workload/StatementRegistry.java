@@ -7,7 +7,7 @@ import dev.muro.sql.parser.StatementText;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.SqlType;
 import java.nio.charset.StandardCharsets;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -39,6 +39,7 @@ public final class StatementRegistry {
     private final LongAdder wideAreaBytes = new LongAdder();
     private volatile Cost predicted = Cost.ZERO;
     private volatile @Nullable RecordedStatement analyticQuery;
+    private volatile @Nullable RecordedStatement firstStatement;
     private volatile boolean isEvicted;
 
     private Entry(String normalizedText) {
@@ -62,6 +63,18 @@ public final class StatementRegistry {
           encoded != null && text.sql().length() + encoded.length() <= MAX_RECORDED_BYTES
               ? new RecordedStatement(text.sql(), parameterTypes, encoded)
               : null;
+    }
+
+    /** Keeps the text and parameters of the first execution, for the allocator. */
+    public void recordFirstExecution(
+        StatementText text, List<SqlType> parameterTypes, EvaluationContext evaluation) {
+      if (firstStatement == null && text.sql().length() <= MAX_RECORDED_BYTES) {
+        Bytes encoded = evaluation.withoutSettings().encode();
+        firstStatement =
+            encoded.length() <= MAX_RECORDED_BYTES
+                ? new RecordedStatement(text.sql(), parameterTypes, encoded)
+                : null;
+      }
     }
 
     /** Counts one execution; {@code measuredBytes} is null unless it was distributed. */
@@ -109,15 +122,23 @@ public final class StatementRegistry {
         .toList();
   }
 
-  /** Returns the {@code maxCount} analytic queries with the most elapsed time, most first. */
-  public List<StatementSummary> listAnalyticQueries(int maxCount) {
-    return entriesByText.values().stream()
-        .filter(entry -> entry.analyticQuery != null)
-        .map(Entry::summarize)
-        .filter(summary -> summary.analyticQuery() != null && summary.executionCount() > 0)
-        .sorted(Comparator.comparingLong(StatementSummary::elapsedNanos).reversed())
-        .limit(maxCount)
-        .toList();
+  /** Returns the totals of the {@code maxCount} statements with the most elapsed time. */
+  public List<StatementCount> listCounts(int maxCount) {
+    List<StatementCount> counts = new ArrayList<>();
+    for (Entry entry : sortByElapsedTime().reversed()) {
+      RecordedStatement query = entry.analyticQuery;
+      RecordedStatement statement = query == null ? entry.firstStatement : query;
+      if (statement != null && counts.size() < maxCount) {
+        counts.add(
+            new StatementCount(
+                computeFingerprint(entry.normalizedText),
+                statement,
+                query != null,
+                entry.executionCount.sum(),
+                entry.rowCount.sum()));
+      }
+    }
+    return counts;
   }
 
   private synchronized Entry addEntry(String normalizedText, @Nullable Entry evicted) {
@@ -131,6 +152,7 @@ public final class StatementRegistry {
     if (evicted != null) {
       entry.predicted = evicted.predicted;
       entry.analyticQuery = evicted.analyticQuery;
+      entry.firstStatement = evicted.firstStatement;
     }
     return entriesByText.computeIfAbsent(normalizedText, _ -> entry);
   }

@@ -31,18 +31,24 @@ public final class WhatIfPlanner {
    * is not a valid query of that catalog's tables.
    */
   public static Optional<WhatIfPlanner> bind(RecordedStatement statement, Catalog catalog) {
+    return bindAction(statement, catalog).orElse(null) instanceof BoundStatement.Query query
+        ? Optional.of(
+            new WhatIfPlanner(
+                query.plan(), EvaluationContext.decode(statement.evaluationContext())))
+        : Optional.empty();
+  }
+
+  /** Returns what {@code statement} does, or empty if it is not valid for {@code catalog}. */
+  public static Optional<BoundStatement.Action> bindAction(
+      RecordedStatement statement, Catalog catalog) {
     try {
-      BoundStatement bound =
+      return Optional.of(
           Binder.bind(
-              SqlParser.parse(statement.sql()).getFirst(),
-              catalog,
-              List.of(),
-              statement.parameterTypes());
-      return bound.action() instanceof BoundStatement.Query query
-          ? Optional.of(
-              new WhatIfPlanner(
-                  query.plan(), EvaluationContext.decode(statement.evaluationContext())))
-          : Optional.empty();
+                  SqlParser.parse(statement.sql()).getFirst(),
+                  catalog,
+                  List.of(),
+                  statement.parameterTypes())
+              .action());
     } catch (MuroException _) {
       return Optional.empty();
     }

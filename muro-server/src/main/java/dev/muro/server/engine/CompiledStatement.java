@@ -120,6 +120,7 @@ final class CompiledStatement implements PreparedStatement {
     if (plan == null || !services.queries().isCurrent(plan, evaluation)) {
       plan = services.queries().plan(bound, schema.catalog(), inReadWriteTransaction, evaluation);
       getStatistics().recordPlan(source.text(), bound.parameterTypes(), plan);
+      getStatistics().recordFirstExecution(source.text(), bound.parameterTypes(), evaluation);
       if (inReadWriteTransaction) {
         lockingPlan = plan;
       } else {

@@ -10,6 +10,7 @@ import dev.muro.allocator.FragmentView;
 import dev.muro.allocator.moves.AllocatorStore;
 import dev.muro.allocator.moves.MoveRecord;
 import dev.muro.allocator.policy.AllocatorPolicy;
+import dev.muro.allocator.search.Decision;
 import dev.muro.catalog.RewriteJob;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Futures;
@@ -55,7 +56,13 @@ final class LayoutViews {
         .addColumn("started_at", TIMESTAMPTZ, move -> toInstant(move.startedAtNanos()))
         .addColumn("finished_at", TIMESTAMPTZ, move -> toInstant(move.finishedAtNanos()))
         .addColumn("realized_gain", FLOAT8, MoveRecord::realizedGain)
-        .addColumn("group_id", INT8, move -> move.decision().groupId().value())
+        .addColumn(
+            "group_id",
+            INT8,
+            move ->
+                move.decision().groupId().equals(Decision.NO_GROUP)
+                    ? null
+                    : move.decision().groupId().value())
         .addColumn("failure", TEXT, move -> move.failure().isEmpty() ? null : move.failure());
   }
 

@@ -1,0 +1,86 @@
+package dev.muro.allocator.design;
+
+import dev.muro.allocator.search.ClusterState;
+import dev.muro.common.SiteId;
+import dev.muro.cost.Cost;
+import dev.muro.cost.Objective;
+import dev.muro.replica.Layout;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * Finds the tables of which one site's queries would gain from a copy there. A join gains only once
+ * all its inputs are local, so it starts from all tables and removes those that add too little.
+ */
+public final class CopyGainSearch {
+  /** A smaller share of the queries' score is within the planner's error. */
+  private static final double MIN_RELATIVE_GAIN = 0.1;
+
+  /** A table's copy must gain this multiple of the price of storing it, since writes cost too. */
+  private static final double MIN_GAIN_PER_STORAGE_PRICE = 2;
+
+  private CopyGainSearch() {}
+
+  /**
+   * Returns the score per second and byte that a copy at {@code site} gains, by key space. The
+   * result does not depend on the copies that are there now, so acting on it does not change it.
+   *
+   * @param tables the key spaces that the queries read, by table
+   * @param scorer the queries' score per second under a layout
+   */
+  public static Map<Integer, Double> findGains(
+      ClusterState cluster,
+      Layout layout,
+      SiteId site,
+      List<Set<Integer>> tables,
+      ToDoubleFunction<Layout> scorer) {
+    Layout base = HypotheticalLayouts.removeCopies(layout, cluster.topology(), site);
+    ToDoubleFunction<Set<Integer>> scoreOf =
+        ids ->
+            scorer.applyAsDouble(
+                HypotheticalLayouts.addCopies(base, cluster.topology(), site, ids));
+    double baseScore = scorer.applyAsDouble(base);
+    Set<Integer> copied = new TreeSet<>();
+    tables.forEach(copied::addAll);
+    double score = scoreOf.applyAsDouble(copied);
+    if (baseScore - score <= MIN_RELATIVE_GAIN * baseScore) {
+      return Map.of();
+    }
+    Objective objective = Objective.TRANSACTIONAL.withAlpha(cluster.policy().alpha());
+    for (Set<Integer> table :
+        tables.stream()
+            .sorted(Comparator.comparingDouble(ids -> -sumBytes(cluster, site, ids)))
+            .toList()) {
+      Set<Integer> others = new TreeSet<>(copied);
+      others.removeAll(table);
+      double otherScore = scoreOf.applyAsDouble(others);
+      double storagePrice =
+          objective.computeScore(new Cost(0, 0, 0, 0, sumBytes(cluster, site, table), 0));
+      if (otherScore - score <= MIN_GAIN_PER_STORAGE_PRICE * storagePrice) {
+        copied = others;
+        score = otherScore;
+      }
+    }
+    double scorePerByte = (baseScore - score) / Math.max(1, sumBytes(cluster, site, copied));
+    Map<Integer, Double> gains = new TreeMap<>();
+    if (scorePerByte > 0) {
+      copied.forEach(id -> gains.put(id, scorePerByte));
+    }
+    return gains;
+  }
+
+  /** Returns the bytes of {@code keySpaceIds} that are led outside {@code site}. */
+  private static double sumBytes(ClusterState cluster, SiteId site, Set<Integer> keySpaceIds) {
+    return cluster.groups().stream()
+        .filter(group -> !cluster.topology().getSiteOf(group.assignment().leader()).equals(site))
+        .flatMap(
+            group -> keySpaceIds.stream().map(id -> group.bytesByKeySpace().getOrDefault(id, 0L)))
+        .mapToDouble(Long::doubleValue)
+        .sum();
+  }
+}

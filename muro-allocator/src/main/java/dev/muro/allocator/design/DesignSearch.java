@@ -1,0 +1,231 @@
+package dev.muro.allocator.design;
+
+import dev.muro.allocator.policy.AllocatorPolicy;
+import dev.muro.allocator.search.Action;
+import dev.muro.allocator.search.ClusterState;
+import dev.muro.allocator.search.CopyGains;
+import dev.muro.allocator.search.Decision;
+import dev.muro.allocator.workload.KeyAccess;
+import dev.muro.allocator.workload.OperationSample;
+import dev.muro.allocator.workload.Workload;
+import dev.muro.catalog.StorageKeys;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.Bytes;
+import dev.muro.common.SiteId;
+import dev.muro.cost.Objective;
+import dev.muro.planner.physical.PlanningEnvironment;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * The slow part of the search, which runs the planner. It decides on rewrites, and tells the
+ * placement search what copies are worth to the analytic queries. Use it from one thread at a time.
+ */
+public final class DesignSearch {
+  /** A rewrite's gain must last this long: longer than a spike. */
+  private static final double CONFIRMATION_SECONDS = 30;
+
+  /** A longer gap between rounds is not evidence that a gain lasted. */
+  private static final double MAX_ELAPSED_SECONDS = 120;
+
+  /** A table is not rewritten again for this long, whatever the first rewrite's outcome. */
+  private static final double BACKOFF_SECONDS = 1800;
+
+  /** The weight of the newest round in the copy gains. The others damp the planner's jumps. */
+  private static final double COPY_GAIN_SMOOTHING = 0.3;
+
+  private static final int MAX_QUERY_SITE_COUNT = 3;
+
+  /**
+   * The input of one round.
+   *
+   * @param readRows the previous round's {@link Result#rowsToRead}, with their values
+   */
+  public record Input(
+      ClusterState cluster,
+      PlanningEnvironment environment,
+      Workload workload,
+      List<StatementRate> statements,
+      List<ClusteringSearch.SampledRow> readRows,
+      double nowSeconds) {}
+
+  /** The output of one round, with at most one rewrite. */
+  public record Result(
+      Optional<Decision> rewrite,
+      CopyGains copyGains,
+      List<ClusteringSearch.SampledRow> rowsToRead) {}
+
+  private record Opportunity(Class<?> kind, double seconds, double forgoneScore) {}
+
+  private final Map<String, Double> backoffEndSeconds = new HashMap<>();
+  private Map<String, Opportunity> opportunities = Map.of();
+  private CopyGains copyGains = CopyGains.NONE;
+  private double lastRoundSeconds;
+
+  /** Runs one round. Start the rewrite that it returns. */
+  public Result decide(Input input) {
+    double elapsedSeconds =
+        Math.clamp(input.nowSeconds() - lastRoundSeconds, 0, MAX_ELAPSED_SECONDS);
+    lastRoundSeconds = input.nowSeconds();
+    backoffEndSeconds.values().removeIf(seconds -> seconds < input.nowSeconds());
+    AnalyticWorkload analytics =
+        new AnalyticWorkload(
+            input.environment(),
+            input.statements(),
+            input.cluster().policy().alpha(),
+            input.workload().computeOperationsPerSecond(_ -> true));
+    copyGains =
+        isJoint(input)
+            ? copyGains.blendWith(findCopyGains(input, analytics), COPY_GAIN_SMOOTHING)
+            : CopyGains.NONE;
+    List<ClusteringSearch.SampledRow> rowsToRead = new ArrayList<>();
+    List<RewriteOption> options = listRewrites(input, analytics, rowsToRead);
+    return new Result(chooseRewrite(options, elapsedSeconds), copyGains, rowsToRead);
+  }
+
+  private static boolean isJoint(Input input) {
+    return input.cluster().policy().mode() == AllocatorPolicy.Mode.JOINT;
+  }
+
+  private static CopyGains findCopyGains(Input input, AnalyticWorkload analytics) {
+    PlanningEnvironment environment = input.environment();
+    Map<SiteId, Map<Integer, Double>> gains = new TreeMap<>();
+    for (SiteId site :
+        analytics.listQueries(_ -> true).stream()
+            .map(query -> query.rate().origin())
+            .distinct()
+            .limit(MAX_QUERY_SITE_COUNT)
+            .toList()) {
+      List<AnalyticWorkload.Query> queries =
+          analytics.listQueries(query -> query.rate().origin().equals(site));
+      gains.put(
+          site,
+          CopyGainSearch.findGains(
+              input.cluster(),
+              environment.layout(),
+              site,
+              analytics.listReadKeySpaces(queries),
+              layout -> analytics.computeScore(queries, environment.catalog(), layout)));
+    }
+    return new CopyGains(gains);
+  }
+
+  private List<RewriteOption> listRewrites(
+      Input input, AnalyticWorkload analytics, List<ClusteringSearch.SampledRow> rowsToRead) {
+    PlanningEnvironment environment = input.environment();
+    Objective objective = Objective.TRANSACTIONAL.withAlpha(input.cluster().policy().alpha());
+    List<TableUse> allUses = TableUse.listUses(environment, input.statements());
+    Map<Integer, ClusteringSearch> clusterings = attributeAccesses(input, objective);
+    List<RewriteOption> options = new ArrayList<>();
+    for (TableDescriptor table : environment.catalog().tables().values()) {
+      List<TableUse> uses = allUses.stream().filter(use -> use.tableId() == table.id()).toList();
+      boolean isUsed =
+          !uses.isEmpty()
+              || !analytics.listQueries(query -> query.readsTable(table.id())).isEmpty();
+      if (!isUsed || table.isBeingRewritten() || backoffEndSeconds.containsKey(table.name())) {
+        continue;
+      }
+      Optional<RewriteOption> option = Optional.empty();
+      ClusteringSearch clustering = clusterings.get(table.id());
+      if (clustering != null) {
+        rowsToRead.addAll(clustering.listRowsToRead());
+        option =
+            clustering.findBest(
+                input.readRows(),
+                uses.stream()
+                    .filter(use -> use.kind() == TableUse.Kind.INSERT)
+                    .mapToDouble(TableUse::rowsPerSecond)
+                    .sum());
+      }
+      option
+          .or(
+              () ->
+                  new FragmentationSearch(environment, analytics, objective, table, uses)
+                      .findBest(isJoint(input) ? computeNewestSliceBytes(input, table) : 0))
+          .ifPresent(options::add);
+    }
+    return options;
+  }
+
+  private static Map<Integer, ClusteringSearch> attributeAccesses(
+      Input input, Objective objective) {
+    Map<Integer, ClusteringSearch> searches = new HashMap<>();
+    input
+        .environment()
+        .catalog()
+        .tables()
+        .values()
+        .forEach(
+            table ->
+                searches.put(
+                    table.id(), new ClusteringSearch(input.environment(), objective, table)));
+    for (Workload.Batch batch : input.workload().batches()) {
+      for (OperationSample sample : batch.samples()) {
+        for (Bytes key : sample.accesses().stream().map(KeyAccess::key).distinct().toList()) {
+          ClusteringSearch search = searches.get(StorageKeys.getKeySpaceId(key));
+          if (search != null) {
+            search.addAccess(
+                batch.origin(), key, sample.weight() / input.workload().durationSeconds());
+          }
+        }
+      }
+    }
+    return searches;
+  }
+
+  /** Returns the size of the table's last slice, divided among the sites that have clients. */
+  private static double computeNewestSliceBytes(Input input, TableDescriptor table) {
+    List<Integer> keySpaceIds = table.layout().slices().getLast().keySpaceIds();
+    long siteCount =
+        input.workload().batches().stream().map(Workload.Batch::origin).distinct().count();
+    double bytes =
+        input.cluster().groups().stream()
+            .flatMap(
+                group ->
+                    keySpaceIds.stream().map(id -> group.bytesByKeySpace().getOrDefault(id, 0L)))
+            .mapToDouble(Long::doubleValue)
+            .sum();
+    // Clients of a single site show no regions that could move.
+    return siteCount < 2 ? 0 : bytes / siteCount;
+  }
+
+  /** Ski rental, as for copies: rewrite once the forgone savings equal the price. */
+  private Optional<Decision> chooseRewrite(List<RewriteOption> options, double elapsedSeconds) {
+    Map<String, Opportunity> continued = new HashMap<>();
+    List<RewriteOption> due = new ArrayList<>();
+    for (RewriteOption option : options) {
+      Opportunity old = opportunities.get(option.change().tableName());
+      Class<?> kind = option.change().getClass();
+      Opportunity next =
+          old == null || !old.kind().equals(kind)
+              ? new Opportunity(kind, 0, 0)
+              : new Opportunity(
+                  kind,
+                  old.seconds() + elapsedSeconds,
+                  old.forgoneScore() + Math.max(0, option.gain()) * elapsedSeconds);
+      continued.put(option.change().tableName(), next);
+      if (next.seconds() >= CONFIRMATION_SECONDS && next.forgoneScore() >= option.price()) {
+        due.add(option);
+      }
+    }
+    opportunities = continued;
+    Optional<RewriteOption> chosen =
+        due.stream().max(Comparator.comparingDouble(RewriteOption::gain));
+    chosen.ifPresent(
+        option ->
+            backoffEndSeconds.put(option.change().tableName(), lastRoundSeconds + BACKOFF_SECONDS));
+    return chosen.map(
+        option ->
+            new Decision(
+                Decision.NO_GROUP,
+                Decision.Kind.REWRITE,
+                new Action.Rewrite(option.change()),
+                option.reason(),
+                option.gain()));
+  }
+}

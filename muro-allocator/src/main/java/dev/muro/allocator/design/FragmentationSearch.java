@@ -1,0 +1,305 @@
+package dev.muro.allocator.design;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.ColumnDescriptor;
+import dev.muro.catalog.LayoutChange;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.TableLayout;
+import dev.muro.common.Bytes;
+import dev.muro.common.MuroException;
+import dev.muro.cost.Cost;
+import dev.muro.cost.Objective;
+import dev.muro.cost.RowCosts;
+import dev.muro.planner.physical.PlanningEnvironment;
+import dev.muro.planner.physical.TableAccess;
+import dev.muro.planner.statistics.TableStatistics;
+import dev.muro.replica.Layout;
+import dev.muro.types.KeyCodec;
+import dev.muro.types.RowCodec;
+import dev.muro.types.TypeKind;
+import dev.muro.types.expr.Expression;
+import dev.muro.types.expr.Expressions;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Chooses one table's column groups and slices together, for its short and its analytic statements.
+ */
+final class FragmentationSearch {
+  /** A narrower column costs less to carry along than the key of another part. */
+  private static final double MIN_COLUMN_BYTES = 128;
+
+  /** Below this, a rewrite disturbs the clients more than a group of its own relieves them. */
+  private static final double MIN_GROUP_BYTES = 512;
+
+  private static final int MAX_WIDE_COLUMN_COUNT = 4;
+
+  /** A change must lower the score of the table's statements by this fraction. */
+  private static final double MIN_RELATIVE_GAIN = 0.2;
+
+  /** A slice for a query's condition must exclude most rows. */
+  private static final double MAX_SLICE_SHARE = 0.25;
+
+  /**
+   * The cap on the bytes per site of the slice that receives inserts, which must move before the
+   * inserts can. It is what half a minute of copying carries.
+   */
+  private static final double MAX_NEWEST_SLICE_BYTES = 600e6;
+
+  /** The keys of a sliced table move too. In narrower rows they are too large a share. */
+  private static final double MIN_SLICED_ROW_BYTES = 1_000;
+
+  private static final double MIN_INSERTS_PER_SECOND = 1;
+
+  private record Slicing(int column, List<Bytes> bounds) {}
+
+  private final PlanningEnvironment environment;
+  private final AnalyticWorkload analytics;
+  private final TableDescriptor table;
+  private final List<TableUse> uses;
+  private final List<AnalyticWorkload.Query> queries;
+  private final TableStatistics statistics;
+  private final double[] columnBytes;
+  private final Objective objective;
+  private final RowCosts costs;
+
+  FragmentationSearch(
+      PlanningEnvironment environment,
+      AnalyticWorkload analytics,
+      Objective objective,
+      TableDescriptor table,
+      List<TableUse> uses) {
+    this.environment = environment;
+    this.analytics = analytics;
+    this.objective = objective;
+    this.table = table;
+    this.uses = uses;
+    this.queries = analytics.listQueries(query -> query.readsTable(table.id()));
+    this.statistics = environment.statistics().getStatistics(table);
+    this.costs = new RowCosts(environment.costModel().units());
+    this.columnBytes =
+        IntStream.range(0, table.columns().size())
+            .mapToDouble(
+                column ->
+                    statistics.sampleRows().stream()
+                        .mapToInt(row -> RowCodec.encodeValue(row[column]).length())
+                        .average()
+                        .orElse(0))
+            .toArray();
+  }
+
+  /**
+   * Returns the best change, if one gains enough or the newest slice exceeds its cap.
+   *
+   * @param newestSliceBytes the size per site of the slice that receives inserts
+   */
+  Optional<RewriteOption> findBest(double newestSliceBytes) {
+    Optional<Slicing> required =
+        newestSliceBytes > MAX_NEWEST_SLICE_BYTES ? findNewSlice() : Optional.empty();
+    LayoutChange.Fragment unchanged = LayoutChange.Fragment.of(table);
+    List<Slicing> slicings = required.map(List::of).orElseGet(this::listSlicings);
+    double presentScore =
+        computeShortScore(table.layout()) + analytics.computePresentScore(queries);
+    List<RewriteOption> options = new ArrayList<>();
+    for (List<List<Integer>> groups : listColumnGroupings()) {
+      for (Slicing slicing : slicings) {
+        LayoutChange.Fragment change =
+            unchanged.withColumnGroups(groups).withSlices(slicing.column(), slicing.bounds());
+        if (!change.equals(unchanged)) {
+          evaluateChange(change, presentScore, required.isPresent()).ifPresent(options::add);
+        }
+      }
+    }
+    return options.stream()
+        .max(Comparator.comparingDouble(RewriteOption::gain))
+        .filter(option -> required.isPresent() || option.gain() > MIN_RELATIVE_GAIN * presentScore);
+  }
+
+  private Optional<RewriteOption> evaluateChange(
+      LayoutChange.Fragment change, double presentScore, boolean required) {
+    Catalog catalog;
+    try {
+      catalog = environment.catalog().applyLayoutChange(change);
+    } catch (MuroException _) {
+      // The table has its maximum number of parts.
+      return Optional.empty();
+    }
+    TableDescriptor changed = catalog.getTable(table.name());
+    List<Integer> newIds =
+        changed.listKeySpaces().stream().filter(id -> !table.listKeySpaces().contains(id)).toList();
+    Layout layout = HypotheticalLayouts.addKeySpaces(environment.layout(), table.id(), newIds);
+    double gain =
+        presentScore
+            - computeShortScore(changed.layout())
+            - analytics.computeScore(queries, catalog, layout);
+    // The widest group of the oldest slice keeps its key space. The others are counted as copied.
+    List<List<Integer>> groups = changed.layout().columnGroups();
+    int copiedPartCount = groups.size() - 1 + (changed.layout().isSliced() ? 1 : 0);
+    Cost rewrite =
+        costs
+            .estimateRead(1, sumBytes(table.layout().columnGroups()))
+            .then(
+                costs.estimateWrite(
+                    copiedPartCount, sumBytes(groups.subList(0, groups.size() - 1))));
+    double price = required ? 0 : objective.computeScore(rewrite.times(statistics.rowCount()));
+    return Optional.of(new RewriteOption(change, gain, price, describeChange(changed, required)));
+  }
+
+  /** Returns the present groups, and for an undivided table its least used wide columns apart. */
+  private List<List<List<Integer>>> listColumnGroupings() {
+    List<List<List<Integer>>> groupings = new ArrayList<>();
+    groupings.add(LayoutChange.Fragment.of(table).columnGroups());
+    List<Integer> coldestFirst =
+        IntStream.range(0, columnBytes.length)
+            .filter(
+                column ->
+                    table.layout().columnGroups().size() == 1
+                        && columnBytes[column] >= MIN_COLUMN_BYTES)
+            .filter(column -> !table.getClusteredIndex().columns().contains(column))
+            .boxed()
+            .sorted(
+                Comparator.comparingDouble(
+                    column ->
+                        (1 + sumRate(use -> use.columns().get(column))) / columnBytes[column]))
+            .limit(MAX_WIDE_COLUMN_COUNT)
+            .toList();
+    for (int count = 1; count <= coldestFirst.size(); count++) {
+      List<List<Integer>> groups = List.of(coldestFirst.stream().limit(count).sorted().toList());
+      if (sumBytes(groups) >= MIN_GROUP_BYTES) {
+        groupings.add(groups);
+      }
+    }
+    return groupings;
+  }
+
+  /**
+   * Returns the present slices, and those with a further bound from a query's condition on time.
+   */
+  private List<Slicing> listSlicings() {
+    Set<Slicing> slicings = new LinkedHashSet<>();
+    slicings.add(
+        new Slicing(table.layout().sliceColumn(), LayoutChange.Fragment.of(table).sliceBounds()));
+    for (AnalyticWorkload.Query query : queries) {
+      for (TableAccess access : query.plan().accesses()) {
+        for (Expression conjunct :
+            access.tableId() == table.id() && access.isScan()
+                ? Expressions.splitConjuncts(access.filter())
+                : List.<Expression>of()) {
+          if (conjunct
+                  instanceof
+                  Expression.Comparison(var operator, Expression.ColumnReference column, var bound)
+              && operator.acceptsOrder(1)
+              && !operator.acceptsOrder(-1)
+              && isSliceColumn(column.index())
+              && Expressions.isRowIndependent(bound)) {
+            Bytes encoded =
+                KeyCodec.encode(
+                    new Object[] {Expressions.evaluate(bound, query.decodeEvaluation())});
+            long selectedCount =
+                encodeSample(column.index()).filter(value -> value.compareTo(encoded) >= 0).count();
+            if (selectedCount < MAX_SLICE_SHARE * statistics.sampleRows().size()) {
+              slicings.add(addBound(column.index(), encoded));
+            }
+          }
+        }
+      }
+    }
+    return List.copyOf(slicings);
+  }
+
+  /** Returns a slice from the newest sampled row on, if the table only grows. */
+  private Optional<Slicing> findNewSlice() {
+    if (sumRate(use -> use.kind() == TableUse.Kind.INSERT) < MIN_INSERTS_PER_SECOND
+        || Arrays.stream(columnBytes).sum() < MIN_SLICED_ROW_BYTES) {
+      return Optional.empty();
+    }
+    return IntStream.range(0, columnBytes.length)
+        .filter(this::isSliceColumn)
+        .boxed()
+        .flatMap(
+            column ->
+                encodeSample(column)
+                    .max(Comparator.naturalOrder())
+                    .map(newest -> addBound(column, newest))
+                    .stream())
+        .findFirst();
+  }
+
+  /** An update of a sliced table's row is never applied in place, so such a table is not sliced. */
+  private boolean isSliceColumn(int column) {
+    ColumnDescriptor descriptor = table.columns().get(column);
+    return descriptor.notNull()
+        && List.of(TypeKind.TIMESTAMPTZ, TypeKind.TIMESTAMP, TypeKind.DATE)
+            .contains(descriptor.type().kind())
+        && (!table.layout().isSliced() || table.layout().sliceColumn() == column)
+        && sumRate(use -> use.kind() == TableUse.Kind.UPDATE) == 0;
+  }
+
+  private Slicing addBound(int column, Bytes bound) {
+    Set<Bytes> bounds = new TreeSet<>(LayoutChange.Fragment.of(table).sliceBounds());
+    bounds.add(bound);
+    return new Slicing(column, List.copyOf(bounds));
+  }
+
+  private Stream<Bytes> encodeSample(int column) {
+    return statistics.sampleRows().stream().map(row -> KeyCodec.encode(new Object[] {row[column]}));
+  }
+
+  private double computeShortScore(TableLayout layout) {
+    double score = 0;
+    for (TableUse use : uses) {
+      List<List<Integer>> groups =
+          layout.listGroups(use.columns()).stream().map(layout.columnGroups()::get).toList();
+      int partCount = groups.size() + (layout.isSliced() ? 1 : 0);
+      Cost read = costs.estimateRead(partCount, sumBytes(groups));
+      Cost write = costs.estimateWrite(partCount, sumBytes(groups));
+      Cost cost =
+          switch (use.kind()) {
+            case READ -> read;
+            case UPDATE -> read.then(write);
+            case INSERT -> write;
+          };
+      score += use.rowsPerSecond() * objective.computeScore(cost);
+    }
+    return score;
+  }
+
+  private double sumRate(Predicate<TableUse> filter) {
+    return uses.stream().filter(filter).mapToDouble(TableUse::rowsPerSecond).sum();
+  }
+
+  private double sumBytes(List<List<Integer>> groups) {
+    return groups.stream().flatMap(List::stream).mapToDouble(column -> columnBytes[column]).sum();
+  }
+
+  private String describeChange(TableDescriptor changed, boolean required) {
+    TableLayout layout = changed.layout();
+    List<String> parts = new ArrayList<>();
+    if (!layout.columnGroups().equals(table.layout().columnGroups())) {
+      parts.add(
+          "store "
+              + layout.columnGroups().getLast().stream()
+                  .map(column -> table.columns().get(column).name())
+                  .toList()
+              + " apart from the hot columns");
+    }
+    if (layout.slices().size() > table.layout().slices().size()) {
+      parts.add(
+          "start a slice by "
+              + table.columns().get(layout.sliceColumn()).name()
+              + (required
+                  ? ", so that inserts can move without the history"
+                  : " for analytic queries"));
+    }
+    return table.name() + ": " + String.join("; ", parts);
+  }
+}

@@ -1,0 +1,265 @@
+package dev.muro.allocator.design;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.muro.allocator.TestTopologies;
+import dev.muro.allocator.policy.AllocatorPolicy;
+import dev.muro.allocator.search.Action;
+import dev.muro.allocator.search.Assignment;
+import dev.muro.allocator.search.ClusterState;
+import dev.muro.allocator.search.CopyGains;
+import dev.muro.allocator.search.Families;
+import dev.muro.allocator.search.GroupState;
+import dev.muro.allocator.workload.KeyAccess;
+import dev.muro.allocator.workload.OperationSample;
+import dev.muro.allocator.workload.Workload;
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.LayoutChange;
+import dev.muro.catalog.StorageKeys;
+import dev.muro.catalog.TableLayout;
+import dev.muro.common.Bytes;
+import dev.muro.common.ClusterTopology;
+import dev.muro.common.NodeId;
+import dev.muro.common.SiteId;
+import dev.muro.common.Span;
+import dev.muro.cost.CostModel;
+import dev.muro.planner.physical.PlanningEnvironment;
+import dev.muro.planner.statistics.TableStatistics;
+import dev.muro.planner.workload.RecordedStatement;
+import dev.muro.replica.GroupDescriptor;
+import dev.muro.replica.GroupRoute;
+import dev.muro.replica.Layout;
+import dev.muro.sql.binder.Binder;
+import dev.muro.sql.parser.SqlParser;
+import dev.muro.sql.plan.BoundStatement;
+import dev.muro.types.EvaluationContext;
+import dev.muro.types.KeyCodec;
+import dev.muro.types.RowCodec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Runs the design search with the real binder and planner, on a schema that is not the benchmark's.
+ */
+class DesignSearchTest {
+  private static final int SITE_COUNT = 5;
+  private static final Instant EPOCH = Instant.parse("2025-01-01T00:00:00Z");
+  private static final String UPDATE = "UPDATE devices SET reading = reading + 1 WHERE id = 5";
+  private static final String INSERT = "INSERT INTO events VALUES (5, 6, now(), 'x')";
+
+  private final ClusterTopology topology = ClusterTopology.createUniform(SITE_COUNT, 1);
+  private final Catalog catalog =
+      createCatalog(
+          "CREATE TABLE devices (id int8 PRIMARY KEY, depot int8 NOT NULL, reading int8 NOT NULL, manual text)",
+          "CREATE TABLE events (device int8 NOT NULL REFERENCES devices, id int8, at timestamptz NOT NULL, payload text, PRIMARY KEY (device, id))");
+  private final DesignSearch search = new DesignSearch();
+  private final Random random = new Random(1);
+  private final List<StatementRate> statements = new ArrayList<>();
+  private AllocatorPolicy policy = AllocatorPolicy.DEFAULT;
+  private int documentBytes = 3_000;
+  private double eventCount = 100_000;
+  private boolean usesDepots;
+  private List<ClusteringSearch.SampledRow> readRows = List.of();
+  private CopyGains copyGains = CopyGains.NONE;
+
+  @Test
+  void wideColumnOfAnUpdatedTableGetsItsOwnGroup() {
+    addStatement(UPDATE, false, 1_000);
+    assertThat(runRounds(20))
+        .containsExactly(
+            new LayoutChange.Fragment(
+                "devices", List.of(List.of(3)), TableLayout.UNSLICED, List.of()));
+  }
+
+  @Test
+  void narrowRowsStayWhole() {
+    documentBytes = 200;
+    addStatement(UPDATE, false, 1_000);
+    assertThat(runRounds(20)).isEmpty();
+  }
+
+  @Test
+  void wideColumnThatEveryStatementUsesStays() {
+    addStatement("SELECT manual FROM devices WHERE id = 5", false, 1_000);
+    assertThat(runRounds(20)).isEmpty();
+  }
+
+  @Test
+  void rewriteWaitsForItsPayback() {
+    addStatement(UPDATE, false, 1);
+    assertThat(runRounds(20)).isEmpty();
+  }
+
+  @Test
+  void largeGrowingTableGetsANewSliceOnlyInTheJointMode() {
+    eventCount = 3_000_000;
+    addStatement(INSERT, false, 500);
+    policy = policy.withMode(AllocatorPolicy.Mode.SEQUENTIAL);
+    assertThat(runRounds(10)).isEmpty();
+
+    policy = AllocatorPolicy.DEFAULT;
+    assertThat(runRounds(10))
+        .singleElement()
+        .isInstanceOfSatisfying(
+            LayoutChange.Fragment.class, change -> assertThat(change.sliceColumn()).isEqualTo(2));
+  }
+
+  @Test
+  void frequentQueryOfRecentRowsGetsASliceAtItsBound() {
+    documentBytes = 100;
+    eventCount = 2_000_000;
+    addStatement(
+        "SELECT sum(length(payload)) FROM events WHERE at >= '2026-12-01 00:00:00+00'", true, 10);
+    Bytes bound = KeyCodec.encode(Instant.parse("2026-12-01T00:00:00Z"));
+    assertThat(runRounds(60))
+        .containsExactly(new LayoutChange.Fragment("events", List.of(), 2, List.of(bound)));
+  }
+
+  @Test
+  void queryThatShipsRowsValuesACopyOfItsTableOnly() {
+    documentBytes = 200;
+    addStatement("SELECT id, manual FROM devices", true, 1);
+    addStatement("SELECT count(*) FROM events", true, 0.001);
+    runRounds(3);
+    assertThat(copyGains.scoresPerByte()).containsOnlyKeys(new SiteId(4));
+    assertThat(copyGains.scoresPerByte().get(new SiteId(4)))
+        .containsOnlyKeys(catalog.getTable("devices").id());
+  }
+
+  @Test
+  void tableIsClusteredByTheColumnThatPredictsItsClients() {
+    documentBytes = 10;
+    addStatement("SELECT reading FROM devices WHERE id = 5", false, 5_000);
+    assertThat(runRounds(10)).isEmpty();
+
+    usesDepots = true;
+    assertThat(runRounds(10))
+        .containsExactly(new LayoutChange.Recluster("devices", null, List.of(1)));
+  }
+
+  private void addStatement(String sql, boolean isAnalytic, double rate) {
+    statements.add(
+        new StatementRate(
+            new SiteId(4),
+            new RecordedStatement(sql, List.of(), EvaluationContext.EMPTY.encode()),
+            isAnalytic,
+            rate,
+            rate));
+  }
+
+  private List<LayoutChange> runRounds(int roundCount) {
+    List<NodeId> voters = topology.getNodeIds().subList(0, 3);
+    GroupDescriptor group =
+        new GroupDescriptor(
+            GroupDescriptor.INITIAL_USER_GROUP, 1, List.of(Span.ALL), voters, List.of());
+    GroupRoute route = new GroupRoute(group, voters.getFirst(), 1);
+    Map<String, TableStatistics> statistics =
+        Map.of(
+            "devices",
+            createStatistics(100_000, this::createDevice),
+            "events",
+            createStatistics(eventCount, this::createEvent));
+    Map<Integer, Long> bytes = new TreeMap<>();
+    statistics.forEach(
+        (name, table) -> bytes.put(catalog.getTable(name).id(), (long) table.storedBytes()));
+    CostModel costModel = CostModel.of(TestTopologies.createNetwork(SITE_COUNT));
+    ClusterState cluster =
+        new ClusterState(
+            topology,
+            costModel,
+            Families.of(catalog, Map.of()),
+            List.of(new GroupState(group.groupId(), group.spans(), Assignment.of(route), 0, bytes)),
+            Map.of(),
+            Set.of(),
+            Set.of(),
+            Map.of(),
+            policy,
+            Set.of(),
+            CopyGains.NONE,
+            0);
+    PlanningEnvironment environment =
+        new PlanningEnvironment(
+            catalog,
+            table -> statistics.get(table.name()),
+            new Layout(1, List.of(route)),
+            topology,
+            voters.getFirst(),
+            costModel,
+            1L << 30);
+    List<LayoutChange> changes = new ArrayList<>();
+    for (int round = 1; round <= roundCount; round++) {
+      DesignSearch.Result result =
+          search.decide(
+              new DesignSearch.Input(
+                  cluster, environment, sampleReads(), statements, readRows, 10.0 * round));
+      result
+          .rewrite()
+          .ifPresent(decision -> changes.add(((Action.Rewrite) decision.action()).change()));
+      copyGains = result.copyGains();
+      readRows = result.rowsToRead().stream().map(this::readRow).toList();
+    }
+    return changes;
+  }
+
+  private ClusteringSearch.SampledRow readRow(ClusteringSearch.SampledRow row) {
+    long id = (Long) KeyCodec.decode(StorageKeys.getSuffix(row.key())).getFirst();
+    return new ClusteringSearch.SampledRow(
+        row.key(), row.origin(), RowCodec.encode(createDevice(id)));
+  }
+
+  /** Each site reads the devices of its own depot, or else any. */
+  private Workload sampleReads() {
+    List<Workload.Batch> batches = new ArrayList<>();
+    for (SiteId site : topology.getSites()) {
+      List<OperationSample> samples = new ArrayList<>();
+      for (int i = 0; i < 100; i++) {
+        long id =
+            random.nextLong(20_000) * SITE_COUNT
+                + (usesDepots ? site.value() : random.nextInt(SITE_COUNT));
+        Bytes key = StorageKeys.createKey(catalog.getTable("devices").id(), KeyCodec.encode(id));
+        samples.add(
+            new OperationSample(
+                10, List.of(new KeyAccess(key, KeyAccess.Kind.SNAPSHOT_READ, 0, 100))));
+      }
+      batches.add(new Workload.Batch(site, 0, samples));
+    }
+    return new Workload(batches, 1);
+  }
+
+  private Object[] createDevice(long id) {
+    return new Object[] {id, id % SITE_COUNT, id * 7_919 % 1_000, "m".repeat(documentBytes)};
+  }
+
+  private Object[] createEvent(long id) {
+    return new Object[] {
+      id, id, EPOCH.plus(Duration.ofDays(id * 730 / 200)), "p".repeat(documentBytes)
+    };
+  }
+
+  private TableStatistics createStatistics(double rowCount, LongFunction<Object[]> createRow) {
+    return new TableStatistics(
+        rowCount,
+        rowCount * (documentBytes + 50),
+        LongStream.range(0, 200).mapToObj(createRow).toList());
+  }
+
+  private static Catalog createCatalog(String... definitions) {
+    Catalog result = Catalog.EMPTY;
+    for (String sql : definitions) {
+      BoundStatement bound =
+          Binder.bind(SqlParser.parse(sql).getFirst(), result, List.of(), List.of());
+      result =
+          result.createTable(((BoundStatement.CreateTable) bound.action()).definition(), _ -> 0);
+    }
+    return result;
+  }
+}
