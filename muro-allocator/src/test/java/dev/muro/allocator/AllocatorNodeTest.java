@@ -14,8 +14,10 @@ import dev.muro.catalog.TableDefinition;
 import dev.muro.catalog.TableDefinition.ForeignKeyDefinition;
 import dev.muro.catalog.TableDefinition.KeyDefinition;
 import dev.muro.common.Bytes;
+import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
+import dev.muro.common.Span;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupRoute;
 import dev.muro.replica.Layout;
@@ -27,9 +29,14 @@ import dev.muro.types.KeyCodec;
 import dev.muro.types.SqlType;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the whole control loop against real replica groups and transactions. */
 class AllocatorNodeTest {
@@ -49,6 +56,7 @@ class AllocatorNodeTest {
   private final SimulatedDatabase database = new SimulatedDatabase(1, SITE_COUNT, 2, CATALOG);
   private final List<Bytes> acknowledgedKeys = new ArrayList<>();
   private long nextOrderId;
+  private boolean sharesRegionTwo;
 
   @Test
   void findsTheRegionalLayoutAndThenMovesNothing() {
@@ -154,6 +162,80 @@ class AllocatorNodeTest {
         .isCloseTo(database.network.getRoundTripSeconds(from, to), withinPercentage(5));
   }
 
+  @Test
+  void leadersSettleWhenDemandWobblesAround51To49() {
+    startClients();
+    database.simulation.runUntil(this::hasRegionalLayout, Duration.ofSeconds(30));
+    database.simulation.runFor(Duration.ofSeconds(10));
+    int moveCount = listMoves().size();
+    sharesRegionTwo = true;
+
+    database.simulation.runFor(Duration.ofSeconds(100));
+
+    assertThat(hasRegionalLayout()).isTrue();
+    assertThat(listMoves()).hasSize(moveCount);
+  }
+
+  /** The delays fall between and into the steps of a split, a move of all copies, and a merge. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void interruptedMoveLeavesOneOwnerAndCanBeRepeated(boolean crashes) {
+    AllocatorControl control = database.getNodeAt(CLIENT_SITE).control();
+    database.await(control.updatePolicy(policy -> policy.withPaused(true)));
+    startClients();
+    Bytes key = createKey("orders", 2L);
+    Span span = Span.ofPrefix(key);
+    GroupId home = GroupDescriptor.INITIAL_USER_GROUP;
+    List<NodeId> farNodes =
+        Stream.of(3, 4, 1)
+            .map(site -> database.topology.getNodesOf(new SiteId(site)).getLast())
+            .toList();
+    Set<MoveRecord.State> outcomes = new HashSet<>();
+    for (int delayMillis = 0; delayMillis <= 1_200; delayMillis += crashes ? 400 : 150) {
+      Duration delay = Duration.ofMillis(delayMillis);
+      outcomes.add(
+          interruptAndRepeat(home, new Action.Split(List.of(List.of(span))), delay, crashes));
+      GroupId part = getLayout().locateKey(key).getGroupId();
+      Assignment far = new Assignment(farNodes.getFirst(), farNodes, List.of(farNodes.getLast()));
+      outcomes.add(interruptAndRepeat(part, new Action.Reassign(far), delay, crashes));
+      assertThat(getLayout().locateKey(key).descriptor().voters()).hasSameElementsAs(farNodes);
+      outcomes.add(
+          interruptAndRepeat(
+              part,
+              new Action.Reassign(Assignment.of(getLayout().findGroup(home))),
+              delay,
+              crashes));
+      outcomes.add(interruptAndRepeat(home, new Action.Merge(part), delay, crashes));
+      assertThat(getLayout().getRoutes()).hasSize(2);
+    }
+
+    database.simulation.runFor(Duration.ofSeconds(30));
+    assertThat(outcomes).contains(crashes ? MoveRecord.State.DONE : MoveRecord.State.CANCELLED);
+    assertThat(database.getNodeAt(new SiteId(3)).replicas().getReplicas()).isEmpty();
+    assertAcknowledgedKeysExist();
+  }
+
+  /** Cancels the move or crashes the allocator after {@code delay}. Returns the first outcome. */
+  private MoveRecord.State interruptAndRepeat(
+      GroupId group, Action action, Duration delay, boolean crashes) {
+    AllocatorControl control = database.getNodeAt(CLIENT_SITE).control();
+    Decision decision = new Decision(group, Decision.Kind.REPLICAS, action, "test", 0);
+    long moveId = database.await(control.startMove(decision));
+    database.simulation.runFor(delay);
+    if (crashes) {
+      NodeId allocatorNode = getLayout().findGroup(GroupDescriptor.SYSTEM_GROUP).leader();
+      database.simulation.getNode(allocatorNode).crash();
+      database.simulation.runFor(Duration.ofSeconds(2));
+      database.startNode(allocatorNode);
+    }
+    MoveRecord first =
+        database.await(crashes ? control.awaitMove(moveId) : control.cancelMove(moveId));
+    MoveRecord second = database.await(control.startMove(decision).thenCompose(control::awaitMove));
+    assertThat(second.state()).as("%s after %s", second, first).isEqualTo(MoveRecord.State.DONE);
+    database.await(control.awaitDirectory(decision));
+    return first.state();
+  }
+
   private void startClients() {
     database.topology.getSites().forEach(this::runClient);
   }
@@ -163,6 +245,11 @@ class AllocatorNodeTest {
     RandomGenerator random = database.simulation.getRandom();
     KvClient client = database.getNodeAt(site).client();
     long region = random.nextInt(20) == 0 ? random.nextInt(SITE_COUNT) : site.value();
+    if (sharesRegionTwo && site.value() >= 2 && site.value() <= 3) {
+      // The share of site 3 wobbles between 43% and 59%.
+      double share = 0.51 + 0.08 * Math.sin(database.simulation.getNowNanos() / 8e9);
+      region = random.nextDouble() < (site.value() == 3 ? share : 1 - share) ? 2 : 3;
+    }
     int choice = random.nextInt(10);
     if (choice == 0) {
       Bytes key = createKey("orders", region, nextOrderId++);

@@ -31,7 +31,11 @@ final class SimulatedDatabase {
 
   /** The components of one running node. */
   record Node(
-      ReplicaManager replicas, KvClient client, AllocatorNode allocator, AllocatorStore moves) {}
+      ReplicaManager replicas,
+      KvClient client,
+      AllocatorNode allocator,
+      AllocatorStore moves,
+      AllocatorControl control) {}
 
   /** These nodes have no SQL layer, and so no statements that could ask for a rewrite. */
   private static final class FixedSchema implements LayoutRewriter {
@@ -95,15 +99,16 @@ final class SimulatedDatabase {
     transactions.start(replicas.getDirectory());
     replicas.start(transactions.getStateMachineFactory());
     AllocatorStore moves = new AllocatorStore(transactions.getClient(), MOVE_KEY_PREFIX);
-    allocator.start(
-        new AllocatorDependencies(
-            replicas.getDirectory(),
-            replicas.getAdmin(),
-            moves,
-            () -> catalog,
-            () -> NodeResources.DEFAULT,
-            new FixedSchema(),
-            transactions.getClient()));
-    return new Node(replicas, transactions.getClient(), allocator, moves);
+    AllocatorControl control =
+        allocator.start(
+            new AllocatorDependencies(
+                replicas.getDirectory(),
+                replicas.getAdmin(),
+                moves,
+                () -> catalog,
+                () -> NodeResources.DEFAULT,
+                new FixedSchema(),
+                transactions.getClient()));
+    return new Node(replicas, transactions.getClient(), allocator, moves, control);
   }
 }

@@ -1,9 +1,14 @@
 package dev.muro.allocator;
 
+import dev.muro.allocator.search.Assignment;
+import dev.muro.common.ClusterTopology;
+import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
 import dev.muro.cost.Link;
 import dev.muro.cost.NetworkModel;
+import dev.muro.cost.Placement;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** The benchmark's network: sites on a spiral, 20 to 80 ms apart. */
@@ -28,5 +33,14 @@ public final class TestTopologies {
       }
     }
     return builder.build();
+  }
+
+  /** Returns {@code placement} on the first node of each site. */
+  public static Assignment assignFirstNodes(ClusterTopology topology, Placement placement) {
+    Function<SiteId, NodeId> toNode = site -> topology.getNodesOf(site).getFirst();
+    return new Assignment(
+        toNode.apply(placement.leader()),
+        placement.copies().stream().map(toNode).toList(),
+        placement.readLeaseSites().stream().map(toNode).toList());
   }
 }

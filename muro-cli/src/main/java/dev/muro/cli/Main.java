@@ -3,6 +3,7 @@ package dev.muro.cli;
 import dev.muro.bench.BenchCommand;
 import dev.muro.bench.plans.PlansCommand;
 import dev.muro.bench.skew.SkewCommand;
+import dev.muro.bench.tpcc.TpccCommand;
 import dev.muro.cli.cluster.LocalCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,6 +26,7 @@ import picocli.CommandLine.ParseResult;
       PlansCommand.class,
       CompareCommand.class,
       SkewCommand.class,
+      TpccCommand.class,
       CheckCommand.class,
       NodeCommand.class,
       RecoverCommand.class,

@@ -1,6 +1,7 @@
 package dev.muro.allocator.search;
 
 import dev.muro.catalog.Family;
+import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.SiteId;
 import dev.muro.common.Span;
@@ -11,6 +12,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the parts of a group that would gain from a placement of their own. */
@@ -22,11 +24,19 @@ final class Fragmenter {
    */
   private static final long MAX_REFERENCE_BYTES = 64L << 20;
 
+  /** With this many samples, a value of the first key column is priced by itself. */
+  private static final int MIN_BUCKET_SAMPLE_COUNT = 100;
+
   /** Some {@code spans} of a group, the placement they should have, and what that gains. */
   record Part(String description, List<Span> spans, Placement target, double gain) {}
 
   /** The segments that would form one group: those of one site, or one family's shared ones. */
   private record Candidate(String description, List<Span> spans, List<Observation> observations) {}
+
+  /**
+   * The keys from suffix {@code start} up to the next range. Equal descriptions form a candidate.
+   */
+  private record Range(String description, Bytes start, List<Observation> observations) {}
 
   private final ClusterState cluster;
   private final PlacementSearch search;
@@ -86,20 +96,69 @@ final class Fragmenter {
               isReferenceData(group, current, family, familyObservations)
                   ? List.of(new Segmenter.Segment(Bytes.EMPTY, null, familyObservations))
                   : Segmenter.findSegments(familyObservations);
-          for (int i = 0; i < segments.size(); i++) {
-            Segmenter.Segment segment = segments.get(i);
-            Bytes end = i + 1 < segments.size() ? segments.get(i + 1).start() : null;
+          List<Range> ranges = new ArrayList<>();
+          segments.forEach(segment -> ranges.addAll(refineSegment(family, segment, current)));
+          for (int i = 0; i < ranges.size(); i++) {
+            Range range = ranges.get(i);
+            Bytes end = i + 1 < ranges.size() ? ranges.get(i + 1).start() : null;
             Candidate candidate =
                 candidates.computeIfAbsent(
-                    describeSegment(family, segment.site()),
+                    range.description(),
                     description ->
                         new Candidate(description, new ArrayList<>(), new ArrayList<>()));
-            List<Span> spans = Families.toSpans(family, segment.start(), end);
-            candidate.spans().addAll(SpanSets.intersect(spans, group.spans()));
-            candidate.observations().addAll(segment.observations());
+            candidate
+                .spans()
+                .addAll(
+                    SpanSets.intersect(
+                        Families.toSpans(family, range.start(), end), group.spans()));
+            candidate.observations().addAll(range.observations());
           }
         });
     return List.copyOf(candidates.values());
+  }
+
+  /**
+   * Cuts out the values of the first key column that would be placed otherwise than {@code
+   * segment}. They differ in their writes, or in an origin that does not dominate them.
+   */
+  private List<Range> refineSegment(Family family, Segmenter.Segment segment, Placement current) {
+    String description = describeSegment(family, segment.site());
+    Map<Bytes, List<Observation>> buckets = new TreeMap<>();
+    for (Observation observation : segment.observations()) {
+      buckets
+          .computeIfAbsent(
+              StorageKeys.truncateSuffix(observation.getSuffix(), 1), _ -> new ArrayList<>())
+          .add(observation);
+    }
+    if (buckets.size() == 1
+        || buckets.values().stream().allMatch(bucket -> bucket.size() < MIN_BUCKET_SAMPLE_COUNT)) {
+      return List.of(new Range(description, segment.start(), segment.observations()));
+    }
+    Placement common =
+        search.findBest(current, GroupDemand.ofTraffic(Traffic.of(segment.observations())));
+    List<Range> ranges = new ArrayList<>();
+    buckets.forEach(
+        (prefix, observations) -> {
+          Traffic traffic =
+              observations.size() < MIN_BUCKET_SAMPLE_COUNT
+                  ? Traffic.NONE
+                  : Traffic.of(observations);
+          Placement own =
+              traffic.sampleCount() < MIN_BUCKET_SAMPLE_COUNT
+                  ? common
+                  : search.findBest(common, GroupDemand.ofTraffic(traffic));
+          String ownDescription =
+              own.readLeaseSites().isEmpty()
+                  ? describeSegment(family, own.leader())
+                  : "read-mostly rows of " + family.name();
+          boolean differs = !MoveHistory.Shape.of(own).equals(MoveHistory.Shape.of(common));
+          ranges.add(
+              new Range(
+                  differs ? ownDescription : description,
+                  ranges.isEmpty() ? segment.start() : prefix,
+                  observations));
+        });
+    return ranges;
   }
 
   /**

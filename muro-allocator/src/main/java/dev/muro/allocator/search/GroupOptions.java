@@ -28,6 +28,9 @@ final class GroupOptions {
   /** A first stage with a larger share of the bytes would not arrive much sooner than all. */
   private static final double MAX_STAGE_SHARE = 0.25;
 
+  /** Above this rate, read leases are almost never valid. */
+  private static final double MAX_LEASED_COMMITS_PER_SECOND = 5;
+
   private final ClusterState cluster;
   private final PlacementSearch search;
   private final GroupWorkload group;
@@ -89,29 +92,37 @@ final class GroupOptions {
   }
 
   /**
-   * Returns the better of {@code whole} and copying only the key spaces that analytic queries read.
+   * Returns the best of {@code whole} and the options that give further copies to a part only: the
+   * key spaces that analytic queries read, or the busy ones of a read-mostly group.
    */
-  MoveOption considerQueriedPart(MoveOption whole) {
-    if (!isDivisible()
-        || !whole.target().leader().equals(current.leader())
-        || current.copies().containsAll(demand.copyGains().keySet())) {
-      return whole;
+  MoveOption considerPartialCopies(MoveOption whole) {
+    List<MoveOption> parts = new ArrayList<>();
+    if (isDivisible() && !current.copies().containsAll(demand.copyGains().keySet())) {
+      Set<Integer> unread =
+          listLargeKeySpaces().stream()
+              .filter(id -> !cluster.copyGains().isRead(id))
+              .collect(Collectors.toSet());
+      if (!unread.isEmpty() && whole.target().leader().equals(current.leader())) {
+        parts.add(evaluatePart(unread, false));
+      }
     }
-    Set<Integer> remaining =
-        listLargeKeySpaces().stream()
-            .filter(id -> !cluster.copyGains().isRead(id))
-            .collect(Collectors.toSet());
-    if (remaining.isEmpty()) {
-      return whole;
+    if (demand.traffic().isSignificant()
+        && demand.traffic().getCommitsPerSecond() < MAX_LEASED_COMMITS_PER_SECOND) {
+      listColdKeySpaceSets().stream()
+          .map(cold -> evaluatePart(cold, true))
+          .filter(part -> !part.target().readLeaseSites().isEmpty())
+          .forEach(parts::add);
     }
-    MoveOption part = evaluatePart(remaining);
-    return computeNetGain(part) > Math.max(0, computeNetGain(whole)) ? part : whole;
+    return parts.stream()
+        .filter(part -> computeNetGain(part) > Math.max(0, computeNetGain(whole)))
+        .max(Comparator.comparingDouble(this::computeNetGain))
+        .orElse(whole);
   }
 
   /** Returns the options that move only the key spaces with the most requests per byte. */
   List<MoveOption> listStages() {
     return listColdKeySpaceSets().stream()
-        .map(this::evaluatePart)
+        .map(cold -> evaluatePart(cold, false))
         .filter(option -> option.gain() > 0)
         .toList();
   }
@@ -164,8 +175,12 @@ final class GroupOptions {
         .toList();
   }
 
-  /** A request that needs both parts goes to both groups at once, and waits for the slower. */
-  private MoveOption evaluatePart(Set<Integer> remainingKeySpaces) {
+  /**
+   * A request that needs both parts goes to both groups at once, and waits for the slower.
+   *
+   * @param placesRemainder whether the gain includes a later move of the remaining key spaces
+   */
+  private MoveOption evaluatePart(Set<Integer> remainingKeySpaces, boolean placesRemainder) {
     Predicate<Observation> remains =
         observation -> remainingKeySpaces.contains(observation.getKeySpaceId());
     List<Observation> observations =
@@ -185,23 +200,27 @@ final class GroupOptions {
     Map<Integer, Long> remainingBytes = new TreeMap<>(group.state().bytesByKeySpace());
     remainingBytes.keySet().retainAll(remainingKeySpaces);
 
-    Placement target =
-        search.findBest(current, createDemand(select.apply(remains.negate()), movedBytes));
+    GroupDemand moved = createDemand(select.apply(remains.negate()), movedBytes);
+    Placement target = search.findBest(current, moved);
+    GroupDemand remaining = createDemand(select.apply(remains), remainingBytes);
+    Placement remainder = placesRemainder ? search.findBest(current, remaining) : current;
     Cost atTarget =
         search.estimateWorkload(
             target, GroupDemand.ofTraffic(select.apply(needsBoth.and(remains.negate()))));
-    Cost atCurrent =
+    Cost atRemainder =
         search.estimateWorkload(
-            current, GroupDemand.ofTraffic(select.apply(needsBoth.and(remains))));
+            remainder, GroupDemand.ofTraffic(select.apply(needsBoth.and(remains))));
+    Cost overlap =
+        Cost.ofDelay(Math.min(atTarget.responseSeconds(), atRemainder.responseSeconds()));
     double score =
-        search.computeScore(
-                target, createDemand(select.apply(needsBoth.or(remains).negate()), movedBytes))
-            + search.computeScore(
-                current,
-                createDemand(select.apply(needsBoth.negate().and(remains)), remainingBytes))
-            + search.computeScore(atTarget.alongside(atCurrent));
+        search.computeScore(target, moved)
+            + search.computeScore(remainder, remaining)
+            + search.computeAmortizedPrice(current, remainder, remaining.sizeBytes())
+            - search.computeScore(overlap);
     double gain =
-        target.equals(current) ? 0 : search.keepSignificantGain(currentScore - score, currentScore);
+        target.equals(remainder)
+            ? 0
+            : search.keepSignificantGain(currentScore - score, currentScore);
     return new MoveOption(
         target, listSpans(remainingKeySpaces), sumBytes(movedBytes.keySet()), gain);
   }

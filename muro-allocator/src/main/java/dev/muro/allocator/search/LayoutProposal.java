@@ -81,7 +81,7 @@ public final class LayoutProposal {
     }
     MoveOption whole = options.findBestForWhole();
     Placement target = options.hasEvidence() && whole.gain() > 0 ? whole.target() : current;
-    MoveOption option = options.considerQueriedPart(whole);
+    MoveOption option = options.considerPartialCopies(whole);
     if (option.remainingSpans().isEmpty()) {
       addPart(group, target);
     } else {

@@ -79,7 +79,7 @@ final class PlacementPlanner {
     } else {
       considerOption(
           options,
-          options.considerQueriedPart(best),
+          options.considerPartialCopies(best),
           () -> history.isConfirmed(current, nowSeconds));
     }
   }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
@@ -144,19 +145,40 @@ final class PlacementSearch {
   private Placement findBestWithCopying(Placement current, GroupDemand demand) {
     ToDoubleFunction<Placement> scorer = createScorer(current, demand);
     Placement sameLeader = descend(current.leader(), current, demand, scorer, true);
-    GroupDemand trafficOnly = GroupDemand.ofTraffic(demand.traffic());
-    double currentLeaderScore = computeScore(placeNear(current.leader(), List.of()), trafficOnly);
-    record RankedSite(SiteId site, double score) {}
+    // With read leases, the best leader is the one nearest to the holders.
+    List<SiteId> leaseSites = sameLeader.readLeaseSites();
     List<Placement> otherLeaders =
-        eligibleSites.stream()
-            .map(
-                site -> new RankedSite(site, computeScore(placeNear(site, List.of()), trafficOnly)))
-            .filter(ranked -> ranked.score() < currentLeaderScore)
-            .sorted(Comparator.comparingDouble(RankedSite::score))
-            .limit(LEADER_CANDIDATE_COUNT)
-            .map(ranked -> descend(ranked.site(), current, demand, scorer, true))
+        Stream.concat(
+                rankLeaders(current.leader(), site -> placeNear(site, List.of()), demand),
+                leaseSites.isEmpty()
+                    ? Stream.empty()
+                    : rankLeaders(
+                        current.leader(),
+                        site ->
+                            addLeases(
+                                placeNear(site, sameLeader.copies()),
+                                union(leaseSites, List.of(current.leader()))),
+                        demand))
+            .distinct()
+            .map(site -> descend(site, current, demand, scorer, true))
             .toList();
     return chooseLeader(sameLeader, otherLeaders, scorer);
+  }
+
+  /**
+   * Returns the few sites whose {@code layoutOf} scores best, if better than that of {@code
+   * leader}.
+   */
+  private Stream<SiteId> rankLeaders(
+      SiteId leader, Function<SiteId, Placement> layoutOf, GroupDemand demand) {
+    GroupDemand trafficOnly = GroupDemand.ofTraffic(demand.traffic());
+    double leaderScore = computeScore(layoutOf.apply(leader), trafficOnly);
+    return eligibleSites.stream()
+        .map(site -> Map.entry(site, computeScore(layoutOf.apply(site), trafficOnly)))
+        .filter(ranked -> ranked.getValue() < leaderScore)
+        .sorted(Map.Entry.comparingByValue())
+        .limit(LEADER_CANDIDATE_COUNT)
+        .map(Map.Entry::getKey);
   }
 
   /** Returns the best choice of leader and read leases among the copies of {@code current}. */
