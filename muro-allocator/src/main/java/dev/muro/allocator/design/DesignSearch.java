@@ -85,7 +85,10 @@ public final class DesignSearch {
             : CopyGains.NONE;
     List<ClusteringSearch.SampledRow> rowsToRead = new ArrayList<>();
     List<RewriteOption> options = listRewrites(input, analytics, rowsToRead);
-    return new Result(chooseRewrite(options, elapsedSeconds), copyGains, rowsToRead);
+    return new Result(
+        chooseRewrite(options, elapsedSeconds, input.cluster().pendingMoves().isEmpty()),
+        copyGains,
+        rowsToRead);
   }
 
   private static boolean isJoint(Input input) {
@@ -194,8 +197,13 @@ public final class DesignSearch {
     return siteCount < 2 ? 0 : bytes / siteCount;
   }
 
-  /** Ski rental, as for copies: rewrite once the forgone savings equal the price. */
-  private Optional<Decision> chooseRewrite(List<RewriteOption> options, double elapsedSeconds) {
+  /**
+   * Ski rental, as for copies: rewrite once the forgone savings equal the price.
+   *
+   * @param mayStart false during other moves, which the placing of the new key spaces would abort
+   */
+  private Optional<Decision> chooseRewrite(
+      List<RewriteOption> options, double elapsedSeconds, boolean mayStart) {
     Map<String, Opportunity> continued = new HashMap<>();
     List<RewriteOption> due = new ArrayList<>();
     for (RewriteOption option : options) {
@@ -209,7 +217,9 @@ public final class DesignSearch {
                   old.seconds() + elapsedSeconds,
                   old.forgoneScore() + Math.max(0, option.gain()) * elapsedSeconds);
       continued.put(option.change().tableName(), next);
-      if (next.seconds() >= CONFIRMATION_SECONDS && next.forgoneScore() >= option.price()) {
+      if (mayStart
+          && next.seconds() >= CONFIRMATION_SECONDS
+          && next.forgoneScore() >= option.price()) {
         due.add(option);
       }
     }

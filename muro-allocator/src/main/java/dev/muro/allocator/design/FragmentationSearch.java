@@ -16,7 +16,6 @@ import dev.muro.planner.statistics.TableStatistics;
 import dev.muro.replica.Layout;
 import dev.muro.types.KeyCodec;
 import dev.muro.types.RowCodec;
-import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
 import java.util.ArrayList;
@@ -216,30 +215,28 @@ final class FragmentationSearch {
     return List.copyOf(slicings);
   }
 
-  /** Returns a slice from the newest sampled row on, if the table only grows. */
+  /** Returns a slice from the time that inserts now write. Sampled rows can all be much older. */
   private Optional<Slicing> findNewSlice() {
-    if (sumRate(use -> use.kind() == TableUse.Kind.INSERT) < MIN_INSERTS_PER_SECOND
-        || Arrays.stream(columnBytes).sum() < MIN_SLICED_ROW_BYTES) {
+    if (Arrays.stream(columnBytes).sum() < MIN_SLICED_ROW_BYTES) {
       return Optional.empty();
     }
-    return IntStream.range(0, columnBytes.length)
-        .filter(this::isSliceColumn)
-        .boxed()
-        .flatMap(
-            column ->
-                encodeSample(column)
-                    .max(Comparator.naturalOrder())
-                    .map(newest -> addBound(column, newest))
-                    .stream())
-        .findFirst();
+    return uses.stream()
+        .filter(use -> use.rowsPerSecond() >= MIN_INSERTS_PER_SECOND)
+        .flatMap(use -> use.insertedTimes().entrySet().stream())
+        .filter(time -> isSliceColumn(time.getKey()))
+        .findFirst()
+        .map(
+            time ->
+                addBound(
+                    time.getKey(),
+                    encodeSample(time.getKey()).reduce(time.getValue(), Bytes::max)));
   }
 
   /** An update of a sliced table's row is never applied in place, so such a table is not sliced. */
   private boolean isSliceColumn(int column) {
     ColumnDescriptor descriptor = table.columns().get(column);
     return descriptor.notNull()
-        && List.of(TypeKind.TIMESTAMPTZ, TypeKind.TIMESTAMP, TypeKind.DATE)
-            .contains(descriptor.type().kind())
+        && TableUse.isTime(descriptor.type())
         && (!table.layout().isSliced() || table.layout().sliceColumn() == column)
         && sumRate(use -> use.kind() == TableUse.Kind.UPDATE) == 0;
   }

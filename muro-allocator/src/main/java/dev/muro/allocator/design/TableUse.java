@@ -1,19 +1,43 @@
 package dev.muro.allocator.design;
 
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.Bytes;
+import dev.muro.common.MuroException;
 import dev.muro.planner.physical.PlanningEnvironment;
 import dev.muro.planner.workload.WhatIfPlanner;
 import dev.muro.sql.plan.BoundStatement;
+import dev.muro.sql.plan.LogicalPlan;
+import dev.muro.types.EvaluationContext;
+import dev.muro.types.KeyCodec;
+import dev.muro.types.SqlType;
+import dev.muro.types.TypeKind;
+import dev.muro.types.expr.Expression;
+import dev.muro.types.expr.Expressions;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** The rate at which one short statement uses {@code columns} of a table's rows. */
-record TableUse(int tableId, Kind kind, BitSet columns, double rowsPerSecond) {
+/**
+ * The rate at which one short statement uses {@code columns} of a table's rows.
+ *
+ * @param insertedTimes by column: the dates and timestamps that one execution inserted, in the key
+ *     format
+ */
+record TableUse(
+    int tableId,
+    Kind kind,
+    BitSet columns,
+    double rowsPerSecond,
+    Map<Integer, Bytes> insertedTimes) {
+  TableUse(int tableId, Kind kind, BitSet columns, double rowsPerSecond) {
+    this(tableId, kind, columns, rowsPerSecond, Map.of());
+  }
+
   /** Each is bound and planned once per round. */
   private static final int MAX_STATEMENT_COUNT = 64;
 
@@ -56,9 +80,11 @@ record TableUse(int tableId, Kind kind, BitSet columns, double rowsPerSecond) {
       PlanningEnvironment environment, StatementRate rate) {
     return switch (WhatIfPlanner.bindAction(rate.statement(), environment.catalog()).orElse(null)) {
       case BoundStatement.Insert insert ->
-          Stream.of(useAllColumns(insert.table(), Kind.INSERT, rate));
+          Stream.of(
+              useAllColumns(
+                  insert.table(), Kind.INSERT, rate, evaluateTimes(insert.source(), rate)));
       case BoundStatement.Delete delete ->
-          Stream.of(useAllColumns(delete.table(), Kind.UPDATE, rate));
+          Stream.of(useAllColumns(delete.table(), Kind.UPDATE, rate, Map.of()));
       case BoundStatement.Update update ->
           Stream.of(
               new TableUse(
@@ -88,9 +114,37 @@ record TableUse(int tableId, Kind kind, BitSet columns, double rowsPerSecond) {
     };
   }
 
-  private static TableUse useAllColumns(TableDescriptor table, Kind kind, StatementRate rate) {
+  private static TableUse useAllColumns(
+      TableDescriptor table, Kind kind, StatementRate rate, Map<Integer, Bytes> insertedTimes) {
     BitSet columns = new BitSet();
     columns.set(0, table.columns().size());
-    return new TableUse(table.id(), kind, columns, rate.rowsPerSecond());
+    return new TableUse(table.id(), kind, columns, rate.rowsPerSecond(), insertedTimes);
+  }
+
+  static boolean isTime(SqlType type) {
+    return List.of(TypeKind.TIMESTAMPTZ, TypeKind.TIMESTAMP, TypeKind.DATE).contains(type.kind());
+  }
+
+  private static Map<Integer, Bytes> evaluateTimes(LogicalPlan source, StatementRate rate) {
+    List<Expression> row =
+        switch (source) {
+          case LogicalPlan.Values values -> values.rows().getFirst();
+          case LogicalPlan.Project project -> project.expressions();
+          default -> List.of();
+        };
+    EvaluationContext evaluation = EvaluationContext.decode(rate.statement().evaluationContext());
+    Map<Integer, Bytes> times = new TreeMap<>();
+    for (int column = 0; column < row.size(); column++) {
+      Expression value = row.get(column);
+      if (isTime(value.type()) && Expressions.isRowIndependent(value)) {
+        try {
+          times.put(
+              column, KeyCodec.encode(new Object[] {Expressions.evaluate(value, evaluation)}));
+        } catch (MuroException _) {
+          // That execution failed too, and inserted nothing.
+        }
+      }
+    }
+    return times;
   }
 }

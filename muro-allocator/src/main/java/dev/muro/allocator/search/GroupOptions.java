@@ -158,8 +158,7 @@ final class GroupOptions {
   }
 
   private boolean isDivisible() {
-    return cluster.policy().mode() == AllocatorPolicy.Mode.JOINT
-        && !cluster.families().isRewriting();
+    return cluster.policy().mode() == AllocatorPolicy.Mode.JOINT;
   }
 
   /**

@@ -54,7 +54,8 @@ class DesignSearchTest {
   private static final int SITE_COUNT = 5;
   private static final Instant EPOCH = Instant.parse("2025-01-01T00:00:00Z");
   private static final String UPDATE = "UPDATE devices SET reading = reading + 1 WHERE id = 5";
-  private static final String INSERT = "INSERT INTO events VALUES (5, 6, now(), 'x')";
+  private static final String INSERT =
+      "INSERT INTO events VALUES (5, 6, '2027-03-01 00:00:00+00', 'x')";
 
   private final ClusterTopology topology = ClusterTopology.createUniform(SITE_COUNT, 1);
   private final Catalog catalog =
@@ -110,7 +111,10 @@ class DesignSearchTest {
     assertThat(runRounds(10))
         .singleElement()
         .isInstanceOfSatisfying(
-            LayoutChange.Fragment.class, change -> assertThat(change.sliceColumn()).isEqualTo(2));
+            LayoutChange.Fragment.class,
+            change ->
+                assertThat(change.sliceBounds())
+                    .containsExactly(KeyCodec.encode(Instant.parse("2027-03-01T00:00:00Z"))));
   }
 
   @Test
