@@ -1,9 +1,13 @@
 package dev.muro.bench.bank;
 
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 
-/** The bank's tables as lines in COPY's text format. */
+/** The bank's tables as lines in COPY's text format, sorted by region, customer and account. */
 final class TableSources {
   /** A table's rows: {@code formatter} appends the COPY lines of an index in [0, indexCount). */
   record TableSource(
@@ -17,6 +21,23 @@ final class TableSources {
 
   List<TableSource> listTables() {
     BankParameters parameters = bank.getParameters();
+    int[] customerOrder =
+        sortIndexes(
+            IntStream.range(0, parameters.customerCount()),
+            customer ->
+                (long) bank.getRegionOfCustomer(customer) * parameters.customerCount()
+                    + bank.getCustomerId(customer));
+    int[] accountOrder =
+        Arrays.stream(customerOrder)
+            .flatMap(
+                customer ->
+                    Arrays.stream(
+                        sortIndexes(
+                            IntStream.range(
+                                bank.getFirstAccountOfCustomer(customer),
+                                bank.getFirstAccountOfCustomer(customer + 1)),
+                            bank::getAccountId)))
+            .toArray();
     return List.of(
         new TableSource(
             "regions",
@@ -34,14 +55,26 @@ final class TableSources {
             "customers",
             parameters.customerCount(),
             parameters.customerCount(),
-            this::appendCustomer),
+            (lines, position) -> appendCustomer(lines, customerOrder[position])),
         new TableSource(
-            "accounts", parameters.accountCount(), parameters.accountCount(), this::appendAccount),
+            "accounts",
+            parameters.accountCount(),
+            parameters.accountCount(),
+            (lines, position) -> appendAccount(lines, accountOrder[position])),
         new TableSource(
             "transactions",
             parameters.accountCount(),
             parameters.historyRowCount(),
-            this::appendHistory));
+            (lines, position) -> appendHistory(lines, accountOrder[position])));
+  }
+
+  private static int[] sortIndexes(IntStream indexes, IntToLongFunction sortKey) {
+    record Keyed(long key, int index) {}
+    return indexes
+        .mapToObj(index -> new Keyed(sortKey.applyAsLong(index), index))
+        .sorted(Comparator.comparingLong(Keyed::key))
+        .mapToInt(Keyed::index)
+        .toArray();
   }
 
   private void appendCustomer(StringBuilder lines, int customer) {

@@ -140,6 +140,16 @@ public final class Mvcc {
     getStoreRanges(span).forEach(batch::deleteRange);
   }
 
+  /**
+   * Returns the first key in {@code span} that has a version, which may be a tombstone, or null.
+   */
+  public static @Nullable Bytes findFirstKey(StoreReader reader, Span span) {
+    try (StoreIterator iterator =
+        reader.openIterator(VersionCodec.getNewestRange(span), Direction.FORWARD)) {
+      return iterator.next() ? VersionCodec.decodeNewestKey(iterator.getKey()) : null;
+    }
+  }
+
   /** Returns the ranges of store keys that hold the versions of {@code span}. */
   public static List<Span> getStoreRanges(Span span) {
     return List.of(VersionCodec.getNewestRange(span), VersionCodec.getHistoryRange(span));

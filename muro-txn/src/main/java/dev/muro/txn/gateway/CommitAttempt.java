@@ -7,9 +7,9 @@ import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.Contender;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
-import dev.muro.txn.protocol.Write;
 import dev.muro.txn.routing.CallOptions;
 import dev.muro.txn.routing.KeyOwnership;
+import dev.muro.txn.state.SortedWrites;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,7 +54,7 @@ final class CommitAttempt {
     parts = KeyOwnership.partitionCommit(gateway.node().getLayout(), whole);
     boolean validateOnly = whole.writes().isEmpty() && whole.conditions().isEmpty();
     participants = parts.size() <= 1 || validateOnly ? List.of() : List.copyOf(parts.keySet());
-    long byteCount = whole.writes().stream().mapToLong(Write::getSizeBytes).sum();
+    long byteCount = SortedWrites.computeSizeBytes(whole.writes());
     options =
         CallOptions.DEFAULT
             .withExtraTime(byteCount * NANOS_PER_BYTE)

@@ -8,6 +8,7 @@ import dev.muro.txn.api.ReadResult;
 import dev.muro.txn.api.WorkloadObserver;
 import dev.muro.txn.api.WorkloadSample;
 import dev.muro.txn.protocol.Write;
+import dev.muro.txn.state.SortedWrites;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -63,7 +64,7 @@ final class SampleRecorder {
       return;
     }
     List<Bytes> keys = thinEvenly(writes).stream().map(Write::key).toList();
-    long byteCount = writes.stream().mapToLong(Write::getSizeBytes).sum();
+    long byteCount = SortedWrites.computeSizeBytes(writes);
     observer.recordSample(
         new WorkloadSample(weight, List.copyOf(rounds), keys, byteCount, readOnly, analytic));
   }

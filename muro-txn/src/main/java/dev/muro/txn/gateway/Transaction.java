@@ -68,8 +68,7 @@ final class Transaction implements KvTransaction {
 
   @Override
   public void putIfAbsent(Bytes key, Bytes value) {
-    buffer.addCondition(key, false);
-    buffer.addWrite(key, value);
+    buffer.addInsert(key, value);
   }
 
   @Override
@@ -151,9 +150,8 @@ final class Transaction implements KvTransaction {
     if (ended.getAndSet(true)) {
       return CompletableFuture.failedFuture(LockingSession.createCancellation());
     }
-    List<Write> writes = buffer.listWrites();
-    List<Condition> conditions = buffer.listConditions();
-    return gateway.submit(() -> session.commit(writes, conditions));
+    CommitPart part = buffer.toCommitPart();
+    return gateway.submit(() -> session.commit(part.writes(), part.conditions()));
   }
 
   @Override

@@ -8,9 +8,12 @@ import dev.muro.txn.api.ConditionFailedException;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ValueTransformer;
+import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.Condition;
 import dev.muro.txn.protocol.KeyRange;
+import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.txn.protocol.Write;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +32,12 @@ final class WriteBuffer {
   /** Bounds the work that one commit does on a leader's loop. */
   private static final int MAX_TRANSFORMS = 64;
 
+  /**
+   * Up to this many, conditions are checked in the order of their calls. Further keys that must be
+   * absent become writes of the kind {@code INSERT}, and more writes than this are packed.
+   */
+  private static final int MAX_SMALL_COUNT = 128;
+
   private final NavigableMap<Bytes, Write> writes = new TreeMap<>();
   private final Map<Bytes, Condition> conditions = new LinkedHashMap<>();
 
@@ -39,15 +48,31 @@ final class WriteBuffer {
 
   void addWrite(Bytes key, @Nullable Bytes value) {
     requireKnownValue(key);
-    putWrite(new Write(key, value));
+    Write write = new Write(key, value);
+    Write replaced = putWrite(write);
+    if (replaced != null && replaced.kind() == Write.Kind.INSERT) {
+      writes.put(key, new Write(key, value, Write.Kind.INSERT));
+    }
   }
 
-  private void putWrite(Write write) {
+  /** Writes {@code key} on the condition that it is absent. */
+  void addInsert(Bytes key, Bytes value) {
+    if (conditions.size() < MAX_SMALL_COUNT || findPresence(key) != null) {
+      addCondition(key, false);
+      addWrite(key, value);
+    } else {
+      putWrite(new Write(key, value, Write.Kind.INSERT));
+    }
+  }
+
+  /** Returns the write that {@code write} replaces. */
+  private @Nullable Write putWrite(Write write) {
     chargeBytes(write.getSizeBytes() + KEY_OVERHEAD_BYTES);
     Write replaced = writes.put(write.key(), write);
     if (replaced != null) {
       sizeBytes -= replaced.getSizeBytes() + KEY_OVERHEAD_BYTES;
     }
+    return replaced;
   }
 
   /** Checks {@code key} against the buffer, or defers the check if the buffer doesn't decide it. */
@@ -132,13 +157,22 @@ final class WriteBuffer {
     return List.copyOf(writes.subMap(span.start(), span.end()).values());
   }
 
-  /** Returns a copy of all writes, sorted by key. */
-  List<Write> listWrites() {
-    return List.copyOf(writes.values());
-  }
-
-  List<Condition> listConditions() {
-    return List.copyOf(conditions.values());
+  /** Returns a copy of all writes and conditions, without reads. */
+  CommitPart toCommitPart() {
+    List<Condition> allConditions = new ArrayList<>(conditions.values());
+    if (writes.size() > MAX_SMALL_COUNT && operations.isEmpty()) {
+      return new CommitPart(PackedWrites.pack(writes.values()), allConditions, List.of());
+    }
+    List<Write> unpacked = new ArrayList<>(writes.size());
+    for (Write write : writes.values()) {
+      if (write.kind() == Write.Kind.INSERT) {
+        allConditions.add(new Condition(write.key(), false, null));
+        unpacked.add(new Write(write.key(), write.value()));
+      } else {
+        unpacked.add(write);
+      }
+    }
+    return new CommitPart(unpacked, allConditions, List.of());
   }
 
   private void requireKnownValue(Bytes key) {

@@ -73,11 +73,14 @@ public final class LockTable {
     return List.copyOf(holders.values());
   }
 
+  /** Returns whether a request of {@code holder} for {@code locks} would be granted at once. */
+  public boolean isAvailable(LockHolder holder, List<Lock> locks) {
+    return waiting.isEmpty() && !evaluating && heldLocks.findConflicts(holder, locks).isEmpty();
+  }
+
   /** Queues {@code request}. Its callback runs inside this call if nothing conflicts. */
   public void requestLocks(LockHolder holder, LockRequest request) {
-    if (waiting.isEmpty()
-        && !evaluating
-        && heldLocks.findConflicts(holder, request.locks()).isEmpty()) {
+    if (isAvailable(holder, request.locks())) {
       request.onAvailable().run();
       return;
     }

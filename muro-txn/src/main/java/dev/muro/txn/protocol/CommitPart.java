@@ -1,5 +1,6 @@
 package dev.muro.txn.protocol;
 
+import dev.muro.common.EncodedWith;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -8,7 +9,10 @@ import java.util.List;
  *
  * @param writes sorted by key, without duplicates
  */
-public record CommitPart(List<Write> writes, List<Condition> conditions, List<ObservedRead> reads) {
+public record CommitPart(
+    @EncodedWith(PackedWrites.ListCodec.class) List<Write> writes,
+    List<Condition> conditions,
+    List<ObservedRead> reads) {
   /** Returns the ranges that were read or have a condition. */
   public List<KeyRange> listReadRanges() {
     List<KeyRange> ranges = new ArrayList<>(conditions.size() + reads.size());

@@ -10,7 +10,10 @@ public record Write(Bytes key, @Nullable Bytes value, Kind kind) {
   /** What the value means. */
   public enum Kind {
     REPLACE,
-    /** A new value for a key that the leader has found absent, so replicas need not read it. */
+    /**
+     * The key is absent, so replicas need not read it. In the {@link PackedWrites} of a request,
+     * this is a condition that the leader checks.
+     */
     INSERT,
     /** A delta for the key's value. */
     DELTA

@@ -9,6 +9,7 @@ import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.Condition;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.ObservedRead;
+import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.txn.protocol.Write;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -49,14 +50,10 @@ public final class KeyOwnership {
   /** Cuts {@code whole} at group boundaries and returns each group's part. */
   public static Map<GroupId, CommitPart> partitionCommit(Layout layout, CommitPart whole) {
     Map<GroupId, CommitPart> parts = new LinkedHashMap<>();
-    Layout.Segment segment = null;
-    CommitPart current = null;
-    for (Write write : whole.writes()) {
-      if (segment == null || current == null || !segment.span().contains(write.key())) {
-        segment = layout.locateSegment(write.key());
-        current = getPart(parts, segment.route());
-      }
-      current.writes().add(write);
+    if (whole.writes() instanceof PackedWrites packed) {
+      partitionPackedWrites(layout, packed, parts);
+    } else {
+      partitionWrites(layout, whole.writes(), parts);
     }
     for (Condition condition : whole.conditions()) {
       getPart(parts, layout.locateKey(condition.key())).conditions().add(condition);
@@ -73,6 +70,36 @@ public final class KeyOwnership {
       }
     }
     return parts;
+  }
+
+  private static void partitionWrites(
+      Layout layout, List<Write> writes, Map<GroupId, CommitPart> parts) {
+    Layout.Segment segment = null;
+    CommitPart current = null;
+    for (Write write : writes) {
+      if (segment == null || current == null || !segment.span().contains(write.key())) {
+        segment = layout.locateSegment(write.key());
+        current = getPart(parts, segment.route());
+      }
+      current.writes().add(write);
+    }
+  }
+
+  private static void partitionPackedWrites(
+      Layout layout, PackedWrites writes, Map<GroupId, CommitPart> parts) {
+    Map<GroupId, List<PackedWrites>> runsByGroup = new LinkedHashMap<>();
+    for (int index = 0; index < writes.size(); ) {
+      Layout.Segment segment = layout.locateSegment(writes.getKey(index));
+      PackedWrites run = writes.subList(index, writes.findCeilingIndex(segment.span().end()));
+      runsByGroup.computeIfAbsent(segment.route().getGroupId(), _ -> new ArrayList<>()).add(run);
+      index += run.size();
+    }
+    runsByGroup.forEach(
+        (group, runs) ->
+            parts.put(
+                group,
+                new CommitPart(
+                    PackedWrites.concatenate(runs), new ArrayList<>(), new ArrayList<>())));
   }
 
   private static CommitPart getPart(Map<GroupId, CommitPart> parts, GroupRoute route) {

@@ -12,6 +12,7 @@ import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.Condition;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.ObservedRead;
+import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.txn.protocol.ReadStamp;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.Write;
@@ -80,7 +81,7 @@ final class LatestReader {
 
   /**
    * Checks the conditions of {@code part}, and puts the results of their operations in place of the
-   * placeholders in {@code writes}, a copy of its writes.
+   * placeholders in {@code writes}, a copy of its writes unless those are packed.
    *
    * @return the first condition that does not hold, or null
    */
@@ -91,10 +92,10 @@ final class LatestReader {
       if ((value != null) != condition.present()) {
         return condition;
       }
-      if (value == null) {
+      if (value == null && !(writes instanceof PackedWrites)) {
         SortedWrites.selectRange(writes, KeyRange.ofKey(condition.key()))
             .replaceAll(LatestReader::markInsert);
-      } else if (condition.operation() != null) {
+      } else if (value != null && condition.operation() != null) {
         transformedBytes += value.length();
         Bytes result =
             transformedBytes > MAX_TRANSFORMED_BYTES

@@ -4,6 +4,7 @@ import dev.muro.common.Bytes;
 import dev.muro.raft.Proposal;
 import dev.muro.storage.mvcc.Mvcc;
 import dev.muro.txn.protocol.KeyRange;
+import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.Write;
@@ -13,6 +14,7 @@ import dev.muro.txn.state.SortedWrites;
 import dev.muro.txn.state.WrittenKeys;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -91,6 +93,9 @@ final class LeaderLog {
   boolean appendResolve(Command.Resolve resolve, List<Write> writes, Call call) {
     boolean committed = resolve.timestamp() != Request.Resolve.ABORTED;
     long timestamp = resolve.timestamp();
+    if (writes instanceof PackedWrites) {
+      return append(resolve, timestamp, committed ? writes : List.of(), call, new Response.Done());
+    }
     List<Write> results = new ArrayList<>(writes.size());
     for (Write write : writes) {
       Bytes value = write.isDelta() ? readLatestValue(write.key()) : null;
@@ -121,6 +126,32 @@ final class LeaderLog {
     return stored == null
         ? null
         : group.state().getDeltaQueues().applyQueued(key, stored, Mvcc.MAX_TIMESTAMP);
+  }
+
+  /**
+   * Returns the indexes of {@code run} whose keys have an unapplied write that a lock holder must
+   * see.
+   */
+  BitSet findOverwrittenIndexes(PackedWrites run) {
+    BitSet indexes = new BitSet();
+    KeyRange range = KeyRange.ofSpan(run.getCoveringSpan());
+    for (Entry entry : entries) {
+      if (!entry.visible() || isApplied(entry.index())) {
+        continue;
+      }
+      List<Write> unapplied = SortedWrites.selectRange(entry.writes(), range);
+      if (unapplied instanceof PackedWrites packed) {
+        run.markCommonKeys(packed, indexes);
+      } else {
+        for (Write write : unapplied) {
+          int index = run.findCeilingIndex(write.key());
+          if (run.compareKey(index, write.key()) == 0) {
+            indexes.set(index);
+          }
+        }
+      }
+    }
+    return indexes;
   }
 
   /** Appends a command that writes no versions. Returns false if it was rejected. */

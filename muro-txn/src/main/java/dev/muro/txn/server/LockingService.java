@@ -13,6 +13,7 @@ import dev.muro.txn.protocol.Condition;
 import dev.muro.txn.protocol.Contender;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.ObservedRead;
+import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.Timeouts;
@@ -220,6 +221,9 @@ final class LockingService {
 
   private void commit(Request.Commit request, List<Lock> escalated, Call call) {
     PartLocks partLocks = PartLocks.ofPart(request.part());
+    if (escalated.isEmpty() && tryCommitUnderCoveringLocks(request, partLocks, call)) {
+      return;
+    }
     List<Lock> requested = concatenate(partLocks.listLocks(), escalated);
     List<KeyRange> ranges = PartLocks.listRanges(requested);
     if (!admitCommit(request, ranges, call)) {
@@ -237,6 +241,34 @@ final class LockingService {
             commitUnderLocks(request, partLocks, escalated, holder, call);
           }
         });
+  }
+
+  /**
+   * Spares a large commit the test of a lock per key if its spans are free. Returns false if they
+   * are not.
+   */
+  private boolean tryCommitUnderCoveringLocks(
+      Request.Commit request, PartLocks partLocks, Call call) {
+    if (!(request.part().writes() instanceof PackedWrites packed)) {
+      return false;
+    }
+    List<Lock> covering = partLocks.listCoveringLocks(packed);
+    List<KeyRange> ranges = PartLocks.listRanges(covering);
+    if (gate.findRejection(ranges, request.schemaVersion()) != null || gate.isDraining()) {
+      return false;
+    }
+    if (!admitCommit(request, ranges, call)) {
+      return true;
+    }
+    LockHolder holder =
+        locks.openHolder(
+            new Contender(request.id().transaction(), request.priority()),
+            node.getMonotonicNanos());
+    boolean available = locks.isAvailable(holder, covering);
+    if (available) {
+      commitUnderLocks(request, partLocks, List.of(), holder, call);
+    }
+    return available;
   }
 
   /** Returns whether the commit can go on now. Otherwise it was rejected or will be retried. */
@@ -288,10 +320,19 @@ final class LockingService {
     if (!validateReads(part, holder, call)) {
       return;
     }
-    List<Write> writes = new ArrayList<>(part.writes());
+    List<Write> writes =
+        part.writes() instanceof PackedWrites ? part.writes() : new ArrayList<>(part.writes());
     Condition failed = reader.applyConditions(part, writes);
-    List<Write> results = request.participants().isEmpty() ? new ArrayList<>(writes) : null;
-    Bytes failedKey = failed == null ? admitDeltas(part, holder, results) : failed.key();
+    Bytes failedKey = failed == null ? null : failed.key();
+    List<Write> results = null;
+    if (failedKey == null && writes instanceof PackedWrites packed) {
+      InsertCheck check = InsertCheck.checkInserts(group, log, packed);
+      failedKey = check.presentKey();
+      writes = check.writes();
+    } else if (failedKey == null) {
+      results = request.participants().isEmpty() ? new ArrayList<>(writes) : null;
+      failedKey = admitDeltas(part, holder, results);
+    }
     if (failedKey != null) {
       Lock stronger = findStrongerLock(part, failedKey, escalated);
       if (stronger == null) {
@@ -318,16 +359,21 @@ final class LockingService {
       return;
     }
     long timestamp = node.getClock().nextTimestamp();
-    if (results != null) {
-      writes.replaceAll(
-          write ->
-              write.isDelta()
-                  ? new Write(
-                      write.key(),
-                      group.transformer().stripConditions(write.getDelta()),
-                      Write.Kind.DELTA)
-                  : write);
-      if (log.appendCommit(new Command.Commit(request.id(), timestamp, writes), results, call)) {
+    if (request.participants().isEmpty()) {
+      if (results != null) {
+        writes.replaceAll(
+            write ->
+                write.isDelta()
+                    ? new Write(
+                        write.key(),
+                        group.transformer().stripConditions(write.getDelta()),
+                        Write.Kind.DELTA)
+                    : write);
+      }
+      if (log.appendCommit(
+          new Command.Commit(request.id(), timestamp, writes),
+          results == null ? writes : results,
+          call)) {
         locks.releaseHolder(holder);
         return;
       }

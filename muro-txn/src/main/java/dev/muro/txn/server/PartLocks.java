@@ -7,6 +7,7 @@ import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.Condition;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.ObservedRead;
+import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.txn.protocol.Write;
 import dev.muro.txn.state.Command;
 import dev.muro.txn.state.SortedWrites;
@@ -57,6 +58,19 @@ record PartLocks(List<Write> writes, List<KeyRange> readRanges, List<Bytes> pres
     }
     readRanges.forEach(range -> locks.add(new Lock(range, LockMode.SHARED)));
     presentKeys.forEach(key -> locks.add(Lock.ofKey(key, LockMode.PRESENCE)));
+    return locks;
+  }
+
+  /**
+   * Returns locks that conflict with at least as much, with one span for each key space of {@code
+   * packed}.
+   */
+  List<Lock> listCoveringLocks(PackedWrites packed) {
+    List<Lock> locks = new PartLocks(List.of(), readRanges, presentKeys).listLocks();
+    packed
+        .splitByKeySpace()
+        .forEach(
+            run -> locks.add(new Lock(KeyRange.ofSpan(run.getCoveringSpan()), LockMode.DELETE)));
     return locks;
   }
 

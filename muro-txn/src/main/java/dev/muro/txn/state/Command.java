@@ -1,10 +1,12 @@
 package dev.muro.txn.state;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.EncodedWith;
 import dev.muro.common.GroupId;
 import dev.muro.common.Span;
 import dev.muro.txn.protocol.CommitId;
 import dev.muro.txn.protocol.KeyRange;
+import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.txn.protocol.Write;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,7 +14,9 @@ import java.util.List;
 /** An entry of a group's log. Append new types at the end. */
 public sealed interface Command {
   /** Commits a one-group transaction. {@code writes} is sorted by key. */
-  record Commit(CommitId id, long timestamp, List<Write> writes) implements Command {}
+  record Commit(
+      CommitId id, long timestamp, @EncodedWith(PackedWrites.ListCodec.class) List<Write> writes)
+      implements Command {}
 
   /**
    * Prepares this group's part of a multi-group transaction, which is committed exactly when all
@@ -28,7 +32,7 @@ public sealed interface Command {
       long priority,
       long schemaVersion,
       List<GroupId> participants,
-      List<Write> writes,
+      @EncodedWith(PackedWrites.ListCodec.class) List<Write> writes,
       List<KeyRange> readRanges,
       List<Bytes> presentKeys)
       implements Command {

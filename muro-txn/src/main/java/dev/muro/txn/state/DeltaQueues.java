@@ -78,7 +78,7 @@ public final class DeltaQueues {
   }
 
   void addPrepare(Command.Prepare prepare) {
-    for (Write write : prepare.writes()) {
+    for (Write write : SortedWrites.listDeltaCandidates(prepare.writes())) {
       if (write.isDelta()) {
         queues
             .computeIfAbsent(write.key(), _ -> new KeyQueue())
@@ -106,7 +106,7 @@ public final class DeltaQueues {
 
   /** Commits the deltas of {@code prepare} at {@code timestamp}, unless that is an abort. */
   void resolvePrepare(Command.Prepare prepare, long timestamp, WriteBatch batch) {
-    for (Write write : prepare.writes()) {
+    for (Write write : SortedWrites.listDeltaCandidates(prepare.writes())) {
       if (!write.isDelta()) {
         continue;
       }

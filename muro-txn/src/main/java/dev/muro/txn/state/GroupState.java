@@ -174,7 +174,7 @@ public final class GroupState {
     switch (COMMAND_CODEC.decode(encoded)) {
       case Command.Commit commit -> {
         applyWrites(commit.id(), commit.timestamp(), commit.writes(), batch);
-        for (Write write : commit.writes()) {
+        for (Write write : SortedWrites.listDeltaCandidates(commit.writes())) {
           if (write.isDelta()) {
             deltaQueues.commitDelta(write, commit.timestamp(), batch);
           }

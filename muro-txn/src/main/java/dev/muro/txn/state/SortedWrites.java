@@ -6,6 +6,7 @@ import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
 import dev.muro.txn.protocol.KeyRange;
+import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.txn.protocol.Write;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,7 +22,7 @@ public final class SortedWrites {
   /** Returns the writes whose keys lie in {@code range}, as a view. */
   public static List<Write> selectRange(List<Write> writes, KeyRange range) {
     int startIndex = findCeilingIndex(writes, range.start());
-    if (startIndex == writes.size() || !range.containsKey(writes.get(startIndex).key())) {
+    if (startIndex == writes.size() || !range.containsKey(getKey(writes, startIndex))) {
       return Collections.emptyList();
     }
     Bytes end = range.end();
@@ -76,7 +77,26 @@ public final class SortedWrites {
         : new Span(lastKey.successor(), scan.span().end());
   }
 
+  /** Returns a list with all deltas among {@code writes}, without unpacking any write. */
+  public static List<Write> listDeltaCandidates(List<Write> writes) {
+    return writes instanceof PackedWrites ? List.of() : writes;
+  }
+
+  /** Returns the size of the keys and values. */
+  public static long computeSizeBytes(List<Write> writes) {
+    return writes instanceof PackedWrites packed
+        ? packed.getSizeBytes()
+        : writes.stream().mapToLong(Write::getSizeBytes).sum();
+  }
+
+  private static Bytes getKey(List<Write> writes, int index) {
+    return writes instanceof PackedWrites packed ? packed.getKey(index) : writes.get(index).key();
+  }
+
   private static int findCeilingIndex(List<Write> writes, Bytes key) {
+    if (writes instanceof PackedWrites packed) {
+      return packed.findCeilingIndex(key);
+    }
     int low = 0;
     int high = writes.size();
     while (low < high) {

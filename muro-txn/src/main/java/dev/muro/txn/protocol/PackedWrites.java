@@ -1,0 +1,238 @@
+package dev.muro.txn.protocol;
+
+import dev.muro.common.Bytes;
+import dev.muro.common.BytesReader;
+import dev.muro.common.BytesWriter;
+import dev.muro.common.Codec;
+import dev.muro.common.Invariants;
+import dev.muro.common.Span;
+import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.RandomAccess;
+
+/**
+ * An immutable list of writes without deltas, sorted by key, that stays in its wire format. A large
+ * commit is thereby two arrays for the garbage collector, and one copy for each codec.
+ *
+ * <p>A write is a flag byte, the key and the value, each of the two preceded by its length.
+ */
+public final class PackedWrites extends AbstractList<Write> implements RandomAccess {
+  private static final int INSERT_FLAG = 1;
+  private static final int DELETION_FLAG = 2;
+  private static final int KEY_SPACE_LENGTH = 4;
+
+  private final byte[] data;
+
+  /** The offset of each write in {@link #data}, and then the end of the last. */
+  private final int[] offsets;
+
+  private final int firstIndex;
+  private final int size;
+
+  private PackedWrites(byte[] data, int[] offsets, int firstIndex, int size) {
+    this.data = data;
+    this.offsets = offsets;
+    this.firstIndex = firstIndex;
+    this.size = size;
+  }
+
+  /** Packs {@code writes}, which are sorted by key. */
+  public static PackedWrites pack(Collection<Write> writes) {
+    BytesWriter writer = new BytesWriter(writes.size() * 64);
+    int[] offsets = new int[writes.size() + 1];
+    int count = 0;
+    for (Write write : writes) {
+      Invariants.check(!write.isDelta(), "a delta cannot be packed");
+      Bytes value = write.value();
+      writer
+          .writeByte(
+              (write.kind() == Write.Kind.INSERT ? INSERT_FLAG : 0)
+                  | (value == null ? DELETION_FLAG : 0))
+          .writeBytes(write.key())
+          .writeBytes(value == null ? Bytes.EMPTY : value);
+      offsets[++count] = writer.size();
+    }
+    return new PackedWrites(writer.toBytes().unwrap(), offsets, 0, count);
+  }
+
+  /** Joins {@code runs}, which are in key order and not empty. */
+  public static PackedWrites concatenate(List<PackedWrites> runs) {
+    if (runs.size() == 1) {
+      return runs.getFirst();
+    }
+    BytesWriter writer = new BytesWriter(runs.stream().mapToInt(PackedWrites::getSizeBytes).sum());
+    runs.forEach(run -> run.appendData(writer));
+    return indexData(writer.toBytes(), runs.stream().mapToInt(PackedWrites::size).sum());
+  }
+
+  private static PackedWrites indexData(Bytes data, int count) {
+    BytesReader reader = new BytesReader(data);
+    int[] offsets = new int[count + 1];
+    for (int index = 1; index <= count; index++) {
+      reader.skip(1);
+      reader.skip(reader.readVarInt());
+      reader.skip(reader.readVarInt());
+      offsets[index] = reader.position();
+    }
+    return new PackedWrites(data.unwrap(), offsets, 0, count);
+  }
+
+  /** Returns the keys that share the key space of {@code key}, its first four bytes. */
+  public static Span getKeySpace(Bytes key) {
+    return key.length() < KEY_SPACE_LENGTH
+        ? Span.ofKey(key)
+        : Span.ofPrefix(key.slice(0, KEY_SPACE_LENGTH));
+  }
+
+  @Override
+  public int size() {
+    return size;
+  }
+
+  /** Returns the encoded size. */
+  public int getSizeBytes() {
+    return offsets[firstIndex + size] - offsets[firstIndex];
+  }
+
+  @Override
+  public Write get(int index) {
+    BytesReader reader = openReader(index);
+    int flags = reader.readByte();
+    Bytes key = reader.readBytes();
+    return new Write(
+        key,
+        (flags & DELETION_FLAG) == 0 ? reader.readBytes() : null,
+        (flags & INSERT_FLAG) == 0 ? Write.Kind.REPLACE : Write.Kind.INSERT);
+  }
+
+  public Bytes getKey(int index) {
+    BytesReader reader = openReader(index);
+    reader.skip(1);
+    return reader.readBytes();
+  }
+
+  public boolean isInsert(int index) {
+    return (data[offsets[firstIndex + index]] & INSERT_FLAG) != 0;
+  }
+
+  @Override
+  public PackedWrites subList(int startIndex, int endIndex) {
+    Objects.checkFromToIndex(startIndex, endIndex, size);
+    return new PackedWrites(data, offsets, firstIndex + startIndex, endIndex - startIndex);
+  }
+
+  /** Returns the index of the first write whose key is at least {@code key}, or the size. */
+  public int findCeilingIndex(Bytes key) {
+    if (size == 0 || compareKey(0, key) >= 0) {
+      return 0;
+    }
+    int low = compareKey(size - 1, key) < 0 ? size : 1;
+    int high = size;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (compareKey(middle, key) < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** Compares the key at {@code index} with {@code key}, without copying it. */
+  public int compareKey(int index, Bytes key) {
+    BytesReader reader = openReader(index);
+    reader.skip(1);
+    int length = reader.readVarInt();
+    int start = reader.position();
+    return Arrays.compareUnsigned(data, start, start + length, key.unwrap(), 0, key.length());
+  }
+
+  /** Sets the bit of each index whose key is also in {@code other}. */
+  public void markCommonKeys(PackedWrites other, BitSet indexes) {
+    int index = 0;
+    for (int otherIndex = 0; otherIndex < other.size && index < size; otherIndex++) {
+      Bytes key = other.getKey(otherIndex);
+      int order = compareKey(index, key);
+      while (order < 0 && ++index < size) {
+        order = compareKey(index, key);
+      }
+      if (order == 0) {
+        indexes.set(index);
+      }
+    }
+  }
+
+  /** Cuts this list where the key space changes. */
+  public List<PackedWrites> splitByKeySpace() {
+    List<PackedWrites> runs = new ArrayList<>();
+    for (int index = 0; index < size; index += runs.getLast().size()) {
+      runs.add(subList(index, findCeilingIndex(getKeySpace(getKey(index)).end())));
+    }
+    return runs;
+  }
+
+  /** Returns the span from the first key to the last. The list may not be empty. */
+  public Span getCoveringSpan() {
+    return new Span(getKey(0), getKey(size - 1).successor());
+  }
+
+  /** Returns a copy in which the writes at {@code indexes} are inserts too. */
+  public PackedWrites markInserts(BitSet indexes) {
+    int[] copiedOffsets = new int[size + 1];
+    Arrays.setAll(copiedOffsets, index -> offsets[firstIndex + index] - offsets[firstIndex]);
+    byte[] copy = Arrays.copyOfRange(data, offsets[firstIndex], offsets[firstIndex + size]);
+    for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
+      copy[copiedOffsets[index]] |= INSERT_FLAG;
+    }
+    return new PackedWrites(copy, copiedOffsets, 0, size);
+  }
+
+  private BytesReader openReader(int index) {
+    BytesReader reader = new BytesReader(Bytes.wrap(data));
+    reader.skip(offsets[firstIndex + Objects.checkIndex(index, size)]);
+    return reader;
+  }
+
+  private void appendData(BytesWriter writer) {
+    writer.writeRaw(data, offsets[firstIndex], getSizeBytes());
+  }
+
+  /** Encodes any list of writes, and decodes a packed one as such. */
+  public static final class ListCodec implements Codec<List<Write>> {
+    private static final Codec<Write> WRITE_CODEC = Codec.of(Write.class);
+
+    @Override
+    public void write(BytesWriter writer, List<Write> writes) {
+      if (writes instanceof PackedWrites packed) {
+        packed.appendData(
+            writer.writeVarInt(2 * packed.size + 1).writeVarInt(packed.getSizeBytes()));
+      } else {
+        writer.writeVarInt(2 * writes.size());
+        for (Write write : writes) {
+          WRITE_CODEC.write(writer, write);
+        }
+      }
+    }
+
+    @Override
+    public List<Write> read(BytesReader reader) {
+      int header = reader.readVarInt();
+      int count = header / 2;
+      if (header % 2 == 1) {
+        return indexData(reader.readBytes(), count);
+      }
+      List<Write> writes = new ArrayList<>(Math.min(count, reader.remaining()));
+      for (int index = 0; index < count; index++) {
+        writes.add(WRITE_CODEC.read(reader));
+      }
+      return Collections.unmodifiableList(writes);
+    }
+  }
+}
