@@ -43,10 +43,14 @@ public record TableDescriptor(
 
   /** Returns a unique index of exactly {@code keyColumns}, in any order. */
   public Optional<IndexDescriptor> findUniqueIndex(List<Integer> keyColumns) {
-    return indexes.stream()
-        .filter(index -> index.unique() && index.columns().size() == keyColumns.size())
-        .filter(index -> index.columns().containsAll(keyColumns))
-        .findFirst();
+    for (IndexDescriptor index : indexes) {
+      if (index.unique()
+          && index.columns().size() == keyColumns.size()
+          && index.columns().containsAll(keyColumns)) {
+        return Optional.of(index);
+      }
+    }
+    return Optional.empty();
   }
 
   /** Returns the indexes of the table and of its shadow. */

@@ -1,5 +1,8 @@
 package dev.muro.common;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -9,6 +12,10 @@ import org.jspecify.annotations.Nullable;
 /** An immutable byte string in unsigned lexicographic order. */
 public final class Bytes implements Comparable<Bytes> {
   public static final Bytes EMPTY = new Bytes(new byte[0]);
+
+  private static final int MAX_SHORT_LENGTH = 64;
+  private static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   private final byte[] data;
 
@@ -103,7 +110,21 @@ public final class Bytes implements Comparable<Bytes> {
 
   @Override
   public int compareTo(Bytes other) {
-    return Arrays.compareUnsigned(data, other.data);
+    // Keys are a few words long, so this loop beats the vectorized comparison and its set-up.
+    byte[] otherData = other.data;
+    int length = Math.min(data.length, otherData.length);
+    if (length < Long.BYTES || length > MAX_SHORT_LENGTH) {
+      return Arrays.compareUnsigned(data, otherData);
+    }
+    for (int end = Long.BYTES; end < length + Long.BYTES; end += Long.BYTES) {
+      int offset = Math.min(end, length) - Long.BYTES;
+      long word = (long) WORD.get(data, offset);
+      long otherWord = (long) WORD.get(otherData, offset);
+      if (word != otherWord) {
+        return Long.compareUnsigned(word, otherWord);
+      }
+    }
+    return data.length - otherData.length;
   }
 
   @Override

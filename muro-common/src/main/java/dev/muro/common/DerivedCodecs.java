@@ -1,7 +1,5 @@
 package dev.muro.common;
 
-import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.AnnotatedArrayType;
 import java.lang.reflect.AnnotatedParameterizedType;
@@ -11,7 +9,6 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -20,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +46,7 @@ final class DerivedCodecs {
           Long.class, createCodec(BytesWriter::writeSignedVarLong, BytesReader::readSignedVarLong),
           Double.class, createCodec(BytesWriter::writeDouble, BytesReader::readDouble),
           String.class, createCodec(BytesWriter::writeString, BytesReader::readString),
-          Bytes.class, createCodec(BytesWriter::writeBytes, BytesReader::readBytes),
+          Bytes.class, new BytesCodec(),
           byte[].class,
               DerivedCodecs.<byte[]>createCodec(
                   (writer, array) -> writer.writeBytes(Bytes.wrap(array)),
@@ -76,24 +74,18 @@ final class DerivedCodecs {
           reader -> constants[reader.readVarInt()]);
     }
     if (type.isRecord()) {
-      return new RecordCodec(type);
+      return RecordCodec.generate(type, DerivedCodecs::deriveComponentCodec);
     }
     if (type.isSealed()) {
-      return deriveSealedCodec(Objects.requireNonNull(type.getPermittedSubclasses()));
+      return new SealedCodec(Objects.requireNonNull(type.getPermittedSubclasses()));
     }
     throw new IllegalArgumentException("cannot derive a codec for " + type.getName());
   }
 
-  private static Codec<Object> deriveSealedCodec(Class<?>[] subtypes) {
-    return createCodec(
-        (writer, value) -> {
-          int tag = 0;
-          while (!subtypes[tag].isInstance(value)) {
-            tag++;
-          }
-          getCodec(subtypes[tag]).write(writer.writeVarInt(tag), value);
-        },
-        reader -> getCodec(subtypes[reader.readVarInt()]).read(reader));
+  @SuppressWarnings("NullAway") // The generated code passes null only for a nullable component.
+  private static Codec<Object> deriveComponentCodec(RecordComponent component) {
+    Slot slot = Slot.of(component);
+    return slot.nullable() ? createCodec(slot::write, slot::read) : slot.codec();
   }
 
   private static Codec<Object> deriveNonNullCodec(AnnotatedType type) {
@@ -239,75 +231,55 @@ final class DerivedCodecs {
     }
   }
 
-  private static final class RecordCodec implements Codec<Object> {
-    private final RecordComponent[] components;
-    private final MethodHandle[] accessors;
-    private final MethodHandle constructor;
+  /**
+   * A tag and the value. The subtypes' codecs are resolved on use, since they may contain this
+   * type.
+   */
+  private static final class SealedCodec implements Codec<Object> {
+    private final Class<?>[] subtypes;
 
-    /** Resolved on first use, since a record can contain its own type. */
-    private volatile Slot @Nullable [] slots;
+    /** A race only resolves a codec twice. */
+    private final AtomicReferenceArray<@Nullable Codec<Object>> codecs;
 
-    RecordCodec(Class<?> type) {
-      components = Objects.requireNonNull(type.getRecordComponents());
-      accessors = new MethodHandle[components.length];
-      Class<?>[] componentTypes = new Class<?>[components.length];
-      try {
-        MethodHandles.Lookup lookup = MethodHandles.privateLookupIn(type, MethodHandles.lookup());
-        for (int index = 0; index < components.length; index++) {
-          componentTypes[index] = components[index].getType();
-          accessors[index] =
-              lookup
-                  .unreflect(components[index].getAccessor())
-                  .asType(MethodType.genericMethodType(1));
-        }
-        constructor =
-            lookup
-                .findConstructor(type, MethodType.methodType(void.class, componentTypes))
-                .asFixedArity()
-                .asType(MethodType.genericMethodType(components.length))
-                .asSpreader(Object[].class, components.length);
-      } catch (ReflectiveOperationException e) {
-        throw new IllegalArgumentException("cannot access " + type.getName(), e);
-      }
-    }
-
-    private Slot[] getSlots() {
-      Slot[] resolved = slots;
-      if (resolved == null) {
-        resolved = Arrays.stream(components).map(Slot::of).toArray(Slot[]::new);
-        slots = resolved;
-      }
-      return resolved;
+    SealedCodec(Class<?>[] subtypes) {
+      this.subtypes = subtypes;
+      this.codecs = new AtomicReferenceArray<>(subtypes.length);
     }
 
     @Override
     public void write(BytesWriter writer, Object value) {
-      Slot[] resolved = getSlots();
-      try {
-        for (int index = 0; index < resolved.length; index++) {
-          resolved[index].write(writer, (Object) accessors[index].invokeExact(value));
-        }
-      } catch (RuntimeException | Error e) {
-        throw e;
-      } catch (Throwable e) {
-        throw new IllegalStateException("an accessor threw a checked exception", e);
+      int tag = 0;
+      while (!subtypes[tag].isInstance(value)) {
+        tag++;
       }
+      getSubtypeCodec(tag).write(writer.writeVarInt(tag), value);
     }
 
     @Override
     public Object read(BytesReader reader) {
-      Slot[] resolved = getSlots();
-      @Nullable Object[] arguments = new Object[resolved.length];
-      for (int index = 0; index < resolved.length; index++) {
-        arguments[index] = resolved[index].read(reader);
+      return getSubtypeCodec(reader.readVarInt()).read(reader);
+    }
+
+    private Codec<Object> getSubtypeCodec(int tag) {
+      Codec<Object> codec = codecs.get(tag);
+      if (codec == null) {
+        codec = getCodec(subtypes[tag]);
+        codecs.set(tag, codec);
       }
-      try {
-        return (Object) constructor.invokeExact(arguments);
-      } catch (RuntimeException | Error e) {
-        throw e;
-      } catch (Throwable e) {
-        throw new IllegalStateException("a constructor threw a checked exception", e);
-      }
+      return codec;
+    }
+  }
+
+  /** The most frequent component, so it avoids the shared call sites of {@link #createCodec}. */
+  private static final class BytesCodec implements Codec<Object> {
+    @Override
+    public void write(BytesWriter writer, Object value) {
+      writer.writeBytes((Bytes) value);
+    }
+
+    @Override
+    public Object read(BytesReader reader) {
+      return reader.readBytes();
     }
   }
 }

@@ -50,7 +50,7 @@ public final class JvmOptions {
             "-XX:ReservedCodeCacheSize=96m",
             "-XX:+UseCompactObjectHeaders",
             "-XX:+UseTransparentHugePages",
-            "-XX:MaxGCPauseMillis=10",
+            "-Xmn220m",
             // Sizes the collector's, the compiler's and the virtual threads' pools.
             "-XX:ActiveProcessorCount=" + coreCount));
     String overrides = System.getenv().getOrDefault("MURO_NODE_JAVA_OPTIONS", "").strip();

@@ -35,9 +35,6 @@ final class SessionLoop implements AutoCloseable {
   /** The standby thread sleeps after this many intervals without a task. */
   private static final int IDLE_INTERVAL_COUNT = 100;
 
-  /** Bounds the time between polls when sessions keep each other ready. */
-  private static final int MAX_TASKS_PER_POLL = 64;
-
   private final Selector selector;
   private final ThreadFactory threads = ThreadClass.FOREGROUND.createFactory("sql-loop-");
   private final Executor wakeUpRelay = Executors.newWorkStealingPool(1);
@@ -104,8 +101,9 @@ final class SessionLoop implements AutoCloseable {
 
   /** Returns false if the standby thread has taken over. */
   private boolean runReadyTasks() {
-    Runnable task;
-    for (int count = 0; count < MAX_TASKS_PER_POLL && (task = readyTasks.poll()) != null; count++) {
+    // A poll before all of these have run would report their sockets again.
+    int count = readyTasks.size();
+    for (Runnable task; count > 0 && (task = readyTasks.poll()) != null; count--) {
       long sequence = taskSequence.incrementAndGet();
       LockSupport.unpark(sleepingStandby);
       task.run();
