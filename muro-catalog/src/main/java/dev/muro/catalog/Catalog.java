@@ -29,6 +29,12 @@ public record Catalog(
   /** The schema of a new cluster. Lower key spaces belong to the system. */
   public static final Catalog EMPTY = new Catalog(1, 256, Map.of(), Map.of());
 
+  /**
+   * Key spaces from here on are reserved outside the catalog, so that one which a failed
+   * transaction has filled is never used again.
+   */
+  public static final int FIRST_RESERVED_KEY_SPACE = 1 << 30;
+
   /** Returns the table called {@code name}. */
   public Optional<TableDescriptor> findTable(String name) {
     return tables.values().stream().filter(table -> table.name().equals(name)).findFirst();
@@ -140,6 +146,13 @@ public record Catalog(
       result = result.replaceTable(table.id(), new TableFactory(result).assignNewKeySpaces(table));
     }
     return result;
+  }
+
+  /**
+   * Gives the empty {@code table} as many reserved key spaces as it has, from {@code firstId} on.
+   */
+  public Catalog assignReservedKeySpaces(TableDescriptor table, int firstId) {
+    return replaceTable(table.id(), new TableFactory(this, firstId).assignNewKeySpaces(table));
   }
 
   /** Adds an index, as the last one of its table. The caller must fill it. */
@@ -267,7 +280,10 @@ public record Catalog(
         .values()
         .forEach(
             each -> newTables.put(each.id(), each.redirectForeignKeys(Map.of(oldId, table.id()))));
-    int lastKeySpaceId = Collections.max(table.listKeySpaces());
+    int lastKeySpaceId =
+        table.listKeySpaces().stream()
+            .filter(id -> id < FIRST_RESERVED_KEY_SPACE)
+            .reduce(0, Math::max);
     return new Catalog(
         version + 1,
         Math.max(nextKeySpaceId, lastKeySpaceId + 1),

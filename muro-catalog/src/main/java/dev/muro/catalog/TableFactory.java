@@ -26,8 +26,12 @@ final class TableFactory {
   private int nextKeySpaceId;
 
   TableFactory(Catalog catalog) {
+    this(catalog, catalog.nextKeySpaceId());
+  }
+
+  TableFactory(Catalog catalog, int nextKeySpaceId) {
     this.catalog = catalog;
-    this.nextKeySpaceId = catalog.nextKeySpaceId();
+    this.nextKeySpaceId = nextKeySpaceId;
   }
 
   TableDescriptor createTable(

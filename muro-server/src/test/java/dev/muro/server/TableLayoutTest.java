@@ -1,14 +1,20 @@
 package dev.muro.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
 
 /** Column groups, slices and clustering paths as a client sees them. */
 class TableLayoutTest extends ClusterTestBase {
@@ -101,6 +107,34 @@ class TableLayoutTest extends ClusterTestBase {
     assertThat(String.join("\n", executeSql("EXPLAIN SELECT * FROM cards WHERE owner_id = 2")))
         .contains("cards$path");
     assertSqlState("23505", "INSERT INTO cards VALUES (1, 9)");
+  }
+
+  @Test
+  void copyIntoATruncatedTableMayExceedTheLimitOfATransaction() throws Exception {
+    executeSql(
+        "CREATE TABLE loaded (id int PRIMARY KEY, filler text)",
+        "INSERT INTO loaded VALUES (0, 'old')");
+    CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
+    String line = "\t" + "x".repeat(10_000) + "\n";
+    String rows = IntStream.range(0, 3600).mapToObj(id -> id + line).collect(Collectors.joining());
+
+    executeSql("BEGIN", "TRUNCATE loaded");
+    assertThatThrownBy(
+            () ->
+                copies.copyIn(
+                    "COPY loaded FROM STDIN",
+                    new StringReader(rows.substring(0, rows.indexOf("1000")) + 1 + line)))
+        .hasMessageContaining("loaded_pkey");
+    assertThat(executeSql("ROLLBACK", "SELECT * FROM loaded")).containsExactly("0|old");
+
+    executeSql("BEGIN", "TRUNCATE loaded");
+    copies.copyIn("COPY loaded FROM STDIN", new StringReader(rows));
+    try (Connection other = cluster.connect(0)) {
+      assertThat(TestCluster.executeSql(other, "SELECT * FROM loaded")).containsExactly("0|old");
+      executeSql("DELETE FROM loaded WHERE id = 5", "COMMIT");
+      assertThat(TestCluster.executeSql(other, "SELECT count(*), min(length(filler)) FROM loaded"))
+          .containsExactly("3599|10000");
+    }
   }
 
   @Test

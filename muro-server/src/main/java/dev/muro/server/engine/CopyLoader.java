@@ -6,6 +6,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.pgwire.engine.CopySink;
 import dev.muro.pgwire.engine.ResultColumn;
+import dev.muro.server.schema.BulkLoad;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.table.TableWriter;
 import dev.muro.txn.api.KvTransaction;
@@ -15,6 +16,7 @@ import dev.muro.types.expr.Evaluator;
 import dev.muro.types.expr.ExpressionCompiler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -35,11 +37,18 @@ final class CopyLoader implements CopySink {
   private final List<@Nullable Object[]> batch = new ArrayList<>();
   private long batchHeapBytes;
 
+  /** Asked once, when the first batch is full. */
+  private @Nullable Function<TableDescriptor, @Nullable BulkLoad> bulkLoads;
+
+  private @Nullable BulkLoad bulkLoad;
+
   CopyLoader(
       BoundStatement.CopyFrom copy,
       TableWriter writer,
       EvaluationContext evaluation,
+      Function<TableDescriptor, @Nullable BulkLoad> bulkLoads,
       UnaryOperator<MuroException> errorTranslator) {
+    this.bulkLoads = bulkLoads;
     this.copy = copy;
     this.table = copy.table();
     this.writer = writer;
@@ -87,7 +96,15 @@ final class CopyLoader implements CopySink {
   @Override
   public void finish() {
     try {
-      writer.insertCheckedRows(table, batch);
+      if (bulkLoads != null && batchHeapBytes >= BATCH_HEAP_BYTES) {
+        bulkLoad = bulkLoads.apply(table);
+        bulkLoads = null;
+      }
+      if (bulkLoad == null) {
+        writer.insertCheckedRows(table, batch);
+      } else {
+        bulkLoad.insertRows(batch, evaluation);
+      }
     } catch (MuroException e) {
       throw errorTranslator.apply(e);
     }

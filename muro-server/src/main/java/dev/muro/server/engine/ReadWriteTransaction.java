@@ -2,6 +2,7 @@ package dev.muro.server.engine;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.RewriteInProgressException;
+import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.pgwire.engine.CopySink;
@@ -10,6 +11,7 @@ import dev.muro.pgwire.engine.RetryTransactionException;
 import dev.muro.pgwire.engine.StatementContext;
 import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.pgwire.engine.TransactionOptions;
+import dev.muro.server.schema.BulkLoad;
 import dev.muro.server.schema.SchemaChanger;
 import dev.muro.server.schema.SchemaTransaction;
 import dev.muro.sql.parser.SourceStatement;
@@ -150,7 +152,17 @@ final class ReadWriteTransaction extends AbstractTransaction {
         (BoundStatement.CopyFrom) statement.getAction(),
         writer,
         context.getEvaluationContext(),
+        this::beginBulkLoad,
         this::translateError);
+  }
+
+  private @Nullable BulkLoad beginBulkLoad(TableDescriptor table) {
+    if (schemaChanges == null) {
+      return null;
+    }
+    BulkLoad load = schemaChanges.beginBulkLoad(table);
+    schema = schemaChanges.getSchema();
+    return load;
   }
 
   private KvTransaction beginStatement(CompiledStatement statement, StatementContext context) {
@@ -197,6 +209,9 @@ final class ReadWriteTransaction extends AbstractTransaction {
   @Override
   public void rollback() {
     unregisterTransaction();
+    if (schemaChanges != null) {
+      schemaChanges.discardLoadedRows();
+    }
     if (transaction != null) {
       transaction.rollback();
     }

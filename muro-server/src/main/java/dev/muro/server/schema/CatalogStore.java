@@ -1,5 +1,6 @@
 package dev.muro.server.schema;
 
+import dev.muro.catalog.Catalog;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
 import dev.muro.common.BytesWriter;
@@ -104,14 +105,7 @@ public final class CatalogStore {
                       : stored,
                   List.of()));
     } catch (MuroException e) {
-      if (e.getSqlState() != SqlState.STATEMENT_COMPLETION_UNKNOWN) {
-        throw e;
-      }
-      // This commit is not the client's, whose own statement was rejected by the fence.
-      throw new MuroException(
-          SqlState.CANNOT_CONNECT_NOW,
-          "cannot reach a majority for the catalog to obtain version " + fencedVersion,
-          e);
+      throw toNotApplied(e, "the catalog to obtain version " + fencedVersion);
     }
   }
 
@@ -175,6 +169,46 @@ public final class CatalogStore {
           .getNodeIds()
           .forEach(node -> transport.send(node, Service.CATALOG, TrafficClass.QUERY, message));
     }
+  }
+
+  KvClient getClient() {
+    return client;
+  }
+
+  /** Returns the first of {@code count} consecutive key spaces that no other call returns. */
+  int reserveKeySpaces(int count) {
+    List<ReadRequest> request = List.of(new ReadRequest.Get(SystemKeys.RESERVED_KEY_SPACES));
+    try {
+      return Transactions.runWithRetries(
+              client,
+              KvClient.ANY_SCHEMA_VERSION,
+              transaction -> {
+                Bytes stored =
+                    Futures.await(transaction.readForUpdate(request)).getFirst().getValue();
+                int firstId =
+                    stored == null
+                        ? Catalog.FIRST_RESERVED_KEY_SPACE
+                        : new BytesReader(stored).readInt();
+                transaction.put(
+                    SystemKeys.RESERVED_KEY_SPACES,
+                    new BytesWriter().writeInt(Math.addExact(firstId, count)).toBytes());
+                return firstId;
+              })
+          .value();
+    } catch (MuroException e) {
+      throw toNotApplied(e, "the catalog to reserve key spaces");
+    }
+  }
+
+  /**
+   * Replaces the 40003 of a commit that is not the client's, whose own statement then has no
+   * effect.
+   */
+  static MuroException toNotApplied(MuroException error, String subject) {
+    return error.getSqlState() == SqlState.STATEMENT_COMPLETION_UNKNOWN
+        ? new MuroException(
+            SqlState.CANNOT_CONNECT_NOW, "cannot reach a majority for " + subject, error)
+        : error;
   }
 
   /** Fails with 57P03 unless every group of {@code spans} can commit. */

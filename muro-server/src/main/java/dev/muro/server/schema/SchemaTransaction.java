@@ -10,14 +10,20 @@ import dev.muro.catalog.Views;
 import dev.muro.common.Futures;
 import dev.muro.common.Span;
 import dev.muro.pgwire.engine.StatementContext;
+import dev.muro.replica.SpanSets;
 import dev.muro.sql.plan.BoundStatement;
+import dev.muro.table.KeyHints;
 import dev.muro.table.TableBackfill;
+import dev.muro.table.TableCursor;
+import dev.muro.table.TableReader;
+import dev.muro.table.TableScan;
 import dev.muro.txn.api.KvTransaction;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The schema changes of one transaction, which take effect atomically with its writes.
@@ -36,6 +42,9 @@ public final class SchemaTransaction {
 
   /** The key spaces of all catalogs since {@code original}. */
   private final Set<Span> usedSpans = new LinkedHashSet<>();
+
+  /** The keys that bulk loads have committed, until the transaction itself may have. */
+  private volatile List<Span> loadedSpans = List.of();
 
   private StoredCatalog current;
 
@@ -79,6 +88,49 @@ public final class SchemaTransaction {
     }
   }
 
+  /**
+   * Moves {@code table} to key spaces that a {@link BulkLoad} can fill, if this transaction has
+   * created or truncated it, and it has no rows and no foreign key. Otherwise returns null.
+   */
+  public @Nullable BulkLoad beginBulkLoad(TableDescriptor table) {
+    if (original.catalog().tables().containsKey(table.id())
+        || !table.foreignKeys().isEmpty()
+        || hasRows(table)) {
+      return null;
+    }
+    setCatalog(
+        current
+            .catalog()
+            .assignReservedKeySpaces(table, store.reserveKeySpaces(table.listKeySpaces().size())));
+    TableDescriptor moved = current.catalog().getTable(table.name());
+    loadedSpans = SpanSets.union(loadedSpans, moved.listSpans());
+    return new BulkLoad(store.getClient(), current.catalog(), moved);
+  }
+
+  /**
+   * Starts to delete the rows of this transaction's bulk loads, unless it may have committed. Does
+   * not block.
+   */
+  public void discardLoadedRows() {
+    List<Span> spans = loadedSpans;
+    loadedSpans = List.of();
+    if (!spans.isEmpty()) {
+      // A failure only loses disk space.
+      var _ = store.getClient().clearSpans(spans);
+    }
+  }
+
+  private boolean hasRows(TableDescriptor table) {
+    TableCursor cursor =
+        new TableReader(current.catalog(), transaction, KeyHints.NONE)
+            .scanSuffixes(TableScan.ofWholeRows(table, false), StorageKeys.ALL_SUFFIXES);
+    List<TableCursor.Match> page = cursor.readNext(1);
+    while (page != null && page.isEmpty()) {
+      page = cursor.readNext(1);
+    }
+    return page != null;
+  }
+
   /** Fences the affected tables, commits the transaction, and deletes the dropped data. */
   public void commit() {
     Catalog before = original.catalog();
@@ -98,6 +150,7 @@ public final class SchemaTransaction {
       store.writeChange(
           transaction, new CatalogStore.Change(result, listFencedSpans(before, after)));
       transaction.setSchemaVersion(result.catalog().version());
+      loadedSpans = List.of();
       store.announceCatalog(result, Futures.await(transaction.commit()));
     } finally {
       transaction.rollback();

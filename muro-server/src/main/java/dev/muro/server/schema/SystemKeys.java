@@ -14,6 +14,9 @@ public final class SystemKeys {
   /** The catalog's version alone, which is cheap to poll. */
   static final Bytes CATALOG_VERSION = StorageKeys.createKey(1, Bytes.ofUtf8("version"));
 
+  /** The next key space that a bulk load can reserve. */
+  static final Bytes RESERVED_KEY_SPACES = StorageKeys.createKey(1, Bytes.ofUtf8("reserved"));
+
   private SystemKeys() {}
 
   /** Returns the key of the progress of a rewrite's pass. */
