@@ -97,7 +97,8 @@ final class ChannelConnection implements ClientConnection {
     LockSupport.unpark(waiter);
   }
 
-  private void registerInterest(int interest) {
+  /** Synchronized, because a carrier that the standby replaced may still be running this. */
+  private synchronized void registerInterest(int interest) {
     if (key.isValid()) {
       key.interestOps(interest);
       registeredInterest = interest;

@@ -108,6 +108,8 @@ final class SessionLoop implements AutoCloseable {
       LockSupport.unpark(sleepingStandby);
       task.run();
       if (!taskSequence.compareAndSet(sequence, sequence + 1)) {
+        // The task may have changed an interest, which the new carrier's poll would not notice.
+        selector.wakeup();
         return false;
       }
     }
