@@ -52,7 +52,8 @@ The benchmark's keys are dense, which probably lets DuckDB index an array instea
 neither an array nor radix partitioning was tried here.
 
 At 40 million rows the first version took 405, 453, 941 and 3,462 ms for the first four queries, and DuckDB 184, 196, 543
-and 8,590 ms. The first scan took 32 s.
+and 8,590 ms. The anti join took 649 ms against 2,890, and the first scan 32 s. The hash join had not finished its 12 runs
+after about two minutes and was stopped; the cause is not known.
 
 `muro bench audits --profile small --document-bytes 50 --rate 600 --audit-repeats 8` on three sites of one node, in one run at a
 load average of about 70, gave medians of 0.13 s (trial balance), 0.25 s (dormant accounts), 0.34 s (segment totals and skewed
@@ -65,3 +66,6 @@ alternated with the old version.
   from outcomes that are appended but not applied, so the view could have lacked a committed transfer. It now waits for
   those prepares. Reading the other change found this, not a test.
 - The sort's merge held one page of every run, which exceeded a 512 KiB budget in `SpillingTest`. It now merges in passes.
+- `ColumnBlockTest` hung in three of its first five runs, with a request unread in the server's socket and its session
+  parked. The blocks were not involved: a session carrier that its standby had replaced could change a socket's interest
+  without waking the new carrier. With that closed, four of four runs passed.
