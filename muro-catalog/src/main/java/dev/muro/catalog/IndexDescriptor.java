@@ -1,6 +1,7 @@
 package dev.muro.catalog;
 
 import dev.muro.common.Span;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -30,6 +31,17 @@ public record IndexDescriptor(
     LOCAL,
     /** A family of its own. Its values are row suffixes. */
     GLOBAL
+  }
+
+  /** Returns whether the keys of this secondary index give the exact values of {@code needed}. */
+  public boolean coversColumns(TableDescriptor table, BitSet needed) {
+    for (int column = needed.nextSetBit(0); column >= 0; column = needed.nextSetBit(column + 1)) {
+      if (columns.indexOf(column) < requiredEqualityColumns
+          || !table.columns().get(column).type().kind().hasOneFormPerValue()) {
+        return false;
+      }
+    }
+    return kind != Kind.CLUSTERED;
   }
 
   /** Returns all keys of this index. */

@@ -28,21 +28,11 @@ public record CostModel(NetworkModel network, UnitCosts units) {
     return new Cost(cpuSeconds, storedBytes, 0, 0, 0, cpuSeconds + diskSeconds);
   }
 
-  /**
-   * Prices a task's scan of {@code columnCount} columns, in parts of {@code storedBytes} in all.
-   */
-  public Cost estimateColumnScan(double rowCount, int columnCount, double storedBytes) {
+  /** Prices a task's scan of {@code columnCount} columns from cached column blocks. */
+  public Cost estimateColumnScan(double rowCount, int columnCount) {
     QueryUnitCosts queries = units.queries();
-    double cpuSeconds =
-        rowCount * (queries.scanRowSeconds() + columnCount * queries.scanValueSeconds());
-    // Reading overlaps decoding.
-    return new Cost(
-        cpuSeconds,
-        storedBytes,
-        0,
-        0,
-        0,
-        Math.max(cpuSeconds, storedBytes / units.diskBytesPerSecond()));
+    return Cost.ofCpu(
+        rowCount * (queries.scanRowSeconds() + columnCount * queries.scanValueSeconds()));
   }
 
   /** Prices merging two inputs that are both in storage key order. */

@@ -33,8 +33,8 @@ public record UnitCosts(
       new UnitCosts(
           10e-6,
           0.4e-6,
-          0.05e-6,
-          0.1e-6,
+          0.01e-6,
+          0.03e-6,
           0.03e-6,
           40e-6,
           20e-6,

@@ -2,9 +2,29 @@ package dev.muro.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.muro.catalog.StorageKeys;
+import dev.muro.common.Bytes;
+import dev.muro.common.ClusterTopology;
+import dev.muro.common.GroupId;
+import dev.muro.common.NodeId;
+import dev.muro.common.Span;
+import dev.muro.cost.Cost;
+import dev.muro.cost.CostModel;
+import dev.muro.cost.NetworkModel;
+import dev.muro.cost.Objective;
+import dev.muro.planner.physical.PhysicalPlan;
+import dev.muro.planner.physical.PlanningEnvironment;
 import dev.muro.planner.statistics.TableStatistics;
+import dev.muro.planner.workload.RecordedStatement;
+import dev.muro.planner.workload.WhatIfPlanner;
+import dev.muro.replica.GroupDescriptor;
+import dev.muro.replica.GroupRoute;
+import dev.muro.replica.Layout;
 import dev.muro.sql.plan.BoundStatement;
+import dev.muro.types.EvaluationContext;
+import dev.muro.types.KeyCodec;
 import dev.muro.types.QuerySettings;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -47,6 +67,76 @@ class PlanChoiceTest {
         7L,
         2,
         8);
+  }
+
+  @Test
+  void coveringIndexesSpareTheRows() {
+    checkShortRead(
+        "SELECT posted_at, transfer_id FROM transactions WHERE account_id = $1 ORDER BY posted_at DESC LIMIT 10",
+        7L,
+        10,
+        12);
+  }
+
+  @Test
+  void theCostWeightChangesPlans() {
+    String sql =
+        "SELECT count(*) FROM accounts a JOIN transactions t ON t.counterparty_id = a.account_id WHERE t.amount > a.balance AND a.product_id = 1";
+    cluster.setSettings(Map.of(QuerySettings.COST_WEIGHT, "0"));
+    Cost fastest = cluster.plan(sql).getPhysicalPlan().getCost();
+    cluster.setSettings(Map.of(QuerySettings.COST_WEIGHT, "1"));
+    Cost cheapest = cluster.plan(sql).getPhysicalPlan().getCost();
+    assertThat(fastest.responseSeconds()).isLessThan(cheapest.responseSeconds());
+    assertThat(Objective.computeTotalCoreSeconds(cheapest))
+        .isLessThan(Objective.computeTotalCoreSeconds(fastest));
+  }
+
+  @Test
+  void aHypotheticalCopyAtTheGatewaySavesWideAreaBytes() {
+    String sql =
+        "SELECT a.product_id, sum(t.amount - a.balance) FROM accounts a JOIN transactions t ON t.counterparty_id = a.account_id GROUP BY 1";
+    RecordedStatement recorded =
+        new RecordedStatement(sql, List.of(), EvaluationContext.EMPTY.encode());
+    WhatIfPlanner planner = WhatIfPlanner.bind(recorded, cluster.getCatalog()).orElseThrow();
+    PhysicalPlan remote = planner.plan(createRegionalEnvironment(false));
+    PhysicalPlan local = planner.plan(createRegionalEnvironment(true));
+    assertThat(local.getCost().wideAreaBytes()).isLessThan(remote.getCost().wideAreaBytes() / 10);
+    assertThat(local.accesses()).hasSize(2);
+  }
+
+  /** Returns 41 sites with one group each, whose third copy is at the gateway or a neighbor. */
+  private PlanningEnvironment createRegionalEnvironment(boolean hasCopiesAtGateway) {
+    ClusterTopology topology = ClusterTopology.createUniform(41, 2);
+    List<NodeId> nodes = topology.getNodeIds();
+    List<GroupRoute> routes = new ArrayList<>();
+    for (int site = 1; site < 41; site++) {
+      Span suffixes =
+          new Span(
+              site == 1 ? Bytes.EMPTY : KeyCodec.encode((long) site),
+              site == 40 ? Bytes.of(0xff) : KeyCodec.encode(site + 1L));
+      List<Span> spans =
+          cluster.getCatalog().tables().keySet().stream()
+              .map(id -> StorageKeys.createSpan(id, suffixes))
+              .toList();
+      List<NodeId> voters =
+          List.of(
+              nodes.get(2 * site),
+              nodes.get(2 * (site % 40 + 1) + 1),
+              nodes.get(hasCopiesAtGateway ? site % 2 : 2 * ((site + 1) % 40 + 1)));
+      routes.add(
+          new GroupRoute(
+              new GroupDescriptor(new GroupId(site), 1, spans, voters, List.of()),
+              voters.getFirst(),
+              1));
+    }
+    return new PlanningEnvironment(
+        cluster.getCatalog(),
+        table -> cluster.statistics.get(table.name()),
+        new Layout(1, routes),
+        topology,
+        nodes.getFirst(),
+        CostModel.of(NetworkModel.builder(topology.getSites()).build()),
+        1 << 30);
   }
 
   @Test
@@ -125,6 +215,8 @@ class PlanChoiceTest {
 
   @Test
   void selectiveFiltersInTheSampleTurnScansIntoLookups() {
+    // Their wide-area rounds make lookups slower than scans of this size, but cheaper.
+    cluster.setSettings(Map.of(QuerySettings.COST_WEIGHT, "1"));
     List<Object[]> sample =
         LongStream.range(0, 2000)
             .mapToObj(id -> new Object[] {id, 0L, "c", "s", id % 200})
@@ -156,6 +248,7 @@ class PlanChoiceTest {
 
   @Test
   void explainAnalyzeAddsTheCountersOfAllNodes() {
+    cluster.setSettings(Map.of(QuerySettings.COPY, "leader"));
     assertThat(cluster.explain("ANALYZE SELECT count(*) FROM accounts"))
         .containsPattern("Range Scan accounts .*actual rows=500 ")
         .containsPattern("Gather from .*actual rows=\\d .* wan_bytes=[1-9]");

@@ -31,7 +31,7 @@ import org.junit.jupiter.api.Timeout;
 class ReadShippingTest {
   private static final String BALANCE = "SELECT balance FROM accounts WHERE account_id = $1";
   private static final String HISTORY =
-      "SELECT transfer_id FROM transactions WHERE account_id = $1 ORDER BY posted_at DESC LIMIT 10";
+      "SELECT transfer_id + 0 * counterparty_id FROM transactions WHERE account_id = $1 ORDER BY posted_at DESC LIMIT 10";
   private static final String OVERVIEW =
       "SELECT c.name, a.account_id, p.name FROM customers c"
           + " JOIN accounts a ON a.customer_id = c.customer_id"
@@ -152,7 +152,9 @@ class ReadShippingTest {
 
   @Test
   void anErrorAtTheTargetIsRaisedByTheGateway() {
-    String sql = HISTORY.replace("SELECT transfer_id", "SELECT 1 / (transfer_id - 502)");
+    String sql =
+        HISTORY.replace(
+            "SELECT transfer_id + 0 * counterparty_id", "SELECT 1 / (transfer_id - 502)");
     assertThatThrownBy(() -> cluster.query(sql, REMOTE_ACCOUNT_ID))
         .isInstanceOfSatisfying(
             MuroException.class,

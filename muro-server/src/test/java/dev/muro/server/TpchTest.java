@@ -164,7 +164,8 @@ class TpchTest extends ClusterTestBase {
 
   @Test
   void statisticsCountTheRowsAndTheirValues() throws SQLException {
-    long rowCount = Long.parseLong(executeSql("SELECT count(*) FROM lineitem").getFirst());
+    long rowCount =
+        Long.parseLong(executeSql("ANALYZE lineitem", "SELECT count(*) FROM lineitem").getFirst());
     assertThat(
             String.join(
                 "\n", executeSql("EXPLAIN SELECT l_shipmode, count(*) FROM lineitem GROUP BY 1")))

@@ -138,6 +138,13 @@ public final class TableReader {
   List<@Nullable Object @Nullable []> readRows(
       TableScan scan, List<KeyValue> entries, boolean hasIndexKeys) {
     List<@Nullable Object @Nullable []> rows = new ArrayList<>(entries.size());
+    // A transaction must also lock the rows, so only a snapshot skips them.
+    if (hasIndexKeys
+        && source instanceof KvSnapshot
+        && scan.index().coversColumns(scan.table(), scan.projection())) {
+      entries.forEach(entry -> rows.add(scan.decodeIndexEntry(entry)));
+      return rows;
+    }
     if (entries.isEmpty() || !scan.readsParts()) {
       List<ReadRequest> requests = new ArrayList<>(entries.size());
       entries.forEach(

@@ -2,11 +2,14 @@ package dev.muro.table;
 
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.SliceRange;
+import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TableLayout;
 import dev.muro.txn.api.KeyValue;
+import dev.muro.types.KeyCodec;
 import dev.muro.types.RowCodec;
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +64,18 @@ public record TableScan(
     @Nullable Object[] row = new Object[table.columns().size() + 1];
     RowCodec.decodeInto(entry.value(), projection, row);
     row[row.length - 1] = entry.key();
+    return row;
+  }
+
+  /** Returns the row of {@code entry}, from an index that covers the projection. */
+  @Nullable Object[] decodeIndexEntry(KeyValue entry) {
+    @Nullable Object[] row = new Object[table.columns().size() + 1];
+    List<@Nullable Object> values = KeyCodec.decode(StorageKeys.getSuffix(entry.key()));
+    int requiredCount = index.requiredEqualityColumns();
+    int offset = (requiredCount > 0 ? table.getParentDepth() : 0) - requiredCount;
+    projection.stream()
+        .forEach(column -> row[column] = values.get(offset + index.columns().indexOf(column)));
+    row[row.length - 1] = StorageKeys.createKey(table.id(), entry.value());
     return row;
   }
 }

@@ -76,4 +76,9 @@ public enum TypeKind {
   public boolean hasSameRepresentation(TypeKind other) {
     return this == other || (isInteger() && other.isInteger()) || (isString() && other.isString());
   }
+
+  /** Returns whether equal values are identical, unlike 1.0 and 1.00, or 1 day and 24 hours. */
+  public boolean hasOneFormPerValue() {
+    return this != NUMERIC && this != FLOAT8 && this != INTERVAL && this != CHAR;
+  }
 }

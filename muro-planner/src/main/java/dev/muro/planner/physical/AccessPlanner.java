@@ -111,7 +111,8 @@ final class AccessPlanner {
             && !match.keys().isEmpty()
             && parent != null
             && !parent.isKeyedByPrimaryKey();
-    boolean readsRows = index.kind() != IndexDescriptor.Kind.CLUSTERED;
+    boolean isCovered = index.coversColumns(table.descriptor(), toColumns(table, required));
+    boolean readsRows = index.kind() != IndexDescriptor.Kind.CLUSTERED && !isCovered;
     double seekCount = rangeCount * (readsParent ? 2 : 1) + (readsRows ? rowCount : 0);
     double batchCount =
         Math.max(
@@ -123,7 +124,13 @@ final class AccessPlanner {
     double roundCount = batchCount * (1 + (readsParent ? 1 : 0) + (readsRows ? 1 : 0));
     double bytes =
         rowCount
-            * search.estimator.estimatePartBytes(table.descriptor(), toColumns(table, required));
+            * (isCovered
+                ? SEEK_BYTES
+                : search.estimator.estimatePartBytes(
+                    table.descriptor(), toColumns(table, required)));
+    if (readsParent && parent != null) {
+      bytes += rangeCount * (SEEK_BYTES + search.estimator.estimatePartBytes(parent, new BitSet()));
+    }
     Footprint data =
         search.pricer.locateData(
             table.descriptor(), List.of(table.descriptor().id()), CopyPreference.LEADER);
@@ -290,11 +297,7 @@ final class AccessPlanner {
         Search.selectOutputs(
             table.getVariables().stream().boxed().toList(), required, distribution);
     BitSet columns = toColumns(table, Variables.addReferences(required, table.predicates()));
-    Cost scan =
-        search.model.estimateColumnScan(
-            rowCount,
-            columns.cardinality(),
-            rowCount * search.estimator.estimatePartBytes(descriptor, columns));
+    Cost scan = search.model.estimateColumnScan(rowCount, columns.cardinality());
     Price price =
         Price.ZERO
             .thenWait(search.pricer.priceLatency(search.pricer.getGateway(), footprint))

@@ -13,11 +13,9 @@ import dev.muro.types.expr.Expressions;
 import dev.muro.types.function.Volatility;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,10 +28,6 @@ import org.jspecify.annotations.Nullable;
 final class EagerAggregation {
   /** The lower part must at least halve the rows, unless the session forces it. */
   private static final double MAX_GROUP_FRACTION = 0.5;
-
-  /** Equal values of these types can still be told apart, as 1.0 and 1.00 can. */
-  private static final Set<TypeKind> INEXACT_KEY_KINDS =
-      EnumSet.of(TypeKind.NUMERIC, TypeKind.FLOAT8, TypeKind.INTERVAL, TypeKind.CHAR);
 
   private static final ExpressionBuilder EXPRESSIONS = new ExpressionBuilder((_, _) -> {});
 
@@ -104,7 +98,7 @@ final class EagerAggregation {
     if (keys.isEmpty()
         || !missing.isEmpty()
         || keys.stream()
-            .anyMatch(key -> INEXACT_KEY_KINDS.contains(search.variables.getType(key).kind()))) {
+            .anyMatch(key -> !search.variables.getType(key).kind().hasOneFormPerValue())) {
       return List.of();
     }
     boolean isForced =

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * rewritten or hypothetical layout. Thread-safe.
  */
 final class StatisticsCache implements StatisticsSource {
-  /** A smaller change of size is ignored, so that plans stay cached. */
-  private static final double MIN_RESIZE_FACTOR = 1.1;
+  /** A smaller change of size is ignored: flushes and moves alone change the estimate that much. */
+  private static final double MIN_RESIZE_FACTOR = 2;
 
   /** {@code current} is {@code collected}, scaled to the latest size. */
   private record Entry(

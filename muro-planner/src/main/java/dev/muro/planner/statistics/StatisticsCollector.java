@@ -98,8 +98,10 @@ final class StatisticsCollector {
         new StatisticsMessage.Sizes(cache.createVersion(clock.getWallNanos()), sizesByName));
     collectedAtNanosByName.keySet().retainAll(sizesByName.keySet());
     for (TableDescriptor table : outdated) {
-      TableStatistics statistics = collectTable(catalog, table, cache.getStoredBytes(table));
+      // Taken first, so that of two concurrent collections the later one prevails.
       long version = cache.createVersion(clock.getWallNanos());
+      TableStatistics statistics = collectTable(catalog, table, cache.getStoredBytes(table));
+
       cache.putTable(table.name(), PublishedTable.of(version, table, statistics));
       collectedAtNanosByName.put(table.name(), clock.getMonotonicNanos());
     }
