@@ -4,6 +4,7 @@ import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
+import dev.muro.common.SpanSets;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

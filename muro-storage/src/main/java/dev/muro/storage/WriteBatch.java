@@ -4,9 +4,11 @@ import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,16 +22,50 @@ public final class WriteBatch {
   /** Applied after {@code deletedRanges}. A null value deletes its key. */
   private final Map<Bytes, @Nullable Bytes> pointWrites = new LinkedHashMap<>();
 
-  WriteBatch(StoreReader base) {
+  /** The keys that are absent before {@code pointWrites} are applied, as far as is known. */
+  private Set<Bytes> insertedKeys = Set.of();
+
+  private long sizeBytes;
+
+  /** Creates an empty batch whose reads fall through to {@code base}. */
+  public WriteBatch(StoreReader base) {
     this.base = base;
   }
 
   public void put(Bytes key, Bytes value) {
     pointWrites.put(key, value);
+    sizeBytes += key.length() + value.length();
+  }
+
+  /**
+   * Like {@link #put}, for a {@code key} that is certainly absent. If it is deleted soon, the store
+   * can drop both writes instead of keeping a tombstone.
+   */
+  public void insert(Bytes key, Bytes value) {
+    if (!pointWrites.containsKey(key)) {
+      insertedKeys = insertedKeys.isEmpty() ? new HashSet<>() : insertedKeys;
+      insertedKeys.add(key);
+    }
+    put(key, value);
   }
 
   public void delete(Bytes key) {
-    pointWrites.put(key, null);
+    if (isInserted(key)) {
+      pointWrites.remove(key);
+    } else {
+      pointWrites.put(key, null);
+      sizeBytes += key.length();
+    }
+  }
+
+  /** Returns true only if {@code key} is absent once the ranges of this batch are deleted. */
+  public boolean isInserted(Bytes key) {
+    return !insertedKeys.isEmpty() && insertedKeys.contains(key);
+  }
+
+  /** Returns an upper bound of the size of the keys and values of the point writes. */
+  public long getSizeBytes() {
+    return sizeBytes;
   }
 
   /** Deletes every key in {@code range}, in constant time in the store. */

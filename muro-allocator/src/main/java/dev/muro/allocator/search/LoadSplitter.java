@@ -4,7 +4,7 @@ import dev.muro.catalog.Family;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
-import dev.muro.replica.SpanSets;
+import dev.muro.common.SpanSets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

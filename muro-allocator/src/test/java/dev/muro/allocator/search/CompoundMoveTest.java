@@ -10,7 +10,7 @@ import dev.muro.allocator.search.SyntheticCluster.Source;
 import dev.muro.catalog.Family;
 import dev.muro.common.Bytes;
 import dev.muro.common.SiteId;
-import dev.muro.replica.SpanSets;
+import dev.muro.common.SpanSets;
 import dev.muro.types.KeyCodec;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,10 +2,10 @@ package dev.muro.replica.directory;
 
 import dev.muro.common.GroupId;
 import dev.muro.common.Span;
+import dev.muro.common.SpanSets;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupRoute;
 import dev.muro.replica.Layout;
-import dev.muro.replica.SpanSets;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;

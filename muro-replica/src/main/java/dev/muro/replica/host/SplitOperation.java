@@ -2,10 +2,10 @@ package dev.muro.replica.host;
 
 import dev.muro.common.GroupId;
 import dev.muro.common.Span;
+import dev.muro.common.SpanSets;
 import dev.muro.raft.Proposal;
 import dev.muro.replica.GroupAdminException.Reason;
 import dev.muro.replica.GroupDescriptor;
-import dev.muro.replica.SpanSets;
 import dev.muro.replica.host.AdminProtocol.Failed;
 import dev.muro.replica.host.AdminProtocol.Outcome;
 import dev.muro.replica.host.AdminProtocol.SplitDone;

@@ -9,7 +9,7 @@ import dev.muro.catalog.TableLayout;
 import dev.muro.common.Bytes;
 import dev.muro.common.Futures;
 import dev.muro.common.Span;
-import dev.muro.replica.SpanSets;
+import dev.muro.common.SpanSets;
 import dev.muro.server.schema.RewriteService;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.KvClient;

@@ -4,6 +4,7 @@ import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
 import dev.muro.common.Disk;
 import dev.muro.common.DiskFile;
+import dev.muro.common.Invariants;
 import dev.muro.common.Span;
 import dev.muro.storage.Direction;
 import dev.muro.storage.ExportRanges;
@@ -74,6 +75,10 @@ public final class MemoryStore implements Store {
     batch.getDeletedRanges().forEach(range -> getRange(range).clear());
     for (Map.Entry<Bytes, @Nullable Bytes> entry : batch.getPointWrites().entrySet()) {
       Bytes value = entry.getValue();
+      Invariants.check(
+          !batch.isInserted(entry.getKey()) || !entries.containsKey(entry.getKey()),
+          "the inserted key %s is present",
+          entry.getKey());
       if (value == null) {
         entries.remove(entry.getKey());
       } else {

@@ -16,7 +16,10 @@ final class BatchEncoder {
   private static final int DELETION_TAG = 0x0;
   private static final int VALUE_TAG = 0x1;
   private static final int RANGE_DELETION_TAG = 0xF;
-  private static final int INITIAL_BYTES = 2048;
+  private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
+
+  /** The tag and the two lengths of a typical record. */
+  private static final int RECORD_OVERHEAD_BYTES = 4;
 
   private BatchEncoder() {}
 
@@ -28,7 +31,11 @@ final class BatchEncoder {
     Map<Bytes, @Nullable Bytes> writes = batch.getPointWrites();
     // The header is a sequence number, which RocksDB assigns, and the little-endian record count.
     BytesWriter writer =
-        new BytesWriter(INITIAL_BYTES)
+        new BytesWriter(
+                Math.toIntExact(
+                    HEADER_BYTES
+                        + batch.getSizeBytes()
+                        + (long) RECORD_OVERHEAD_BYTES * writes.size()))
             .writeLong(0)
             .writeInt(Integer.reverseBytes(ranges.size() + writes.size()));
     for (Span range : ranges) {

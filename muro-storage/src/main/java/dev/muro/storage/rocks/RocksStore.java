@@ -11,11 +11,13 @@ import dev.muro.storage.StoreIterator;
 import dev.muro.storage.StoreReader;
 import dev.muro.storage.StoreView;
 import dev.muro.storage.WriteBatch;
+import dev.muro.storage.buffer.WriteBehindBuffer;
 import dev.muro.storage.cache.RowCache;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +33,8 @@ import org.rocksdb.WriteOptions;
 
 /**
  * The store on RocksDB, without RocksDB's write-ahead log. It uses one column family, whose
- * memtables become durable in order, so a crash leaves a prefix of the batches.
+ * memtables become durable in order, so a crash leaves a prefix of the batches. A read passes
+ * through the row cache and the write-behind buffer before it reaches RocksDB.
  *
  * <p>Native memory is the block cache, the row cache and at most 80 MiB of memtables.
  */
@@ -47,12 +50,16 @@ public final class RocksStore implements Store {
    */
   private static final String FORMAT_FILE_NAME = FORMAT_FILE_PREFIX + 1;
 
+  /** Longer than most prepares stay unresolved. See journal/write-path.md. */
+  private static final long WRITE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private final RocksDB database;
   private final FailureReporter failures;
   private final RocksOptions tuning;
   private final ReadOptions readOptions = new ReadOptions();
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
   private final ReferenceCount references = new ReferenceCount("the store", this::destroy);
+  private final WriteBehindBuffer buffer;
   private final RowCache rowCache;
   private final Path transferDirectory;
   private final AtomicLong nextTransferId = new AtomicLong();
@@ -63,11 +70,12 @@ public final class RocksStore implements Store {
       long rowCacheBytes,
       Path transferDirectory,
       FailureReporter failures) {
-    this.rowCache = new RowCache(new UncachedReader(), rowCacheBytes);
     this.failures = failures;
     this.database = database;
     this.tuning = tuning;
     this.transferDirectory = transferDirectory;
+    buffer = new WriteBehindBuffer(new DatabaseReader(), this::writeToDatabase, WRITE_DELAY_NANOS);
+    rowCache = new RowCache(buffer, rowCacheBytes);
   }
 
   /** Opens or creates a store in {@code directory} with the default caches. Blocking. */
@@ -143,7 +151,7 @@ public final class RocksStore implements Store {
     }
   }
 
-  private final class UncachedReader implements StoreReader {
+  private final class DatabaseReader implements StoreReader {
     @Override
     public @Nullable Bytes get(Bytes key) {
       return readValue(database, failures, references, readOptions, key);
@@ -167,25 +175,33 @@ public final class RocksStore implements Store {
 
   @Override
   public void write(WriteBatch batch) {
-    runNative(
-        "write",
-        () -> {
-          try (org.rocksdb.WriteBatch nativeBatch =
-              new org.rocksdb.WriteBatch(BatchEncoder.encodeBatch(batch))) {
-            database.write(writeOptions, nativeBatch);
-          }
-          rowCache.recordWrite(batch);
-        });
+    references.acquire();
+    try {
+      buffer.write(batch);
+      rowCache.recordWrite(batch);
+    } finally {
+      references.release();
+    }
+  }
+
+  /** Takes no reference, because the destructor drains the buffer before it closes the database. */
+  private void writeToDatabase(WriteBatch batch) {
+    try (org.rocksdb.WriteBatch nativeBatch =
+        new org.rocksdb.WriteBatch(BatchEncoder.encodeBatch(batch))) {
+      database.write(writeOptions, nativeBatch);
+    } catch (RocksDBException e) {
+      throw failures.reportFailure("write failed: " + e.getMessage(), e);
+    }
   }
 
   @Override
   public StoreView openView() {
-    return new RocksView(database, failures, references, true);
+    return buffer.openView(() -> new RocksView(database, failures, references, true));
   }
 
   @Override
   public StoreView openScanView() {
-    return new RocksView(database, failures, references, false);
+    return buffer.openView(() -> new RocksView(database, failures, references, false));
   }
 
   @Override
@@ -193,6 +209,7 @@ public final class RocksStore implements Store {
     runNative(
         "flush",
         () -> {
+          buffer.drain();
           try (FlushOptions options = new FlushOptions().setWaitForFlush(true)) {
             database.flush(options);
           }
@@ -207,11 +224,12 @@ public final class RocksStore implements Store {
     references.acquire();
     try (Slice start = new Slice(range.start().unwrap());
         Slice end = new Slice(range.end().unwrap())) {
-      return database
-          .getApproximateSizes(
-              List.of(new Range(start, end)),
-              SizeApproximationFlag.INCLUDE_FILES,
-              SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
+      return buffer.measureBufferedBytes(range)
+          + database
+              .getApproximateSizes(
+                  List.of(new Range(start, end)),
+                  SizeApproximationFlag.INCLUDE_FILES,
+                  SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
     } finally {
       references.release();
     }
@@ -259,6 +277,7 @@ public final class RocksStore implements Store {
     runNative(
         "ingestion",
         () -> {
+          buffer.drain();
           try (IngestExternalFileOptions options =
               new IngestExternalFileOptions().setMoveFiles(true).setWriteGlobalSeqno(false)) {
             database.ingestExternalFile(files.stream().map(Path::toString).toList(), options);
@@ -292,10 +311,14 @@ public final class RocksStore implements Store {
   }
 
   private void destroy() {
-    rowCache.close();
-    database.close();
-    readOptions.close();
-    writeOptions.close();
-    tuning.close();
+    try {
+      buffer.close();
+    } finally {
+      rowCache.close();
+      database.close();
+      readOptions.close();
+      writeOptions.close();
+      tuning.close();
+    }
   }
 }

@@ -2,7 +2,7 @@ package dev.muro.txn.gateway;
 
 import dev.muro.common.GroupId;
 import dev.muro.common.Span;
-import dev.muro.replica.SpanSets;
+import dev.muro.common.SpanSets;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;

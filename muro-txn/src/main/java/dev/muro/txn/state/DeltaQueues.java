@@ -133,7 +133,7 @@ public final class DeltaQueues {
         new QueuedDelta(
             timestamp, ++lastSequence, write.key(), transformer.stripConditions(write.getDelta()));
     queue.deltas.add(queued);
-    batch.put(recordKeyEncoder.apply(queued.sequence()), CODEC.encode(queued));
+    batch.insert(recordKeyEncoder.apply(queued.sequence()), CODEC.encode(queued));
   }
 
   private void writeVersion(Bytes key, long timestamp, Bytes delta, WriteBatch batch) {

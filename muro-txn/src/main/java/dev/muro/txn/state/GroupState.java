@@ -182,7 +182,7 @@ public final class GroupState {
       }
       case Command.Prepare prepare -> {
         addPrepare(new UnresolvedPrepare(prepare, index, nowNanos));
-        batch.put(encodeCommitKey(PREPARE, prepare.id()), encoded);
+        batch.insert(encodeCommitKey(PREPARE, prepare.id()), encoded);
         limits = limits.raiseTimestamps(0, prepare.timestamp());
       }
       case Command.Resolve resolve -> applyResolve(resolve, batch);

@@ -2,7 +2,7 @@ package dev.muro.txn.state;
 
 import dev.muro.common.Codec;
 import dev.muro.common.Span;
-import dev.muro.replica.SpanSets;
+import dev.muro.common.SpanSets;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.Response;
 import java.util.List;

@@ -1,9 +1,7 @@
-package dev.muro.replica;
+package dev.muro.common;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.muro.common.Bytes;
-import dev.muro.common.Span;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -1,7 +1,5 @@
-package dev.muro.replica;
+package dev.muro.common;
 
-import dev.muro.common.Bytes;
-import dev.muro.common.Span;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -1,0 +1,185 @@
+package dev.muro.storage.buffer;
+
+import dev.muro.common.Bytes;
+import dev.muro.common.Span;
+import dev.muro.storage.WriteBatch;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Consecutive batches, as an append-only array of point writes with a hash index. Only the first
+ * batch may delete ranges, so the ranges precede all entries.
+ *
+ * <p>One thread appends while any number read without a lock. A reader passes a {@code limit} that
+ * {@link #getEntryCount} has returned, and sees the entries below it, which are whole batches.
+ */
+final class Segment {
+  /** Bounds the linear search of {@link #visitRange}, and the objects that survive a collection. */
+  static final int MAX_ENTRY_COUNT = 4096;
+
+  static final int MAX_BYTES = 1 << 20;
+  static final int NO_ENTRY = -1;
+
+  private static final int SLOT_BITS = Integer.numberOfTrailingZeros(2 * MAX_ENTRY_COUNT);
+  private static final int SLOT_MASK = (1 << SLOT_BITS) - 1;
+  private static final int HASH_MULTIPLIER = 0x9E3779B9;
+  private static final int INDEX_MASK = (1 << SLOT_BITS) - 1;
+
+  private final List<Span> deletedRanges;
+  private final long createdNanos;
+  private final byte[][] keys = new byte[MAX_ENTRY_COUNT][];
+  private final byte[] @Nullable [] values = new byte[MAX_ENTRY_COUNT][];
+  private final long[] keyPrefixes = new long[MAX_ENTRY_COUNT];
+
+  /** The index of the preceding entry with the same key, or {@link #NO_ENTRY}. */
+  private final short[] previousIndexes = new short[MAX_ENTRY_COUNT];
+
+  /** The index of the following entry with the same key, or 0. Read racily above a limit. */
+  private final short[] nextIndexes = new short[MAX_ENTRY_COUNT];
+
+  /** Open addressing. A slot is 0, or hash bits above 1 + the index of its key's newest entry. */
+  private final AtomicIntegerArray slots = new AtomicIntegerArray(1 << SLOT_BITS);
+
+  /** The entries whose key was absent before this segment. Read only after the last append. */
+  private final BitSet insertedEntries = new BitSet(MAX_ENTRY_COUNT);
+
+  private volatile int entryCount;
+  private long sizeBytes;
+
+  Segment(List<Span> deletedRanges, long createdNanos) {
+    this.deletedRanges = List.copyOf(deletedRanges);
+    this.createdNanos = createdNanos;
+  }
+
+  List<Span> getDeletedRanges() {
+    return deletedRanges;
+  }
+
+  long getCreatedNanos() {
+    return createdNanos;
+  }
+
+  int getEntryCount() {
+    return entryCount;
+  }
+
+  boolean canAppend(WriteBatch batch) {
+    return batch.getDeletedRanges().isEmpty()
+        && entryCount + batch.getPointWrites().size() <= MAX_ENTRY_COUNT
+        && sizeBytes + batch.getSizeBytes() <= MAX_BYTES;
+  }
+
+  /** Appends the point writes of {@code batch}, and then publishes them all at once. */
+  void appendWrites(WriteBatch batch) {
+    int index = entryCount;
+    for (var write : batch.getPointWrites().entrySet()) {
+      Bytes key = write.getKey();
+      Bytes value = write.getValue();
+      int hash = key.hashCode() * HASH_MULTIPLIER;
+      int slot = findSlot(key.unwrap(), hash);
+      int previousIndex = (slots.getPlain(slot) & INDEX_MASK) - 1;
+      keys[index] = previousIndex == NO_ENTRY ? key.unwrap() : keys[previousIndex];
+      values[index] = value == null ? null : value.unwrap();
+      keyPrefixes[index] = computePrefix(key.unwrap());
+      previousIndexes[index] = (short) previousIndex;
+      if (previousIndex == NO_ENTRY ? batch.isInserted(key) : insertedEntries.get(previousIndex)) {
+        insertedEntries.set(index);
+      }
+      if (previousIndex != NO_ENTRY) {
+        nextIndexes[previousIndex] = (short) index;
+      }
+      index++;
+      slots.setRelease(slot, hash << SLOT_BITS | index);
+    }
+    sizeBytes += batch.getSizeBytes();
+    entryCount = index;
+  }
+
+  /** Returns the index of the newest entry of {@code key} below {@code limit}, or NO_ENTRY. */
+  int findEntry(Bytes key, int keyHashCode, int limit) {
+    int hash = keyHashCode * HASH_MULTIPLIER;
+    int index = (slots.getAcquire(findSlot(key.unwrap(), hash)) & INDEX_MASK) - 1;
+    // If another key has just taken the empty slot, all its entries are at or above the limit.
+    while (index >= limit) {
+      index = previousIndexes[index];
+    }
+    return index;
+  }
+
+  Bytes getKey(int index) {
+    return Bytes.wrap(keys[index]);
+  }
+
+  /** Returns null for a deletion. */
+  @Nullable Bytes getValue(int index) {
+    byte[] value = values[index];
+    return value == null ? null : Bytes.wrap(value);
+  }
+
+  /** Visits the newest entry below {@code limit} of each key in {@code range}, in no order. */
+  void visitRange(Span range, int limit, IntConsumer visitor) {
+    long firstPrefix = computePrefix(range.start().unwrap());
+    long lastPrefix = computePrefix(range.end().unwrap());
+    for (int index = 0; index < limit; index++) {
+      long prefix = keyPrefixes[index];
+      if (prefix >= firstPrefix
+          && prefix <= lastPrefix
+          && isNewest(index, limit)
+          && range.contains(getKey(index))) {
+        visitor.accept(index);
+      }
+    }
+  }
+
+  /** Adds the net effect to {@code batch} in key order, in which a skip list inserts fastest. */
+  void addNetWrites(WriteBatch batch) {
+    int limit = entryCount;
+    List<Integer> indexes = new ArrayList<>(limit);
+    for (int index = 0; index < limit; index++) {
+      if (isNewest(index, limit) && (values[index] != null || !insertedEntries.get(index))) {
+        indexes.add(index);
+      }
+    }
+    indexes.sort((first, second) -> Arrays.compareUnsigned(keys[first], keys[second]));
+    deletedRanges.forEach(batch::deleteRange);
+    for (int index : indexes) {
+      if (values[index] == null) {
+        batch.delete(getKey(index));
+      } else {
+        batch.put(getKey(index), Objects.requireNonNull(getValue(index)));
+      }
+    }
+  }
+
+  private boolean isNewest(int index, int limit) {
+    int nextIndex = nextIndexes[index];
+    return nextIndex == 0 || nextIndex >= limit;
+  }
+
+  /** Returns the slot of {@code key}, or else an empty one. At most half of the slots are used. */
+  private int findSlot(byte[] key, int hash) {
+    for (int slot = hash >>> (Integer.SIZE - SLOT_BITS); ; slot = (slot + 1) & SLOT_MASK) {
+      int content = slots.getAcquire(slot);
+      if (content == 0
+          || ((content & ~INDEX_MASK) == hash << SLOT_BITS
+              && Arrays.equals(keys[(content & INDEX_MASK) - 1], key))) {
+        return slot;
+      }
+    }
+  }
+
+  /** Returns the first 8 bytes of {@code key}, as a number that never falls as the key rises. */
+  private static long computePrefix(byte[] key) {
+    long prefix = 0;
+    for (int offset = 0; offset < Long.BYTES; offset++) {
+      prefix = prefix << Byte.SIZE | (offset < key.length ? key[offset] & 0xFF : 0);
+    }
+    return prefix ^ Long.MIN_VALUE;
+  }
+}

@@ -1,0 +1,233 @@
+package dev.muro.storage.buffer;
+
+import dev.muro.common.Bytes;
+import dev.muro.common.Span;
+import dev.muro.storage.Direction;
+import dev.muro.storage.Store;
+import dev.muro.storage.StoreException;
+import dev.muro.storage.StoreIterator;
+import dev.muro.storage.StoreReader;
+import dev.muro.storage.StoreView;
+import dev.muro.storage.WriteBatch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gathers batches in {@link Segment}s, each of which a thread writes to the base store as one
+ * batch. The base thus always holds a prefix of the batches, as {@link Store} requires, and gets a
+ * key that is overwritten within a segment only once. Thread-safe.
+ */
+public final class WriteBehindBuffer implements StoreReader, AutoCloseable {
+  /** With more segments than this, a caller of {@link #write} writes the oldest itself. */
+  private static final int MAX_SEGMENT_COUNT = 5;
+
+  /** A larger batch is written directly. It has little to merge, and would slow every iterator. */
+  private static final int MAX_BUFFERED_WRITE_COUNT = 512;
+
+  private final StoreReader base;
+  private final Consumer<WriteBatch> baseWriter;
+  private final long delayNanos;
+  private final Thread thread;
+
+  /** Held during each call of {@link #baseWriter}. Taken before this object's monitor. */
+  private final ReentrantLock baseLock = new ReentrantLock();
+
+  /** Oldest first. A segment is removed only after the base has it. Replaced under the monitor. */
+  private volatile List<Segment> segments = List.of();
+
+  /** The last segment, while it accepts batches. Guarded by the monitor. */
+  private @Nullable Segment openSegment;
+
+  private volatile @Nullable RuntimeException failure;
+  private volatile boolean closed;
+
+  /**
+   * Creates a buffer and starts its thread.
+   *
+   * @param baseWriter applies a batch to {@code base} atomically
+   * @param delayNanos the age at which a segment that is not full is written
+   */
+  public WriteBehindBuffer(StoreReader base, Consumer<WriteBatch> baseWriter, long delayNanos) {
+    this.base = base;
+    this.baseWriter = baseWriter;
+    this.delayNanos = delayNanos;
+    thread = Thread.ofPlatform().name("store-writer").daemon().start(this::runWriter);
+  }
+
+  /** Applies {@code batch} atomically. Throws if the base has failed to write an earlier one. */
+  public void write(WriteBatch batch) {
+    checkNoFailure();
+    if (batch.getPointWrites().size() > MAX_BUFFERED_WRITE_COUNT
+        || batch.getSizeBytes() > Segment.MAX_BYTES) {
+      writeDirectly(batch);
+      return;
+    }
+    if (!appendBatch(batch)) {
+      return;
+    }
+    LockSupport.unpark(thread);
+    List<Segment> current = segments;
+    if (current.size() > MAX_SEGMENT_COUNT) {
+      writeSegment(current.getFirst());
+    }
+  }
+
+  /** Writes every batch that was applied before the call to the base. Blocking. */
+  public void drain() {
+    segments.forEach(this::writeSegment);
+  }
+
+  @Override
+  public @Nullable Bytes get(Bytes key) {
+    return new OverlayReader(segments, base).get(key);
+  }
+
+  @Override
+  public StoreIterator openIterator(Span range, Direction direction) {
+    return new OverlayReader(segments, base).openIterator(range, direction);
+  }
+
+  /** Opens a view on top of the view of the base that {@code baseViewOpener} opens. */
+  public synchronized StoreView openView(Supplier<StoreView> baseViewOpener) {
+    // The monitor keeps segments from growing or being removed between these two steps.
+    StoreView baseView = baseViewOpener.get();
+    OverlayReader reader = new OverlayReader(segments, baseView);
+    return new StoreView() {
+      private volatile boolean viewClosed;
+
+      @Override
+      public @Nullable Bytes get(Bytes key) {
+        return getReader().get(key);
+      }
+
+      @Override
+      public StoreIterator openIterator(Span range, Direction direction) {
+        return getReader().openIterator(range, direction);
+      }
+
+      @Override
+      public void close() {
+        viewClosed = true;
+        baseView.close();
+      }
+
+      private StoreReader getReader() {
+        if (viewClosed) {
+          throw new IllegalStateException("the store view is closed");
+        }
+        return reader;
+      }
+    };
+  }
+
+  /** Returns the size of the keys and values in {@code range} that the base may lack. */
+  public long measureBufferedBytes(Span range) {
+    return new OverlayReader(segments, base).measureBufferedBytes(range);
+  }
+
+  /** Drains the buffer and stops its thread. No call of {@link #write} may run or follow. */
+  @Override
+  public void close() {
+    closed = true;
+    LockSupport.unpark(thread);
+    baseLock.lock();
+    try {
+      if (failure == null) {
+        drain();
+      }
+    } finally {
+      baseLock.unlock();
+    }
+  }
+
+  /** Returns whether {@code batch} started a segment. */
+  private synchronized boolean appendBatch(WriteBatch batch) {
+    if (openSegment != null && openSegment.canAppend(batch)) {
+      openSegment.appendWrites(batch);
+      return false;
+    }
+    Segment segment = new Segment(batch.getDeletedRanges(), System.nanoTime());
+    segment.appendWrites(batch);
+    List<Segment> extended = new ArrayList<>(segments);
+    extended.add(segment);
+    segments = List.copyOf(extended);
+    openSegment = segment;
+    return true;
+  }
+
+  private void writeDirectly(WriteBatch batch) {
+    baseLock.lock();
+    try {
+      drain();
+      baseWriter.accept(batch);
+    } finally {
+      baseLock.unlock();
+    }
+  }
+
+  /** Writes {@code segment}, whose predecessors have been written, unless it has been too. */
+  private void writeSegment(Segment segment) {
+    baseLock.lock();
+    try {
+      if (!segments.contains(segment)) {
+        return;
+      }
+      checkNoFailure();
+      sealSegment(segment);
+      WriteBatch batch = new WriteBatch(base);
+      segment.addNetWrites(batch);
+      baseWriter.accept(batch);
+      removeFirstSegment();
+    } catch (RuntimeException e) {
+      failure = failure == null ? e : failure;
+      throw e;
+    } finally {
+      baseLock.unlock();
+    }
+  }
+
+  private synchronized void sealSegment(Segment segment) {
+    if (segment.equals(openSegment)) {
+      openSegment = null;
+    }
+  }
+
+  private synchronized void removeFirstSegment() {
+    segments = List.copyOf(segments.subList(1, segments.size()));
+  }
+
+  private void checkNoFailure() {
+    RuntimeException cause = failure;
+    if (cause != null) {
+      throw new StoreException(
+          "the write of buffered batches failed: " + cause.getMessage(), cause);
+    }
+  }
+
+  private void runWriter() {
+    while (!closed) {
+      List<Segment> current = segments;
+      long waitNanos =
+          switch (current.size()) {
+            case 0 -> Long.MAX_VALUE;
+            case 1 -> delayNanos - (System.nanoTime() - current.getFirst().getCreatedNanos());
+            default -> 0;
+          };
+      if (waitNanos > 0) {
+        LockSupport.parkNanos(waitNanos);
+        continue;
+      }
+      try {
+        writeSegment(current.getFirst());
+      } catch (RuntimeException e) {
+        // The next write or drain throws the recorded failure.
+        return;
+      }
+    }
+  }
+}
