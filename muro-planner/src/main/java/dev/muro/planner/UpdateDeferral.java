@@ -28,7 +28,10 @@ final class UpdateDeferral {
       return null;
     }
     IndexAccess access = seek.access();
-    if (access.keys().size() != 1 || access.lowerBound() != null || access.upperBound() != null) {
+    if (access.keys().size() != 1
+        || access.arrayKeyIndex() >= 0
+        || access.lowerBound() != null
+        || access.upperBound() != null) {
       return null;
     }
     Map<Integer, Expression> key = new LinkedHashMap<>();

@@ -5,6 +5,7 @@ import dev.muro.common.SqlState;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
@@ -50,6 +51,22 @@ public final class DateTimes {
   /** Converts microseconds since 1970. */
   public static LocalDateTime toLocalDateTime(long epochMicros) {
     return LocalDateTime.ofInstant(toInstant(epochMicros), ZoneOffset.UTC);
+  }
+
+  /** Returns the microseconds since midnight. */
+  public static long toMicros(LocalTime time) {
+    return time.toNanoOfDay() / NANOS_PER_MICRO;
+  }
+
+  /** Converts microseconds since midnight, or fails with 0A000 for 24:00:00 and 22008 beyond. */
+  public static LocalTime toTime(long micros) {
+    if (micros == MICROS_PER_DAY) {
+      throw new MuroException(SqlState.FEATURE_NOT_SUPPORTED, "the time 24:00:00 is not supported");
+    }
+    if (micros < 0 || micros > MICROS_PER_DAY) {
+      throw new MuroException(SqlState.DATETIME_FIELD_OVERFLOW, "time out of range");
+    }
+    return LocalTime.ofNanoOfDay(micros * NANOS_PER_MICRO);
   }
 
   /** Converts days since 1970, or fails with 22008 outside the range of type date. */

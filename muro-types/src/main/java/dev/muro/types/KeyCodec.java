@@ -3,11 +3,13 @@ package dev.muro.types;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
 import dev.muro.common.BytesWriter;
+import dev.muro.types.json.Json;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -41,7 +43,15 @@ public final class KeyCodec {
   static final int TIMESTAMPTZ = 0x42;
   static final int INTERVAL = 0x43;
   static final int IDENTIFIER = 0x50;
+  static final int REAL = 0x29;
+  static final int TIME = 0x44;
+  static final int NAMED_OID = 0x51;
+  static final int JSON = 0x52;
+  static final int ARRAY = 0x60;
   static final int NULL = 0x7e;
+
+  /** Ends the elements of an array. It is below every tag, so a prefix sorts first. */
+  static final int ARRAY_END = 0x01;
 
   /** Ends a string or the digits of a numeric. */
   static final int TERMINATOR = 0;
@@ -111,6 +121,18 @@ public final class KeyCodec {
       case PaddedString padded ->
           writeString(writer, PADDED_STRING, padded.text().getBytes(StandardCharsets.UTF_8), mask);
       case Bytes bytes -> writeString(writer, BINARY, bytes.toByteArray(), mask);
+      case Float number ->
+          writeValue(writer.writeByte(REAL ^ mask), number.doubleValue(), descending);
+      case LocalTime time -> writeInteger(writer.writeByte(TIME ^ mask), time.toNanoOfDay(), mask);
+      case NamedOid named -> writeInteger(writer.writeByte(NAMED_OID ^ mask), named.oid(), mask);
+      case Json json -> writeString(writer, JSON, json.toSortKey().toByteArray(), mask);
+      case SqlArray array -> {
+        writer.writeByte(ARRAY ^ mask);
+        for (Object element : array.getElements()) {
+          writeValue(writer, element, descending);
+        }
+        writer.writeByte(ARRAY_END ^ mask);
+      }
       default -> throw Values.createUnsupportedClassError(value);
     }
   }

@@ -2,10 +2,15 @@ package dev.muro.types;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
+import dev.muro.types.json.Json;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
+import java.time.LocalTime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +21,10 @@ final class KeyDecoder {
   private KeyDecoder() {}
 
   static @Nullable Object readValue(BytesReader reader) {
-    int firstByte = reader.readByte() & 0xff;
+    return readValue(reader, reader.readByte() & 0xff);
+  }
+
+  private static @Nullable Object readValue(BytesReader reader, int firstByte) {
     int mask = getMask(firstByte);
     int tag = firstByte ^ mask;
     return switch (tag) {
@@ -40,6 +48,11 @@ final class KeyDecoder {
           new UUID(
               readBigEndian(reader, 0, Long.BYTES, mask),
               readBigEndian(reader, 0, Long.BYTES, mask));
+      case KeyCodec.REAL -> ((Double) Objects.requireNonNull(readValue(reader))).floatValue();
+      case KeyCodec.TIME -> LocalTime.ofNanoOfDay(readInteger(reader, mask));
+      case KeyCodec.NAMED_OID -> NamedOid.ofUnnamed(readInteger(reader, mask));
+      case KeyCodec.JSON -> Json.fromSortKey(Bytes.wrap(readString(reader, mask).toByteArray()));
+      case KeyCodec.ARRAY -> readArray(reader, mask);
       default -> readIntegerPayload(reader, tag, mask);
     };
   }
@@ -58,9 +71,16 @@ final class KeyDecoder {
           case KeyCodec.POSITIVE_NUMERIC -> skipString(key, skipValue(key, next), mask);
           case KeyCodec.NEGATIVE_NUMERIC ->
               skipString(key, skipValue(key, next), mask ^ KeyCodec.COMPLEMENT);
-          case KeyCodec.STRING, KeyCodec.PADDED_STRING, KeyCodec.BINARY ->
+          case KeyCodec.STRING, KeyCodec.PADDED_STRING, KeyCodec.BINARY, KeyCodec.JSON ->
               skipString(key, next, mask);
-          case KeyCodec.FLOAT, KeyCodec.DATE, KeyCodec.TIMESTAMP, KeyCodec.TIMESTAMPTZ ->
+          case KeyCodec.ARRAY -> skipArray(key, next, mask);
+          case KeyCodec.REAL,
+              KeyCodec.TIME,
+              KeyCodec.NAMED_OID,
+              KeyCodec.FLOAT,
+              KeyCodec.DATE,
+              KeyCodec.TIMESTAMP,
+              KeyCodec.TIMESTAMPTZ ->
               skipValue(key, next);
           case KeyCodec.INTERVAL -> skipValue(key, skipValue(key, next));
           case KeyCodec.IDENTIFIER -> next + 2 * Long.BYTES;
@@ -127,6 +147,25 @@ final class KeyDecoder {
   private static int skipString(Bytes key, int offset, int mask) {
     for (int index = offset; index >= 0 && index < key.length(); index++) {
       if (((key.get(index) ^ mask) & 0xff) == KeyCodec.TERMINATOR) {
+        return index + 1;
+      }
+    }
+    return INCOMPLETE;
+  }
+
+  private static SqlArray readArray(BytesReader reader, int mask) {
+    List<@Nullable Object> elements = new ArrayList<>();
+    for (int tag = readMaskedByte(reader, mask);
+        tag != KeyCodec.ARRAY_END;
+        tag = readMaskedByte(reader, mask)) {
+      elements.add(readValue(reader, tag ^ mask));
+    }
+    return SqlArray.of(elements);
+  }
+
+  private static int skipArray(Bytes key, int offset, int mask) {
+    for (int index = offset; index >= 0 && index < key.length(); index = skipValue(key, index)) {
+      if (((key.get(index) ^ mask) & 0xff) == KeyCodec.ARRAY_END) {
         return index + 1;
       }
     }

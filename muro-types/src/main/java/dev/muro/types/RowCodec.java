@@ -3,11 +3,14 @@ package dev.muro.types;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
 import dev.muro.common.BytesWriter;
+import dev.muro.types.json.Json;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +35,13 @@ public final class RowCodec {
   private static final int IDENTIFIER = 12;
   private static final int BINARY = 13;
   private static final int PADDED_STRING = 14;
+  private static final int REAL = 15;
+  private static final int TIME = 16;
+  private static final int NAMED_OID = 17;
+  private static final int JSON = 18;
+  private static final int JSONB = 19;
+  private static final int ARRAY = 20;
+  private static final int VECTOR = 21;
 
   /** Every number with this many decimal digits fits in a long. */
   private static final int MAX_SMALL_NUMERIC_DIGITS = 18;
@@ -119,6 +129,17 @@ public final class RowCodec {
       case PaddedString(String text, int spaceCount) ->
           writer.writeByte(PADDED_STRING).writeString(text).writeVarInt(spaceCount);
       case Bytes bytes -> writer.writeByte(BINARY).writeBytes(bytes);
+      case Float number -> writer.writeByte(REAL).writeInt(Float.floatToIntBits(number));
+      case LocalTime time -> writer.writeByte(TIME).writeLong(time.toNanoOfDay());
+      case NamedOid(long oid, String name) ->
+          writer.writeByte(NAMED_OID).writeString(name).writeSignedVarLong(oid);
+      case Json(String text, boolean isJsonb) ->
+          writer.writeByte(isJsonb ? JSONB : JSON).writeString(text);
+      case SqlArray array ->
+          writeRow(
+              writer.writeByte(array.isVector() ? VECTOR : ARRAY),
+              array.getElements().toArray(),
+              array.size());
       default -> throw Values.createUnsupportedClassError(value);
     }
   }
@@ -143,6 +164,14 @@ public final class RowCodec {
       case INTERVAL -> new Interval(reader.readInt(), reader.readInt(), reader.readLong());
       case IDENTIFIER -> new UUID(reader.readLong(), reader.readLong());
       case BINARY -> reader.readBytes();
+      case REAL -> Float.intBitsToFloat(reader.readInt());
+      case TIME -> LocalTime.ofNanoOfDay(reader.readLong());
+      case NAMED_OID -> {
+        String name = reader.readString();
+        yield new NamedOid(reader.readSignedVarLong(), name);
+      }
+      case JSON, JSONB -> new Json(reader.readString(), tag == JSONB);
+      case ARRAY, VECTOR -> SqlArray.of(Arrays.asList(readRow(reader)), tag == VECTOR);
       case PADDED_STRING -> new PaddedString(reader.readString(), reader.readVarInt());
       default -> throw createUnknownTagError(tag);
     };
@@ -158,13 +187,19 @@ public final class RowCodec {
         reader.readSignedVarLong();
         reader.readSignedVarLong();
       }
-      case LARGE_NUMERIC, PADDED_STRING -> {
+      case REAL -> reader.skip(Float.BYTES);
+      case ARRAY, VECTOR -> {
+        for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+          skipValue(reader);
+        }
+      }
+      case LARGE_NUMERIC, PADDED_STRING, NAMED_OID -> {
         reader.skip(reader.readVarInt());
         reader.readSignedVarLong();
       }
-      case FLOAT, TIMESTAMP, TIMESTAMPTZ -> reader.skip(Long.BYTES);
+      case FLOAT, TIME, TIMESTAMP, TIMESTAMPTZ -> reader.skip(Long.BYTES);
       case INTERVAL, IDENTIFIER -> reader.skip(2 * Long.BYTES);
-      case STRING, BINARY -> reader.skip(reader.readVarInt());
+      case STRING, BINARY, JSON, JSONB -> reader.skip(reader.readVarInt());
       default -> throw createUnknownTagError(tag);
     }
   }

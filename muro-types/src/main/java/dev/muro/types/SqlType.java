@@ -29,11 +29,17 @@ public record SqlType(TypeKind kind, int precision, int scale) {
   public static final SqlType INTERVAL = new SqlType(TypeKind.INTERVAL, UNCONSTRAINED, 0);
   public static final SqlType UUID = new SqlType(TypeKind.UUID, UNCONSTRAINED, 0);
   public static final SqlType BYTEA = new SqlType(TypeKind.BYTEA, UNCONSTRAINED, 0);
+  public static final SqlType FLOAT4 = of(TypeKind.FLOAT4);
+  public static final SqlType NAME = of(TypeKind.NAME);
+  public static final SqlType OID = of(TypeKind.OID);
+  public static final SqlType RECORD = of(TypeKind.RECORD);
   public static final SqlType UNKNOWN = new SqlType(TypeKind.UNKNOWN, UNCONSTRAINED, 0);
 
   private static final int MAX_NUMERIC_PRECISION = 1000;
   private static final int MAX_VARCHAR_LENGTH = 10 * 1024 * 1024;
   private static final int MAX_TIMESTAMP_PRECISION = 6;
+  private static final int REAL_MANTISSA_BITS = 24;
+  private static final int DOUBLE_MANTISSA_BITS = 53;
 
   /** Returns the type of {@code kind} without modifiers. */
   public static SqlType of(TypeKind kind) {
@@ -59,6 +65,9 @@ public record SqlType(TypeKind kind, int precision, int scale) {
    * @throws MuroException 0A000 for a PostgreSQL type that is not supported, 42704 for another name
    */
   public static SqlType resolveName(String name, List<Integer> modifiers) {
+    if (name.endsWith("[]")) {
+      return resolveName(name.substring(0, name.length() - 2), modifiers).getArrayType();
+    }
     TypeKind kind = TypeNames.resolveKind(name);
     if (modifiers.isEmpty()) {
       return of(kind);
@@ -74,11 +83,16 @@ public record SqlType(TypeKind kind, int precision, int scale) {
       checkModifier("length for type char", first, 1, MAX_VARCHAR_LENGTH);
       return new SqlType(kind, first, 0);
     }
-    if ((kind == TypeKind.TIMESTAMP || kind == TypeKind.TIMESTAMPTZ) && modifiers.size() == 1) {
+    if (name.equals("float") && modifiers.size() == 1) {
+      checkModifier("precision for type float", first, 1, DOUBLE_MANTISSA_BITS);
+      return first <= REAL_MANTISSA_BITS ? FLOAT4 : FLOAT8;
+    }
+    if ((kind == TypeKind.TIME || kind == TypeKind.TIMESTAMP || kind == TypeKind.TIMESTAMPTZ)
+        && modifiers.size() == 1) {
       checkModifier("TIMESTAMP precision", first, 0, Integer.MAX_VALUE);
       return new SqlType(kind, Math.min(first, MAX_TIMESTAMP_PRECISION), 0);
     }
-    if (kind == TypeKind.INTERVAL || kind == TypeKind.FLOAT8) {
+    if (kind == TypeKind.INTERVAL) {
       throw new MuroException(
           SqlState.FEATURE_NOT_SUPPORTED, "a precision for type " + name + " is not supported");
     }
@@ -89,7 +103,7 @@ public record SqlType(TypeKind kind, int precision, int scale) {
   /** Returns the type whose PostgreSQL object identifier is {@code oid}. */
   public static Optional<SqlType> findByOid(int oid) {
     for (TypeKind kind : TypeKind.values()) {
-      if (kind.getOid() == oid) {
+      if (kind.getOid() == oid && !kind.isPseudoType()) {
         return Optional.of(of(kind));
       }
     }
@@ -98,6 +112,23 @@ public record SqlType(TypeKind kind, int precision, int scale) {
 
   public int getOid() {
     return kind.getOid();
+  }
+
+  /** Returns the type of the elements of this array type. The modifiers belong to the elements. */
+  public SqlType getElementType() {
+    return new SqlType(kind.getElementKind(), precision, scale);
+  }
+
+  /** Returns the type of the arrays of this type, or fails with 0A000. */
+  public SqlType getArrayType() {
+    TypeKind arrayKind =
+        kind.findArrayKind()
+            .orElseThrow(
+                () ->
+                    new MuroException(
+                        SqlState.FEATURE_NOT_SUPPORTED,
+                        "an array of " + this + " is not supported"));
+    return new SqlType(arrayKind, precision, scale);
   }
 
   public boolean hasModifiers() {
@@ -116,7 +147,7 @@ public record SqlType(TypeKind kind, int precision, int scale) {
     return switch (kind) {
       case NUMERIC -> ((precision << 16) | (scale & 0x7ff)) + 4;
       case VARCHAR, CHAR -> precision + 4;
-      default -> precision;
+      default -> kind.isArray() ? getElementType().getTypeModifier() : precision;
     };
   }
 
@@ -130,7 +161,9 @@ public record SqlType(TypeKind kind, int precision, int scale) {
       case NUMERIC -> "numeric(" + precision + "," + scale + ")";
       case TIMESTAMP -> "timestamp(" + precision + ") without time zone";
       case TIMESTAMPTZ -> "timestamp(" + precision + ") with time zone";
-      default -> kind.getSqlName() + "(" + precision + ")";
+      case TIME -> "time(" + precision + ") without time zone";
+      default ->
+          kind.isArray() ? getElementType() + "[]" : kind.getSqlName() + "(" + precision + ")";
     };
   }
 

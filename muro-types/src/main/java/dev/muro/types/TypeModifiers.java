@@ -5,6 +5,7 @@ import dev.muro.common.SqlState;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 
 /** Enforces the precision, scale or maximum length of a type on its values. */
 public final class TypeModifiers {
@@ -34,6 +35,12 @@ public final class TypeModifiers {
       case LocalDateTime timestamp ->
           DateTimes.toLocalDateTime(
               roundMicros(DateTimes.toEpochMicros(timestamp), type.precision()));
+      case LocalTime time ->
+          DateTimes.toTime(
+              roundMicros(ROUNDING_ORIGIN_MICROS + DateTimes.toMicros(time), type.precision())
+                  - ROUNDING_ORIGIN_MICROS);
+      case SqlArray array ->
+          array.mapElements(element -> apply(element, type.getElementType(), explicit));
       default -> value;
     };
   }

@@ -2,16 +2,16 @@ package dev.muro.types;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import java.util.Arrays;
 import java.util.Set;
 
 /** Maps the type names of PostgreSQL's dialect to kinds. */
 final class TypeNames {
   private static final Set<String> UNSUPPORTED_NAMES =
       Set.of(
-          ("real,float4,time,timetz,time with time zone,"
-                  + "time without time zone,json,jsonb,xml,money,bit,varbit,bit varying,inet,cidr,"
-                  + "macaddr,point,line,box,polygon,circle,tsvector,tsquery,oid,name,regclass,"
-                  + "regtype,regproc,serial,bigserial,smallserial,int4range,int8range,numrange,"
+          ("timetz,time with time zone,jsonpath,xml,money,bit,varbit,bit varying,inet,cidr,"
+                  + "macaddr,point,line,box,polygon,circle,tsvector,tsquery,"
+                  + "serial,bigserial,smallserial,int4range,int8range,numrange,"
                   + "tsrange,tstzrange,daterange")
               .split(",", -1));
 
@@ -34,12 +34,24 @@ final class TypeNames {
       case "interval" -> TypeKind.INTERVAL;
       case "uuid" -> TypeKind.UUID;
       case "bytea" -> TypeKind.BYTEA;
+      case "real" -> TypeKind.FLOAT4;
+      case "character" -> TypeKind.CHAR;
+      case "time without time zone" -> TypeKind.TIME;
       default ->
-          throw UNSUPPORTED_NAMES.contains(name)
-              ? new MuroException(
-                  SqlState.FEATURE_NOT_SUPPORTED, "type " + name + " is not supported")
-              : new MuroException(
-                  SqlState.UNDEFINED_OBJECT, "type \"" + name + "\" does not exist");
+          Arrays.stream(TypeKind.values())
+              .filter(
+                  kind ->
+                      kind.getCatalogName().equals(name)
+                          && !kind.isPseudoType()
+                          && kind != TypeKind.UNKNOWN)
+              .findFirst()
+              .orElseThrow(() -> createUndefinedError(name));
     };
+  }
+
+  private static MuroException createUndefinedError(String name) {
+    return UNSUPPORTED_NAMES.contains(name)
+        ? new MuroException(SqlState.FEATURE_NOT_SUPPORTED, "type " + name + " is not supported")
+        : new MuroException(SqlState.UNDEFINED_OBJECT, "type \"" + name + "\" does not exist");
   }
 }

@@ -3,10 +3,12 @@ package dev.muro.types;
 import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.types.json.Json;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -18,10 +20,23 @@ import org.jspecify.annotations.Nullable;
  * <p>A value is null for NULL, or else: Long for every integer type, BigDecimal (with a scale of at
  * least 0) for numeric, Double, String for text, varchar and unknown, {@link PaddedString} for
  * char, Boolean, LocalDate, LocalDateTime for timestamp, Instant for timestamptz, {@link Interval},
- * UUID, or Bytes for bytea.
+ * UUID, Bytes for bytea, Float for real, LocalTime, Long for oid, String for name and "char",
+ * {@link NamedOid}, {@link Json} or {@link SqlArray}.
  */
 public final class Values {
+  /** Bounds the heap that one computed string can take. */
+  private static final int MAX_TEXT_LENGTH = 16 * 1024 * 1024;
+
   private Values() {}
+
+  /** Fails with 54000 if a computed string of {@code length} characters is too long. */
+  public static void checkTextLength(long length) {
+    if (length > MAX_TEXT_LENGTH) {
+      throw new MuroException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "requested length " + length + " exceeds the limit of " + MAX_TEXT_LENGTH);
+    }
+  }
 
   /** Compares two values of the same Java class. NULL equals NULL and sorts last. */
   public static int compare(@Nullable Object left, @Nullable Object right) {
@@ -42,6 +57,11 @@ public final class Values {
       case UUID value -> compareUnsigned(value, (UUID) right);
       case Bytes value -> value.compareTo((Bytes) right);
       case PaddedString value -> compareCodePoints(value.text(), ((PaddedString) right).text());
+      case Float value -> Float.compare(value + 0.0f, (Float) right + 0.0f);
+      case LocalTime value -> value.compareTo((LocalTime) right);
+      case NamedOid value -> Long.compare(value.oid(), ((NamedOid) right).oid());
+      case Json value -> value.toSortKey().compareTo(((Json) right).toSortKey());
+      case SqlArray value -> value.compareTo((SqlArray) right);
       default -> throw createUnsupportedClassError(left);
     };
   }
@@ -58,6 +78,10 @@ public final class Values {
       case Double number -> number + 0.0;
       case PaddedString padded -> padded.text();
       case Interval interval -> List.of(interval.getWholeDays(), interval.getRemainderMicros());
+      case Float number -> number + 0.0f;
+      case NamedOid named -> named.oid();
+      case Json json -> json.isJsonb() ? json.toSortKey() : json.text();
+      case SqlArray array -> array.mapElements(Values::toEqualityKey).getElements();
       case null, default -> value;
     };
   }
@@ -88,6 +112,14 @@ public final class Values {
       case Bytes bytes -> 40 + bytes.length();
       case BigDecimal number -> 40 + number.precision() / 2;
       case LocalDateTime _ -> 72;
+      case Json json -> 64 + json.text().length();
+      case SqlArray array -> {
+        long sizeBytes = 80;
+        for (Object element : array.getElements()) {
+          sizeBytes += 4 + estimateHeapBytes(element);
+        }
+        yield (int) Math.min(sizeBytes, Integer.MAX_VALUE);
+      }
       default -> 24;
     };
   }
@@ -99,6 +131,14 @@ public final class Values {
       throw createOutOfRangeError(kind);
     }
     return value;
+  }
+
+  /** Returns {@code value} as an oid, which wraps a negative integer, or fails with 22003. */
+  public static long checkOidRange(long value) {
+    if (value < Integer.MIN_VALUE || value >= 1L << Integer.SIZE) {
+      throw createOutOfRangeError(TypeKind.OID);
+    }
+    return Integer.toUnsignedLong((int) value);
   }
 
   /** Creates the error 22003 for a result that exceeds {@code kind}. */

@@ -6,6 +6,7 @@ import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
 import dev.muro.types.format.BinaryFormat;
 import dev.muro.types.format.TextFormat;
+import dev.muro.types.json.Json;
 import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.util.BitSet;
@@ -72,6 +73,7 @@ class ValueEncodingTest {
   @Provide
   Arbitrary<Pair> createPairs() {
     return Arbitraries.of(TypeKind.class)
+        .filter(kind -> !kind.isPseudoType() && kind.isComparable())
         .flatMap(
             kind ->
                 createValues(kind)
@@ -111,6 +113,28 @@ class ValueEncodingTest {
               .list()
               .ofMaxSize(4)
               .map(list -> Bytes.of(list.stream().mapToInt(Integer::intValue).toArray()));
+      case FLOAT4 -> Arbitraries.integers().map(Float::intBitsToFloat);
+      case NAME, BYTE_CHAR ->
+          Arbitraries.strings().withChars(" a\"\\,{").ofMaxLength(kind == TypeKind.NAME ? 4 : 1);
+      case OID -> Arbitraries.integers().map(Integer::toUnsignedLong);
+      case REGCLASS, REGTYPE, REGPROC, REGNAMESPACE ->
+          Arbitraries.longs().between(5000, 5010).map(NamedOid::ofUnnamed);
+      case TIME -> micros.map(value -> DateTimes.toLocalDateTime(value).toLocalTime());
+      case JSONB ->
+          Arbitraries.of(
+                  "1", "1.0", "-2", "null", "true", "\"é\\n\"", "[]", "{\"b\": [1], \"aa\": {}}")
+              .list()
+              .ofMaxSize(2)
+              .map(
+                  members ->
+                      Json.parse(
+                          members.size() == 1 ? members.getFirst() : members.toString(), true));
+      default ->
+          createValues(kind.getElementKind())
+              .injectNull(kind.isVector() ? 0 : 0.1)
+              .list()
+              .ofMaxSize(3)
+              .map(elements -> SqlArray.of(elements, kind.isVector()));
     };
   }
 

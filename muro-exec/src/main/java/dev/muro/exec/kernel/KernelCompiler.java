@@ -78,7 +78,7 @@ final class KernelCompiler {
   /** A computed string can be far larger than its inputs, so it is consumed row by row. */
   private static boolean computesString(Expression expression) {
     TypeKind kind = expression.type().kind();
-    return (kind.isCharacter() || kind == TypeKind.BYTEA)
+    return kind.isLarge()
         && !(expression instanceof Expression.ColumnReference)
         && !Expressions.isRowIndependent(expression);
   }

@@ -3,6 +3,7 @@ package dev.muro.exec.operator;
 import dev.muro.exec.plan.IndexAccess;
 import dev.muro.table.IndexRange;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.SqlArray;
 import dev.muro.types.expr.Evaluator;
 import dev.muro.types.expr.ExpressionCompiler;
 import java.util.ArrayList;
@@ -20,11 +21,13 @@ final class CompiledAccess {
   private record CompiledBound(Evaluator value, boolean inclusive) {}
 
   private final List<RowProjector> keys;
+  private final int arrayKeyIndex;
   private final @Nullable CompiledBound lowerBound;
   private final @Nullable CompiledBound upperBound;
 
   CompiledAccess(IndexAccess access) {
     keys = access.keys().stream().map(RowProjector::new).toList();
+    arrayKeyIndex = access.arrayKeyIndex();
     lowerBound = compileBound(access.lowerBound());
     upperBound = compileBound(access.upperBound());
   }
@@ -40,8 +43,17 @@ final class CompiledAccess {
     Set<Object> seenKeys = new HashSet<>();
     for (RowProjector key : keys) {
       @Nullable Object[] values = key.project(row, context);
-      if (!Rows.containsNull(values)
-          && (keys.size() == 1 || seenKeys.add(Rows.toGroupKey(values)))) {
+      if (Rows.containsNull(values)) {
+        continue;
+      }
+      if (arrayKeyIndex >= 0 && values[arrayKeyIndex] instanceof SqlArray array) {
+        for (Object element : array.getElements()) {
+          if (element != null && seenKeys.add(Rows.toKeyElement(element))) {
+            values[arrayKeyIndex] = element;
+            ranges.add(new IndexRange(Arrays.asList(values.clone()), lower, upper));
+          }
+        }
+      } else if (keys.size() == 1 || seenKeys.add(Rows.toGroupKey(values))) {
         ranges.add(new IndexRange(Arrays.asList(values), lower, upper));
       }
     }

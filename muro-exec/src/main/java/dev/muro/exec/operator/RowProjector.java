@@ -26,7 +26,7 @@ public final class RowProjector {
         expressions.stream()
             .filter(expression -> !(expression instanceof Expression.ColumnReference))
             .map(expression -> expression.type().kind())
-            .anyMatch(kind -> kind.isCharacter() || kind == TypeKind.BYTEA);
+            .anyMatch(TypeKind::isLarge);
   }
 
   boolean computesStrings() {

@@ -10,10 +10,12 @@ import org.jspecify.annotations.Nullable;
  * within the bounds. A key or bound that evaluates to NULL selects nothing.
  *
  * @param keys alternatives of one length; a single empty key selects the whole index
+ * @param arrayKeyIndex the position in a key whose value is an array of alternatives, or -1
  */
 public record IndexAccess(
     IndexDescriptor index,
     List<List<Expression>> keys,
+    int arrayKeyIndex,
     @Nullable Bound lowerBound,
     @Nullable Bound upperBound,
     boolean reverse) {

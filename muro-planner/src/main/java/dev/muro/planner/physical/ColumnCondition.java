@@ -8,18 +8,24 @@ import dev.muro.types.expr.Expression.ColumnReference;
 import dev.muro.types.expr.Expression.Comparison;
 import dev.muro.types.expr.Expression.InList;
 import dev.muro.types.expr.Expressions;
+import dev.muro.types.function.PlanFunctions;
 import dev.muro.types.function.Volatility;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A conjunct that an index can enforce: a table's column compared with values that are known before
- * the table is read. An IN list is an equality with several {@code values}.
+ * the table is read. An IN list is an equality with several {@code values}. For {@code = ANY} the
+ * only value is the array.
  */
 record ColumnCondition(
     Expression conjunct, int columnIndex, ComparisonOperator operator, List<Expression> values) {
+  /** The length assumed for an array that is not a constant. */
+  private static final int DEFAULT_ARRAY_LENGTH = 10;
+
   /** Matches {@code conjunct}; its values may read {@code outerVariables}. */
   static @Nullable ColumnCondition match(
       Expression conjunct, Relation.Table table, BitSet outerVariables) {
@@ -30,6 +36,13 @@ record ColumnCondition(
       readings.add(
           new ColumnCondition(
               conjunct, findColumn(right, table), operator.commute(), List.of(left)));
+    } else if (conjunct instanceof Expression.Call call && PlanFunctions.isArrayMembership(call)) {
+      readings.add(
+          new ColumnCondition(
+              conjunct,
+              findColumn(call.arguments().getFirst(), table),
+              ComparisonOperator.EQUAL,
+              List.of(call.arguments().getLast())));
     } else if (conjunct instanceof InList(var operand, var elements)) {
       readings.add(
           new ColumnCondition(
@@ -49,7 +62,22 @@ record ColumnCondition(
   }
 
   boolean isEquality() {
-    return isKeyList() && values.size() == 1;
+    return isKeyList() && values.size() == 1 && !isArray();
+  }
+
+  boolean isArray() {
+    return conjunct instanceof Expression.Call;
+  }
+
+  /** Returns one expression per compared value. They serve only for estimates. */
+  List<Expression> estimateValues() {
+    if (!isArray()) {
+      return values;
+    }
+    List<Expression> elements = PlanFunctions.findElements(values.getFirst());
+    return elements != null && !elements.isEmpty()
+        ? elements
+        : Collections.nCopies(DEFAULT_ARRAY_LENGTH, conjunct);
   }
 
   boolean isLowerBound() {

@@ -72,8 +72,7 @@ final class EagerAggregation {
       AggregateCall call = aggregate.calls().get(index);
       Expression argument = call.argument() == null ? null : inline.apply(call.argument());
       // The lower part also evaluates its arguments for rows that the join then drops.
-      boolean isExact =
-          call.type().kind() != TypeKind.FLOAT8 && call.type().kind() != TypeKind.INTERVAL;
+      boolean isExact = !call.type().kind().isFloat() && call.type().kind() != TypeKind.INTERVAL;
       if (call.distinct()
           || !isExact
           || (argument != null && !SafeExpressions.neverFails(argument))) {

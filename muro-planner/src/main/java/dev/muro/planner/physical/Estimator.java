@@ -123,7 +123,7 @@ final class Estimator {
       if (condition != null && condition.isKeyList()) {
         valueLimits.merge(
             table.firstVariable() + condition.columnIndex(),
-            (double) condition.values().size(),
+            (double) condition.estimateValues().size(),
             Math::min);
       }
     }
@@ -288,8 +288,8 @@ final class Estimator {
       int variable = condition == null ? -1 : table.firstVariable() + condition.columnIndex();
       if (condition != null && condition.isKeyList() && columns.isKeyColumn(variable)) {
         equalColumns.add(condition.columnIndex());
-        keyCount *= condition.values().size();
-        rows = rows.scale(estimateEqualFraction(variable, condition.values()));
+        keyCount *= condition.estimateValues().size();
+        rows = rows.scale(estimateEqualFraction(variable, condition.estimateValues()));
       } else if (columns.canEvaluateOnSample(conjunct, table)) {
         sampled.add(conjunct);
       } else {
@@ -365,11 +365,11 @@ final class Estimator {
       int variable = condition == null ? -1 : table.firstVariable() + condition.columnIndex();
       ColumnStatistics statistics = columns.findStatistics(variable);
       Object value =
-          condition != null && condition.values().getFirst() instanceof Constant constant
+          condition != null && condition.estimateValues().getFirst() instanceof Constant constant
               ? constant.getValue()
               : null;
       if (condition != null && condition.isKeyList()) {
-        selectivity *= estimateEqualFraction(variable, condition.values());
+        selectivity *= estimateEqualFraction(variable, condition.estimateValues());
       } else if (condition != null
           && statistics != null
           && !statistics.histogram().isEmpty()

@@ -67,7 +67,7 @@ record IndexMatch(
   }
 
   int getRangeCount() {
-    return keys.stream().mapToInt(key -> key.values().size()).max().orElse(1);
+    return keys.stream().mapToInt(key -> key.estimateValues().size()).max().orElse(1);
   }
 
   boolean isPoint() {
@@ -76,7 +76,8 @@ record IndexMatch(
 
   /** Returns whether a scan in the given direction outputs rows in {@code order}. */
   boolean providesOrder(Relation.Table table, List<OrderKey> order, boolean reverse) {
-    if (getRangeCount() > 1 || keys.size() < index.requiredEqualityColumns()) {
+    if (!keys.stream().allMatch(ColumnCondition::isEquality)
+        || keys.size() < index.requiredEqualityColumns()) {
       return false;
     }
     List<Integer> variables = table.toVariables(index.columns());
@@ -101,7 +102,9 @@ record IndexMatch(
   /** Builds the access; {@code resolver} maps the variables of a value to input columns. */
   IndexAccess toAccess(boolean reverse, UnaryOperator<Expression> resolver) {
     List<List<Expression>> alternatives = new ArrayList<>();
-    for (int alternative = 0; alternative < getRangeCount(); alternative++) {
+    int alternativeCount = keys.stream().mapToInt(key -> key.values().size()).max().orElse(1);
+    int arrayKeyIndex = keys.stream().map(ColumnCondition::isArray).toList().indexOf(true);
+    for (int alternative = 0; alternative < alternativeCount; alternative++) {
       List<Expression> values = new ArrayList<>();
       for (ColumnCondition key : keys) {
         values.add(resolver.apply(key.values().get(key.isEquality() ? 0 : alternative)));
@@ -109,7 +112,12 @@ record IndexMatch(
       alternatives.add(values);
     }
     return new IndexAccess(
-        index, alternatives, toBound(lowerBound, resolver), toBound(upperBound, resolver), reverse);
+        index,
+        alternatives,
+        arrayKeyIndex,
+        toBound(lowerBound, resolver),
+        toBound(upperBound, resolver),
+        reverse);
   }
 
   private static IndexAccess.@Nullable Bound toBound(

@@ -58,7 +58,7 @@ public record TableStatistics(
       case INT8, NUMERIC -> 6;
       case FLOAT8, TIMESTAMP, TIMESTAMPTZ -> 9;
       case INTERVAL, UUID -> 17;
-      case TEXT, VARCHAR, CHAR, BYTEA, UNKNOWN -> 32;
+      default -> 32;
     };
   }
 }

@@ -56,6 +56,21 @@ public sealed interface Expr {
   /** IN with a subquery, or {@code = ANY (subquery)}. */
   record InSubquery(Expr operand, Query query) implements Expr {}
 
+  /**
+   * {@code operand symbol ANY (values)}, or ALL; {@code values} is an array or an {@link
+   * ArraySubquery}.
+   */
+  record Quantified(Expr operand, String symbol, boolean all, Expr values) implements Expr {}
+
+  /** {@code ARRAY[elements]}. */
+  record Array(List<Expr> elements) implements Expr {}
+
+  /** {@code ARRAY(query)}. */
+  record ArraySubquery(Query query) implements Expr {}
+
+  /** {@code array[index]}, or the slice {@code array[index:lastIndex]}. */
+  record Subscript(Expr array, Expr index, @Nullable Expr lastIndex) implements Expr {}
+
   /** EXISTS. */
   record Exists(Query query) implements Expr {}
 

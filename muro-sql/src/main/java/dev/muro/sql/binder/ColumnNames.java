@@ -17,7 +17,9 @@ final class ColumnNames {
     }
     return switch (expr) {
       case Expr.Cast cast ->
-          SqlType.resolveName(cast.type().name(), cast.type().modifiers()).kind().getCatalogName();
+          SqlType.resolveName(cast.type().name().replace("[]", ""), cast.type().modifiers())
+              .kind()
+              .getCatalogName();
       case Expr.Case _ -> "case";
       default -> "?column?";
     };
@@ -29,6 +31,8 @@ final class ColumnNames {
       case Expr.Column column -> column.name();
       case Expr.Call call -> call.name();
       case Expr.Exists _ -> "exists";
+      case Expr.Array _, Expr.ArraySubquery _ -> "array";
+      case Expr.Subscript subscript -> findOwnName(context, subscript.array(), value);
       case Expr.Cast cast -> findOwnName(context, cast.operand(), value);
       case Expr.Case choice ->
           choice.otherwise() != null && removeCasts(value) instanceof Expression.Case bound

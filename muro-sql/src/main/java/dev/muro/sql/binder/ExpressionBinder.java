@@ -6,6 +6,7 @@ import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.Query;
 import dev.muro.types.SqlType;
+import dev.muro.types.TypeKind;
 import dev.muro.types.aggregate.AggregateFunction;
 import dev.muro.types.expr.ComparisonOperator;
 import dev.muro.types.expr.Expression;
@@ -90,10 +91,11 @@ final class ExpressionBinder {
           context.defer(new DeferredValue.Exists(bindSubquery(query)), SqlType.BOOLEAN);
       case Expr.ScalarSubquery(Query query) -> bindScalarSubquery(query);
       case Expr.Row _ -> throw SqlErrors.createUnsupported("row value outside a comparison");
-      case Expr.Cast cast ->
-          builder.cast(
-              bind(cast.operand()),
-              SqlType.resolveName(cast.type().name(), cast.type().modifiers()));
+      case Expr.Cast cast -> bindCast(cast);
+      case Expr.Array(List<Expr> elements) -> builder.buildArray(bindAll(elements), null);
+      case Expr.ArraySubquery _ -> throw SqlErrors.createUnsupported("ARRAY (subquery)");
+      case Expr.Subscript subscript -> bindSubscript(subscript);
+      case Expr.Quantified quantified -> bindQuantified(quantified);
       case Expr.Case choice -> bindCase(choice);
       case Expr.Call call -> bindCall(call);
     };
@@ -145,6 +147,54 @@ final class ExpressionBinder {
       }
     }
     return builder.cast(Constant.of(text, SqlType.UNKNOWN), SqlType.NUMERIC);
+  }
+
+  private Expression bindCast(Expr.Cast cast) {
+    SqlType type = SqlType.resolveName(cast.type().name(), cast.type().modifiers());
+    return builder.cast(
+        cast.operand() instanceof Expr.Array(List<Expr> elements) && type.kind().isArray()
+            ? builder.buildArray(bindAll(elements), type.getElementType())
+            : bind(cast.operand()),
+        type);
+  }
+
+  private Expression bindSubscript(Expr.Subscript subscript) {
+    Expression container = bind(subscript.array());
+    Expression index = bind(subscript.index());
+    if (container.type().kind() == TypeKind.JSONB && subscript.lastIndex() == null) {
+      return builder.buildOperator("->", List.of(container, index));
+    }
+    if (!container.type().kind().isArray()) {
+      throw new MuroException(
+          SqlState.DATATYPE_MISMATCH,
+          "cannot subscript type "
+              + container.type()
+              + " because it does not support subscripting");
+    }
+    Expression first = builder.coerceForAssignment(index, SqlType.INT4, "array subscript");
+    return subscript.lastIndex() == null
+        ? builder.buildFunction("array_subscript", List.of(container, first))
+        : builder.buildFunction(
+            "array_slice",
+            List.of(
+                container,
+                first,
+                builder.coerceForAssignment(
+                    bind(subscript.lastIndex()), SqlType.INT4, "array subscript")));
+  }
+
+  private Expression bindQuantified(Expr.Quantified quantified) {
+    ComparisonOperator operator =
+        ComparisonOperator.findBySymbol(quantified.symbol())
+            .orElseThrow(
+                () ->
+                    SqlErrors.createUnsupported("ANY or ALL with operator " + quantified.symbol()));
+    Expression any =
+        builder.buildAnyComparison(
+            quantified.all() ? operator.negate() : operator,
+            bind(quantified.operand()),
+            bind(quantified.values()));
+    return quantified.all() ? new Expression.Not(any) : any;
   }
 
   private Expression bindIsNull(Expr operand) {

@@ -224,6 +224,9 @@ final class SchemaBinder {
 
   ColumnDescriptor bindColumn(ColumnSpecification column, boolean isPrimaryKey) {
     SqlType type = SqlType.resolveName(column.type().name(), column.type().modifiers());
+    if (type.kind().isNamedOid() || type.kind().isVector()) {
+      throw SqlErrors.createUnsupported("a column of type " + type);
+    }
     return new ColumnDescriptor(
         column.name(),
         type,

@@ -4,8 +4,10 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Expr;
+import dev.muro.sql.ast.Query;
 import dev.muro.sql.ast.TypeName;
 import dev.muro.sql.parser.Token.Kind;
+import dev.muro.types.SqlArray;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -30,6 +32,7 @@ final class ExpressionParser {
     MULTIPLICATIVE,
     EXPONENT,
     AT_TIME_ZONE,
+    COLLATE,
     SIGN,
     CAST
   }
@@ -88,16 +91,10 @@ final class ExpressionParser {
       case "and" -> Precedence.AND;
       case "is", "isnull", "notnull" -> Precedence.IS;
       case "at" -> tokens.isAt("at", "time") ? Precedence.AT_TIME_ZONE : Precedence.NONE;
-      case "::" -> Precedence.CAST;
-      case "[" -> throw SqlErrors.createUnsupported("array subscript");
-      case "collate" -> throw SqlErrors.createUnsupported("COLLATE");
+      case "::", "[" -> Precedence.CAST;
+      case "collate" -> Precedence.COLLATE;
       case "overlaps" -> throw SqlErrors.createUnsupported("OVERLAPS");
-      default -> {
-        if (tokens.isAt("operator", "(")) {
-          throw SqlErrors.createUnsupported("OPERATOR()");
-        }
-        yield Precedence.NONE;
-      }
+      default -> tokens.isAt("operator", "(") ? Precedence.OTHER : Precedence.NONE;
     };
   }
 
@@ -113,11 +110,15 @@ final class ExpressionParser {
         tokens.expect("at", "time", "zone");
         yield Expr.Call.of("timezone", parseAbove(precedence), left);
       }
-      case CAST -> {
-        tokens.expect("::");
-        yield new Expr.Cast(left, TypeParser.parseType(tokens));
+      case COLLATE -> {
+        parseCollation();
+        yield left;
       }
-      default -> createOperator(tokens.next().text(), left, parseAbove(precedence));
+      case CAST ->
+          tokens.accept("::")
+              ? new Expr.Cast(left, TypeParser.parseType(tokens))
+              : parseSubscript(left);
+      default -> parseRightOperand(parseOperatorSymbol(), left, precedence);
     };
   }
 
@@ -129,20 +130,76 @@ final class ExpressionParser {
     return List.copyOf(operands);
   }
 
-  private Expr parseComparison(Expr left) {
-    String symbol = tokens.next().text();
-    boolean all = tokens.accept("all");
-    if (all || tokens.acceptAny("any", "some")) {
-      if (!tokens.isAtParenthesizedQuery()) {
-        throw SqlErrors.createUnsupported("ANY or ALL over an array");
-      }
-      if (!symbol.equals(all ? "<>" : "=")) {
-        throw SqlErrors.createUnsupported(symbol + (all ? " ALL" : " ANY") + " (subquery)");
-      }
-      Expr membership = new Expr.InSubquery(left, queries.parseParenthesizedQuery());
-      return all ? new Expr.Not(membership) : membership;
+  private void parseCollation() {
+    tokens.expect("collate");
+    String name = tokens.parseQualifiedName().name();
+    if (!List.of("default", "C", "POSIX", "ucs_basic").contains(name)) {
+      throw SqlErrors.createUnsupported("collation \"" + name + "\"");
     }
-    Expr comparison = createOperator(symbol, left, parseAbove(Precedence.COMPARISON));
+  }
+
+  private String parseOperatorSymbol() {
+    if (!tokens.accept("operator", "(")) {
+      return tokens.next().text();
+    }
+    tokens.accept("pg_catalog", ".");
+    String symbol = tokens.expectKind(Kind.OPERATOR);
+    tokens.expect(")");
+    return symbol;
+  }
+
+  private Expr parseSubscript(Expr array) {
+    tokens.expect("[");
+    Expr index = tokens.isAt(":") ? new Expr.NumberLiteral("0") : parseExpression();
+    Expr lastIndex = null;
+    if (tokens.accept(":")) {
+      lastIndex =
+          tokens.isAt("]")
+              ? new Expr.NumberLiteral(Integer.toString(Integer.MAX_VALUE))
+              : parseExpression();
+    }
+    tokens.expect("]");
+    return new Expr.Subscript(array, index, lastIndex);
+  }
+
+  private Expr parseArray() {
+    if (tokens.isAt("(")) {
+      return new Expr.ArraySubquery(queries.parseParenthesizedQuery());
+    }
+    tokens.expect("[");
+    if (tokens.isAt("[")) {
+      throw SqlArray.createMultidimensionalError();
+    }
+    List<Expr> elements = tokens.isAt("]") ? List.of() : tokens.parseList(this::parseExpression);
+    tokens.expect("]");
+    return new Expr.Array(elements);
+  }
+
+  private boolean isAtQuantifier() {
+    return tokens.isAt("all") || tokens.isAt("any") || tokens.isAt("some");
+  }
+
+  private Expr parseRightOperand(String symbol, Expr left, Precedence precedence) {
+    if (!isAtQuantifier()) {
+      return createOperator(symbol, left, parseAbove(precedence));
+    }
+    boolean all = tokens.next().is("all");
+    if (!tokens.isAtParenthesizedQuery()) {
+      tokens.expect("(");
+      Expr array = parseExpression();
+      tokens.expect(")");
+      return new Expr.Quantified(left, symbol, all, array);
+    }
+    Query query = queries.parseParenthesizedQuery();
+    if (!symbol.equals(all ? "<>" : "=")) {
+      return new Expr.Quantified(left, symbol, all, new Expr.ArraySubquery(query));
+    }
+    Expr membership = new Expr.InSubquery(left, query);
+    return all ? new Expr.Not(membership) : membership;
+  }
+
+  private Expr parseComparison(Expr left) {
+    Expr comparison = parseRightOperand(tokens.next().text(), left, Precedence.COMPARISON);
     if (peekPrecedence() == Precedence.COMPARISON) {
       throw tokens.createSyntaxError();
     }
@@ -246,7 +303,9 @@ final class ExpressionParser {
   }
 
   private Expr parseNamed() {
-    tokens.rejectUnsupported("array");
+    if (tokens.accept("array")) {
+      return parseArray();
+    }
     if (tokens.accept("null")) {
       return new Expr.NullLiteral();
     }

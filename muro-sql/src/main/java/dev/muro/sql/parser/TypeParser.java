@@ -13,8 +13,24 @@ final class TypeParser {
 
   private TypeParser() {}
 
+  /** Parses a type. The name of an array type ends with {@code []}. */
   static TypeName parseType(TokenStream tokens) {
-    tokens.accept("pg_catalog", ".");
+    TypeName type = parseElementType(tokens);
+    boolean isArray = tokens.accept("array");
+    // As in PostgreSQL, declared sizes and dimensions are not part of the type.
+    while (tokens.accept("[")) {
+      if (!tokens.isAt("]")) {
+        tokens.parseInteger();
+      }
+      tokens.expect("]");
+      isArray = true;
+    }
+    return isArray ? new TypeName(type.name() + "[]", type.modifiers()) : type;
+  }
+
+  private static TypeName parseElementType(TokenStream tokens) {
+    boolean isQualified = tokens.accept("pg_catalog", ".");
+    boolean isQuoted = tokens.peek().kind() == Kind.QUOTED_IDENTIFIER;
     String name;
     if (tokens.accept("double", "precision")) {
       name = "float8";
@@ -25,7 +41,7 @@ final class TypeParser {
     }
     List<Integer> modifiers =
         tokens.isAt("(") ? tokens.parseParenthesizedList(tokens::parseInteger) : List.of();
-    if (name.equals("char") || name.equals("character")) {
+    if (!isQuoted && !isQualified && (name.equals("char") || name.equals("character"))) {
       // The default length is 1, except in a constant such as char 'abc'.
       boolean hasDefaultLength = modifiers.isEmpty() && tokens.peek().kind() != Kind.STRING;
       return new TypeName("bpchar", hasDefaultLength ? List.of(1) : modifiers);
@@ -40,9 +56,7 @@ final class TypeParser {
     if (name.equals("interval") && isAtIntervalField(tokens)) {
       throw SqlErrors.createUnsupported("interval type with a field restriction");
     }
-    if (tokens.isAt("[") || tokens.isAt("array")) {
-      throw SqlErrors.createUnsupported("array type");
-    }
+
     return new TypeName(name, modifiers);
   }
 
@@ -56,6 +70,7 @@ final class TypeParser {
         || tokens.isAt("double", "precision")
         || tokens.isAt("character", "varying")
         || tokens.isAt("timestamp", "with", "time")
+        || tokens.isAt("time", "without", "time")
         || tokens.isAt("timestamp", "without", "time");
   }
 }

@@ -7,6 +7,7 @@ import dev.muro.types.TypeKind;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -74,12 +75,13 @@ public enum AggregateFunction {
             case INT2, INT4 -> this == SUM ? TypeKind.INT8 : TypeKind.NUMERIC;
             case INT8, NUMERIC -> TypeKind.NUMERIC;
             case FLOAT8, INTERVAL -> argument;
+            case FLOAT4 -> this == SUM ? argument : TypeKind.FLOAT8;
             default -> null;
           };
       case MIN, MAX ->
           switch (argument) {
-            case BOOLEAN, UUID, UNKNOWN -> null;
-            case VARCHAR -> TypeKind.TEXT;
+            case BOOLEAN, UUID, UNKNOWN, JSON, JSONB, JSON_ARRAY -> null;
+            case VARCHAR, NAME, BYTE_CHAR -> TypeKind.TEXT;
             default -> argument;
           };
       case BOOL_AND, BOOL_OR -> argument == TypeKind.BOOLEAN ? argument : null;

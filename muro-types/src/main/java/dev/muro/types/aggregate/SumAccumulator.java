@@ -30,6 +30,7 @@ final class SumAccumulator implements Accumulator {
       case Long number -> addInteger(number);
       case BigDecimal number -> sum = sum == null ? number : number.add((BigDecimal) sum);
       case Double number -> sum = sum == null ? number : addDoubles(number, (Double) sum);
+      case Float number -> add(number.doubleValue());
       case Interval interval -> sum = sum == null ? interval : interval.add((Interval) sum);
       default -> throw Values.createUnsupportedClassError(value);
     }
@@ -48,6 +49,10 @@ final class SumAccumulator implements Accumulator {
   @Override
   public @Nullable Object getResult() {
     Object total = getPartialState();
+    if (total != null && inputKind == TypeKind.FLOAT4) {
+      return Casts.castValue(
+          total, TypeKind.FLOAT8, SqlType.FLOAT4, false, EvaluationContext.EMPTY);
+    }
     if (total == null || (inputKind != TypeKind.INT2 && inputKind != TypeKind.INT4)) {
       return total;
     }

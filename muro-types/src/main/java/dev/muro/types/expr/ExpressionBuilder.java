@@ -3,6 +3,8 @@ package dev.muro.types.expr;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.NamedOid;
+import dev.muro.types.SqlArray;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
 import dev.muro.types.aggregate.AggregateCall;
@@ -21,6 +23,7 @@ import dev.muro.types.function.CastContext;
 import dev.muro.types.function.Casts;
 import dev.muro.types.function.FunctionDefinition;
 import dev.muro.types.function.FunctionRegistry;
+import dev.muro.types.function.PlanFunctions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -99,7 +102,9 @@ public final class ExpressionBuilder {
       return new Call(function.getSignature(), coerceAll(arguments, type), type);
     }
     if (name.equals("pg_typeof") && arguments.size() == 1) {
-      return Constant.of(arguments.getFirst().type().kind().getSqlName(), SqlType.TEXT);
+      return Constant.of(
+          NamedOid.of(arguments.getFirst().type().getOid(), TypeKind.REGTYPE),
+          SqlType.of(TypeKind.REGTYPE));
     }
     List<Expression> converted =
         name.equals("concat") || name.equals("concat_ws")
@@ -140,6 +145,41 @@ public final class ExpressionBuilder {
     return new InList(
         coerceOperand(operand, type),
         elements.stream().map(element -> coerceOperand(element, type)).toList());
+  }
+
+  /** Builds {@code ARRAY[elements]}. An enclosing cast supplies {@code elementType}. */
+  public Expression buildArray(List<Expression> elements, @Nullable SqlType elementType) {
+    if (elements.isEmpty() && elementType == null) {
+      throw new MuroException(
+          SqlState.INDETERMINATE_DATATYPE, "cannot determine type of empty array");
+    }
+    SqlType type = elementType != null ? elementType : findCommonType("ARRAY", getTypes(elements));
+    if (elements.stream().anyMatch(element -> element.type().kind().isArray())) {
+      throw SqlArray.createMultidimensionalError();
+    }
+    return PlanFunctions.construct(
+        elements.stream().map(element -> cast(element, type)).toList(), type.getArrayType());
+  }
+
+  /** Builds {@code operand operator ANY (array)}. */
+  public Expression buildAnyComparison(
+      ComparisonOperator operator, Expression operand, Expression array) {
+    boolean isUnknown = array.type().kind() == TypeKind.UNKNOWN;
+    if (!isUnknown && !array.type().kind().isArray()) {
+      throw new MuroException(
+          SqlState.WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side");
+    }
+    SqlType elementType = isUnknown ? SqlType.UNKNOWN : array.type().getElementType();
+    SqlType type = findComparisonType(operator, operand.type(), elementType);
+    Expression value = coerceOperand(operand, type);
+    Expression converted =
+        elementType.kind().hasSameRepresentation(type.kind())
+            ? array
+            : coerce(array, type.getArrayType(), CastContext.IMPLICIT);
+    List<Expression> elements = PlanFunctions.findElements(converted);
+    return operator == ComparisonOperator.EQUAL && elements != null && !elements.isEmpty()
+        ? new InList(value, elements)
+        : PlanFunctions.compareWithAny(value, operator, converted);
   }
 
   /**
@@ -252,29 +292,76 @@ public final class ExpressionBuilder {
       ComparisonOperator operator, SqlType left, SqlType right) {
     TypeKind kind;
     List<TypeKind> kinds = List.of(left.kind(), right.kind());
-    if (kinds.contains(TypeKind.CHAR) && kinds.stream().allMatch(TypeKind::isCharacter)) {
+    if (!kinds.stream().allMatch(TypeKind::isComparable)) {
+      throw createOperatorError(operator, left, right);
+    }
+    if (kinds.stream().anyMatch(TypeKind::isNamedOid)
+        && !kinds.contains(TypeKind.UNKNOWN)
+        && kinds.stream()
+            .allMatch(operand -> Casts.canCast(operand, TypeKind.OID, CastContext.IMPLICIT))) {
+      kind = TypeKind.OID;
+    } else if (kinds.contains(TypeKind.FLOAT4)
+        && left.kind() != right.kind()
+        && kinds.stream().allMatch(TypeKind::isNumber)) {
+      kind = TypeKind.FLOAT8;
+    } else if (kinds.contains(TypeKind.CHAR) && kinds.stream().allMatch(TypeKind::isCharacter)) {
       kind = kinds.contains(TypeKind.TEXT) ? TypeKind.TEXT : TypeKind.CHAR;
     } else if (Casts.canCast(left.kind(), right.kind(), CastContext.IMPLICIT)) {
       kind = right.kind();
     } else if (Casts.canCast(right.kind(), left.kind(), CastContext.IMPLICIT)) {
       kind = left.kind();
     } else {
-      throw new MuroException(
-          SqlState.UNDEFINED_FUNCTION,
-          "operator does not exist: %s %s %s"
-              .formatted(left.withoutModifiers(), operator.getSymbol(), right.withoutModifiers()));
+      throw createOperatorError(operator, left, right);
     }
     return kind == TypeKind.UNKNOWN || kind.isString() ? SqlType.TEXT : SqlType.of(kind);
   }
 
-  private Expression buildCall(FunctionDefinition function, List<Expression> arguments) {
+  private static MuroException createOperatorError(
+      ComparisonOperator operator, SqlType left, SqlType right) {
+    return new MuroException(
+        SqlState.UNDEFINED_FUNCTION,
+        "operator does not exist: %s %s %s"
+            .formatted(left.withoutModifiers(), operator.getSymbol(), right.withoutModifiers()));
+  }
+
+  /** Builds a call of the overload {@code function}, which accepts {@code arguments}. */
+  public Expression buildCall(FunctionDefinition function, List<Expression> arguments) {
     List<Expression> converted = new ArrayList<>(arguments.size());
     for (int index = 0; index < arguments.size(); index++) {
-      converted.add(
-          coerceOperand(arguments.get(index), SqlType.of(function.getParameterKind(index))));
+      TypeKind kind = function.getParameterKind(index);
+      Expression argument = arguments.get(index);
+      if (kind == TypeKind.ANY) {
+        converted.add(resolveUnknown(argument));
+      } else {
+        SqlType type = resolvePolymorphism(kind, function, arguments);
+        boolean keepsVector =
+            argument.type().kind().isVector()
+                && kind == TypeKind.ANY_ARRAY
+                && argument.type().getElementType().equals(type.getElementType());
+        converted.add(keepsVector ? argument : coerceOperand(argument, type));
+      }
     }
     return new Call(
-        function.getSignature(), List.copyOf(converted), SqlType.of(function.resultKind()));
+        function.getSignature(),
+        List.copyOf(converted),
+        resolvePolymorphism(function.resultKind(), function, arguments));
+  }
+
+  /** Returns the type that {@code kind} stands for in a call of {@code function}. */
+  private static SqlType resolvePolymorphism(
+      TypeKind kind, FunctionDefinition function, List<Expression> arguments) {
+    if (kind != TypeKind.ANY_ELEMENT && kind != TypeKind.ANY_ARRAY) {
+      return SqlType.of(kind);
+    }
+    List<SqlType> elementTypes = new ArrayList<>();
+    for (int index = 0; index < arguments.size(); index++) {
+      SqlType type = arguments.get(index).type().withoutModifiers();
+      if (function.getParameterKind(index).isPseudoType()) {
+        elementTypes.add(type.kind().isArray() ? type.getElementType() : type);
+      }
+    }
+    SqlType elementType = findCommonType(function.name(), elementTypes);
+    return kind == TypeKind.ANY_ARRAY ? elementType.getArrayType() : elementType;
   }
 
   /** Omits a cast that would not change the value. */
@@ -309,8 +396,13 @@ public final class ExpressionBuilder {
 
   private static boolean isTextConcatenation(List<Expression> operands) {
     List<TypeKind> kinds = getKinds(operands);
+    if (kinds.stream().anyMatch(TypeKind::isArray)) {
+      return false;
+    }
     return kinds.stream().anyMatch(TypeKind::isCharacter)
-        || (kinds.contains(TypeKind.UNKNOWN) && !kinds.contains(TypeKind.BYTEA));
+        || (kinds.contains(TypeKind.UNKNOWN)
+            && !kinds.contains(TypeKind.BYTEA)
+            && !kinds.contains(TypeKind.JSONB));
   }
 
   private static List<SqlType> getTypes(List<Expression> expressions) {

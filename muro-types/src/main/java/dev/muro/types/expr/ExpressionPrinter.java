@@ -1,6 +1,7 @@
 package dev.muro.types.expr;
 
 import dev.muro.types.format.TextFormat;
+import dev.muro.types.function.PlanFunctions;
 import java.math.BigDecimal;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -55,7 +56,14 @@ public final class ExpressionPrinter {
 
   private String printCall(Expression.Call call) {
     String name = call.getName();
-    if (Character.isLetter(name.charAt(0))) {
+    if (PlanFunctions.isArrayMembership(call)) {
+      return "("
+          + printNode(call.arguments().getFirst())
+          + " = ANY ("
+          + printNode(call.arguments().getLast())
+          + "))";
+    }
+    if (Character.isJavaIdentifierStart(name.charAt(0))) {
       return name + printList(call.arguments(), ", ");
     }
     return call.arguments().size() == 1

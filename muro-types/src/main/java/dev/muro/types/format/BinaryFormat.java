@@ -4,10 +4,15 @@ import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.DateTimes;
+import dev.muro.types.EvaluationContext;
 import dev.muro.types.Interval;
+import dev.muro.types.NamedOid;
 import dev.muro.types.Numerics;
 import dev.muro.types.PaddedString;
+import dev.muro.types.SqlArray;
+import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
+import dev.muro.types.json.Json;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.nio.ByteBuffer;
@@ -15,6 +20,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
@@ -30,16 +36,25 @@ public final class BinaryFormat {
   private static final short NUMERIC_NEGATIVE = 0x4000;
   private static final int NUMERIC_BASE = 10_000;
 
+  private static final char JSONB_VERSION = 1;
+
   private BinaryFormat() {}
 
   /** Encodes {@code value}, which has the type {@code kind}. */
   public static byte[] encode(Object value, TypeKind kind) {
     return switch (kind) {
-      case TEXT, VARCHAR, UNKNOWN, CHAR -> value.toString().getBytes(StandardCharsets.UTF_8);
+      case FLOAT4 -> encodeInteger(Float.floatToIntBits((Float) value), kind);
+      case TIME -> encodeInteger(DateTimes.toMicros((LocalTime) value), kind);
+      case BYTE_CHAR -> Arrays.copyOf(value.toString().getBytes(StandardCharsets.UTF_8), 1);
+      case REGCLASS, REGTYPE, REGPROC, REGNAMESPACE ->
+          encodeInteger(((NamedOid) value).oid(), kind);
+      case JSON -> ((Json) value).text().getBytes(StandardCharsets.UTF_8);
+      case JSONB -> (JSONB_VERSION + ((Json) value).text()).getBytes(StandardCharsets.UTF_8);
+      case TEXT, VARCHAR, UNKNOWN, CHAR, NAME -> value.toString().getBytes(StandardCharsets.UTF_8);
       case BYTEA -> ((Bytes) value).toByteArray();
       case NUMERIC -> encodeNumeric((BigDecimal) value);
       case BOOLEAN -> encodeInteger((Boolean) value ? 1 : 0, kind);
-      case INT2, INT4, INT8 -> encodeInteger((Long) value, kind);
+      case INT2, INT4, INT8, OID -> encodeInteger((Long) value, kind);
       case FLOAT8 -> encodeInteger(Double.doubleToLongBits((Double) value), kind);
       case DATE -> encodeInteger(((LocalDate) value).toEpochDay() - EPOCH_OFFSET_DAYS, kind);
       case TIMESTAMP ->
@@ -63,11 +78,16 @@ public final class BinaryFormat {
             .putLong(uuid.getLeastSignificantBits())
             .array();
       }
+      default -> ArrayBinary.encode((SqlArray) value, kind.getElementKind());
     };
   }
 
   /** Decodes a range of {@code bytes}, or fails with 08P01 (too short) or 22P03 (malformed). */
   public static Object decode(byte[] bytes, int offset, int length, TypeKind kind) {
+    if (kind == TypeKind.NAME) {
+      return TextFormat.parse(
+          Utf8.decode(bytes, offset, length), SqlType.NAME, EvaluationContext.EMPTY);
+    }
     if (length < kind.getLengthBytes()) {
       throw new MuroException(SqlState.PROTOCOL_VIOLATION, "insufficient data left in message");
     }
@@ -94,6 +114,20 @@ public final class BinaryFormat {
         yield new Interval(buffer.getInt(), days, micros);
       }
       case UUID -> new UUID(buffer.getLong(), buffer.getLong());
+      case FLOAT4 -> buffer.getFloat();
+      case TIME -> DateTimes.toTime(buffer.getLong());
+      case BYTE_CHAR -> bytes[offset] == 0 ? "" : Utf8.decode(bytes, offset, length);
+      case OID -> Integer.toUnsignedLong(buffer.getInt());
+      case REGCLASS, REGTYPE, REGPROC, REGNAMESPACE ->
+          NamedOid.of(Integer.toUnsignedLong(buffer.getInt()), kind);
+      case JSON -> Json.parse(Utf8.decode(bytes, offset, length), false);
+      case JSONB -> {
+        if (length == 0 || bytes[offset] != JSONB_VERSION) {
+          throw createFormatError(kind);
+        }
+        yield Json.parse(Utf8.decode(bytes, offset + 1, length - 1), true);
+      }
+      default -> ArrayBinary.decode(bytes, offset, length, kind);
     };
   }
 
@@ -179,7 +213,7 @@ public final class BinaryFormat {
     return sign == NUMERIC_NEGATIVE ? value.negate() : value;
   }
 
-  private static MuroException createFormatError(TypeKind kind) {
+  static MuroException createFormatError(TypeKind kind) {
     return new MuroException(
         SqlState.INVALID_BINARY_REPRESENTATION,
         "incorrect binary data format for type " + kind.getSqlName());

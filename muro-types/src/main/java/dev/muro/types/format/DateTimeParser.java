@@ -10,6 +10,7 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
@@ -69,8 +70,26 @@ final class DateTimeParser {
         default -> DateTimes.toInstant(timestamp, zone);
       };
     } catch (DateTimeException _) {
-      throw new MuroException(
-          SqlState.DATETIME_FIELD_OVERFLOW, "date/time field value out of range: \"" + text + "\"");
+      throw createRangeError(text);
+    }
+  }
+
+  /** Parses a time of day. A date before it and a zone after it are ignored. */
+  static LocalTime parseTime(String text, EvaluationContext context) {
+    String trimmed = text.trim();
+    if (trimmed.equalsIgnoreCase("now")) {
+      return LocalTime.ofInstant(context.getTransactionTime(), context.getTimeZone());
+    }
+    Matcher matcher =
+        SYNTAX.matcher(trimmed.matches("\\d{1,2}:.*") ? "2000-01-01 " + trimmed : trimmed);
+    if (!matcher.matches() || matcher.start(HOUR) < 0) {
+      throw TextFormat.createSyntaxError(text, TypeKind.TIME);
+    }
+    try {
+      var _ = readZone(matcher, text, TypeKind.TIME, context);
+      return DateTimes.toTime(readMicros(matcher));
+    } catch (DateTimeException _) {
+      throw createRangeError(text);
     }
   }
 
@@ -161,5 +180,10 @@ final class DateTimeParser {
   /** Returns 0 for a group that did not match. */
   private static int readInt(Matcher matcher, int group) {
     return matcher.start(group) < 0 ? 0 : Integer.parseInt(matcher.group(group));
+  }
+
+  private static MuroException createRangeError(String text) {
+    return new MuroException(
+        SqlState.DATETIME_FIELD_OVERFLOW, "date/time field value out of range: \"" + text + "\"");
   }
 }

@@ -3,6 +3,7 @@ package dev.muro.types.format;
 import dev.muro.types.DateTimes;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.ZoneOffset;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,12 @@ final class DateTimeText {
     StringBuilder text = new StringBuilder(16);
     appendDate(text, date);
     return appendEra(text, date.getYear()).toString();
+  }
+
+  static String formatTime(LocalTime time) {
+    StringBuilder text = new StringBuilder(16);
+    appendTime(text, DateTimes.toMicros(time));
+    return text.toString();
   }
 
   /** Formats {@code timestamp}, followed by {@code offset} unless that is null. */

@@ -19,6 +19,7 @@ final class NumberText {
       Pattern.compile("nan|[+-]?inf(?:inity)?", Pattern.CASE_INSENSITIVE);
   private static final int MIN_PLAIN_EXPONENT = -4;
   private static final int MAX_PLAIN_EXPONENT = 14;
+  private static final int MAX_PLAIN_REAL_EXPONENT = 5;
 
   /** Bounds the quadratic cost of parsing; leaves room for a sign, a point and an exponent. */
   private static final int MAX_NUMERIC_LENGTH =
@@ -54,19 +55,21 @@ final class NumberText {
     }
   }
 
-  static double parseDouble(String text) {
+  /** Parses a real or a double precision value, according to {@code kind}. */
+  static double parseFloat(String text, TypeKind kind) {
     String trimmed = text.trim();
     Matcher matcher = DECIMAL.matcher(trimmed);
     if (matcher.matches()) {
-      double value = Double.parseDouble(trimmed);
+      double value =
+          kind == TypeKind.FLOAT4 ? Float.parseFloat(trimmed) : Double.parseDouble(trimmed);
       boolean isUnderflow = value == 0 && matcher.group(1).chars().anyMatch(digit -> digit > '0');
       if (isUnderflow || Double.isInfinite(value)) {
-        throw createRangeError(text, TypeKind.FLOAT8);
+        throw createRangeError(text, kind);
       }
       return value;
     }
     if (!NON_FINITE.matcher(trimmed).matches()) {
-      throw TextFormat.createSyntaxError(text, TypeKind.FLOAT8);
+      throw TextFormat.createSyntaxError(text, kind);
     }
     if (trimmed.equalsIgnoreCase("nan")) {
       return Double.NaN;
@@ -82,9 +85,19 @@ final class NumberText {
     if (value == 0) {
       return 1 / value < 0 ? "-0" : "0";
     }
-    BigDecimal decimal = BigDecimal.valueOf(value).stripTrailingZeros();
+    return formatDigits(BigDecimal.valueOf(value), MAX_PLAIN_EXPONENT);
+  }
+
+  static String formatFloat(float value) {
+    return value == 0 || !Float.isFinite(value)
+        ? formatDouble(value)
+        : formatDigits(new BigDecimal(Float.toString(value)), MAX_PLAIN_REAL_EXPONENT);
+  }
+
+  private static String formatDigits(BigDecimal digits, int maxPlainExponent) {
+    BigDecimal decimal = digits.stripTrailingZeros();
     int exponent = decimal.precision() - decimal.scale() - 1;
-    if (exponent >= MIN_PLAIN_EXPONENT && exponent <= MAX_PLAIN_EXPONENT) {
+    if (exponent >= MIN_PLAIN_EXPONENT && exponent <= maxPlainExponent) {
       return decimal.toPlainString();
     }
     return decimal.scaleByPowerOfTen(-exponent).toPlainString()

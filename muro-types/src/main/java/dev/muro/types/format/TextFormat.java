@@ -5,20 +5,27 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.Interval;
+import dev.muro.types.NamedOid;
 import dev.muro.types.PaddedString;
+import dev.muro.types.SqlArray;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
 import dev.muro.types.TypeModifiers;
 import dev.muro.types.Values;
+import dev.muro.types.json.Json;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.regex.Pattern;
@@ -29,6 +36,8 @@ public final class TextFormat {
   private static final Pattern UUID_DIGITS =
       Pattern.compile("(?:\\p{XDigit}{4}-?){7}\\p{XDigit}{4}");
   private static final int UUID_DIGITS_PER_LONG = 16;
+
+  private static final int MAX_NAME_BYTES = 63;
 
   private TextFormat() {}
 
@@ -50,6 +59,11 @@ public final class TextFormat {
       case PaddedString padded -> padded.toString();
       case UUID uuid -> uuid.toString();
       case Bytes bytes -> "\\x" + HEX.formatHex(bytes.toByteArray());
+      case Float number -> NumberText.formatFloat(number);
+      case LocalTime time -> DateTimeText.formatTime(time);
+      case NamedOid named -> named.name();
+      case Json json -> json.text();
+      case SqlArray array -> ArrayText.format(array, timeZone);
       default -> throw Values.createUnsupportedClassError(value);
     };
   }
@@ -67,24 +81,38 @@ public final class TextFormat {
           case CHAR -> PaddedString.of(text);
           case INT2, INT4, INT8 -> NumberText.parseInteger(text, kind);
           case NUMERIC -> NumberText.parseNumeric(text);
-          case FLOAT8 -> NumberText.parseDouble(text);
+          case FLOAT8 -> NumberText.parseFloat(text, kind);
+          case FLOAT4 -> (float) NumberText.parseFloat(text, kind);
           case BOOLEAN -> parseBoolean(text);
           case DATE, TIMESTAMP, TIMESTAMPTZ -> DateTimeParser.parse(text, kind, context);
           case INTERVAL -> IntervalText.parse(text);
           case UUID -> parseUuid(text);
           case BYTEA -> parseBytea(text);
+          case NAME -> truncateUtf8(text, MAX_NAME_BYTES);
+          case BYTE_CHAR -> truncateUtf8(text, 1);
+          case OID -> Values.checkOidRange(NumberText.parseInteger(text, kind));
+          case REGCLASS, REGTYPE, REGPROC, REGNAMESPACE -> parseNamedOid(text, kind);
+          case TIME -> DateTimeParser.parseTime(text, context);
+          case JSON, JSONB -> Json.parse(text, kind == TypeKind.JSONB);
+          default -> ArrayText.parse(text, kind, context);
         };
     return TypeModifiers.apply(value, type, false);
   }
 
   /** Returns whether {@link #parse} gives the same value for {@code text} in every context. */
   public static boolean isContextIndependent(String text, TypeKind kind) {
+    if (kind.isArray()) {
+      return !kind.getElementKind().isDateTime() && kind != TypeKind.TIME_ARRAY;
+    }
+    if (kind == TypeKind.TIME) {
+      return !text.trim().equalsIgnoreCase("now");
+    }
     return !kind.isDateTime() || DateTimeParser.isContextIndependent(text, kind);
   }
 
   static MuroException createSyntaxError(String text, TypeKind kind) {
     return new MuroException(
-        kind.isDateTime() || kind == TypeKind.INTERVAL
+        kind.isDateTime() || kind == TypeKind.INTERVAL || kind == TypeKind.TIME
             ? SqlState.INVALID_DATETIME_FORMAT
             : SqlState.INVALID_TEXT_REPRESENTATION,
         "invalid input syntax for type " + kind.getSqlName() + ": \"" + text + "\"");
@@ -149,5 +177,27 @@ public final class TextFormat {
       throw new MuroException(
           SqlState.INVALID_PARAMETER_VALUE, "invalid hexadecimal data for type bytea");
     }
+  }
+
+  private static String truncateUtf8(String text, int maxBytes) {
+    CharBuffer characters = CharBuffer.wrap(text);
+    var _ =
+        StandardCharsets.UTF_8.newEncoder().encode(characters, ByteBuffer.allocate(maxBytes), true);
+    return text.substring(0, characters.position());
+  }
+
+  private static NamedOid parseNamedOid(String text, TypeKind kind) {
+    if (text.equals("-") || text.matches("[0-9]+")) {
+      return NamedOid.of(
+          text.equals("-") ? 0 : Values.checkOidRange(NumberText.parseInteger(text, kind)), kind);
+    }
+    if (kind != TypeKind.REGTYPE) {
+      throw new MuroException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "a cast of the name \"" + text + "\" to " + kind.getSqlName() + " is not supported here");
+    }
+    String name =
+        text.strip().toLowerCase(Locale.ROOT).replaceAll("^pg_catalog\\.|\\([0-9, ]*\\)|\"", "");
+    return NamedOid.of(SqlType.resolveName(name, List.of()).getOid(), kind);
   }
 }

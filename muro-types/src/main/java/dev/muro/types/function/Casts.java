@@ -1,27 +1,38 @@
 package dev.muro.types.function;
 
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
 import dev.muro.types.DateTimes;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.Interval;
+import dev.muro.types.NamedOid;
 import dev.muro.types.Numerics;
 import dev.muro.types.PaddedString;
+import dev.muro.types.SqlArray;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
 import dev.muro.types.TypeModifiers;
 import dev.muro.types.Values;
 import dev.muro.types.format.TextFormat;
+import dev.muro.types.json.Json;
+import dev.muro.types.json.JsonNode;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.ZoneId;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which casts exist and converts values between types. */
 public final class Casts {
   /** The digits that a double precision value keeps when it becomes a numeric. */
   private static final MathContext DOUBLE_DIGITS = new MathContext(15, RoundingMode.HALF_EVEN);
+
+  private static final MathContext REAL_DIGITS = new MathContext(6, RoundingMode.HALF_EVEN);
 
   private Casts() {}
 
@@ -33,8 +44,14 @@ public final class Casts {
 
   /** Returns STABLE if the cast depends on the session's time zone or the transaction's time. */
   public static Volatility getVolatility(TypeKind source, TypeKind target) {
+    if (source != target && (source.isArray() || target.isArray())) {
+      return getVolatility(
+          source.isArray() ? source.getElementKind() : source,
+          target.isArray() ? target.getElementKind() : target);
+    }
     boolean readsContext =
-        source == TypeKind.TIMESTAMPTZ
+        (target == TypeKind.TIME && source != TypeKind.TIMESTAMP)
+            || source == TypeKind.TIMESTAMPTZ
             || target == TypeKind.TIMESTAMPTZ
             || (target.isDateTime() && !source.isDateTime());
     return source != target && readsContext ? Volatility.STABLE : Volatility.IMMUTABLE;
@@ -55,6 +72,39 @@ public final class Casts {
     if (source == target || source == TypeKind.UNKNOWN) {
       return CastContext.IMPLICIT;
     }
+    if (target.isPseudoType()) {
+      boolean accepts =
+          target == TypeKind.ANY
+              || target == (source.isArray() ? TypeKind.ANY_ARRAY : TypeKind.ANY_ELEMENT);
+      return accepts ? CastContext.IMPLICIT : null;
+    }
+    if (source.isArray() && target.isArray()) {
+      return target.isVector()
+          ? null
+          : findRequiredContext(source.getElementKind(), target.getElementKind());
+    }
+    if ((target == TypeKind.OID || target.isNamedOid())
+        && (source.isInteger() || source == TypeKind.OID)) {
+      return CastContext.IMPLICIT;
+    }
+    if (source.isNamedOid() && target == TypeKind.OID) {
+      return CastContext.IMPLICIT;
+    }
+    boolean isAssignment =
+        ((source == TypeKind.OID || source.isNamedOid())
+                && (target == TypeKind.INT4 || target == TypeKind.INT8))
+            || (source.isJson() && target.isJson())
+            || (target == TypeKind.TIME
+                && (source == TypeKind.TIMESTAMP
+                    || source == TypeKind.TIMESTAMPTZ
+                    || source == TypeKind.INTERVAL))
+            || (target == TypeKind.BYTE_CHAR && source.isCharacter());
+    if (isAssignment) {
+      return CastContext.ASSIGNMENT;
+    }
+    if (source == TypeKind.TIME && target == TypeKind.INTERVAL) {
+      return CastContext.IMPLICIT;
+    }
     if ((source.isNumber() && target.isNumber()) || (source.isDateTime() && target.isDateTime())) {
       // TypeKind lists each of these categories from the narrowest type to the widest.
       return source.compareTo(target) < 0 ? CastContext.IMPLICIT : CastContext.ASSIGNMENT;
@@ -65,6 +115,7 @@ public final class Casts {
     boolean isExplicit =
         (source.isCharacter() && target != TypeKind.UNKNOWN)
             || (source == TypeKind.INT4 && target == TypeKind.BOOLEAN)
+            || (source == TypeKind.JSONB && (target.isNumber() || target == TypeKind.BOOLEAN))
             || (source == TypeKind.BOOLEAN && target == TypeKind.INT4);
     return isExplicit ? CastContext.EXPLICIT : null;
   }
@@ -76,20 +127,41 @@ public final class Casts {
     if (value instanceof PaddedString padded) {
       return convert(padded.text(), target, context);
     }
+    if (value instanceof SqlArray array && target.isArray()) {
+      return array.mapElements(element -> convert(element, target.getElementKind(), context));
+    }
+    if (value instanceof NamedOid named && !target.isCharacter()) {
+      return convert(named.oid(), target, context);
+    }
+    if (value instanceof Json json) {
+      return convert(
+          target.isNumber() || target == TypeKind.BOOLEAN ? readScalar(json, target) : json.text(),
+          target,
+          context);
+    }
     ZoneId zone = context.getTimeZone();
     return switch (target) {
       case CHAR -> PaddedString.of((String) convert(value, TypeKind.TEXT, context));
       case TEXT, VARCHAR ->
           value instanceof Boolean flag ? flag.toString() : TextFormat.format(value, zone);
       case INT2, INT4, INT8 -> Values.checkIntegerRange(toLong(value, target), target);
-      case NUMERIC ->
-          value instanceof Long number ? BigDecimal.valueOf(number) : toNumeric((Double) value);
+      case NAME, BYTE_CHAR -> convert(convert(value, TypeKind.TEXT, context), target, context);
+      case NUMERIC -> toNumeric((Number) value);
       case FLOAT8 -> toDouble((Number) value);
-      case BOOLEAN -> (Long) value != 0;
+      case FLOAT4 -> toFloat((Number) value);
+      case BOOLEAN -> value instanceof Boolean flag ? flag : (Long) value != 0;
+      case OID -> Values.checkOidRange((Long) value);
+      case REGCLASS, REGTYPE, REGPROC, REGNAMESPACE ->
+          NamedOid.of(Values.checkOidRange((Long) value), target);
+      case TIME ->
+          value instanceof Interval interval
+              ? DateTimes.toTime(interval.getRemainderMicros())
+              : toTimestamp(value, zone).toLocalTime();
+      case INTERVAL -> new Interval(0, 0, DateTimes.toMicros((LocalTime) value));
       case DATE -> toTimestamp(value, zone).toLocalDate();
       case TIMESTAMP -> DateTimes.checkRange(toTimestamp(value, zone));
       case TIMESTAMPTZ -> DateTimes.toInstant(toTimestamp(value, zone), zone);
-      case INTERVAL, UUID, BYTEA, UNKNOWN ->
+      default ->
           throw new IllegalArgumentException("no cast from " + value.getClass() + " to " + target);
     };
   }
@@ -100,23 +172,56 @@ public final class Casts {
         case Long number -> number;
         case Boolean flag -> flag ? 1 : 0;
         case BigDecimal number -> number.setScale(0, RoundingMode.HALF_UP).longValueExact();
-        default -> new BigDecimal(Math.rint((Double) value)).longValueExact();
+        default -> new BigDecimal(Math.rint(((Number) value).doubleValue())).longValueExact();
       };
     } catch (ArithmeticException | NumberFormatException _) {
       throw Values.createOutOfRangeError(target);
     }
   }
 
-  private static BigDecimal toNumeric(double value) {
+  private static Object readScalar(Json json, TypeKind target) {
+    JsonNode node = json.parseTree();
+    if (node.kind() != (target.isNumber() ? JsonNode.Kind.NUMBER : JsonNode.Kind.BOOLEAN)) {
+      throw new MuroException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "cannot cast jsonb "
+              + node.kind().name().toLowerCase(Locale.ROOT)
+              + " to type "
+              + target.getSqlName());
+    }
+    return target.isNumber() ? node.toNumber() : Boolean.valueOf(json.text());
+  }
+
+  /** Rounds {@code value} to a real, or fails with 22003 on overflow or underflow. */
+  static float toFloat(Number value) {
+    float result = value.floatValue();
+    boolean isOverflow =
+        Float.isInfinite(result) && !(value instanceof Double wide && wide.isInfinite());
+    if (isOverflow || (result == 0 && value.doubleValue() != 0)) {
+      throw Values.createOutOfRangeError(TypeKind.FLOAT4);
+    }
+    return result;
+  }
+
+  private static BigDecimal toNumeric(Number number) {
+    if (number instanceof Long integer) {
+      return BigDecimal.valueOf(integer);
+    }
+    if (number instanceof BigDecimal decimal) {
+      return decimal;
+    }
+    double value = number.doubleValue();
     if (!Double.isFinite(value)) {
       throw Numerics.createNonFiniteError();
     }
-    return Numerics.normalize(new BigDecimal(value, DOUBLE_DIGITS).stripTrailingZeros());
+    return Numerics.normalize(
+        new BigDecimal(value, number instanceof Float ? REAL_DIGITS : DOUBLE_DIGITS)
+            .stripTrailingZeros());
   }
 
   private static double toDouble(Number value) {
     double result = value.doubleValue();
-    if (Double.isInfinite(result)) {
+    if (Double.isInfinite(result) && value instanceof BigDecimal) {
       throw Values.createOutOfRangeError(TypeKind.FLOAT8);
     }
     return result;

@@ -1,5 +1,6 @@
 package dev.muro.types.function;
 
+import static dev.muro.types.TypeKind.FLOAT4;
 import static dev.muro.types.TypeKind.FLOAT8;
 
 import dev.muro.common.MuroException;
@@ -10,15 +11,18 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.DoubleBinaryOperator;
 import java.util.function.DoubleUnaryOperator;
 
-/** Operators and functions of type double precision. */
+/** Operators and functions of the types real and double precision. */
 final class FloatFunctions {
   private FloatFunctions() {}
 
   static void register(FunctionList functions) {
-    registerBinary(functions, "+", Double::sum);
-    registerBinary(functions, "-", (left, right) -> left - right);
-    registerBinary(functions, "*", (left, right) -> left * right);
-    registerBinary(functions, "/", FloatFunctions::divide);
+    registerArithmetic(functions, "+", Double::sum);
+    registerArithmetic(functions, "-", (left, right) -> left - right);
+    registerArithmetic(functions, "*", (left, right) -> left * right);
+    registerArithmetic(functions, "/", FloatFunctions::divide);
+    functions.addUnary("+", FLOAT4, FLOAT4, value -> value);
+    functions.addUnary("-", FLOAT4, FLOAT4, value -> -(Float) value);
+    functions.addUnary("abs", FLOAT4, FLOAT4, value -> Math.abs((Float) value));
     for (String name : List.of("^", "power", "pow")) {
       registerBinary(functions, name, FloatFunctions::computePower);
     }
@@ -45,6 +49,26 @@ final class FloatFunctions {
 
   static MuroException createPowerError(String message) {
     return new MuroException(SqlState.INVALID_ARGUMENT_FOR_POWER_FUNCTION, message);
+  }
+
+  private static void registerArithmetic(
+      FunctionList functions, String name, DoubleBinaryOperator operator) {
+    registerBinary(functions, name, operator);
+    FunctionBody.Binary body =
+        (left, right) -> {
+          double leftValue = ((Number) left).doubleValue();
+          double rightValue = ((Number) right).doubleValue();
+          return checkOverflow(
+              operator.applyAsDouble(leftValue, rightValue), leftValue, rightValue);
+        };
+    functions.addBinary(name, FLOAT4, FLOAT8, FLOAT8, body);
+    functions.addBinary(name, FLOAT8, FLOAT4, FLOAT8, body);
+    functions.addBinary(
+        name,
+        FLOAT4,
+        FLOAT4,
+        FLOAT4,
+        (left, right) -> Casts.toFloat((Double) body.apply(left, right)));
   }
 
   private static void registerUnary(

@@ -44,11 +44,17 @@ final class FunctionList {
     add(new FunctionDefinition(name, parameters, true, result, Volatility.IMMUTABLE, body));
   }
 
+  /** Adds an immutable function that is also called for NULL arguments. */
+  void addNullAware(
+      String name, List<TypeKind> parameters, TypeKind result, FunctionBody.NullAware body) {
+    add(new FunctionDefinition(name, parameters, false, result, Volatility.IMMUTABLE, body));
+  }
+
   List<FunctionDefinition> getDefinitions() {
     return List.copyOf(definitions);
   }
 
-  private void add(FunctionDefinition definition) {
+  void add(FunctionDefinition definition) {
     definitions.add(definition);
   }
 }

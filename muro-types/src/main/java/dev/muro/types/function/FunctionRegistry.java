@@ -16,7 +16,9 @@ import java.util.stream.IntStream;
 public final class FunctionRegistry {
   private static final List<FunctionDefinition> DEFINITIONS = createDefinitions();
   private static final Map<String, List<FunctionDefinition>> OVERLOADS_BY_NAME =
-      DEFINITIONS.stream().collect(Collectors.groupingBy(FunctionDefinition::name));
+      DEFINITIONS.stream()
+          .filter(definition -> !definition.name().startsWith(PlanFunctions.PREFIX))
+          .collect(Collectors.groupingBy(FunctionDefinition::name));
   private static final Map<String, FunctionDefinition> DEFINITIONS_BY_SIGNATURE =
       DEFINITIONS.stream()
           .collect(Collectors.toMap(FunctionDefinition::getSignature, Function.identity()));
@@ -64,7 +66,8 @@ public final class FunctionRegistry {
     // An unknown operand is first assumed to have the type of the other operand.
     List<TypeKind> known = operands.stream().filter(kind -> kind != TypeKind.UNKNOWN).toList();
     if (operands.size() == 2 && known.size() == 1) {
-      List<TypeKind> assumed = List.of(known.getFirst(), known.getFirst());
+      TypeKind kind = known.getFirst().isArray() ? TypeKind.ANY_ARRAY : known.getFirst();
+      List<TypeKind> assumed = List.of(kind, kind);
       for (FunctionDefinition overload : OVERLOADS_BY_NAME.getOrDefault(symbol, List.of())) {
         if (overload.parameterKinds().equals(assumed)) {
           return overload;
@@ -160,6 +163,9 @@ public final class FunctionRegistry {
     StringFunctions.register(functions);
     DateTimeFunctions.register(functions);
     SystemFunctions.register(functions);
+    ArrayFunctions.register(functions);
+    JsonFunctions.register(functions);
+    PlanFunctions.register(functions);
     return functions.getDefinitions();
   }
 }

@@ -9,6 +9,7 @@ import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.TypeKind;
+import dev.muro.types.Values;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -23,8 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Operators and functions of text and bytea. Lengths and positions count code points. */
 final class StringFunctions {
-  /** Bounds the heap that one computed string can take. */
-  private static final int MAX_RESULT_LENGTH = 16 * 1024 * 1024;
 
   private StringFunctions() {}
 
@@ -148,7 +147,7 @@ final class StringFunctions {
         BYTEA,
         BYTEA,
         (left, right) -> {
-          checkLength((long) ((Bytes) left).length() + ((Bytes) right).length());
+          Values.checkTextLength((long) ((Bytes) left).length() + ((Bytes) right).length());
           return ((Bytes) left).concat((Bytes) right);
         });
   }
@@ -249,7 +248,7 @@ final class StringFunctions {
   }
 
   private static String repeatText(String text, long count) {
-    checkLength(text.length() * count);
+    Values.checkTextLength(text.length() * count);
     return text.repeat((int) Math.max(count, 0));
   }
 
@@ -263,12 +262,12 @@ final class StringFunctions {
         index = text.indexOf(target, index + target.length())) {
       resultLength += replacement.length() - target.length();
     }
-    checkLength(resultLength);
+    Values.checkTextLength(resultLength);
     return text.replace(target, replacement);
   }
 
   private static String concatenate(String left, String right) {
-    checkLength((long) left.length() + right.length());
+    Values.checkTextLength((long) left.length() + right.length());
     return left + right;
   }
 
@@ -276,7 +275,7 @@ final class StringFunctions {
     StringJoiner joiner = new StringJoiner(separator);
     for (int index = startIndex; index < values.length; index++) {
       if (values[index] instanceof String text) {
-        checkLength(joiner.add(text).length());
+        Values.checkTextLength(joiner.add(text).length());
       }
     }
     return joiner.toString();
@@ -307,14 +306,6 @@ final class StringFunctions {
       return HexFormat.of().formatHex(MessageDigest.getInstance("MD5").digest(bytes));
     } catch (NoSuchAlgorithmException exception) {
       throw new IllegalStateException("the JDK provides no MD5", exception);
-    }
-  }
-
-  private static void checkLength(long length) {
-    if (length > MAX_RESULT_LENGTH) {
-      throw new MuroException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "requested length " + length + " exceeds the limit of " + MAX_RESULT_LENGTH);
     }
   }
 }

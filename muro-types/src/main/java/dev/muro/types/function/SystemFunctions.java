@@ -2,6 +2,7 @@ package dev.muro.types.function;
 
 import static dev.muro.types.TypeKind.BOOLEAN;
 import static dev.muro.types.TypeKind.INT4;
+import static dev.muro.types.TypeKind.NAME;
 import static dev.muro.types.TypeKind.TEXT;
 
 import dev.muro.common.MuroException;
@@ -25,14 +26,14 @@ final class SystemFunctions {
         List.of(),
         TEXT,
         (_, _) -> "PostgreSQL " + SessionValues.SERVER_VERSION + " (Muro Ledger)");
-    functions.addStable("current_schema", List.of(), TEXT, (_, _) -> "public");
+    functions.addStable("current_schema", List.of(), NAME, (_, _) -> "public");
     for (String name : List.of("current_user", "session_user", "current_role", "user")) {
       functions.addStable(
-          name, List.of(), TEXT, (_, context) -> getSetting(SessionValues.USER, context));
+          name, List.of(), NAME, (_, context) -> getSetting(SessionValues.USER, context));
     }
     for (String name : List.of("current_database", "current_catalog")) {
       functions.addStable(
-          name, List.of(), TEXT, (_, context) -> getSetting(SessionValues.DATABASE, context));
+          name, List.of(), NAME, (_, context) -> getSetting(SessionValues.DATABASE, context));
     }
     functions.addStable(
         "pg_backend_pid",
@@ -55,7 +56,7 @@ final class SystemFunctions {
                 : getSetting((String) values[0], context));
     functions.addVolatile("gen_random_uuid", List.of(), TypeKind.UUID, (_, _) -> UUID.randomUUID());
     for (TypeKind kind : TypeKind.values()) {
-      if (kind != TypeKind.UNKNOWN) {
+      if (kind != TypeKind.UNKNOWN && kind.isComparable() && !kind.isPseudoType()) {
         functions.addVariadic(
             "greatest", List.of(kind), kind, (values, _) -> findExtremum(values, 1));
         functions.addVariadic(

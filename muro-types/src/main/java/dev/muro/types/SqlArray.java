@@ -1,0 +1,132 @@
+package dev.muro.types;
+
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable one-dimensional array, or the fields of a {@link TypeKind#RECORD}. */
+public final class SqlArray implements Comparable<SqlArray> {
+  public static final SqlArray EMPTY = of(List.of());
+
+  /** Bounds the heap that one array can take. */
+  public static final int MAX_LENGTH = 4 * 1024 * 1024;
+
+  private static final int MAX_LINEAR_SEARCH_LENGTH = 8;
+
+  private final List<@Nullable Object> elements;
+  private final boolean isVector;
+
+  /** Built on demand. Threads race benignly, because every thread builds an equal set. */
+  private volatile @Nullable Set<@Nullable Object> equalityKeys;
+
+  private SqlArray(Collection<? extends @Nullable Object> elements, boolean isVector) {
+    checkLength(elements.size());
+    this.elements = Collections.unmodifiableList(new ArrayList<@Nullable Object>(elements));
+    this.isVector = isVector;
+  }
+
+  /** Returns an array of a copy of {@code elements}. */
+  public static SqlArray of(Collection<? extends @Nullable Object> elements) {
+    return new SqlArray(elements, false);
+  }
+
+  /** Returns an int2vector or oidvector if {@code isVector}, and otherwise an array. */
+  public static SqlArray of(Collection<? extends @Nullable Object> elements, boolean isVector) {
+    return new SqlArray(elements, isVector);
+  }
+
+  /** Fails with 54000 if {@code length} exceeds {@link #MAX_LENGTH}. */
+  public static void checkLength(long length) {
+    if (length > MAX_LENGTH) {
+      throw new MuroException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "array size exceeds the maximum allowed (" + MAX_LENGTH + ")");
+    }
+  }
+
+  /** Creates the error 0A000 for an array of arrays. */
+  public static MuroException createMultidimensionalError() {
+    return new MuroException(
+        SqlState.FEATURE_NOT_SUPPORTED,
+        "multidimensional arrays and explicit array bounds are not supported");
+  }
+
+  public List<@Nullable Object> getElements() {
+    return elements;
+  }
+
+  public int size() {
+    return elements.size();
+  }
+
+  /** Returns the element at the zero-based {@code index}. */
+  public @Nullable Object get(int index) {
+    return elements.get(index);
+  }
+
+  public boolean isVector() {
+    return isVector;
+  }
+
+  /** Returns the SQL subscript of the first element. */
+  public int getLowerBound() {
+    return isVector ? 0 : 1;
+  }
+
+  /** Returns an array of the results of {@code mapper} for the elements that are not NULL. */
+  public SqlArray mapElements(Function<Object, @Nullable Object> mapper) {
+    List<@Nullable Object> mapped = new ArrayList<>(size());
+    for (Object element : elements) {
+      mapped.add(element == null ? null : mapper.apply(element));
+    }
+    return of(mapped);
+  }
+
+  /** Returns whether an element is not distinct from {@code value}. */
+  public boolean contains(@Nullable Object value) {
+    if (size() <= MAX_LINEAR_SEARCH_LENGTH) {
+      return elements.stream().anyMatch(element -> Values.areEqual(value, element));
+    }
+    Set<@Nullable Object> keys = equalityKeys;
+    if (keys == null) {
+      keys = new HashSet<>(mapElements(Values::toEqualityKey).elements);
+      equalityKeys = keys;
+    }
+    return keys.contains(Values.toEqualityKey(value));
+  }
+
+  @Override
+  public int compareTo(SqlArray other) {
+    for (int index = 0; index < Math.min(size(), other.size()); index++) {
+      int order = Values.compare(get(index), other.get(index));
+      if (order != 0) {
+        return order;
+      }
+    }
+    return Integer.compare(size(), other.size());
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof SqlArray array
+        && isVector == array.isVector
+        && elements.equals(array.elements);
+  }
+
+  @Override
+  public int hashCode() {
+    return elements.hashCode();
+  }
+
+  @Override
+  public String toString() {
+    return elements.toString();
+  }
+}

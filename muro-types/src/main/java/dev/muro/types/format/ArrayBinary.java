@@ -1,0 +1,80 @@
+package dev.muro.types.format;
+
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.types.SqlArray;
+import dev.muro.types.TypeKind;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The binary format of one-dimensional arrays and of vectors. */
+final class ArrayBinary {
+  private static final int NULL_LENGTH = -1;
+
+  private ArrayBinary() {}
+
+  static byte[] encode(SqlArray array, TypeKind elementKind) {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    writeInt(output, array.size() == 0 ? 0 : 1);
+    writeInt(output, array.getElements().contains(null) ? 1 : 0);
+    writeInt(output, elementKind.getOid());
+    if (array.size() > 0) {
+      writeInt(output, array.size());
+      writeInt(output, array.getLowerBound());
+    }
+    for (Object element : array.getElements()) {
+      byte[] bytes = element == null ? new byte[0] : BinaryFormat.encode(element, elementKind);
+      writeInt(output, element == null ? NULL_LENGTH : bytes.length);
+      output.writeBytes(bytes);
+    }
+    return output.toByteArray();
+  }
+
+  static SqlArray decode(byte[] bytes, int offset, int length, TypeKind kind) {
+    ByteBuffer buffer = ByteBuffer.wrap(bytes, offset, length);
+    int dimensionCount = readInt(buffer, kind);
+    readInt(buffer, kind);
+    if (readInt(buffer, kind) != kind.getElementKind().getOid()) {
+      throw new MuroException(
+          SqlState.DATATYPE_MISMATCH,
+          "binary data has the wrong element type for " + kind.getSqlName());
+    }
+    int elementCount = dimensionCount == 0 ? 0 : readInt(buffer, kind);
+    if (dimensionCount != 0
+        && (dimensionCount != 1 || readInt(buffer, kind) != (kind.isVector() ? 0 : 1))) {
+      throw SqlArray.createMultidimensionalError();
+    }
+    SqlArray.checkLength(elementCount);
+    List<@Nullable Object> elements = new ArrayList<>();
+    while (elements.size() < elementCount) {
+      int elementLength = readInt(buffer, kind);
+      if (elementLength < NULL_LENGTH || elementLength > buffer.remaining()) {
+        throw BinaryFormat.createFormatError(kind);
+      }
+      elements.add(
+          elementLength == NULL_LENGTH
+              ? null
+              : BinaryFormat.decode(
+                  bytes, buffer.position(), elementLength, kind.getElementKind()));
+      buffer.position(buffer.position() + Math.max(elementLength, 0));
+    }
+    if (elementCount < 0 || buffer.hasRemaining()) {
+      throw BinaryFormat.createFormatError(kind);
+    }
+    return SqlArray.of(elements, kind.isVector());
+  }
+
+  private static void writeInt(ByteArrayOutputStream output, int value) {
+    output.writeBytes(ByteBuffer.allocate(Integer.BYTES).putInt(value).array());
+  }
+
+  private static int readInt(ByteBuffer buffer, TypeKind kind) {
+    if (buffer.remaining() < Integer.BYTES) {
+      throw BinaryFormat.createFormatError(kind);
+    }
+    return buffer.getInt();
+  }
+}

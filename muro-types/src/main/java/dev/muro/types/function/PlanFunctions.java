@@ -1,0 +1,104 @@
+package dev.muro.types.function;
+
+import static dev.muro.types.TypeKind.ANY;
+import static dev.muro.types.TypeKind.BOOLEAN;
+import static dev.muro.types.TypeKind.INT4;
+import static dev.muro.types.TypeKind.RECORD;
+import static dev.muro.types.TypeKind.TEXT;
+
+import dev.muro.types.SqlArray;
+import dev.muro.types.SqlType;
+import dev.muro.types.Values;
+import dev.muro.types.expr.ComparisonOperator;
+import dev.muro.types.expr.Expression;
+import dev.muro.types.expr.Expression.Constant;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Functions that the binder calls and a statement cannot name. The caller states the result type.
+ */
+public final class PlanFunctions {
+  static final String PREFIX = "$";
+
+  private static final String CONSTRUCTOR = "$array(any...)";
+  private static final String FIELD = "$field(record,int4)";
+  private static final String ANY_ELEMENT_MATCHES = "$any(any,text,record)";
+  private static final Constant EQUAL = Constant.of("=", SqlType.TEXT);
+
+  private PlanFunctions() {}
+
+  static void register(FunctionList functions) {
+    functions.addVariadic(
+        "$array", List.of(ANY), RECORD, (values, _) -> SqlArray.of(Arrays.asList(values)));
+    functions.addImmutable(
+        "$field",
+        List.of(RECORD, INT4),
+        ANY,
+        (values, _) -> ((SqlArray) values[0]).get(IntegerFunctions.toInt(values[1])));
+    functions.addNullAware(
+        "$any",
+        List.of(ANY, TEXT, RECORD),
+        BOOLEAN,
+        (values, _) ->
+            (values[1] instanceof String symbol && values[2] instanceof SqlArray array)
+                ? matchAnyElement(values[0], symbol, array)
+                : null);
+  }
+
+  /** Returns the array or record of {@code type} that has {@code elements}. */
+  public static Expression construct(List<? extends Expression> elements, SqlType type) {
+    return elements.isEmpty()
+        ? Constant.of(SqlArray.EMPTY, type)
+        : new Expression.Call(CONSTRUCTOR, List.copyOf(elements), type);
+  }
+
+  /** Returns the elements of {@code array} if the statement lists them, and otherwise null. */
+  public static @Nullable List<Expression> findElements(Expression array) {
+    if (array instanceof Constant constant && constant.getValue() instanceof SqlArray value) {
+      return value.getElements().stream()
+          .<Expression>map(element -> Constant.of(element, array.type().getElementType()))
+          .toList();
+    }
+    return array instanceof Expression.Call call && call.signature().equals(CONSTRUCTOR)
+        ? call.arguments()
+        : null;
+  }
+
+  /** Returns the field of {@code record} at the zero-based {@code index}. */
+  public static Expression getField(Expression record, int index, SqlType type) {
+    return new Expression.Call(
+        FIELD, List.of(record, Constant.of((long) index, SqlType.INT4)), type);
+  }
+
+  /** Returns {@code operand operator ANY (array)}; the operand has the elements' Java class. */
+  public static Expression compareWithAny(
+      Expression operand, ComparisonOperator operator, Expression array) {
+    return new Expression.Call(
+        ANY_ELEMENT_MATCHES,
+        List.of(operand, Constant.of(operator.getSymbol(), SqlType.TEXT), array),
+        SqlType.BOOLEAN);
+  }
+
+  /** Returns whether {@code call} is {@code first argument = ANY (last argument)}. */
+  public static boolean isArrayMembership(Expression.Call call) {
+    return call.signature().equals(ANY_ELEMENT_MATCHES) && call.arguments().get(1).equals(EQUAL);
+  }
+
+  private static @Nullable Boolean matchAnyElement(
+      @Nullable Object value, String symbol, SqlArray array) {
+    if (value == null) {
+      return array.size() == 0 ? Boolean.FALSE : null;
+    }
+    ComparisonOperator operator = ComparisonOperator.findBySymbol(symbol).orElseThrow();
+    boolean hasMatch =
+        operator == ComparisonOperator.EQUAL
+            ? array.contains(value)
+            : array.getElements().stream()
+                .anyMatch(
+                    element ->
+                        element != null && operator.acceptsOrder(Values.compare(value, element)));
+    return (hasMatch || !array.contains(null)) ? Boolean.valueOf(hasMatch) : null;
+  }
+}
