@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.exec.ResultCursor;
+import dev.muro.types.QuerySettings;
 import java.math.BigDecimal;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -203,6 +205,8 @@ class ExecutionTest {
 
   @Test
   void losingANodeAfterTheFirstRowFailsInsteadOfRepeatingRows() {
+    // A join at the gateway can have all its input before its first row, and then needs no node.
+    cluster.setSettings(Map.of(QuerySettings.JOIN_SITE, "data"));
     ResultCursor cursor = cluster.open(cluster.plan(LARGE_RESULT), () -> {});
     assertThat(cursor.nextRow()).isNotNull();
     cluster.network.losesResponse = (_, _) -> true;

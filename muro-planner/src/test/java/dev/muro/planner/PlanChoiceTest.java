@@ -21,7 +21,6 @@ import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupRoute;
 import dev.muro.replica.Layout;
 import dev.muro.sql.plan.BoundStatement;
-import dev.muro.types.EvaluationContext;
 import dev.muro.types.KeyCodec;
 import dev.muro.types.QuerySettings;
 import java.util.ArrayList;
@@ -95,8 +94,8 @@ class PlanChoiceTest {
   void aHypotheticalCopyAtTheGatewaySavesWideAreaBytes() {
     String sql =
         "SELECT a.product_id, sum(t.amount - a.balance) FROM accounts a JOIN transactions t ON t.counterparty_id = a.account_id GROUP BY 1";
-    RecordedStatement recorded =
-        new RecordedStatement(sql, List.of(), EvaluationContext.EMPTY.encode());
+    cluster.setSettings(Map.of(QuerySettings.COST_WEIGHT, "1"));
+    RecordedStatement recorded = new RecordedStatement(sql, List.of(), cluster.evaluation.encode());
     WhatIfPlanner planner = WhatIfPlanner.bind(recorded, cluster.getCatalog()).orElseThrow();
     PhysicalPlan remote = planner.plan(createRegionalEnvironment(false));
     PhysicalPlan local = planner.plan(createRegionalEnvironment(true));

@@ -170,7 +170,9 @@ class ReadShippingTest {
 
   @Test
   void aLargeResultIsReadByTheGateway() {
-    String sql = HISTORY.replace("SELECT transfer_id", "SELECT repeat(amount::text, 100000)");
+    String sql =
+        HISTORY.replace(
+            "SELECT transfer_id + 0 * counterparty_id", "SELECT repeat(amount::text, 100000)");
     assertThat(cluster.query(sql, REMOTE_ACCOUNT_ID)).hasSize(3);
     assertThat(cluster.shippedReads).hasSize(1);
   }

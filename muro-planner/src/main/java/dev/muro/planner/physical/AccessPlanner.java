@@ -298,9 +298,18 @@ final class AccessPlanner {
             table.getVariables().stream().boxed().toList(), required, distribution);
     BitSet columns = toColumns(table, Variables.addReferences(required, table.predicates()));
     Cost scan = search.model.estimateColumnScan(rowCount, columns.cardinality());
+    Footprint leaders =
+        search.pricer.locateData(
+            descriptor, List.of(layout.getKeySpaceId(largestSlice, 0)), CopyPreference.LEADER);
+    // A follower asks its leader to close the timestamp, and then waits for the leader's commit.
+    Cost closing =
+        search.variant.copies() == CopyPreference.LEADER
+            ? Cost.ZERO
+            : search.pricer.priceLatency(footprint, leaders).times(4);
     Price price =
         Price.ZERO
-            .thenWait(search.pricer.priceLatency(search.pricer.getGateway(), footprint))
+            .thenWait(
+                search.pricer.priceLatency(search.pricer.getGateway(), footprint).then(closing))
             .then(footprint.spreadWork(scan));
 
     List<Integer> groups = layout.listGroups(columns);
