@@ -1,6 +1,5 @@
 package dev.muro.server;
 
-import dev.muro.allocator.FragmentView;
 import dev.muro.allocator.PlannerAccess;
 import dev.muro.allocator.search.NodeResources;
 import dev.muro.catalog.Catalog;
@@ -13,7 +12,6 @@ import dev.muro.exec.ExecutionLimits;
 import dev.muro.exec.block.BlockLimits;
 import dev.muro.exec.block.ColumnStore;
 import dev.muro.exec.distributed.LocalStorage;
-import dev.muro.exec.schedule.SpanSampler;
 import dev.muro.net.RelayingTransport;
 import dev.muro.net.Transport;
 import dev.muro.net.netty.FileDisk;
@@ -25,24 +23,13 @@ import dev.muro.net.netty.TlsFiles;
 import dev.muro.pgwire.PgServer;
 import dev.muro.pgwire.PgServerConfig;
 import dev.muro.planner.QueryEngine;
-import dev.muro.planner.statistics.LoadMeter;
-import dev.muro.planner.statistics.StatisticsService;
-import dev.muro.planner.workload.StatementRegistry;
 import dev.muro.replica.GroupAdmin;
-import dev.muro.replica.GroupDirectory;
-import dev.muro.server.admin.SystemProcedures;
-import dev.muro.server.engine.EngineServices;
 import dev.muro.server.engine.SqlEngine;
 import dev.muro.server.schema.CatalogCache;
-import dev.muro.server.schema.CatalogStore;
 import dev.muro.server.schema.RewriteService;
-import dev.muro.server.schema.SchemaChanger;
 import dev.muro.server.status.HttpEndpoints;
 import dev.muro.server.status.RecoveryEndpoint;
-import dev.muro.server.status.StatementView;
-import dev.muro.server.status.SystemViews;
 import dev.muro.storage.rocks.RocksStore;
-import dev.muro.table.HintDirectory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -72,8 +59,6 @@ public final class MuroNode implements AutoCloseable {
   private final DataDirectory directory;
   private final FatalErrorHandler fatalErrors;
   private final ExecutorService background = Executors.newVirtualThreadPerTaskExecutor();
-
-  private final StatementRegistry statements = new StatementRegistry();
 
   /** What {@link #close} closes, the most recently opened first. */
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
@@ -176,7 +161,7 @@ public final class MuroNode implements AutoCloseable {
     resources.push(background::shutdownNow);
     admin = data.replicas().getAdmin();
     catalogCache = catalog;
-    SqlEngine engine = createEngine(environment, transport, data, catalog, columns);
+    SqlEngine engine = createEngine(environment, transport, data, columns);
     sockets.start(listPeers(nodeId));
     if (config.bootstrap() && !directory.hasQuarantine()) {
       data.replicas().bootstrap();
@@ -200,83 +185,25 @@ public final class MuroNode implements AutoCloseable {
   }
 
   private SqlEngine createEngine(
-      Environment environment,
-      Transport transport,
-      DataServices data,
-      CatalogCache catalog,
-      ColumnStore columns) {
-    GroupDirectory groups = data.replicas().getDirectory();
-    CatalogStore catalogStore = data.catalogStore();
-    ExecutionLimits limits = ExecutionLimits.createDefault();
-    StatisticsService statistics =
-        new StatisticsService(
+      Environment environment, Transport transport, DataServices data, ColumnStore columns) {
+    SqlServices services =
+        SqlServices.start(
             environment,
             topology,
             transport,
             background,
-            catalog::getCatalog,
-            groups::getLayout,
-            data.replicas().getAdmin(),
-            data.client(),
-            new LoadMeter(
-                topology,
-                transport,
-                environment.clock(),
-                limits.cpuPermits(),
-                () ->
-                    limits.cpuClock().getAsLong()
-                        / 1e9
-                        / Runtime.getRuntime().availableProcessors()));
-    HintDirectory hints =
-        new HintDirectory(
-            environment,
-            transport,
-            data.client(),
-            background,
-            Runtime.getRuntime().maxMemory() / HINT_HEAP_DIVISOR);
-    SystemViews views =
-        new SystemViews(
-            topology,
-            catalog,
-            new FragmentView(topology, groups, data.replicas().getAdmin()),
-            data.moves(),
-            data.status(),
-            new StatementView(environment, topology, transport, background, statements));
-    QueryEngine queries =
-        new QueryEngine(
-            environment,
-            topology,
-            transport,
-            background,
-            data.client(),
-            hints,
-            groups::getLayout,
-            () -> statistics.applyLoad(data.allocator().getCostModel()),
-            statistics,
-            SpanSampler.of(data.replicas().getAdmin()),
-            views,
-            new LocalStorage(columns, directory.getSpillDirectory()),
-            limits);
-    register(queries);
-    data.allocator().attachPlanner(new PlannerAccess(statements, queries::createEnvironment));
-    scheduleRefresh("hints", () -> hints.retainIndexes(catalog.getCatalog()));
+            data,
+            new SqlServices.Resources(
+                ExecutionLimits.createDefault(),
+                Runtime.getRuntime().maxMemory() / HINT_HEAP_DIVISOR,
+                new LocalStorage(columns, directory.getSpillDirectory())));
+    QueryEngine queries = register(services.engine().queries());
+    data.allocator()
+        .attachPlanner(
+            new PlannerAccess(services.engine().statements(), queries::createEnvironment));
     register(columns.startMaintenance());
-    scheduleRefresh("catalog", catalogStore::refreshCache);
-    scheduleRefresh("rewrites", data.rewrites()::resumeRewrites);
-    scheduleRefresh("statistics", statistics::refreshStatistics);
-    return new SqlEngine(
-        new EngineServices(
-            data.client(),
-            groups,
-            catalogStore,
-            new SchemaChanger(catalogStore, data.rewrites(), statistics::getWholeMebibytes),
-            data.rewrites(),
-            queries,
-            statements,
-            statistics,
-            hints,
-            new SystemProcedures(topology, groups, data.allocatorControl(), catalogStore),
-            views.listViews()));
+    services.refreshTasks().forEach(this::scheduleRefresh);
+    return new SqlEngine(services.engine());
   }
 
   private NodeResources measureResources() {

@@ -11,25 +11,17 @@ import dev.muro.common.NodeId;
 import dev.muro.common.SqlState;
 import dev.muro.exec.ExecutionLimits;
 import dev.muro.exec.distributed.LocalStorage;
-import dev.muro.exec.schedule.SpanSampler;
 import dev.muro.net.RelayingTransport;
 import dev.muro.net.Transport;
 import dev.muro.pgwire.engine.Engine;
-import dev.muro.planner.QueryEngine;
-import dev.muro.planner.statistics.LoadMeter;
-import dev.muro.planner.statistics.StatisticsService;
-import dev.muro.planner.workload.StatementRegistry;
 import dev.muro.replica.GroupAdminException;
-import dev.muro.replica.GroupDirectory;
 import dev.muro.server.DataServices;
-import dev.muro.server.admin.SystemProcedures;
+import dev.muro.server.SqlServices;
 import dev.muro.server.engine.EngineServices;
 import dev.muro.server.engine.SqlEngine;
 import dev.muro.server.schema.CatalogCache;
 import dev.muro.server.schema.CatalogStore;
-import dev.muro.server.schema.SchemaChanger;
 import dev.muro.storage.memory.MemoryStore;
-import dev.muro.table.HintDirectory;
 import dev.muro.table.KeyHints;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -72,56 +64,18 @@ final class SqlNode {
             () -> NodeResources.DEFAULT,
             executor,
             BACKFILL_BATCH_ROWS);
-    GroupDirectory groups = data.replicas().getDirectory();
-    CatalogStore store = data.catalogStore();
-    StatisticsService statistics =
-        new StatisticsService(
+    SqlServices sql =
+        SqlServices.start(
             environment,
             topology,
             transport,
             executor,
-            cache::getCatalog,
-            groups::getLayout,
-            data.replicas().getAdmin(),
-            data.client(),
-            new LoadMeter(topology, transport, environment.clock(), 1, () -> 0));
-    HintDirectory hints =
-        new HintDirectory(environment, transport, data.client(), executor, HINT_BYTES);
-    QueryEngine queries =
-        new QueryEngine(
-            environment,
-            topology,
-            transport,
-            executor,
-            data.client(),
-            hints,
-            groups::getLayout,
-            data.allocator()::getCostModel,
-            statistics,
-            SpanSampler.of(data.replicas().getAdmin()),
-            _ -> List.of(),
-            LocalStorage.TEMPORARY,
-            LIMITS);
+            data,
+            new SqlServices.Resources(LIMITS, HINT_BYTES, LocalStorage.TEMPORARY));
+    services = sql.engine();
     // Stops the platform threads of distributed queries. No statement here is distributed.
-    queries.close();
-    SchemaChanger changer =
-        new SchemaChanger(store, data.rewrites(), statistics::getWholeMebibytes);
-    services =
-        new EngineServices(
-            data.client(),
-            groups,
-            store,
-            changer,
-            data.rewrites(),
-            queries,
-            new StatementRegistry(),
-            statistics,
-            hints,
-            new SystemProcedures(topology, groups, data.allocatorControl(), store),
-            List.of());
-    scheduleRefresh(store::refreshCache);
-    scheduleRefresh(data.rewrites()::resumeRewrites);
-    scheduleRefresh(statistics::refreshStatistics);
+    services.queries().close();
+    sql.refreshTasks().values().forEach(this::scheduleRefresh);
   }
 
   NodeId getId() {

@@ -1,0 +1,118 @@
+package dev.muro.server;
+
+import dev.muro.allocator.FragmentView;
+import dev.muro.common.ClusterTopology;
+import dev.muro.common.Environment;
+import dev.muro.exec.ExecutionLimits;
+import dev.muro.exec.distributed.LocalStorage;
+import dev.muro.exec.schedule.SpanSampler;
+import dev.muro.net.Transport;
+import dev.muro.planner.QueryEngine;
+import dev.muro.planner.statistics.LoadMeter;
+import dev.muro.planner.statistics.StatisticsService;
+import dev.muro.planner.workload.StatementRegistry;
+import dev.muro.replica.GroupAdmin;
+import dev.muro.replica.GroupDirectory;
+import dev.muro.server.admin.SystemProcedures;
+import dev.muro.server.engine.EngineServices;
+import dev.muro.server.schema.CatalogCache;
+import dev.muro.server.schema.CatalogStore;
+import dev.muro.server.schema.SchemaChanger;
+import dev.muro.server.status.StatementView;
+import dev.muro.server.status.SystemViews;
+import dev.muro.table.HintDirectory;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.Executor;
+
+/**
+ * The services above {@link DataServices}, whose code blocks: statistics, hints, queries and schema
+ * changes.
+ *
+ * @param refreshTasks by subject, the blocking tasks that the node must repeat every few seconds
+ */
+public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTasks) {
+
+  /** What the services may use. */
+  public record Resources(ExecutionLimits limits, long hintBytes, LocalStorage storage) {}
+
+  /**
+   * Starts all services, on threads of {@code executor}. The caller must close the query engine.
+   */
+  public static SqlServices start(
+      Environment environment,
+      ClusterTopology topology,
+      Transport transport,
+      Executor executor,
+      DataServices data,
+      Resources resources) {
+    GroupDirectory groups = data.replicas().getDirectory();
+    GroupAdmin admin = data.replicas().getAdmin();
+    CatalogStore catalogStore = data.catalogStore();
+    CatalogCache catalog = catalogStore.getCache();
+    ExecutionLimits limits = resources.limits();
+    LoadMeter meter =
+        new LoadMeter(
+            topology,
+            transport,
+            environment.clock(),
+            limits.cpuPermits(),
+            () -> limits.cpuClock().getAsLong() / 1e9 / Runtime.getRuntime().availableProcessors());
+    StatisticsService statistics =
+        new StatisticsService(
+            environment,
+            topology,
+            transport,
+            executor,
+            catalog::getCatalog,
+            groups::getLayout,
+            admin,
+            data.client(),
+            meter);
+    HintDirectory hints =
+        new HintDirectory(environment, transport, data.client(), executor, resources.hintBytes());
+    StatementRegistry statements = new StatementRegistry();
+    SystemViews views =
+        new SystemViews(
+            topology,
+            catalog,
+            new FragmentView(topology, groups, admin),
+            data.moves(),
+            data.status(),
+            new StatementView(environment, topology, transport, executor, statements));
+    QueryEngine queries =
+        new QueryEngine(
+            environment,
+            topology,
+            transport,
+            executor,
+            data.client(),
+            hints,
+            groups::getLayout,
+            () -> statistics.applyLoad(data.allocator().getCostModel()),
+            statistics,
+            SpanSampler.of(admin),
+            views,
+            resources.storage(),
+            limits);
+    Map<String, Runnable> refreshTasks = new LinkedHashMap<>();
+    refreshTasks.put("catalog", catalogStore::refreshCache);
+    refreshTasks.put("rewrites", data.rewrites()::resumeRewrites);
+    refreshTasks.put("statistics", statistics::refreshStatistics);
+    refreshTasks.put("hints", () -> hints.retainIndexes(catalog.getCatalog()));
+    return new SqlServices(
+        new EngineServices(
+            data.client(),
+            groups,
+            catalogStore,
+            new SchemaChanger(catalogStore, data.rewrites(), statistics::getWholeMebibytes),
+            data.rewrites(),
+            queries,
+            statements,
+            statistics,
+            hints,
+            new SystemProcedures(topology, groups, data.allocatorControl(), catalogStore),
+            views.listViews()),
+        refreshTasks);
+  }
+}
