@@ -13,7 +13,7 @@ import org.apache.datasketches.frequencies.FrequentLongsSketch;
 import org.apache.datasketches.hll.HllSketch;
 import org.apache.datasketches.hll.HllUnion;
 import org.apache.datasketches.hll.TgtHllType;
-import org.apache.datasketches.kll.KllDoublesSketch;
+import org.apache.datasketches.tdigest.TDigestDouble;
 import org.jspecify.annotations.Nullable;
 
 /** Mergeable sketches of the values of one column. */
@@ -36,7 +36,10 @@ final class ColumnSketch {
   private final HllUnion alternateBlocks = new HllUnion(PRECISE_LOG_SIZE);
 
   private final FrequentLongsSketch frequentValues = new FrequentLongsSketch(FREQUENT_MAP_SIZE);
-  private final KllDoublesSketch positions = KllDoublesSketch.newHeapInstance();
+
+  /** Not a KLL sketch, whose unseeded compactions would make a simulation irreproducible. */
+  private final TDigestDouble positions = new TDigestDouble();
+
   private long nullCount;
   private long byteCount;
 
@@ -94,7 +97,7 @@ final class ColumnSketch {
     alternateBlocks.update(HllSketch.heapify(other.alternateBlocks().unwrap()));
     frequentValues.merge(
         FrequentLongsSketch.getInstance(MemorySegment.ofArray(other.frequentValues().unwrap())));
-    positions.merge(KllDoublesSketch.heapify(MemorySegment.ofArray(other.positions().unwrap())));
+    positions.merge(TDigestDouble.heapify(MemorySegment.ofArray(other.positions().unwrap())));
     nullCount += other.nullCount();
     byteCount += other.byteCount();
   }
@@ -137,11 +140,11 @@ final class ColumnSketch {
     if (positions.isEmpty()) {
       return List.of();
     }
-    List<Double> bounds = new ArrayList<>(List.of(positions.getMinItem()));
+    List<Double> bounds = new ArrayList<>(List.of(positions.getMinValue()));
     for (int bucket = 1; bucket < BUCKET_COUNT; bucket++) {
       bounds.add(positions.getQuantile((double) bucket / BUCKET_COUNT));
     }
-    bounds.add(positions.getMaxItem());
+    bounds.add(positions.getMaxValue());
     return bounds;
   }
 
