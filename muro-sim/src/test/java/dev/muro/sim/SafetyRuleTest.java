@@ -5,11 +5,14 @@ import static dev.muro.sim.BankFixture.FAR_LEADER;
 import static dev.muro.sim.BankFixture.HOME_ACCOUNT;
 import static dev.muro.sim.BankFixture.HOME_LEADER;
 import static dev.muro.sim.BankFixture.HOME_NEIGHBOR;
+import static dev.muro.sim.BankFixture.NEAR_ACCOUNT;
+import static dev.muro.sim.BankFixture.NEAR_LEADER;
 import static dev.muro.sim.BankFixture.QUIET_ACCOUNT;
 import static dev.muro.sim.BankFixture.QUIET_LEADER;
 import static dev.muro.sim.bank.BankKeys.encodeAccountKey;
 import static dev.muro.sim.bank.BankKeys.encodeLedgerKey;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.NodeId;
@@ -20,10 +23,12 @@ import dev.muro.replica.GroupAdmin;
 import dev.muro.sim.bank.BankKeys;
 import dev.muro.sim.bank.BankWorkload;
 import dev.muro.simenv.SimulatedNetwork;
+import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadRequest;
+import dev.muro.txn.api.SnapshotRestartException;
 import dev.muro.txn.protocol.Timeouts;
 import java.time.Duration;
 import java.util.List;
@@ -207,6 +212,51 @@ class SafetyRuleTest {
     reader.put(encodeAccountKey(HOME_ACCOUNT), value);
 
     assertThat(cluster.awaitSqlState(reader.commit())).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+  }
+
+  @Test
+  void scanWithARowLimitIsCheckedAgainWhenARestartExtendsIt() {
+    Bytes deletedKey = encodeLedgerKey(HOME_ACCOUNT, 1);
+    Bytes updatedKey = encodeLedgerKey(HOME_ACCOUNT, 2);
+    Bytes nearKey = encodeLedgerKey(NEAR_ACCOUNT, 1);
+    cluster.await(commitValue(HOME_LEADER, deletedKey, 1));
+    cluster.await(commitValue(HOME_LEADER, updatedKey, 1));
+    KvTransaction deletion = cluster.getClient(HOME_LEADER).begin(1, null);
+    deletion.delete(deletedKey);
+    deletion.put(encodeLedgerKey(FAR_ACCOUNT, 1), Bytes.of(1));
+    var deletionCommit = deletion.commit();
+    cluster.runFor(Duration.ofMillis(15));
+    commitValue(NEAR_LEADER, nearKey, 1);
+    cluster.runFor(Duration.ofMillis(45));
+    // A slow commit holds the near group's read timestamps between the deletion and the update.
+    cluster
+        .getNetwork()
+        .setMessageDelay(
+            (source, _, service, _) ->
+                Duration.ofMillis(service == Service.RAFT && source.equals(NEAR_LEADER) ? 300 : 0));
+    commitValue(NEAR_LEADER, encodeLedgerKey(NEAR_ACCOUNT, 2), 1);
+    cluster.runFor(Duration.ofMillis(15));
+    cluster.await(commitValue(HOME_LEADER, updatedKey, 2));
+
+    KvSnapshot snapshot = cluster.getClient(HOME_LEADER).beginAdaptiveSnapshot(1);
+    List<ReadRequest> nearRead = List.of(new ReadRequest.Get(nearKey));
+    List<ReadRequest> scan =
+        List.of(new ReadRequest.Scan(new Span(deletedKey, updatedKey.successor()), false, 1, 1024));
+    assertThat(cluster.await(snapshot.read(scan)).getFirst().rows())
+        .containsExactly(new KeyValue(deletedKey, Bytes.of(1)));
+    cluster.await(deletionCommit);
+    cluster.runFor(Duration.ofMillis(30));
+    assertThatThrownBy(() -> cluster.await(snapshot.read(nearRead)))
+        .isInstanceOf(SnapshotRestartException.class);
+
+    assertThat(cluster.await(snapshot.read(scan)).getFirst().rows())
+        .containsExactly(new KeyValue(updatedKey, Bytes.of(2)));
+  }
+
+  private CompletableFuture<Long> commitValue(NodeId gateway, Bytes key, int value) {
+    KvTransaction transaction = cluster.getClient(gateway).begin(1, null);
+    transaction.put(key, Bytes.of(value));
+    return transaction.commit();
   }
 
   private CompletableFuture<?> splitHomePair() {

@@ -122,7 +122,10 @@ final class AdaptiveSnapshot extends Snapshot {
       return switch (response) {
         case Response.SnapshotRows rows -> {
           adoptTimestamp(rows.timestamp());
-          recordFresh(reads, rows.timestamp());
+          // At a higher timestamp, a scan that stopped at a limit may reach unchecked keys.
+          if (isComplete(rows.results())) {
+            recordFresh(reads, rows.timestamp());
+          }
           yield rows.results();
         }
         case Response.Uncertain answer -> {
@@ -137,6 +140,15 @@ final class AdaptiveSnapshot extends Snapshot {
         case Response.WrongGroup _ -> List.of();
         default -> throw gateway.toException(group, response);
       };
+    }
+
+    private static boolean isComplete(List<ReadResult> results) {
+      for (ReadResult result : results) {
+        if (result.resumeSpan() != null) {
+          return false;
+        }
+      }
+      return true;
     }
 
     private void recordFresh(List<ReadRequest> reads, long freshTimestamp) {
