@@ -172,7 +172,7 @@ public final class SchemaTransaction {
         table.foreignKeys().stream()
             .map(key -> before.tables().get(key.referencedTableId()))
             .filter(Objects::nonNull)
-            .forEach(target -> spans.add(target.getClusteredIndex().getSpan()));
+            .forEach(target -> spans.addAll(target.listSpans()));
       }
     }
     // A gateway that still has a view's old text learns of the change from the view's tables.
