@@ -31,6 +31,9 @@ final class ChannelConnection implements ClientConnection {
   /** The key's interest, which only the loop changes. */
   private volatile int registeredInterest;
 
+  /** The interest of the latest wait, whose registration may still be queued. */
+  private volatile int requestedInterest;
+
   private volatile boolean closed;
 
   /** The thread that waits for the key's interest; the loop clears it when it unparks it. */
@@ -98,6 +101,10 @@ final class ChannelConnection implements ClientConnection {
   }
 
   /** Synchronized, because a carrier that the standby replaced may still be running this. */
+  private synchronized void registerRequestedInterest() {
+    registerInterest(requestedInterest);
+  }
+
   private synchronized void registerInterest(int interest) {
     if (key.isValid()) {
       key.interestOps(interest);
@@ -108,8 +115,9 @@ final class ChannelConnection implements ClientConnection {
   /** Returns false after {@code timeoutMillis}, and true if the channel may be ready. */
   private boolean awaitReadiness(int interest, int timeoutMillis) {
     waiter = Thread.currentThread();
-    if (registeredInterest != interest) {
-      loop.submitTask(() -> registerInterest(interest));
+    if (registeredInterest != interest || requestedInterest != interest) {
+      requestedInterest = interest;
+      loop.submitTask(this::registerRequestedInterest);
     }
     long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
     while (waiter != null) {
