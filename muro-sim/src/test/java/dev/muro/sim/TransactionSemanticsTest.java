@@ -197,6 +197,10 @@ class TransactionSemanticsTest {
     cluster.getNetwork().heal();
 
     assertThat(cluster.awaitSqlState(confirmation)).isNotEqualTo(SqlState.SUCCESSFUL_COMPLETION);
+    // That attempt may have reached no leader. The next leader has another entry at the same index.
+    cluster.runFor(Duration.ofSeconds(3));
+    assertThat(cluster.awaitSqlState(reader.confirmReads()))
+        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
     cluster.runFor(Duration.ofSeconds(3));
     assertThat(cluster.awaitSqlState(reader.commit())).isEqualTo(SqlState.SERIALIZATION_FAILURE);
   }

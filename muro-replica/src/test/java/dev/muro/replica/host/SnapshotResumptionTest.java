@@ -58,6 +58,19 @@ final class SnapshotResumptionTest {
   }
 
   @Test
+  void rowsThatChangedAfterTheirStagingArePatched() {
+    cluster.crashNode(4);
+    cluster.addBallast(ROW_COUNT / 100, ROW_BYTES - 1);
+    cluster.runForSeconds(12);
+    cluster.startStoppedNodes();
+
+    cluster.await(moveCopy());
+
+    assertThat(transferredBytes).isLessThan((long) (ROW_COUNT * ROW_BYTES * 1.35));
+    cluster.checkConvergence();
+  }
+
+  @Test
   void cancellationDeletesTheStagedData() {
     assertThat(cluster.getStore(4).listImports()).isNotEmpty();
 
