@@ -50,6 +50,7 @@ final class Replicator {
   private int epoch;
   private long nextIndex;
   private long sentCommitIndex;
+  private long commitDueNanos = Long.MIN_VALUE;
 
   // These come from the newest acknowledgement. A restart of the follower lowers matchIndex.
   private long matchIndex;
@@ -201,9 +202,11 @@ final class Replicator {
     while (nextIndex <= log.getLastIndex() && sendBatch()) {
       // Each batch advances nextIndex or fills the window.
     }
-    // While entries are uncommitted, a later message follows anyway and carries the commit index.
+    // In a busy group the next append or heartbeat carries the commit index, which saves a wake-up.
     if (sentCommitIndex < replica.getCommitIndex()
-        && replica.getCommitIndex() == log.getLastIndex()) {
+        && replica.getCommitIndex() == log.getLastIndex()
+        && replica.getNowNanos() >= commitDueNanos) {
+      commitDueNanos = replica.getNowNanos() + Timing.HEARTBEAT_NANOS;
       sentCommitIndex = replica.getCommitIndex();
       replica.send(node, new Commit(log.getTerm(), sentCommitIndex));
     }
