@@ -274,6 +274,9 @@ public final class TableWriter {
         Bytes oldValue = oldEntries.remove(entry.getKey());
         if (oldValue == null && index.unique()) {
           newUniqueEntries.put(entry.getKey(), entry.getValue());
+        } else if (oldRows.isEmpty() && !table.isBeingRewritten()) {
+          // The entry ends with the key of its row, whose absence is checked.
+          transaction.putAbsent(entry.getKey(), entry.getValue());
         } else if (!entry.getValue().equals(oldValue)) {
           transaction.put(entry.getKey(), entry.getValue());
         }

@@ -26,9 +26,6 @@ public final class WriteBehindBuffer implements StoreReader, AutoCloseable {
   /** With more segments than this, a caller of {@link #write} writes the oldest itself. */
   private static final int MAX_SEGMENT_COUNT = 5;
 
-  /** A larger batch is written directly. It has little to merge, and would slow every iterator. */
-  private static final int MAX_BUFFERED_WRITE_COUNT = 512;
-
   private final StoreReader base;
   private final Consumer<WriteBatch> baseWriter;
   private final long delayNanos;
@@ -62,7 +59,7 @@ public final class WriteBehindBuffer implements StoreReader, AutoCloseable {
   /** Applies {@code batch} atomically. Throws if the base has failed to write an earlier one. */
   public void write(WriteBatch batch) {
     checkNoFailure();
-    if (batch.getPointWrites().size() > MAX_BUFFERED_WRITE_COUNT
+    if (batch.getPointWrites().size() > Segment.MAX_ENTRY_COUNT
         || batch.getSizeBytes() > Segment.MAX_BYTES) {
       writeDirectly(batch);
       return;

@@ -1,8 +1,7 @@
 package dev.muro.storage.cache;
 
+import dev.muro.common.PrefixHashes;
 import java.lang.foreign.Arena;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -30,9 +29,6 @@ final class RingTable implements AutoCloseable {
   private static final int RING_BYTES_PER_SLOT = 128;
   private static final int POSITION_BITS = 54;
   private static final long POSITION_MASK = (1L << POSITION_BITS) - 1;
-  private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
-  private static final VarHandle LONG_VIEW =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final Arena arena = Arena.ofShared();
   private final @Nullable ByteBuffer[] segments;
@@ -55,7 +51,7 @@ final class RingTable implements AutoCloseable {
   }
 
   byte @Nullable [] get(byte kind, byte[] key, int keyLength) {
-    long hash = computeHash(kind, key, keyLength);
+    long hash = PrefixHashes.computeHash(kind, key, keyLength);
     int slot = findSlot(hash, kind, key, keyLength);
     if (slot < 0) {
       return null;
@@ -72,12 +68,12 @@ final class RingTable implements AutoCloseable {
   }
 
   boolean contains(byte kind, byte[] key, int keyLength) {
-    return findSlot(computeHash(kind, key, keyLength), kind, key, keyLength) >= 0;
+    return findSlot(PrefixHashes.computeHash(kind, key, keyLength), kind, key, keyLength) >= 0;
   }
 
   /** Sets the key's value, or removes the key if the entry is too large. */
   void put(byte kind, byte[] key, int keyLength, byte[] value) {
-    long hash = computeHash(kind, key, keyLength);
+    long hash = PrefixHashes.computeHash(kind, key, keyLength);
     int slot = findSlot(hash, kind, key, keyLength);
     if (keyLength + value.length > MAX_ENTRY_BYTES) {
       if (slot >= 0) {
@@ -181,23 +177,5 @@ final class RingTable implements AutoCloseable {
 
   private int getFirstSlot(long hash) {
     return (int) (hash >>> 20) & (slots.length - SLOTS_PER_BUCKET);
-  }
-
-  private static long computeHash(byte kind, byte[] key, int keyLength) {
-    long hash = ((long) keyLength << Byte.SIZE | kind) * HASH_MULTIPLIER;
-    int offset = 0;
-    for (; offset + Long.BYTES <= keyLength; offset += Long.BYTES) {
-      hash = mixWord(hash, (long) LONG_VIEW.get(key, offset));
-    }
-    long lastWord = 0;
-    for (; offset < keyLength; offset++) {
-      lastWord = lastWord << Byte.SIZE | (key[offset] & 0xFF);
-    }
-    return mixWord(mixWord(hash, lastWord), 0);
-  }
-
-  private static long mixWord(long hash, long word) {
-    long product = (hash ^ word) * HASH_MULTIPLIER;
-    return product ^ (product >>> Integer.SIZE);
   }
 }

@@ -17,8 +17,12 @@ import org.jspecify.annotations.Nullable;
 public final class Garbage {
   private record Tombstone(Bytes newestKey, Bytes version) {}
 
+  /** The rest of a key's garbage is deleted as a range, so a hot row takes no longer to collect. */
+  private static final int MAX_DELETIONS_PER_KEY = 256;
+
   private final List<Bytes> historyKeys = new ArrayList<>();
   private final List<Tombstone> newestTombstones = new ArrayList<>();
+  private @Nullable Span historyRange;
   private @Nullable Span resumeSpan;
 
   private Garbage() {}
@@ -34,6 +38,7 @@ public final class Garbage {
     Bytes currentKey = null;
     boolean shadowed = false;
     int versionCount = 0;
+    int firstDeletionIndex = 0;
     try (StoreIterator history =
         reader.openIterator(VersionCodec.getHistoryRange(span), Direction.FORWARD)) {
       while (history.next()) {
@@ -46,29 +51,34 @@ public final class Garbage {
         versionCount++;
         if (!key.equals(currentKey)) {
           currentKey = key;
-          shadowed = garbage.examineNewestVersion(reader, key, threshold);
+          shadowed = false;
+          firstDeletionIndex = garbage.historyKeys.size();
         }
-        Bytes version = history.getValue();
-        if (VersionCodec.decodeTimestamp(version) <= threshold) {
-          if (shadowed || VersionCodec.isTombstone(version)) {
-            garbage.historyKeys.add(historyKey);
-          }
-          shadowed = true;
+        if (VersionCodec.decodeHistoryTimestamp(historyKey) > threshold) {
+          continue;
         }
+        if (garbage.historyKeys.size() - firstDeletionIndex == MAX_DELETIONS_PER_KEY) {
+          garbage.historyRange = new Span(historyKey, VersionCodec.encodeHistoryKey(key, 0));
+          garbage.resumeSpan = Mvcc.getRemainder(span, key, Direction.FORWARD);
+          break;
+        }
+        if (shadowed || garbage.examineVersion(reader, key, history.getValue(), threshold)) {
+          garbage.historyKeys.add(historyKey);
+        }
+        shadowed = true;
       }
     }
     return garbage;
   }
 
-  /** Returns whether the newest version of {@code key} hides all history at {@code threshold}. */
-  private boolean examineNewestVersion(StoreReader reader, Bytes key, long threshold) {
-    Bytes newestKey = VersionCodec.encodeNewestKey(key);
-    Bytes newest = reader.get(newestKey);
-    if (newest == null || VersionCodec.decodeTimestamp(newest) > threshold) {
-      return false;
+  /** Returns whether {@code version}, the first in history up to {@code threshold}, is garbage. */
+  private boolean examineVersion(StoreReader reader, Bytes key, Bytes version, long threshold) {
+    if (!VersionCodec.isTombstone(version)) {
+      return VersionCodec.decodeTimestamp(version) <= threshold;
     }
-    if (VersionCodec.isTombstone(newest)) {
-      newestTombstones.add(new Tombstone(newestKey, newest));
+    Bytes newestKey = VersionCodec.encodeNewestKey(key);
+    if (version.equals(reader.get(newestKey))) {
+      newestTombstones.add(new Tombstone(newestKey, version));
     }
     return true;
   }
@@ -87,6 +97,9 @@ public final class Garbage {
    * while the state machine that found the garbage is open and still owns the span.
    */
   public void addDeletions(WriteBatch batch) {
+    if (historyRange != null) {
+      batch.deleteRange(historyRange);
+    }
     historyKeys.forEach(batch::delete);
     for (Tombstone tombstone : newestTombstones) {
       // The key may have been written again since find().

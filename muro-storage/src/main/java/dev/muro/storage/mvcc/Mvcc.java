@@ -175,12 +175,16 @@ public final class Mvcc {
       batch.put(newestKey, version);
     }
     if (previous != null && timestamp > previousTimestamp) {
-      batch.put(VersionCodec.encodeHistoryKey(key, previousTimestamp), previous);
+      batch.put(
+          VersionCodec.encodeHistoryKey(key, previousTimestamp),
+          VersionCodec.encodeSuperseded(previous, timestamp));
     }
     // Every tombstone also has a history entry, because that is where garbage collection looks.
     // Readers never see such an entry while the newest version has the same timestamp.
     if (timestamp < previousTimestamp || value == null) {
-      batch.put(VersionCodec.encodeHistoryKey(key, timestamp), version);
+      batch.put(
+          VersionCodec.encodeHistoryKey(key, timestamp),
+          VersionCodec.encodeSuperseded(version, previousTimestamp));
     }
   }
 
@@ -198,7 +202,7 @@ public final class Mvcc {
     }
   }
 
-  private static @Nullable Span getRemainder(Span span, Bytes lastKey, Direction direction) {
+  static @Nullable Span getRemainder(Span span, Bytes lastKey, Direction direction) {
     Bytes start = direction == Direction.FORWARD ? lastKey.successor() : span.start();
     Bytes end = direction == Direction.FORWARD ? span.end() : lastKey;
     return start.compareTo(end) < 0 ? new Span(start, end) : null;

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Encodes versions. In both sections a stored value is a kind byte, the timestamp and the user
  * value. A history key escapes each 0x00 of the user key as 0x00 0xFF and ends it with 0x00 0x01,
- * so that the versions of one key are contiguous, newest first.
+ * so that the versions of one key are contiguous, newest first. Since that key holds the version's
+ * timestamp, a history value has that of a newer version instead, or its own if it is a tombstone.
  */
 final class VersionCodec {
   private static final VarHandle LONG_VIEW =
@@ -69,6 +70,20 @@ final class VersionCodec {
       offset += source[offset] == 0 ? 2 : 1;
     }
     return Bytes.wrap(Arrays.copyOf(key, length));
+  }
+
+  static long decodeHistoryTimestamp(Bytes storeKey) {
+    return ~(long) LONG_VIEW.get(storeKey.unwrap(), storeKey.length() - Long.BYTES);
+  }
+
+  /** Returns the history value of {@code version}, which is hidden from {@code newerTimestamp}. */
+  static Bytes encodeSuperseded(Bytes version, long newerTimestamp) {
+    if (isTombstone(version)) {
+      return version;
+    }
+    byte[] encoded = version.toByteArray();
+    LONG_VIEW.set(encoded, 1, newerTimestamp);
+    return Bytes.wrap(encoded);
   }
 
   static Span getHistoryRange(Span span) {

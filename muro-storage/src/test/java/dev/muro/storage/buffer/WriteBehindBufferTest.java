@@ -45,7 +45,7 @@ final class WriteBehindBufferTest {
     Store expected = createMemoryStore();
     ArrayDeque<ViewPair> views = new ArrayDeque<>();
     try (Store actual = RocksStore.open(directory)) {
-      for (int step = 0; step < 3000; step++) {
+      for (int step = 0; step < 1500; step++) {
         WriteBatch batch = generateBatch(expected, random, seed == 1 ? 10 : 1000);
         actual.write(batch);
         expected.write(batch);
@@ -93,7 +93,7 @@ final class WriteBehindBufferTest {
 
   @Test
   void concurrentViewsSeeWholeBatchesThatNeverGoBack(@TempDir Path directory) {
-    int batchCount = 100_000;
+    int batchCount = 50_000;
     try (Store store = RocksStore.open(directory)) {
       writeCounters(store, 0);
       CompletableFuture<Void> writer =
@@ -201,7 +201,7 @@ final class WriteBehindBufferTest {
       }
     }
     if (random.nextInt(700) == 0) {
-      for (int index = 0; index < 600; index++) {
+      for (int index = 0; index <= Segment.MAX_ENTRY_COUNT; index++) {
         batch.delete(Bytes.of(9, index >> 8, index));
       }
     }

@@ -102,6 +102,24 @@ final class MvccTest {
   }
 
   @Test
+  void garbageOfAHotKeyIsDeletedInASmallBatch() {
+    Bytes hotKey = encodeNumber(1);
+    WriteBatch writes = store.createBatch();
+    for (int timestamp = 1; timestamp <= 5000; timestamp++) {
+      Mvcc.put(writes, hotKey, timestamp, encodeNumber(timestamp));
+    }
+    store.write(writes);
+
+    WriteBatch deletions = store.createBatch();
+    Garbage.find(store, ALL_KEYS, 4990, 128).addDeletions(deletions);
+    store.write(deletions);
+
+    assertThat(deletions.getPointWrites()).hasSizeLessThan(300);
+    assertThat(countStoreEntries()).isEqualTo(11);
+    assertThat(Mvcc.get(store, hotKey, 4990).value()).isEqualTo(encodeNumber(4990));
+  }
+
+  @Test
   void clearSpanDeletesHistory() {
     WriteBatch batch = store.createBatch();
     Mvcc.put(batch, encodeNumber(1), 10, Bytes.EMPTY);

@@ -31,6 +31,14 @@ public interface KvTransaction extends KvReader {
   void putIfAbsent(Bytes key, Bytes value);
 
   /**
+   * Like {@link #put}, for a key that is absent before this transaction whenever it commits, such
+   * as an index entry of a new row. Nothing checks that, and the replicas need not read the key.
+   */
+  default void putAbsent(Bytes key, Bytes value) {
+    put(key, value);
+  }
+
+  /**
    * Makes the commit fail with {@link ConditionFailedException} if {@code key} is absent. Its lock
    * conflicts only with a deletion of the key. Makes no trip.
    *

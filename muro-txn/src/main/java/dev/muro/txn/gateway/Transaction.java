@@ -72,6 +72,11 @@ final class Transaction implements KvTransaction {
   }
 
   @Override
+  public void putAbsent(Bytes key, Bytes value) {
+    buffer.addAbsentWrite(key, value);
+  }
+
+  @Override
   public void requirePresent(Bytes key) {
     buffer.addCondition(key, true);
   }

@@ -14,10 +14,12 @@ import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.txn.protocol.Write;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +46,9 @@ final class WriteBuffer {
   /** The operations and deltas, by key. The new values of these keys are unknown. */
   private final NavigableMap<Bytes, Bytes> operations = new TreeMap<>();
 
+  /** Written keys that are absent from the store, and need no check. */
+  private final Set<Bytes> absentKeys = new HashSet<>();
+
   private long sizeBytes;
 
   void addWrite(Bytes key, @Nullable Bytes value) {
@@ -62,6 +67,15 @@ final class WriteBuffer {
       addWrite(key, value);
     } else {
       putWrite(new Write(key, value, Write.Kind.INSERT));
+    }
+  }
+
+  /** Writes {@code key}, which is absent unless this transaction has written it. */
+  void addAbsentWrite(Bytes key, Bytes value) {
+    int previousCount = writes.size();
+    addWrite(key, value);
+    if (writes.size() > previousCount && previousCount < MAX_SMALL_COUNT) {
+      absentKeys.add(key);
     }
   }
 
@@ -168,6 +182,8 @@ final class WriteBuffer {
       if (write.kind() == Write.Kind.INSERT) {
         allConditions.add(new Condition(write.key(), false, null));
         unpacked.add(new Write(write.key(), write.value()));
+      } else if (write.value() != null && absentKeys.contains(write.key())) {
+        unpacked.add(new Write(write.key(), write.value(), Write.Kind.INSERT));
       } else {
         unpacked.add(write);
       }

@@ -49,7 +49,15 @@ final class LockIndex {
   /** One holder's span locks: all of them, and those in the mode {@code WRITE}. */
   private record SpanLocks(DisjointSpans all, DisjointSpans written) {}
 
-  private final NavigableMap<Bytes, LockedKey> lockedKeys = new TreeMap<>();
+  /** The sorted index outlasts a span request by this many new keys, plus four per locked key. */
+  private static final int MIN_SORTED_INSERTIONS = 1024;
+
+  private final Map<Bytes, LockedKey> lockedKeys = new HashMap<>();
+
+  /** The same in key order, while there are span requests. It costs several times as much. */
+  private @Nullable NavigableMap<Bytes, LockedKey> sortedKeys;
+
+  private long remainingSortedInsertions;
   private final Map<LockHolder, List<KeyLock>> keyLocksByHolder = new HashMap<>();
   private final Map<LockHolder, SpanLocks> spanLocksByHolder = new LinkedHashMap<>();
 
@@ -64,7 +72,7 @@ final class LockIndex {
       }
       return;
     }
-    LockedKey lockedKey = lockedKeys.computeIfAbsent(lock.range().start(), LockedKey::new);
+    LockedKey lockedKey = lockedKeys.computeIfAbsent(lock.range().start(), this::createLockedKey);
     int modeIndex = LockMode.ALL.indexOf(lock.mode());
     KeyLock head = lockedKey.heads[modeIndex];
     // A duplicate further down the list is harmless, and the limit on a read set bounds them.
@@ -119,7 +127,7 @@ final class LockIndex {
       if (end == null) {
         collectConflicts(lockedKeys.get(lock.range().start()), lock.mode(), requester, conflicts);
       } else {
-        for (LockedKey lockedKey : lockedKeys.subMap(lock.range().start(), end).values()) {
+        for (LockedKey lockedKey : getSortedKeys().subMap(lock.range().start(), end).values()) {
           collectConflicts(lockedKey, lock.mode(), requester, conflicts);
         }
       }
@@ -132,6 +140,25 @@ final class LockIndex {
           }
         });
     return conflicts;
+  }
+
+  private LockedKey createLockedKey(Bytes key) {
+    LockedKey lockedKey = new LockedKey(key);
+    if (--remainingSortedInsertions < 0) {
+      sortedKeys = null;
+    }
+    if (sortedKeys != null) {
+      sortedKeys.put(key, lockedKey);
+    }
+    return lockedKey;
+  }
+
+  private NavigableMap<Bytes, LockedKey> getSortedKeys() {
+    if (sortedKeys == null) {
+      sortedKeys = new TreeMap<>(lockedKeys);
+    }
+    remainingSortedInsertions = MIN_SORTED_INSERTIONS + 4L * lockedKeys.size();
+    return sortedKeys;
   }
 
   private static boolean conflicts(SpanLocks spans, Lock lock) {
@@ -150,6 +177,9 @@ final class LockIndex {
     }
     if (--lock.lockedKey.lockCount == 0) {
       lockedKeys.remove(lock.lockedKey.key);
+      if (sortedKeys != null) {
+        sortedKeys.remove(lock.lockedKey.key);
+      }
     }
   }
 

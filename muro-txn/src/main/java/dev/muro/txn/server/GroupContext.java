@@ -41,10 +41,7 @@ record GroupContext(
   /** Returns the applied prepares with a timestamp up to {@code timestamp} that write there. */
   List<UnresolvedPrepare> findPrepares(List<KeyRange> ranges, long timestamp) {
     List<UnresolvedPrepare> found = new ArrayList<>(0);
-    if (!state.mayHavePreparedWrite(ranges)) {
-      return found;
-    }
-    for (UnresolvedPrepare prepare : state.getPrepares()) {
+    for (UnresolvedPrepare prepare : state.findCandidatePrepares(ranges)) {
       if (prepare.getCommand().timestamp() <= timestamp
           && SortedWrites.overlapsAny(prepare.getCommand().writes(), ranges)) {
         found.add(prepare);

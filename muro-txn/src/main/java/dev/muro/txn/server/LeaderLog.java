@@ -28,7 +28,7 @@ final class LeaderLog {
   /** Further commits wait while this much is unapplied, which bounds memory if followers stall. */
   private static final long MAX_UNAPPLIED_BYTES = 32 << 20;
 
-  /** Every read searches the unapplied entries, so their number is bounded too. */
+  /** A read of a wide span searches the unapplied entries, so their number is bounded too. */
   private static final int MAX_UNAPPLIED_ENTRIES = 4096;
 
   /**
@@ -61,7 +61,11 @@ final class LeaderLog {
 
   private final GroupContext group;
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
-  private final WrittenKeys writtenKeys = new WrittenKeys();
+  private final WrittenKeys<Entry> writtenKeys = new WrittenKeys<>();
+
+  /** One for each of {@link #entries}, in the same order. */
+  private final ArrayDeque<WrittenKeys.Registration<Entry>> registrations = new ArrayDeque<>();
+
   private long unappliedBytes;
   private long lastIndex;
   private long highestVisibleTimestamp;
@@ -171,7 +175,6 @@ final class LeaderLog {
     }
     lastIndex = accepted.index();
     unappliedBytes += encoded.length();
-    writtenKeys.addWrites(writes);
     boolean prepare = command instanceof Command.Prepare;
     if (!prepare) {
       highestVisibleTimestamp = Math.max(highestVisibleTimestamp, timestamp);
@@ -180,6 +183,7 @@ final class LeaderLog {
     entries.addLast(
         new Entry(
             lastIndex, encoded.length(), timestamp, writes, !prepare, unacknowledged, call, reply));
+    registrations.addLast(writtenKeys.addWrites(entries.getLast(), writes));
     return true;
   }
 
@@ -201,7 +205,7 @@ final class LeaderLog {
     while (!entries.isEmpty() && isApplied(entries.getFirst().index())) {
       Entry entry = entries.removeFirst();
       unappliedBytes -= entry.sizeBytes();
-      writtenKeys.removeWrites(entry.writes());
+      writtenKeys.removeWrites(registrations.removeFirst());
       if (entry.call() != null && entry.reply() != null) {
         entry.call().sendReply(entry.reply());
       }
@@ -219,6 +223,8 @@ final class LeaderLog {
       }
     }
     entries.clear();
+    registrations.forEach(writtenKeys::removeWrites);
+    registrations.clear();
   }
 
   /** Returns the lowest timestamp of an unapplied commit or prepare, or Long.MAX_VALUE. */
@@ -233,18 +239,18 @@ final class LeaderLog {
 
   /** Returns whether an unapplied commit or prepare up to {@code timestamp} writes there. */
   boolean hasUnacknowledgedWrite(List<KeyRange> ranges, long timestamp) {
-    if (!writtenKeys.mayOverlapAny(ranges)) {
+    // This spares a read of a hot key its candidates, since most reads are below all of them.
+    if (timestamp < findLowestUnacknowledgedTimestamp()) {
       return false;
     }
-    for (Entry entry : entries) {
-      if (!entry.unacknowledged() || isApplied(entry.index())) {
-        continue;
-      }
-      if (entry.timestamp() > timestamp) {
-        return false;
-      }
-      if (SortedWrites.overlapsAny(entry.writes(), ranges)) {
-        return true;
+    for (KeyRange range : ranges) {
+      for (Entry entry : writtenKeys.findCandidates(range)) {
+        if (entry.unacknowledged()
+            && entry.timestamp() <= timestamp
+            && !isApplied(entry.index())
+            && !SortedWrites.selectRange(entry.writes(), range).isEmpty()) {
+          return true;
+        }
       }
     }
     return false;
@@ -252,13 +258,10 @@ final class LeaderLog {
 
   /** Returns the unapplied writes in {@code range} that a lock holder must see. */
   Overlay findOverlay(KeyRange range) {
-    if (!writtenKeys.mayOverlap(range)) {
-      return Overlay.EMPTY;
-    }
     NavigableMap<Bytes, Write> newest = null;
     long index = 0;
     long timestamp = 0;
-    for (Entry entry : entries.reversed()) {
+    for (Entry entry : writtenKeys.findCandidates(range)) {
       if (isApplied(entry.index())) {
         break;
       }

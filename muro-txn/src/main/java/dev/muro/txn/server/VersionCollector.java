@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class VersionCollector {
   private static final long PASS_INTERVAL_NANOS = Timeouts.RETENTION_NANOS / 2;
 
-  /** The deletions of a step are written on the node loop; this many take about 0.2 ms. */
-  private static final int MAX_VERSIONS_PER_STEP = 128;
+  /** The deletions of a step are added to the store's write-behind buffer on the node loop. */
+  private static final int MAX_VERSIONS_PER_STEP = 256;
 
   private static final long STEP_PAUSE_NANOS = 3 * Timeouts.MILLISECOND;
 

@@ -112,11 +112,14 @@ public final class DeltaQueues {
       }
       KeyQueue queue = requireNonNull(queues.get(write.key()));
       queue.prepareTimestamps.remove(prepare.timestamp());
-      if (timestamp != Request.Resolve.ABORTED) {
-        enqueueDelta(queue, write, timestamp, batch);
-      }
       long blockedFrom =
           queue.prepareTimestamps.isEmpty() ? Long.MAX_VALUE : queue.prepareTimestamps.first();
+      boolean committed = timestamp != Request.Resolve.ABORTED;
+      if (committed && queue.deltas.isEmpty() && timestamp < blockedFrom) {
+        writeVersion(write.key(), timestamp, write.getDelta(), batch);
+      } else if (committed) {
+        enqueueDelta(queue, write, timestamp, batch);
+      }
       while (!queue.deltas.isEmpty() && queue.deltas.element().timestamp() < blockedFrom) {
         QueuedDelta queued = queue.deltas.remove();
         batch.delete(recordKeyEncoder.apply(queued.sequence()));

@@ -25,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -76,7 +77,7 @@ public final class GroupState {
   private final Map<CommitId, UnresolvedPrepare> prepares = new LinkedHashMap<>();
   private final Map<CommitId, RetainedOutcome> retainedOutcomes = new LinkedHashMap<>();
   private final Set<CommitId> refusals = new LinkedHashSet<>();
-  private final WrittenKeys preparedKeys = new WrittenKeys();
+  private final WrittenKeys<UnresolvedPrepare> preparedKeys = new WrittenKeys<>();
   private final List<MergedGroup> mergedGroups = new ArrayList<>();
   private final DeltaQueues deltaQueues;
   private GroupLimits limits;
@@ -126,9 +127,17 @@ public final class GroupState {
     return prepares.values();
   }
 
-  /** Returns false only if no unresolved prepare writes to {@code ranges}. */
-  public boolean mayHavePreparedWrite(List<KeyRange> ranges) {
-    return preparedKeys.mayOverlapAny(ranges);
+  /** Returns, in log order, the unresolved prepares that write to {@code ranges} and maybe more. */
+  public Collection<UnresolvedPrepare> findCandidatePrepares(List<KeyRange> ranges) {
+    if (!preparedKeys.mayOverlapAny(ranges)) {
+      return List.of();
+    }
+    if (ranges.size() > 1) {
+      return prepares.values();
+    }
+    List<UnresolvedPrepare> candidates = new ArrayList<>();
+    preparedKeys.findCandidates(ranges.getFirst()).forEach(candidates::add);
+    return candidates.reversed();
   }
 
   public @Nullable UnresolvedPrepare findPrepare(CommitId id) {
@@ -255,8 +264,10 @@ public final class GroupState {
   }
 
   private void retainOutcome(RetainedOutcome outcome, WriteBatch batch) {
-    retainedOutcomes.put(outcome.id(), outcome);
-    batch.put(encodeCommitKey(RETAINED_OUTCOME, outcome.id()), RETAINED_CODEC.encode(outcome));
+    // After a merge, both groups may have retained it, with the same content.
+    if (retainedOutcomes.put(outcome.id(), outcome) == null) {
+      batch.insert(encodeCommitKey(RETAINED_OUTCOME, outcome.id()), RETAINED_CODEC.encode(outcome));
+    }
   }
 
   private void expireMergedGroups(long horizon, WriteBatch batch) {
@@ -283,7 +294,7 @@ public final class GroupState {
   private void addPrepare(UnresolvedPrepare prepare) {
     UnresolvedPrepare replaced = prepares.put(prepare.getCommand().id(), prepare);
     Invariants.check(replaced == null, "the log holds a prepare twice");
-    preparedKeys.addWrites(prepare.getCommand().writes());
+    prepare.registration = preparedKeys.addWrites(prepare, prepare.getCommand().writes());
     deltaQueues.addPrepare(prepare.getCommand());
   }
 
@@ -310,7 +321,7 @@ public final class GroupState {
     if (prepare == null) {
       return;
     }
-    preparedKeys.removeWrites(prepare.getCommand().writes());
+    preparedKeys.removeWrites(Objects.requireNonNull(prepare.registration));
     prepare.completeOutcome(resolve.timestamp());
     batch.delete(encodeCommitKey(PREPARE, id));
     deltaQueues.resolvePrepare(prepare.getCommand(), resolve.timestamp(), batch);

@@ -84,9 +84,14 @@ public final class SortedWrites {
 
   /** Returns the size of the keys and values. */
   public static long computeSizeBytes(List<Write> writes) {
-    return writes instanceof PackedWrites packed
-        ? packed.getSizeBytes()
-        : writes.stream().mapToLong(Write::getSizeBytes).sum();
+    if (writes instanceof PackedWrites packed) {
+      return packed.getSizeBytes();
+    }
+    long sizeBytes = 0;
+    for (Write write : writes) {
+      sizeBytes += write.getSizeBytes();
+    }
+    return sizeBytes;
   }
 
   private static Bytes getKey(List<Write> writes, int index) {
