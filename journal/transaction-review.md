@@ -83,3 +83,26 @@ Two new disk faults had made each of `FaultRun`'s 13 earlier kinds 13% rarer. It
 - A `CREATE INDEX` whose node dies or is cut off leaves a pending index. It is enforced until `DROP INDEX`.
 - Version collection ends a step only between keys, so all expired versions of one hot row are deleted in one batch on
   the node loop.
+
+## Second review: deltas, merges, per-span fences and rewrites
+
+Escrow, merges, resumed snapshots, the row cache and the write-behind buffer held. Three bugs were found by reading, none by
+the sweeps. Each test failed before its fix.
+
+| Bug | Cause | Why the sweeps missed it | Test |
+|---|---|---|---|
+| An orphan row | A new foreign key fenced only the clustered index of its target. In a sliced table that is the key-only fragment, which an `UPDATE` of a unique column need not touch. | Their foreign keys reference primary keys. | `OutdatedCatalogTest` |
+| A fresh read missed an acknowledged update | A scan that had stopped at its row limit counted as fresh at every higher timestamp. After a restart its first row was deleted, and it went on to a key that nobody had checked. | It needs a read below a prepare that deletes, and a second group whose timestamps lag. | `SafetyRuleTest` |
+| A response stopped for good | A session on the pool skipped the registration for writing, because it was still registered. A queued registration for reading then replaced it. | They run no sockets. | `ChannelConnectionTest` |
+
+A wrong guess: the scan seemed reachable through any undecided prepare. It is not, because a present prepare makes the leader
+compare the read with its last commit. Only the read below a prepare skips that.
+
+Fault tests that had been changed were run against a planted bug each:
+
+| Test | Planted bug | Detected |
+|---|---|---|
+| `readOfALostWriteIsNeverConfirmed` | A leader confirms a read of another term | No: the confirmation was refused before the partition ended. The test now also asks the next leader, and detects it. |
+| `transactionThatReadALostWriteDoesNotCommitUnderTheNextLeader` | Validation ignores an unconfirmed dependency | Yes |
+| `writabilityCheckDoesNotDeadlockWithACommitThatWaitsForItsTransaction` | A blocked commit keeps its other prepares | Yes |
+| `SnapshotResumptionTest` | Staged parts are sent again; patches are ignored | Yes, both |
