@@ -55,3 +55,19 @@ timestamp that all of them have both closed and proven.
 
 Stored hints would cover only what the node had happened to load. Deriving them from the site's rows covers exactly what
 the site can serve, and needs no state. A stale read whose index has no reachable copy starts that scan after 250 ms.
+
+## Balances first, with merges
+
+Once groups could merge, the objection above was gone. Repair now splits off the key spaces with the fewest requests
+per byte, rebuilds the rest, then the history, and merges the two. In the synthetic test the first part is 2% of the bytes.
+
+## Does overload hide demand?
+
+The guess was that a site does not recover because only completed operations are sampled. One run: five nodes, 3,000
+operations/s with 60% at one site, on a machine with a load average near 45. After the site's return its read connections were all
+busy with wide-area trips, and the allocator saw 1,129 requests/s from a site that offered 1,800 operations/s. So
+demand is hidden, but it does not matter: 97% of what it saw came from that site, and the leader moved. What mattered was the
+delay, about 9 s, in which the clients built a queue of 5 s. The first return now needs no confirmation beyond its 3 s of samples.
+
+After all nodes were killed and restarted in the same setting, no move was needed or made. The clients took about 50 s to
+drain their queues through cold JVMs. Both runs are too small and too noisy to say anything about 10,200 operations/s.

@@ -107,6 +107,9 @@ final class DesignLoop {
                       "the design search took {} s and found {}",
                       durationSeconds,
                       result.copyGains());
+                  if (result.expectsRewrite()) {
+                    nextRoundSeconds = getNowSeconds() + MIN_INTERVAL_SECONDS;
+                  }
                   copyGains = result.copyGains();
                   result.rewrite().ifPresent(starter);
                   readRows(result.rowsToRead());

@@ -12,15 +12,20 @@ import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
 import dev.muro.common.SiteId;
+import dev.muro.cost.Demand;
 import dev.muro.cost.Objective;
+import dev.muro.cost.PlacementCosts;
 import dev.muro.planner.physical.PlanningEnvironment;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * The slow part of the search, which runs the planner. It decides on rewrites, and tells the
@@ -41,6 +46,9 @@ public final class DesignSearch {
 
   private static final int MAX_QUERY_SITE_COUNT = 3;
 
+  /** A tenth of a two-core node's CPU cap. More would delay the site's own clients. */
+  private static final double MAX_FOLLOWER_CORES_PER_NODE = 0.02;
+
   /**
    * The input of one round.
    *
@@ -54,11 +62,12 @@ public final class DesignSearch {
       List<ClusteringSearch.SampledRow> readRows,
       double nowSeconds) {}
 
-  /** The output of one round, with at most one rewrite. */
+  /** The output of one round. {@code expectsRewrite} if one has paid back and has yet to start. */
   public record Result(
       Optional<Decision> rewrite,
       CopyGains copyGains,
-      List<ClusteringSearch.SampledRow> rowsToRead) {}
+      List<ClusteringSearch.SampledRow> rowsToRead,
+      boolean expectsRewrite) {}
 
   private record Opportunity(Class<?> kind, double seconds, double forgoneScore) {}
 
@@ -85,10 +94,16 @@ public final class DesignSearch {
             : CopyGains.NONE;
     List<ClusteringSearch.SampledRow> rowsToRead = new ArrayList<>();
     List<RewriteOption> options = listRewrites(input, analytics, rowsToRead);
-    return new Result(
-        chooseRewrite(options, elapsedSeconds, input.cluster().pendingMoves().isEmpty()),
-        copyGains,
-        rowsToRead);
+    Optional<Decision> rewrite =
+        chooseRewrite(options, elapsedSeconds, input.cluster().pendingMoves().isEmpty());
+    boolean expectsRewrite =
+        options.stream()
+            .anyMatch(
+                option ->
+                    option.price()
+                        <= Objects.requireNonNull(opportunities.get(option.change().tableName()))
+                            .forgoneScore());
+    return new Result(rewrite, copyGains, rowsToRead, expectsRewrite);
   }
 
   private static boolean isJoint(Input input) {
@@ -106,16 +121,38 @@ public final class DesignSearch {
             .toList()) {
       List<AnalyticWorkload.Query> queries =
           analytics.listQueries(query -> query.rate().origin().equals(site));
-      gains.put(
-          site,
+      Map<Integer, Double> siteGains =
           CopyGainSearch.findGains(
               input.cluster(),
               environment.layout(),
               site,
               analytics.listReadKeySpaces(queries),
-              layout -> analytics.computeScore(queries, environment.catalog(), layout)));
+              layout -> analytics.computeScore(queries, environment.catalog(), layout));
+      if (canApplyWrites(input, site, siteGains.keySet())) {
+        gains.put(site, siteGains);
+      }
     }
     return new CopyGains(gains);
+  }
+
+  /** Returns whether {@code site} has the CPU to follow all writes of {@code keySpaceIds}. */
+  private static boolean canApplyWrites(Input input, SiteId site, Set<Integer> keySpaceIds) {
+    Predicate<KeyAccess> isCopiedWrite =
+        access ->
+            access.kind() == KeyAccess.Kind.WRITE
+                && keySpaceIds.contains(StorageKeys.getKeySpaceId(access.key()));
+    double commitsPerSecond =
+        input.workload().batches().stream()
+                .flatMap(batch -> batch.samples().stream())
+                .filter(sample -> sample.accesses().stream().anyMatch(isCopiedWrite))
+                .mapToDouble(OperationSample::weight)
+                .sum()
+            / input.workload().durationSeconds();
+    double cores =
+        new PlacementCosts(input.cluster().costModel())
+            .estimateFollowerCores(List.of(new Demand(site, 0, 0, commitsPerSecond, 0, 0)));
+    return cores
+        <= MAX_FOLLOWER_CORES_PER_NODE * input.cluster().topology().getNodesOf(site).size();
   }
 
   private List<RewriteOption> listRewrites(

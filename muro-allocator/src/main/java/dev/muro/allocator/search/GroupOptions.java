@@ -29,7 +29,7 @@ final class GroupOptions {
   private static final double MAX_STAGE_SHARE = 0.25;
 
   /** Above this rate, read leases are almost never valid. */
-  private static final double MAX_LEASED_COMMITS_PER_SECOND = 5;
+  static final double MAX_LEASED_COMMITS_PER_SECOND = 5;
 
   private final ClusterState cluster;
   private final PlacementSearch search;

@@ -12,7 +12,7 @@ final class LoadBalancer {
   private static final double MAX_NEW_LEADER_SHARES = 1.1;
 
   /** The same for any other group. The difference exceeds the sampling noise. */
-  private static final double MAX_LEADER_SHARES = 1.6;
+  static final double MAX_LEADER_SHARES = 1.6;
 
   /** What the pacer allows one copy, on any link. */
   static final double MAX_COPY_BYTES_PER_SECOND = 60e6;

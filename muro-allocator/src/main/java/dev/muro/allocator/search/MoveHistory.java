@@ -33,6 +33,9 @@ final class MoveHistory {
 
   private static final double RATE_MEMORY_SECONDS = 20;
 
+  /** It delays moves of a settled group that are not urgent, and saves most of the search. */
+  private static final double SETTLED_SEARCH_INTERVAL_SECONDS = 10;
+
   /** Each reversal doubles the confirmation time, up to this many times. */
   private static final int MAX_REVERSAL_COUNT = 4;
 
@@ -89,6 +92,7 @@ final class MoveHistory {
   private double quietSeconds;
 
   private boolean splitForRepair;
+  private double lastSearchSeconds;
 
   static MoveHistory restoreFrom(SearchMemory.Entry entry, double nowSeconds) {
     MoveHistory history = new MoveHistory();
@@ -139,6 +143,20 @@ final class MoveHistory {
 
   double getQuietSeconds() {
     return opportunityShapes.isEmpty() && imbalanceSeconds == 0 ? quietSeconds : 0;
+  }
+
+  /**
+   * Returns whether the group is settled at {@code leader} and was searched recently; if not, it is
+   * now.
+   */
+  boolean skipSearch(SiteId leader, double nowSeconds) {
+    boolean skips =
+        leader.equals(provenLeader)
+            && provenSeconds >= MAX_CONFIRMATION_SECONDS
+            && getQuietSeconds() > 2 * SETTLING_SECONDS
+            && nowSeconds - lastSearchSeconds < SETTLED_SEARCH_INTERVAL_SECONDS;
+    lastSearchSeconds = skips ? lastSearchSeconds : nowSeconds;
+    return skips;
   }
 
   boolean isSplitForRepair() {
@@ -300,8 +318,10 @@ final class MoveHistory {
    * unavailable. At most one such move follows each outage, so it cannot oscillate by itself.
    */
   boolean isReturnConfirmed() {
-    return opportunitySeconds
-        >= MIN_CONFIRMATION_SECONDS * Math.pow(RETURN_BACKOFF_FACTOR, returnCount);
+    // The newest samples already span several seconds, and the returned clients are waiting.
+    return returnCount == 0
+        || opportunitySeconds
+            >= MIN_CONFIRMATION_SECONDS * Math.pow(RETURN_BACKOFF_FACTOR, returnCount);
   }
 
   /** Records the decision to move from {@code current} to {@code target}. */

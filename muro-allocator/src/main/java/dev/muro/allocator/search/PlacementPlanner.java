@@ -60,7 +60,7 @@ final class PlacementPlanner {
       history.clearOpportunity();
       return;
     }
-    if (followClients()) {
+    if (followClients() || canSkipSearch()) {
       return;
     }
     MoveOption best = options.findBestForWhole();
@@ -113,11 +113,11 @@ final class PlacementPlanner {
    * unavailable, or have left the leader's site. A spike does neither: it adds traffic.
    */
   private boolean followClients() {
+    GroupWorkload recent = options.getGroup().selectRecent(nowSeconds, round.times.windowSeconds());
     // A group with read leases serves another site by another lease.
     if (!current.readLeaseSites().isEmpty()) {
-      return false;
+      return revokeHarmfulLeases(recent);
     }
-    GroupWorkload recent = options.getGroup().selectRecent(nowSeconds, round.times.windowSeconds());
     Traffic traffic = recent.traffic();
     SiteId home = traffic.findHomeSite().orElse(current.leader());
     if (!traffic.isSignificant() || home.equals(current.leader())) {
@@ -147,6 +147,32 @@ final class PlacementPlanner {
       considerOption(recentOptions, best, () -> history.isShiftConfirmed(true, nowSeconds));
     }
     return true;
+  }
+
+  /**
+   * Every commit waits for the lease holders, and revoking is free. Only the next grant backs off.
+   */
+  private boolean revokeHarmfulLeases(GroupWorkload recent) {
+    if (recent.traffic().getCommitsPerSecond() < GroupOptions.MAX_LEASED_COMMITS_PER_SECOND
+        || round.cluster.policy().mode() == AllocatorPolicy.Mode.REPLICATE_HOT) {
+      return false;
+    }
+    GroupOptions recentOptions = round.createOptions(recent);
+    MoveOption revocation =
+        recentOptions.evaluateTarget(new Placement(current.leader(), current.copies(), List.of()));
+    if (revocation.gain() > 0) {
+      takeOption(recentOptions, revocation);
+    }
+    return revocation.gain() > 0;
+  }
+
+  /** Most groups are where their clients are, and searching for them is most of a round's work. */
+  private boolean canSkipSearch() {
+    return round.cluster.suspectNodes().isEmpty()
+        && options.getGroup().traffic().findHomeSite().equals(Optional.of(current.leader()))
+        && round.loads.getPresentLoad(state.assignment().leader()) < NodeLoads.URGENT_LOAD
+        && round.loads.countLeaderShares(state) <= LoadBalancer.MAX_LEADER_SHARES
+        && history.skipSearch(current.leader(), nowSeconds);
   }
 
   /** Returns whether parts of the group are used from different sites. */

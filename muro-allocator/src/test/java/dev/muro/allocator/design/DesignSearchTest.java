@@ -67,8 +67,11 @@ class DesignSearchTest {
   private final List<StatementRate> statements = new ArrayList<>();
   private AllocatorPolicy policy = AllocatorPolicy.DEFAULT;
   private int documentBytes = 3_000;
+  private double deviceCount = 100_000;
   private double eventCount = 100_000;
+  private double roundSeconds = 10;
   private boolean usesDepots;
+  private KeyAccess.Kind sampledKind = KeyAccess.Kind.SNAPSHOT_READ;
   private List<ClusteringSearch.SampledRow> readRows = List.of();
   private CopyGains copyGains = CopyGains.NONE;
 
@@ -120,23 +123,35 @@ class DesignSearchTest {
   @Test
   void frequentQueryOfRecentRowsGetsASliceAtItsBound() {
     documentBytes = 100;
-    eventCount = 2_000_000;
+    eventCount = 50_000_000;
+    roundSeconds = 120;
     addStatement(
         "SELECT sum(length(payload)) FROM events WHERE at >= '2026-12-01 00:00:00+00'", true, 10);
     Bytes bound = KeyCodec.encode(Instant.parse("2026-12-01T00:00:00Z"));
-    assertThat(runRounds(60))
-        .containsExactly(new LayoutChange.Fragment("events", List.of(), 2, List.of(bound)));
+    assertThat(runRounds(120))
+        .containsOnly(new LayoutChange.Fragment("events", List.of(), 2, List.of(bound)));
   }
 
   @Test
   void queryThatShipsRowsValuesACopyOfItsTableOnly() {
     documentBytes = 200;
+    deviceCount = 10_000_000;
     addStatement("SELECT id, manual FROM devices", true, 1);
     addStatement("SELECT count(*) FROM events", true, 0.001);
     runRounds(3);
     assertThat(copyGains.scoresPerByte()).containsOnlyKeys(new SiteId(4));
     assertThat(copyGains.scoresPerByte().get(new SiteId(4)))
         .containsOnlyKeys(catalog.getTable("devices").id());
+  }
+
+  @Test
+  void siteGetsNoCopyWhoseWritesItCouldNotFollow() {
+    documentBytes = 200;
+    sampledKind = KeyAccess.Kind.WRITE;
+    deviceCount = 10_000_000;
+    addStatement("SELECT id, manual FROM devices", true, 1);
+    runRounds(3);
+    assertThat(copyGains.scoresPerByte()).isEmpty();
   }
 
   @Test
@@ -169,7 +184,7 @@ class DesignSearchTest {
     Map<String, TableStatistics> statistics =
         Map.of(
             "devices",
-            createStatistics(100_000, this::createDevice),
+            createStatistics(deviceCount, this::createDevice),
             "events",
             createStatistics(eventCount, this::createEvent));
     Map<Integer, Long> bytes = new TreeMap<>();
@@ -204,7 +219,7 @@ class DesignSearchTest {
       DesignSearch.Result result =
           search.decide(
               new DesignSearch.Input(
-                  cluster, environment, sampleReads(), statements, readRows, 10.0 * round));
+                  cluster, environment, sampleReads(), statements, readRows, roundSeconds * round));
       result
           .rewrite()
           .ifPresent(decision -> changes.add(((Action.Rewrite) decision.action()).change()));
@@ -230,9 +245,7 @@ class DesignSearchTest {
             random.nextLong(20_000) * SITE_COUNT
                 + (usesDepots ? site.value() : random.nextInt(SITE_COUNT));
         Bytes key = StorageKeys.createKey(catalog.getTable("devices").id(), KeyCodec.encode(id));
-        samples.add(
-            new OperationSample(
-                10, List.of(new KeyAccess(key, KeyAccess.Kind.SNAPSHOT_READ, 0, 100))));
+        samples.add(new OperationSample(10, List.of(new KeyAccess(key, sampledKind, 0, 100))));
       }
       batches.add(new Workload.Batch(site, 0, samples));
     }

@@ -41,7 +41,11 @@ class AllocationSearchTest extends SyntheticClusterTestBase {
         moves.stream().mapToInt(Move::finishSecond).max().orElseThrow());
     assertRegionalLayout();
     assertThat(cluster.getGroups()).hasSize(siteCount * nodesPerSite + 2);
+    long startNanos = cluster.searchCpuNanos;
     assertThat(cluster.run(100, createPaydayLoad(operationsPerSecond, 3))).isEmpty();
+    System.out.printf(
+        "CPU per round: %d ms once settled, %d ms at most%n",
+        (cluster.searchCpuNanos - startNanos) / 50_000_000, cluster.maxRoundCpuNanos / 1_000_000);
   }
 
   @Test
@@ -121,8 +125,9 @@ class AllocationSearchTest extends SyntheticClusterTestBase {
     cluster.run(30, createReferenceLoad(0));
     assertThat(cluster.getPlacement(PRODUCT_KEY).readLeaseSites()).hasSize(SITE_COUNT - 1);
 
-    cluster.run(40, createReferenceLoad(4_000));
+    cluster.run(3, createReferenceLoad(4_000));
     assertThat(cluster.getPlacement(PRODUCT_KEY).readLeaseSites()).isEmpty();
+    cluster.run(60, createReferenceLoad(4_000));
     assertThat(cluster.getPlacement(PRODUCT_KEY).copies()).hasSize(3);
     assertThat(cluster.run(100, createReferenceLoad(4_000))).isEmpty();
 

@@ -18,6 +18,7 @@ import dev.muro.common.SpanSets;
 import dev.muro.cost.CostModel;
 import dev.muro.cost.NetworkModel;
 import dev.muro.cost.Placement;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -73,6 +74,8 @@ final class SyntheticCluster {
   final Map<Integer, PlacementConstraint> constraints = new HashMap<>();
   List<Family> families = SyntheticBank.FAMILIES;
   CopyGains copyGains = CopyGains.NONE;
+  long searchCpuNanos;
+  long maxRoundCpuNanos;
   int reportDelaySeconds;
 
   private AllocationSearch search = new AllocationSearch(SearchMemory.EMPTY, 0);
@@ -120,7 +123,12 @@ final class SyntheticCluster {
       moves.stream().filter(move -> move.finishSecond() == nowSecond).forEach(this::applyMove);
       reportSamples(sourcesBySecond.apply(second));
       if (nowSecond % ROUND_INTERVAL_SECONDS == 0) {
+        long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         search.decide(describeCluster(), getWorkload(), nowSecond).forEach(this::startMove);
+        long roundNanos =
+            ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
+        searchCpuNanos += roundNanos;
+        maxRoundCpuNanos = Math.max(maxRoundCpuNanos, roundNanos);
       }
     }
     return List.copyOf(moves.subList(firstMoveIndex, moves.size()));

@@ -1,0 +1,59 @@
+# One search over rows, columns, copies and plans
+
+## Problem
+
+The first allocator placed whole row ranges for the tellers. A region with documents moved only when all its bytes had
+paid back, audits did not count, and nothing said how far its layouts were from the best.
+
+## Structure
+
+One objective, two cadences. Placement is cheap and must react in seconds. Planning takes milliseconds per query and
+layout, so it runs at most every 10 s and hands the placement search a price: the score per byte that a copy of each
+table gains at a query's site. That price is the difference between all and none of the copies, so acting on it does not
+change it. Replanning inside every step of the descent was rejected by arithmetic: hundreds of neighbors per group.
+
+Slices for shifts are a cap, not a gain. By my estimate, at one relocation per region and day, the saving would pay for
+the rewrite only after about a day, and the first slicing takes minutes, so it can't wait for the shift either.
+
+## Against the optimum
+
+`SearchOptimalityTest`: four sites, two row ranges with hot and cold columns, one join; 80 placements per fragment and
+128 plans. Score by the exhaustive optimum, without the storm-control margins.
+
+| Search | Problems | Mean | Worst |
+|---|---|---|---|
+| Cuts by dominant origin, whole-group placement, copies for queried key spaces | 30 | 1.019 | 1.229 |
+| Also price each busy value of the first key column by itself, and give read leases to the hot key spaces only | 100 | 1.004 | 1.074 |
+| Also place the cold key spaces separately, and rank leaders by their distance to the lease holders | 100 | 1.0005 | 1.014 |
+| The same with the margins that production uses | 100 | 1.018 | 1.225 |
+| Nested genetic algorithm, 60 × 60 outside and 16 × 12 inside | 100 | 1.013 | 1.251 |
+
+I had expected the descent to be the weak part. It was the cuts: two ranges with 50 to 70% of their requests from
+different sites were both "shared", and stayed together. The margins cost more than the search's errors; they are the
+price of not oscillating. My guess for the genetic algorithm's worst cases is that two fragments gain from sharing a group
+only when both genes are equal, which a single mutation destroys.
+
+## Shifts against spikes
+
+A 40 s confirmation rejects spikes and makes a lasting shift slow. But in a spike the home site's requests continue, and
+in a shift they stop. With that test the leader follows to a site with a copy within 6 s of virtual time, and a spike at
+the same site moves nothing. The new site must have a quarter of the old rate, or a late report from the home site would
+hand the leader to whichever site sent the next remote read.
+
+## Mistakes
+
+- A first stage was considered only if the whole move's payback was over 30 s away. After the confirmation time it no
+  longer was, and 1.7 GB moved in 69 s. The test is now on payback plus copying time.
+- Leaving the site of the bulk load counted as a decision, so a later shift to head office was a "reversal".
+- The new slice began at the newest sampled row. On a real cluster that row was old, and the rewrite wrote 829 MB for
+  1.15 million rows. The bound now comes from the value that a recorded insert wrote.
+- That rewrite took 374 s on a saturated machine, and first stages were disabled meanwhile, so the shift copied 207% of a
+  region. A second rewrite then started during a move and aborted it. Stages now continue, and a rewrite waits.
+- A settled group was searched every 2 s. Searching it every 10 s leaves 52 ms of CPU per round at 41 sites, and 153 ms at most.
+- Under 2,000 updates/s the read leases stayed for about 10 s, because the 10 s window and the reversal rule applied to
+  a move that costs nothing. The updates queued, and the mean response was 324 ms against 70 ms without leases. Revoking
+  now looks at the last 3 s, and only the next grant backs off.
+- The pause after a planning round grows with its duration, up to 60 s. On a saturated machine the rewrite's
+  confirmation then outlasted the payback of the history's move, which blocked it. A rewrite that has paid back is now
+  checked every 10 s.
+- The price of a query site's copies ignored that one site would apply every region's writes. That is now capped.

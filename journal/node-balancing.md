@@ -1,0 +1,39 @@
+# Spreading a site's load over its nodes
+
+## Problem
+
+On the `small` profile the tail of every teller class was queueing at the hot region's one leader, which used 1.48 of its
+2 cores while its sibling was nearly idle. At 34,000 operations/s a site with 60% has at most four cores.
+
+## Decisions
+
+**Spread before the peak.** Reacting to the load would copy half a region while its node is saturated, within the 30 s
+in which payday arrives. So the cap applies to a planned load: the present one, plus the largest surge that any one site
+could cause with 60% of all requests. The first placement then copies each part once, to its own node. The price is
+that every region is spread, and so has transactions across groups. `surge_share` turns it off.
+
+**A cap, not a queueing term.** The unit costs are not calibrated, and the gateway's work on the same node is several
+times the replicas'. A queueing term would look exact and not be. The cap only has to decide between one node and several.
+
+**Cut at the shortest prefix that balances.** A deeper cut is taken only if it lowers the largest part by a sixth, so a
+customer's rows stay together.
+
+## What was tried
+
+Synthetic traffic in virtual time, `AllocationSearchTest`.
+
+| Rule | Result |
+|---|---|
+| Split above 1.4 shares of a node | At 7 sites the regions need 1.4 to 1.5 shares, so noise decided when each was split. Now 1.1 for a new group and 1.6 for a settled one. |
+| Move a copy if it relieves its node by 25% | With four nodes per site, one of four parts never qualified on a node that also followed other groups. Now the relief must be half the moved load and 12% of the node's. |
+| Move followers by the load that a failover would give them | It oscillated: 8 moves in 600 s of demand around 51/49, because the home site, and so the standby load, changed with it. Removed; the failover load now only picks the node of a new copy. |
+| Move followers by the present load | It copied up to 360 MB over the wide area during the peak. |
+| Move followers by the surge load just after a placement, and later only at three times the cap | No move during the peak at 6 × 4, 7 × 2 or 41 × 2 nodes. Kept. |
+
+Spreading alone raised the first layout from 9 to 27 moves and from 1.5 to 1.7 GB at 7 sites, and from 43 to 136 moves
+and from 79 to 102 s at 41 sites.
+
+## Hint misses
+
+A restarted node's misses were the only reads of a global index, and pulled it to that site. Ignoring all reads of such
+indexes would be wrong once the hints no longer fit in memory. So they count after a site has made them for 60 s.
