@@ -15,9 +15,11 @@ import dev.muro.cost.NetworkModel;
 import dev.muro.net.Transport;
 import dev.muro.replica.host.ReplicaManager;
 import dev.muro.simenv.Simulation;
+import dev.muro.storage.Store;
 import dev.muro.storage.memory.MemoryStore;
 import dev.muro.txn.TxnNode;
 import dev.muro.txn.api.KvClient;
+import dev.muro.txn.api.StagingLimits;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -91,11 +93,17 @@ final class SimulatedDatabase {
 
   private Node createNode(Environment environment, Transport transport) {
     AllocatorNode allocator = new AllocatorNode(environment, topology, transport);
-    ReplicaManager replicas =
-        new ReplicaManager(environment, topology, transport, new MemoryStore(environment.disk()));
+    Store store = new MemoryStore(environment.disk());
+    ReplicaManager replicas = new ReplicaManager(environment, topology, transport, store);
     TxnNode transactions =
         new TxnNode(
-            environment, topology, transport, allocator.getObserver(), new DecliningTransformer());
+            environment,
+            topology,
+            transport,
+            store,
+            StagingLimits.DEFAULT,
+            allocator.getObserver(),
+            new DecliningTransformer());
     transactions.start(replicas.getDirectory());
     replicas.start(transactions.getStateMachineFactory());
     AllocatorStore moves = new AllocatorStore(transactions.getClient(), MOVE_KEY_PREFIX);

@@ -281,4 +281,14 @@ public record TableDescriptor(
                     key.referencedTableId() == id ? key.withTarget(other.id) : key))
         .toList();
   }
+
+  /** Returns whether a foreign key references this table itself. */
+  public boolean isSelfReferencing() {
+    for (ForeignKey key : foreignKeys) {
+      if (key.referencedTableId() == id()) {
+        return true;
+      }
+    }
+    return false;
+  }
 }

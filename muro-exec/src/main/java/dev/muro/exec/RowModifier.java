@@ -5,6 +5,7 @@ import dev.muro.exec.operator.MemoryAccount;
 import dev.muro.exec.operator.Operator;
 import dev.muro.exec.operator.RowBatch;
 import dev.muro.exec.operator.RowProjector;
+import dev.muro.exec.operator.RowSpool;
 import dev.muro.exec.operator.TaskContext;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.table.TableWriter;
@@ -21,6 +22,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies the rows of a plan to a table as an INSERT, UPDATE or DELETE. Thread-safe. */
 public final class RowModifier {
+  /** The rows that are written at once. Their checks share round trips. */
+  private static final long GROUP_HEAP_BYTES = 2 << 20;
+
+  private static final long STORAGE_KEY_HEAP_BYTES = 96;
+
   private enum Kind {
     INSERT,
     UPDATE,
@@ -90,37 +96,51 @@ public final class RowModifier {
   /** Writes all rows of {@code source} and returns the rows of RETURNING. */
   public ResultCursor modifyRows(Operator source, TaskContext context, TableWriter writer) {
     // The source is read to its end first, so that it never reads the statement's own writes.
-    List<@Nullable Object[]> sourceRows = readSource(source, context);
-    EvaluationContext evaluation = context.evaluation();
+    RowSpool spool = readSource(source, context);
+    List<@Nullable Object[]> returnedRows = new ArrayList<>();
+    long rowCount = 0;
+    for (var rows = spool.takeGroup(); rows != null; rows = spool.takeGroup()) {
+      context.host().checkCancellation();
+      rowCount += rows.size();
+      List<@Nullable Object[]> resultRows = writeRows(rows, context.evaluation(), writer);
+      if (returning.getWidth() > 0) {
+        resultRows.forEach(
+            row ->
+                returnedRows.add(
+                    accountRow(returning.project(row, context.evaluation()), context)));
+      }
+    }
+    return ResultCursor.ofRows(returnedRows, rowCount, context.memory()::close);
+  }
+
+  /** Returns the rows that RETURNING reads. */
+  private List<@Nullable Object[]> writeRows(
+      List<@Nullable Object[]> sourceRows, EvaluationContext evaluation, TableWriter writer) {
     List<@Nullable Object[]> resultRows = sourceRows;
     switch (kind) {
       case INSERT -> writer.insertRows(table, toTableRows(sourceRows));
       case UPDATE -> {
         resultRows = new ArrayList<>(sourceRows.size());
         for (@Nullable Object[] row : sourceRows) {
-          resultRows.add(accountRow(assignValues(row, evaluation), context));
+          resultRows.add(assignValues(row, evaluation));
         }
         writer.updateRows(table, toTableRows(sourceRows), toTableRows(resultRows), loadedColumns);
       }
       case DELETE -> writer.deleteRows(table, toTableRows(sourceRows));
     }
-    List<@Nullable Object[]> returnedRows = new ArrayList<>();
-    if (returning.getWidth() > 0) {
-      resultRows.forEach(
-          row -> returnedRows.add(accountRow(returning.project(row, evaluation), context)));
-    }
-    return ResultCursor.ofRows(returnedRows, sourceRows.size(), context.memory()::close);
+    return resultRows;
   }
 
-  private List<@Nullable Object[]> readSource(Operator source, TaskContext context) {
-    List<@Nullable Object[]> rows = new ArrayList<>();
+  private RowSpool readSource(Operator source, TaskContext context) {
+    // A row of a self-referencing table may depend on a later one, so all form one group.
+    RowSpool rows =
+        new RowSpool(context, table.isSelfReferencing() ? Long.MAX_VALUE : GROUP_HEAP_BYTES);
     Set<@Nullable Object> storageKeys = new HashSet<>();
     for (RowBatch batch = source.nextBatch(); batch != null; batch = source.nextBatch()) {
       for (@Nullable Object[] row : batch) {
         if (!mayRepeatRows || storageKeys.add(row[table.columns().size()])) {
-          // The writer holds about as much again, in encoded entries.
-          context.memory().allocate(2 * MemoryAccount.estimateRowBytes(row));
-          rows.add(row);
+          context.memory().allocate(mayRepeatRows ? STORAGE_KEY_HEAP_BYTES : 0);
+          rows.addRow(row);
         }
       }
     }

@@ -18,6 +18,7 @@ import dev.muro.storage.Store;
 import dev.muro.table.RowTransformer;
 import dev.muro.txn.TxnNode;
 import dev.muro.txn.api.KvClient;
+import dev.muro.txn.api.StagingLimits;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
@@ -44,12 +45,19 @@ public record DataServices(
       CatalogCache catalog,
       Supplier<NodeResources> resources,
       Executor executor,
-      int backfillBatchRows) {
+      int backfillBatchRows,
+      StagingLimits stagingLimits) {
     ReplicaManager replicas = new ReplicaManager(environment, topology, transport, store);
     AllocatorNode allocator = new AllocatorNode(environment, topology, transport);
     TxnNode transactions =
         new TxnNode(
-            environment, topology, transport, allocator.getObserver(), new RowTransformer());
+            environment,
+            topology,
+            transport,
+            store,
+            stagingLimits,
+            allocator.getObserver(),
+            new RowTransformer());
     transactions.start(replicas.getDirectory());
     replicas.start(transactions.getStateMachineFactory());
     CatalogStore catalogStore =

@@ -30,6 +30,7 @@ import dev.muro.server.schema.RewriteService;
 import dev.muro.server.status.HttpEndpoints;
 import dev.muro.server.status.RecoveryEndpoint;
 import dev.muro.storage.rocks.RocksStore;
+import dev.muro.txn.api.StagingLimits;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -155,7 +156,8 @@ public final class MuroNode implements AutoCloseable {
                         catalog,
                         this::measureResources,
                         background,
-                        RewriteService.DEFAULT_BATCH_ROWS),
+                        RewriteService.DEFAULT_BATCH_ROWS,
+                        StagingLimits.DEFAULT),
                 loop));
     resources.push(() -> CompletableFuture.runAsync(data.replicas()::stop, loop).join());
     resources.push(background::shutdownNow);

@@ -6,6 +6,7 @@ import dev.muro.sim.FaultInjector.Fault;
 import dev.muro.sim.bank.BankHistory;
 import dev.muro.sim.bank.BankWorkload;
 import dev.muro.sim.bank.Transfer;
+import dev.muro.txn.api.StagingLimits;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -59,6 +60,15 @@ class BankSimulationTest {
     runBank(seed, List.of(Fault.WIPE_DISK, Fault.ROLL_BACK_DISK), true, RUN_TIME);
   }
 
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void stagedTransfersSurviveFaultsDuringLayoutChanges(long seed) {
+    // The third write of a transfer exceeds the buffer.
+    KvCluster cluster = new KvCluster(seed, new StagingLimits(100, 1, 2, 1 << 20));
+    runBank(new BankFixture(cluster, seed), seed, listFaultsWithoutDiskLoss(), true, RUN_TIME);
+    LargeTransactionTest.assertNothingIsStaged(cluster);
+  }
+
   @Test
   void sameSeedGivesSameTrace() {
     Supplier<Long> run =
@@ -79,7 +89,15 @@ class BankSimulationTest {
 
   private static BankFixture runBank(
       long seed, List<Fault> faults, boolean changesLayout, Duration duration) {
-    BankFixture fixture = new BankFixture(seed);
+    return runBank(new BankFixture(seed), seed, faults, changesLayout, duration);
+  }
+
+  private static BankFixture runBank(
+      BankFixture fixture,
+      long seed,
+      List<Fault> faults,
+      boolean changesLayout,
+      Duration duration) {
     KvCluster cluster = fixture.cluster;
     cluster.setDetectionDelay(Duration.ofSeconds(seed % 2 == 0 ? 2 : 0));
     LayoutShuffler shuffler = new LayoutShuffler(cluster, 31 * seed + 1);

@@ -20,6 +20,7 @@ import dev.muro.storage.Store;
 import dev.muro.storage.memory.MemoryStore;
 import dev.muro.txn.TxnNode;
 import dev.muro.txn.api.KvClient;
+import dev.muro.txn.api.StagingLimits;
 import dev.muro.txn.api.WorkloadObserver;
 import java.time.Duration;
 import java.util.List;
@@ -39,6 +40,7 @@ public final class KvCluster {
 
   private final Simulation simulation;
   private final WorkloadObserver observer;
+  private final StagingLimits stagingLimits;
   private final Map<NodeId, Node> nodes = new TreeMap<>();
   private Duration detectionDelay = Duration.ZERO;
 
@@ -53,6 +55,17 @@ public final class KvCluster {
 
   /** Starts a cluster of another size, whose sites from 3 on are all distant. */
   public KvCluster(long seed, WorkloadObserver observer, int siteCount) {
+    this(seed, observer, siteCount, StagingLimits.DEFAULT);
+  }
+
+  /** Starts a cluster in which the second node of each site has {@code stagingLimits}. */
+  public KvCluster(long seed, StagingLimits stagingLimits) {
+    this(seed, WorkloadObserver.NONE, SITE_COUNT, stagingLimits);
+  }
+
+  private KvCluster(
+      long seed, WorkloadObserver observer, int siteCount, StagingLimits stagingLimits) {
+    this.stagingLimits = stagingLimits;
     this.observer = observer;
     simulation = new Simulation(seed, ClusterTopology.createUniform(siteCount, 2));
     for (int farSite = 3; farSite < siteCount; farSite++) {
@@ -177,7 +190,14 @@ public final class KvCluster {
     Store store = new MemoryStore(environment.disk());
     ReplicaManager replicas = new ReplicaManager(environment, topology, transport, store);
     TxnNode transactions =
-        new TxnNode(environment, topology, transport, observer, new AccountTransformer());
+        new TxnNode(
+            environment,
+            topology,
+            transport,
+            store,
+            environment.nodeId().value() % 2 == 0 ? stagingLimits : StagingLimits.DEFAULT,
+            observer,
+            new AccountTransformer());
     environment
         .loop()
         .execute(

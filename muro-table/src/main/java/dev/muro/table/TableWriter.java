@@ -38,6 +38,9 @@ public final class TableWriter {
   /** Readers hold a few copies of a row outside their memory accounts, in a small heap. */
   static final int MAX_ROW_BYTES = 4 << 20;
 
+  /** Each predicted key stays in memory until the commit, whereas the locks of reads are merged. */
+  private static final int MAX_PREDICTED_ROW_COUNT = 256;
+
   private final Catalog catalog;
   private final KvTransaction transaction;
   private final TableReader reader;
@@ -237,6 +240,7 @@ public final class TableWriter {
   private @Nullable List<Bytes> predictReferences(ForeignKey key, List<@Nullable Object[]> rows) {
     TableDescriptor target = catalog.getTable(key.referencedTableId());
     if (deferredChecks == DeferredChecks.UNIQUE_KEYS
+        || rows.size() > MAX_PREDICTED_ROW_COUNT
         || !key.referencedColumns().equals(target.primaryKey())) {
       return null;
     }

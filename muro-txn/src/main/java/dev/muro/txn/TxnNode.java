@@ -7,10 +7,13 @@ import dev.muro.common.NodeId;
 import dev.muro.net.Transport;
 import dev.muro.replica.GroupDirectory;
 import dev.muro.replica.ReplicaStateMachine;
+import dev.muro.storage.Store;
 import dev.muro.txn.api.KvClient;
+import dev.muro.txn.api.StagingLimits;
 import dev.muro.txn.api.ValueTransformer;
 import dev.muro.txn.api.WorkloadObserver;
 import dev.muro.txn.gateway.Gateway;
+import dev.muro.txn.gateway.SpillArea;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.Timeouts;
@@ -40,6 +43,8 @@ public final class TxnNode {
       Environment environment,
       ClusterTopology topology,
       Transport transport,
+      Store store,
+      StagingLimits stagingLimits,
       WorkloadObserver observer,
       ValueTransformer transformer) {
     node = new NodeServices(environment, topology, transport);
@@ -47,7 +52,9 @@ public final class TxnNode {
     caller = new GroupCaller(node);
     resolver = new CommitResolver(caller);
     server = new TxnServer(node, environment, resolver, transformer);
-    gateway = new Gateway(node, caller, resolver, observer, transformer);
+    gateway =
+        new Gateway(
+            node, caller, resolver, observer, new SpillArea(store, stagingLimits), transformer);
     wallClockSampler = new WallClockSampler(node);
   }
 

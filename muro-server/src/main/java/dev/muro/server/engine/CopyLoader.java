@@ -57,8 +57,7 @@ final class CopyLoader implements CopySink {
     this.defaults =
         ExpressionCompiler.compileAll(
             copy.defaults().stream().map(BoundStatement.Assignment::value).toList());
-    this.isSelfReferencing =
-        table.foreignKeys().stream().anyMatch(key -> key.referencedTableId() == copy.table().id());
+    this.isSelfReferencing = table.isSelfReferencing();
   }
 
   @Override

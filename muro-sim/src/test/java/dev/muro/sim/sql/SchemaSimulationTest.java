@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.allocator.moves.MoveRecord;
 import dev.muro.catalog.RewriteJob;
+import dev.muro.txn.api.StagingLimits;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -106,8 +107,21 @@ class SchemaSimulationTest {
   }
 
   /** Odd seeds split and move groups at random besides the allocator. */
+  @ParameterizedTest
+  @MethodSource("listRewriteSeeds")
+  void stagedCommitsKeepTotalsAndIndexesUnderFaults(long seed) {
+    runRewrites(
+        new SqlCluster(seed, new StagingLimits(200, 2, 4, 1 << 20)),
+        seed,
+        createFaultRounds(Duration.ofSeconds(20)));
+  }
+
   private static RewriteSummary runRewrites(long seed, Consumer<SqlCluster> scenario) {
-    SqlCluster cluster = new SqlCluster(seed);
+    return runRewrites(new SqlCluster(seed), seed, scenario);
+  }
+
+  private static RewriteSummary runRewrites(
+      SqlCluster cluster, long seed, Consumer<SqlCluster> scenario) {
     LedgerWorkload ledger = new LedgerWorkload(cluster);
     RewriteWorkload rewrites = new RewriteWorkload(cluster, ledger);
     ledger.startClients();

@@ -8,6 +8,7 @@ import dev.muro.common.SiteId;
 import dev.muro.common.SqlState;
 import dev.muro.simenv.SimulatedNode;
 import dev.muro.simenv.Simulation;
+import dev.muro.txn.api.StagingLimits;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -23,12 +24,19 @@ final class SqlCluster {
   static final Duration AWAIT_TIMEOUT = Duration.ofSeconds(60);
 
   private final Simulation simulation;
+  private final StagingLimits stagingLimits;
   private final Map<NodeId, SqlNode> nodes = new TreeMap<>();
   private List<NodeId> disabledNodes = List.of();
   private boolean clientsStopped;
   private int activeClientCount;
 
   SqlCluster(long seed) {
+    this(seed, StagingLimits.DEFAULT);
+  }
+
+  /** Starts a cluster in which the second node of each site has {@code stagingLimits}. */
+  SqlCluster(long seed, StagingLimits stagingLimits) {
+    this.stagingLimits = stagingLimits;
     simulation = new Simulation(seed, ClusterTopology.createUniform(SITE_COUNT, 2));
     for (int site = 1; site < SITE_COUNT; site++) {
       for (int other = 0; other < site; other++) {
@@ -75,7 +83,11 @@ final class SqlCluster {
             machine.getId(),
             machine.start(
                 (environment, transport) ->
-                    new SqlNode(environment, simulation.getTopology(), transport)));
+                    new SqlNode(
+                        environment,
+                        simulation.getTopology(),
+                        transport,
+                        machine.getId().value() % 2 == 0 ? stagingLimits : StagingLimits.DEFAULT)));
       }
     }
   }

@@ -23,6 +23,7 @@ import dev.muro.server.schema.CatalogCache;
 import dev.muro.server.schema.CatalogStore;
 import dev.muro.storage.memory.MemoryStore;
 import dev.muro.table.KeyHints;
+import dev.muro.txn.api.StagingLimits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -48,7 +49,11 @@ final class SqlNode {
   private final EngineServices services;
   private final Set<CompletableFuture<?>> runningTasks = new LinkedHashSet<>();
 
-  SqlNode(Environment environment, ClusterTopology topology, Transport network) {
+  SqlNode(
+      Environment environment,
+      ClusterTopology topology,
+      Transport network,
+      StagingLimits stagingLimits) {
     Transport transport = new RelayingTransport(environment, network);
     id = environment.nodeId();
     loop = environment.loop();
@@ -63,7 +68,8 @@ final class SqlNode {
             cache,
             () -> NodeResources.DEFAULT,
             executor,
-            BACKFILL_BATCH_ROWS);
+            BACKFILL_BATCH_ROWS,
+            stagingLimits);
     SqlServices sql =
         SqlServices.start(
             environment,

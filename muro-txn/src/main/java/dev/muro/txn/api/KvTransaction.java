@@ -10,7 +10,10 @@ import java.util.concurrent.CompletableFuture;
  * it, except that any thread may call {@link #rollback}. Any future may fail with 40001.
  */
 public interface KvTransaction extends KvReader {
-  /** The limit on buffered keys and values. A write beyond it throws 54000. */
+  /**
+   * The limit on one write plus all deferred checks, beyond which a write throws 54000. See also
+   * {@link StagingLimits}.
+   */
   int MAX_WRITE_BYTES = 32 << 20;
 
   /** Like {@link #read}, with exclusive locks. Use it for every row that will be written. */
@@ -84,7 +87,7 @@ public interface KvTransaction extends KvReader {
    * Like {@link #requirePresent}, but makes a trip to check and lock {@code keys} now, unless this
    * transaction has done so or has written them.
    *
-   * @return false, with no effect, if a key is absent
+   * @return false, with no effect, if a key is absent or the transaction has too many such locks
    */
   CompletableFuture<Boolean> lockPresence(List<Bytes> keys);
 

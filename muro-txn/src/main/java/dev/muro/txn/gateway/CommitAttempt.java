@@ -14,12 +14,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One parallel round that commits a transaction: one entry if it touches one group, otherwise a
- * prepare in each. A transaction that writes nothing is only validated.
+ * prepare in each. Staged writes always need a prepare. A transaction that writes nothing is only
+ * validated.
  */
 final class CommitAttempt {
   /** The extra time per byte of a large commit: 1 MB/s, a share of the slowest link. */
@@ -32,6 +34,8 @@ final class CommitAttempt {
   private final Map<GroupId, CommitPart> parts;
   private final List<GroupId> participants;
   private final CallOptions options;
+  private final Map<GroupId, Response.Staged> staged;
+  private final CompletableFuture<Void> resolution = new CompletableFuture<>();
   private final long readTimestamp;
   private final Map<GroupId, Long> voteNanos = new HashMap<>(4);
   private long commitTimestamp;
@@ -45,20 +49,36 @@ final class CommitAttempt {
       long schemaVersion,
       Contender contender,
       long readTimestamp,
-      CommitPart whole) {
+      CommitPart whole,
+      Map<GroupId, Response.Staged> staged) {
+    this.staged = staged;
     this.readTimestamp = readTimestamp;
     this.gateway = gateway;
     this.schemaVersion = schemaVersion;
     this.contender = contender;
     id = new CommitId(gateway.node().getClock().nextTimestamp(), contender.id());
     parts = KeyOwnership.partitionCommit(gateway.node().getLayout(), whole);
+    staged
+        .keySet()
+        .forEach(
+            group -> parts.putIfAbsent(group, new CommitPart(List.of(), List.of(), List.of())));
     boolean validateOnly = whole.writes().isEmpty() && whole.conditions().isEmpty();
-    participants = parts.size() <= 1 || validateOnly ? List.of() : List.copyOf(parts.keySet());
+    participants =
+        staged.isEmpty() && (parts.size() <= 1 || validateOnly)
+            ? List.of()
+            : List.copyOf(parts.keySet());
     long byteCount = SortedWrites.computeSizeBytes(whole.writes());
     options =
         CallOptions.DEFAULT
             .withExtraTime(byteCount * NANOS_PER_BYTE)
             .withCancellation(() -> finished);
+  }
+
+  /**
+   * Completes when all prepares of a decided attempt are resolved, or their groups have timed out.
+   */
+  CompletableFuture<Void> getResolution() {
+    return resolution;
   }
 
   Set<GroupId> getGroups() {
@@ -87,7 +107,8 @@ final class CommitAttempt {
                         contender.priority(),
                         readTimestamp,
                         participants,
-                        part),
+                        part,
+                        staged.get(group)),
                     options,
                     gateway.budget(),
                     response -> handleAnswer(group, response)));
@@ -146,7 +167,10 @@ final class CommitAttempt {
     long nowNanos = gateway.node().getMonotonicNanos();
     Map<GroupId, Long> undecidedNanos = new HashMap<>(4);
     voteNanos.forEach((voter, nanos) -> undecidedNanos.put(voter, nowNanos - nanos));
-    gateway.resolver().resolveCommit(id, timestamp, participants, undecidedNanos, () -> {});
+    gateway
+        .resolver()
+        .resolveCommit(
+            id, timestamp, participants, undecidedNanos, () -> resolution.complete(null));
     listener.accept(group, outcome);
   }
 }

@@ -41,11 +41,18 @@ public final class Gateway implements KvClient {
       GroupCaller caller,
       CommitResolver resolver,
       WorkloadObserver observer,
+      SpillArea spillArea,
       ValueTransformer transformer) {
     this(
         transformer,
         new GatewayContext(
-            node, caller, resolver, new ActivityRegistry(node), observer, new StallBudget()),
+            node,
+            caller,
+            resolver,
+            new ActivityRegistry(node),
+            observer,
+            spillArea,
+            new StallBudget()),
         new ThreadLocal<>());
   }
 
@@ -156,6 +163,7 @@ public final class Gateway implements KvClient {
             context.resolver(),
             context.registry(),
             WorkloadObserver.NONE,
+            context.spillArea(),
             new StallBudget()),
         sessionBudgets);
   }

@@ -33,11 +33,12 @@ record GatewayContext(
     CommitResolver resolver,
     ActivityRegistry registry,
     WorkloadObserver observer,
+    SpillArea spillArea,
     StallBudget budget) {
 
   /** Returns this context for one transaction or snapshot, which has a budget of its own. */
   GatewayContext withBudget(StallBudget ownBudget) {
-    return new GatewayContext(node, caller, resolver, registry, observer, ownBudget);
+    return new GatewayContext(node, caller, resolver, registry, observer, spillArea, ownBudget);
   }
 
   /** Runs {@code operation} on the node loop. Thread-safe. */

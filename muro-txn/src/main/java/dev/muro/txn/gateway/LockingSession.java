@@ -6,6 +6,7 @@ import dev.muro.common.GroupId;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
+import dev.muro.replica.GroupRoute;
 import dev.muro.txn.api.ConditionFailedException;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
@@ -24,6 +25,7 @@ import dev.muro.txn.routing.KeyOwnership;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -56,6 +58,9 @@ final class LockingSession {
   private @Nullable SampleRecorder recorder;
 
   private boolean ended;
+
+  /** The writes that the commit must stage, if any. */
+  private @Nullable SpilledWrites spill;
 
   /** The last read. Reads run one at a time, as a lock table queues one request per holder. */
   private CompletableFuture<?> lastRead = CompletableFuture.completedFuture(null);
@@ -202,11 +207,14 @@ final class LockingSession {
     return CompletableFuture.allOf(confirmations.toArray(CompletableFuture<?>[]::new));
   }
 
-  CompletableFuture<Long> commit(List<Write> writes, List<Condition> conditions) {
+  CompletableFuture<Long> commit(
+      List<Write> writes, List<Condition> conditions, @Nullable SpilledWrites spilledWrites) {
     return afterLastRead(
         () -> {
           ended = true;
-          if (writes.isEmpty()
+          spill = spilledWrites;
+          if (spill == null
+              && writes.isEmpty()
               && conditions.isEmpty()
               && !observedReads.isEmpty()
               && !hasUnconfirmedReads) {
@@ -215,7 +223,7 @@ final class LockingSession {
             return CompletableFuture.completedFuture(validity.getNewestTimestamp());
           }
           CompletableFuture<Long> result = new CompletableFuture<>();
-          attemptCommit(new CommitPart(writes, conditions, observedReads), 1, result);
+          startCommit(new CommitPart(writes, conditions, observedReads), 1, result);
           return result;
         });
   }
@@ -241,7 +249,7 @@ final class LockingSession {
     return ReadFanOut.readAll(
             gateway.node(),
             requests,
-            (route, reads, onlyGroup) -> readGroup(route.getGroupId(), reads, exclusive))
+            (route, reads, onlyGroup) -> readGroup(route, reads, exclusive))
         .thenApply(
             results -> {
               getRecorder().recordRound(requests, results);
@@ -250,20 +258,26 @@ final class LockingSession {
   }
 
   private CompletableFuture<List<ReadResult>> readGroup(
-      GroupId group, List<ReadRequest> reads, boolean exclusive) {
+      GroupRoute route, List<ReadRequest> reads, boolean exclusive) {
     if (ended) {
       return CompletableFuture.failedFuture(createCancellation());
     }
+    GroupId group = route.getGroupId();
+    List<Span> coveringSpans =
+        observedReads.size() < gateway.spillArea().getLimits().keyLockCount()
+            ? List.of()
+            : KeyOwnership.coverRanges(route.descriptor(), KeyRange.ofReads(reads));
     lockedGroups.add(group);
     return gateway
         .callGroup(
-            new Request.LockedRead(group, schemaVersion, getContender(), exclusive, reads),
+            new Request.LockedRead(
+                group, schemaVersion, getContender(), exclusive, reads, coveringSpans),
             CallOptions.DEFAULT.withCancellation(() -> ended))
         .thenApply(
             response ->
                 switch (response) {
                   case Response.LockedRows rows -> {
-                    recordReads(reads, rows);
+                    recordReads(reads, coveringSpans, rows);
                     yield rows.results();
                   }
                   case Response.WrongGroup _ -> List.of();
@@ -271,16 +285,16 @@ final class LockingSession {
                 });
   }
 
-  private void recordReads(List<ReadRequest> reads, Response.LockedRows rows) {
+  private void recordReads(
+      List<ReadRequest> reads, List<Span> coveringSpans, Response.LockedRows rows) {
     if (ended) {
       throw createCancellation();
     }
-    for (int i = 0; i < reads.size(); i++) {
+    coveringSpans.forEach(span -> recordRead(KeyRange.ofSpan(span), rows.stamp()));
+    for (int i = 0; i < reads.size() && coveringSpans.isEmpty(); i++) {
       KeyRange range = findReadRange(reads.get(i), rows.results().get(i).resumeSpan());
       if (range != null) {
-        observedReads.add(new ObservedRead(range, rows.stamp()));
-        readSetBytes += range.start().length() + READ_OVERHEAD_BYTES;
-        readSetBytes += range.end() == null ? 0 : range.end().length();
+        recordRead(range, rows.stamp());
       }
     }
     if (rows.stamp().dependencyIndex() != 0) {
@@ -293,6 +307,12 @@ final class LockingSession {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "the transaction's read locks exceed the limit of " + MAX_READ_SET_BYTES + " bytes");
     }
+  }
+
+  private void recordRead(KeyRange range, ReadStamp stamp) {
+    observedReads.add(new ObservedRead(range, stamp));
+    readSetBytes += range.start().length() + READ_OVERHEAD_BYTES;
+    readSetBytes += range.end() == null ? 0 : range.end().length();
   }
 
   /** Returns the part of {@code read} that lies outside {@code resumeSpan}, or null if none. */
@@ -315,30 +335,74 @@ final class LockingSession {
         read -> read.stamp().equals(stamp) ? new ObservedRead(read.range(), confirmed) : read);
   }
 
-  private void attemptCommit(CommitPart whole, int attemptCount, CompletableFuture<Long> result) {
-    CommitAttempt attempt =
-        new CommitAttempt(
-            gateway, schemaVersion, getContender(), validity.getNewestTimestamp(), whole);
-    attempt.start(
+  private void startCommit(CommitPart whole, int attemptCount, CompletableFuture<Long> result) {
+    if (spill == null) {
+      attemptCommit(whole, Map.of(), attemptCount, result);
+    } else {
+      // A commit that is blocked after its staging would have to repeat that.
+      commitAfterLocking(whole, attemptCount, result);
+    }
+  }
+
+  private void stageAndCommit(
+      CommitPart whole,
+      SpilledWrites spilledWrites,
+      int attemptCount,
+      CompletableFuture<Long> result) {
+    StagingAttempt staging =
+        new StagingAttempt(gateway, schemaVersion, getContender(), spilledWrites);
+    staging.start(
         (group, outcome) -> {
-          if (outcome instanceof Response.Committed(long timestamp)) {
-            lockedGroups.removeAll(attempt.getGroups());
-            releaseLocks();
-            getRecorder().reportSample(whole.writes(), false);
-            result.complete(timestamp);
-            return;
-          }
-          lockedGroups.addAll(attempt.getGroups());
-          releaseLocks();
-          boolean mayRetry = attemptCount < MAX_COMMIT_ATTEMPTS;
-          switch (outcome) {
-            case Response.Refused _, Response.WrongGroup _ when mayRetry ->
-                attemptCommit(whole, attemptCount + 1, result);
-            case Response.Blocked _ when mayRetry ->
-                commitAfterLocking(whole, attemptCount + 1, result);
-            default -> failCommit(group, outcome, result);
+          lockedGroups.addAll(staging.getGroups());
+          if (outcome instanceof Response.Done) {
+            attemptCommit(whole, staging.getAnswers(), attemptCount, result);
+          } else {
+            retryOrFail(whole, group, outcome, attemptCount, result);
           }
         });
+  }
+
+  private void attemptCommit(
+      CommitPart whole,
+      Map<GroupId, Response.Staged> staged,
+      int attemptCount,
+      CompletableFuture<Long> result) {
+    CommitAttempt attempt =
+        new CommitAttempt(
+            gateway, schemaVersion, getContender(), validity.getNewestTimestamp(), whole, staged);
+    attempt.start(
+        (group, outcome) -> {
+          if (!(outcome instanceof Response.Committed(long timestamp))) {
+            lockedGroups.addAll(attempt.getGroups());
+            retryOrFail(whole, group, outcome, attemptCount, result);
+            return;
+          }
+          lockedGroups.removeAll(attempt.getGroups());
+          releaseLocks();
+          getRecorder().reportSample(whole.writes(), false);
+          if (staged.isEmpty()) {
+            result.complete(timestamp);
+          } else {
+            // Otherwise the client's next statement would wait for the chunks instead.
+            GatewayContext.forwardResult(attempt.getResolution().thenApply(_ -> timestamp), result);
+          }
+        });
+  }
+
+  private void retryOrFail(
+      CommitPart whole,
+      GroupId group,
+      Response outcome,
+      int attemptCount,
+      CompletableFuture<Long> result) {
+    releaseLocks();
+    boolean mayRetry = attemptCount < MAX_COMMIT_ATTEMPTS;
+    switch (outcome) {
+      case Response.Refused _, Response.WrongGroup _ when mayRetry ->
+          startCommit(whole, attemptCount + 1, result);
+      case Response.Blocked _ when mayRetry -> commitAfterLocking(whole, attemptCount + 1, result);
+      default -> failCommit(group, outcome, result);
+    }
   }
 
   /** Waits for the locks of {@code whole} without a prepare, which would block snapshot reads. */
@@ -357,8 +421,10 @@ final class LockingSession {
         tryLockPart(new CommitPart(keys, whole.conditions(), whole.reads()), () -> false)
             .whenComplete(
                 (_, failure) -> {
-                  if (failure == null) {
-                    attemptCommit(whole, attemptCount, result);
+                  if (failure == null && spill != null) {
+                    stageAndCommit(whole, spill, attemptCount, result);
+                  } else if (failure == null) {
+                    attemptCommit(whole, Map.of(), attemptCount, result);
                   } else {
                     releaseLocks();
                     result.completeExceptionally(Futures.unwrap(failure));

@@ -1,6 +1,8 @@
 package dev.muro.txn.gateway;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.MuroException;
+import dev.muro.common.Span;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
@@ -11,7 +13,6 @@ import dev.muro.txn.protocol.Write;
 import dev.muro.txn.routing.StallBudget;
 import dev.muro.txn.state.SortedWrites;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -24,7 +25,7 @@ final class Transaction implements KvTransaction {
   private final GatewayContext gateway;
   private final ValueTransformer transformer;
   private final LockingSession session;
-  private final WriteBuffer buffer = new WriteBuffer();
+  private final WriteBuffer buffer;
   private final AtomicBoolean ended = new AtomicBoolean();
 
   /** Whether the session was used, and so has state on the node loop. */
@@ -36,6 +37,7 @@ final class Transaction implements KvTransaction {
       long schemaVersion,
       @Nullable Transaction previousAttempt) {
     this.transformer = transformer;
+    buffer = new WriteBuffer(gateway.spillArea());
     // The client does not see a replay, so its statement's deadline runs on.
     this.gateway = previousAttempt == null ? gateway : previousAttempt.gateway;
     long priority = previousAttempt == null ? 0 : previousAttempt.session.getPriority();
@@ -59,21 +61,32 @@ final class Transaction implements KvTransaction {
   @Override
   public void put(Bytes key, Bytes value) {
     buffer.addWrite(key, value);
+    spillIfFull();
   }
 
   @Override
   public void delete(Bytes key) {
     buffer.addWrite(key, null);
+    spillIfFull();
   }
 
   @Override
   public void putIfAbsent(Bytes key, Bytes value) {
     buffer.addInsert(key, value);
+    spillIfFull();
+  }
+
+  private void spillIfFull() {
+    // A rollback on another thread may have missed the new spill.
+    if (buffer.spillIfFull() && ended.get()) {
+      buffer.discardSpill();
+    }
   }
 
   @Override
   public void putAbsent(Bytes key, Bytes value) {
     buffer.addAbsentWrite(key, value);
+spillIfFull();
   }
 
   @Override
@@ -103,6 +116,9 @@ final class Transaction implements KvTransaction {
 
   @Override
   public CompletableFuture<Boolean> lockPresence(List<Bytes> keys) {
+    if (buffer.hasManyConditions()) {
+      return CompletableFuture.completedFuture(false);
+    }
     Set<Condition> unchecked = new LinkedHashSet<>();
     for (Bytes key : keys) {
       // A condition or operation that is left to the commit makes the transaction fail by itself.
@@ -152,16 +168,30 @@ final class Transaction implements KvTransaction {
 
   @Override
   public CompletableFuture<Long> commit() {
-    if (ended.getAndSet(true)) {
-      return CompletableFuture.failedFuture(LockingSession.createCancellation());
+    SpilledWrites spill;
+    try {
+      spill = buffer.finishSpilling();
+    } catch (MuroException tooLarge) {
+      rollback();
+      return CompletableFuture.failedFuture(tooLarge);
+    }
+    if (ended.getAndSet(true)) { return CompletableFuture.failedFuture(LockingSession.createCancellation());
     }
     CommitPart part = buffer.toCommitPart();
-    return gateway.submit(() -> session.commit(part.writes(), part.conditions()));
+    return gateway.submit(
+        () -> {
+          CompletableFuture<Long> result = session.commit(part.writes(), part.conditions(), spill);
+          return spill == null ? result : result.whenComplete((_, _) -> spill.discard());
+        });
   }
 
   @Override
   public void rollback() {
-    if (!ended.getAndSet(true) && started) {
+    if (ended.getAndSet(true)) {
+      return;
+    }
+    buffer.discardSpill();
+    if (started) {
       gateway.node().execute(session::rollback);
     }
   }
@@ -182,23 +212,29 @@ final class Transaction implements KvTransaction {
     List<ReadRequest> remote = new ArrayList<>(all.size());
     List<List<Write>> overrides = new ArrayList<>(all.size());
     for (ReadRequest request : all) {
-      Write own = request instanceof ReadRequest.Get get ? buffer.findWrite(get.key()) : null;
-      if (own != null) {
-        overrides.add(List.of(own));
-      } else {
-        remote.add(request);
-        overrides.add(
-            request instanceof ReadRequest.Scan scan ? buffer.listWrites(scan.span()) : List.of());
+      switch (request) {
+        case ReadRequest.Get get -> {
+          Write own = buffer.findWrite(get.key());
+          overrides.add(own == null ? List.of() : List.of(own));
+          if (own == null) {
+            remote.add(get);
+          }
+        }
+        case ReadRequest.Scan scan -> {
+          WriteBuffer.ScanOverlay overlay = buffer.findOverlay(scan);
+          overrides.add(overlay.writes());
+          remote.add(scan.withSpan(overlay.span()));
+        }
       }
     }
     if (remote.isEmpty()) {
-      return CompletableFuture.completedFuture(mergeResults(all, overrides, List.of()));
+      return CompletableFuture.completedFuture(mergeResults(all, overrides, remote, List.of()));
     }
     return gateway.submit(
         () ->
             session
                 .read(remote, exclusive)
-                .thenApply(results -> mergeResults(all, overrides, results)));
+                .thenApply(results -> mergeResults(all, overrides, remote, results)));
   }
 
   /** Makes ordinary writes of the operations on {@code keys}. Confined to the node loop. */
@@ -214,8 +250,11 @@ final class Transaction implements KvTransaction {
   }
 
   private static List<ReadResult> mergeResults(
-      List<ReadRequest> requests, List<List<Write>> overrides, List<ReadResult> remoteResults) {
-    Iterator<ReadResult> remote = remoteResults.iterator();
+      List<ReadRequest> requests,
+      List<List<Write>> overrides,
+      List<ReadRequest> remoteRequests,
+      List<ReadResult> remoteResults) {
+    int remoteIndex = 0;
     List<ReadResult> results = new ArrayList<>(requests.size());
     for (int i = 0; i < requests.size(); i++) {
       List<Write> own = overrides.get(i);
@@ -223,11 +262,34 @@ final class Transaction implements KvTransaction {
           switch (requests.get(i)) {
             case ReadRequest.Get get ->
                 own.isEmpty()
-                    ? remote.next()
+                    ? remoteResults.get(remoteIndex++)
                     : ReadResult.ofValue(get.key(), own.getFirst().value());
-            case ReadRequest.Scan scan -> SortedWrites.overlayScan(scan, remote.next(), own);
+            case ReadRequest.Scan scan -> {
+              ReadRequest.Scan sent = (ReadRequest.Scan) remoteRequests.get(remoteIndex);
+              yield extendResumeSpan(
+                  scan,
+                  sent.span(),
+                  SortedWrites.overlayScan(sent, remoteResults.get(remoteIndex++), own));
+            }
           });
     }
     return results;
+  }
+
+  /**
+   * Adds the rest of the span of {@code scan} to {@code result}, which covers only {@code
+   * readSpan}.
+   */
+  private static ReadResult extendResumeSpan(
+      ReadRequest.Scan scan, Span readSpan, ReadResult result) {
+    if (readSpan.equals(scan.span())) {
+      return result;
+    }
+    Span unread = result.resumeSpan();
+    return new ReadResult(
+        result.rows(),
+        scan.reverse()
+            ? new Span(scan.span().start(), unread == null ? readSpan.start() : unread.end())
+            : new Span(unread == null ? readSpan.end() : unread.start(), scan.span().end()));
   }
 }

@@ -1,5 +1,7 @@
 package dev.muro.txn.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
@@ -13,6 +15,7 @@ import dev.muro.txn.protocol.Condition;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.txn.protocol.Write;
+import dev.muro.txn.state.SortedWrites;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -40,6 +43,11 @@ final class WriteBuffer {
    */
   private static final int MAX_SMALL_COUNT = 128;
 
+  /** The spilled writes that one scan reads at most. */
+  private static final int MAX_OVERLAY_COUNT = 4096;
+
+  private static final int MAX_OVERLAY_BYTES = 1 << 20;
+
   private final NavigableMap<Bytes, Write> writes = new TreeMap<>();
   private final Map<Bytes, Condition> conditions = new LinkedHashMap<>();
 
@@ -49,20 +57,36 @@ final class WriteBuffer {
   /** Written keys that are absent from the store, and need no check. */
   private final Set<Bytes> absentKeys = new HashSet<>();
 
+  private final SpillArea spillArea;
+
+  /** The size of the conditions and of {@link #writes}. */
   private long sizeBytes;
+
+  private long writeBytes;
+  private long spilledBytes;
+
+  /** The older writes, which {@link #writes} override. No key with an operation is among them. */
+  private volatile @Nullable SpilledWrites spill;
+
+  WriteBuffer(SpillArea spillArea) {
+    this.spillArea = spillArea;
+  }
 
   void addWrite(Bytes key, @Nullable Bytes value) {
     requireKnownValue(key);
     Write write = new Write(key, value);
     Write replaced = putWrite(write);
-    if (replaced != null && replaced.kind() == Write.Kind.INSERT) {
+    SpilledWrites spilled = spill;
+    if (replaced == null
+        ? spilled != null && spilled.hasInsert(key)
+        : replaced.kind() == Write.Kind.INSERT) {
       writes.put(key, new Write(key, value, Write.Kind.INSERT));
     }
   }
 
   /** Writes {@code key} on the condition that it is absent. */
   void addInsert(Bytes key, Bytes value) {
-    if (conditions.size() < MAX_SMALL_COUNT || findPresence(key) != null) {
+    if ((spill == null && conditions.size() < MAX_SMALL_COUNT) || findPresence(key) != null) {
       addCondition(key, false);
       addWrite(key, value);
     } else {
@@ -74,7 +98,7 @@ final class WriteBuffer {
   void addAbsentWrite(Bytes key, Bytes value) {
     int previousCount = writes.size();
     addWrite(key, value);
-    if (writes.size() > previousCount && previousCount < MAX_SMALL_COUNT) {
+    if (spill == null && writes.size() > previousCount && previousCount < MAX_SMALL_COUNT) {
       absentKeys.add(key);
     }
   }
@@ -82,9 +106,11 @@ final class WriteBuffer {
   /** Returns the write that {@code write} replaces. */
   private @Nullable Write putWrite(Write write) {
     chargeBytes(write.getSizeBytes() + KEY_OVERHEAD_BYTES);
+    writeBytes += write.getSizeBytes() + KEY_OVERHEAD_BYTES;
     Write replaced = writes.put(write.key(), write);
     if (replaced != null) {
       sizeBytes -= replaced.getSizeBytes() + KEY_OVERHEAD_BYTES;
+      writeBytes -= replaced.getSizeBytes() + KEY_OVERHEAD_BYTES;
     }
     return replaced;
   }
@@ -102,7 +128,7 @@ final class WriteBuffer {
 
   /** Returns whether {@code key} is present if the commit succeeds, or null if that is open. */
   @Nullable Boolean findPresence(Bytes key) {
-    Write write = writes.get(key);
+    Write write = findWrite(key);
     if (write != null) {
       return write.value() != null;
     }
@@ -111,7 +137,7 @@ final class WriteBuffer {
   }
 
   boolean acceptsOperation(Bytes key) {
-    return !writes.containsKey(key) && operations.size() < MAX_TRANSFORMS;
+    return findWrite(key) == null && operations.size() < MAX_TRANSFORMS;
   }
 
   boolean addDelta(Bytes key, Bytes delta) {
@@ -162,13 +188,107 @@ final class WriteBuffer {
   }
 
   @Nullable Write findWrite(Bytes key) {
-    return writes.get(key);
+    Write write = writes.get(key);
+    SpilledWrites spilled = spill;
+    return write == null && spilled != null ? spilled.findWrite(key) : write;
   }
 
-  /** Returns a copy of the writes in {@code span}, sorted by key. */
-  List<Write> listWrites(Span span) {
+  /**
+   * The transaction's writes in {@code span}, sorted by key.
+   *
+   * @param span the start of a scan's span in scan order; all of it unless it has too many writes
+   */
+  record ScanOverlay(Span span, List<Write> writes) {}
 
-    return List.copyOf(writes.subMap(span.start(), span.end()).values());
+  ScanOverlay findOverlay(ReadRequest.Scan scan) {
+    Span span = scan.span();
+    SpilledWrites spilled = spill;
+    if (spilled == null) {
+      return new ScanOverlay(span, List.copyOf(writes.subMap(span.start(), span.end()).values()));
+    }
+    ReadRequest.Scan limited =
+        new ReadRequest.Scan(
+            span,
+            scan.reverse(),
+            Math.clamp(scan.maxRows(), MAX_SMALL_COUNT, MAX_OVERLAY_COUNT),
+            MAX_OVERLAY_BYTES);
+    List<Write> older = spilled.listWrites(limited);
+    if (older.size() == limited.maxRows()
+        || SortedWrites.computeSizeBytes(older) >= limited.maxBytes()) {
+      Bytes lastKey = older.getLast().key();
+      span =
+          scan.reverse()
+              ? new Span(lastKey, span.end())
+              : new Span(span.start(), lastKey.successor());
+    }
+    NavigableMap<Bytes, Write> merged = new TreeMap<>(writes.subMap(span.start(), span.end()));
+    older.forEach(write -> merged.putIfAbsent(write.key(), write));
+    return new ScanOverlay(span, List.copyOf(merged.values()));
+  }
+
+  /** Returns whether the transaction has so many conditions that further checks should be reads. */
+  boolean hasManyConditions() {
+    return conditions.size() >= spillArea.getLimits().keyLockCount();
+  }
+
+  /**
+   * Moves the writes to the store if there are too many. Returns whether it did. Not for the node
+   * loop.
+   */
+  boolean spillIfFull() {
+    // Once the transaction is large, a smaller buffer costs nothing and spares the garbage
+    // collector.
+    boolean isFull = writeBytes > spillArea.getLimits().bufferBytes() / (spill == null ? 1 : 8);
+    if (isFull) {
+      spillWrites();
+    }
+    return isFull;
+  }
+
+  /**
+   * Returns null for a small transaction. Otherwise spills all writes but those with an operation.
+   */
+  @Nullable SpilledWrites finishSpilling() {
+    if (spill != null) {
+      spillWrites();
+    }
+    return spill;
+  }
+
+  /** Thread-safe. */
+  void discardSpill() {
+    SpilledWrites spilled = spill;
+    if (spilled != null) {
+      spilled.discard();
+    }
+  }
+
+  private void spillWrites() {
+    List<Write> moved =
+        writes.values().stream().filter(write -> !operations.containsKey(write.key())).toList();
+    if (moved.isEmpty()) {
+      return;
+    }
+    long movedBytes =
+        SortedWrites.computeSizeBytes(moved) + (long) moved.size() * KEY_OVERHEAD_BYTES;
+    if (spilledBytes + movedBytes > spillArea.getLimits().totalBytes()) {
+      throw new MuroException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the transaction's writes exceed the limit of "
+              + spillArea.getLimits().totalBytes()
+              + " bytes");
+    }
+    SpilledWrites spilled = spill == null ? spillArea.createSpill() : spill;
+    spill = spilled;
+    spilled.addWrites(moved);
+    List<Write> retained =
+        operations.keySet().stream().map(key -> requireNonNull(writes.get(key))).toList();
+    writes.clear();
+absentKeys.clear();
+    retained.forEach(write -> writes.put(write.key(), write));
+    spilledBytes += movedBytes;
+    writeBytes -= movedBytes;
+    sizeBytes -= movedBytes;
   }
 
   /** Returns a copy of all writes and conditions, without reads. */
@@ -201,7 +321,7 @@ final class WriteBuffer {
     if (sizeBytes + byteCount > KvTransaction.MAX_WRITE_BYTES) {
       throw new MuroException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "the transaction's writes exceed the limit of "
+          "one write and the transaction's deferred checks exceed the limit of "
               + KvTransaction.MAX_WRITE_BYTES
               + " bytes");
     }

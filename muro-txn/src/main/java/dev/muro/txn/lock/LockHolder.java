@@ -1,7 +1,10 @@
 package dev.muro.txn.lock;
 
 import dev.muro.txn.protocol.Contender;
+import dev.muro.txn.protocol.StagedSpan;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +28,9 @@ public final class LockHolder {
   boolean prepared;
   long lastActiveNanos;
 
+  private final List<StagedSpan> stagedSpans = new ArrayList<>(0);
+  private long readBytes;
+
   LockHolder(Contender contender, long grantId) {
     this.contender = contender;
     this.grantId = grantId;
@@ -42,6 +48,20 @@ public final class LockHolder {
   /** Returns whether only the outcome of the transaction's commit can release these locks. */
   public boolean isPrepared() {
     return prepared;
+  }
+
+  /** Returns the locked spans in which the transaction has staged writes, as a modifiable list. */
+  public List<StagedSpan> getStagedSpans() {
+    return stagedSpans;
+  }
+
+  /** Returns the size of the rows that were read under these locks. */
+  public long getReadBytes() {
+    return readBytes;
+  }
+
+  public void addReadBytes(long byteCount) {
+    readBytes += byteCount;
   }
 
   /** Returns the holder that this one waits for, if any. */

@@ -46,8 +46,8 @@ final class LockIndex {
     }
   }
 
-  /** One holder's span locks: all of them, and those in the mode {@code WRITE}. */
-  private record SpanLocks(DisjointSpans all, DisjointSpans written) {}
+  /** One holder's span locks: all of them, those that are not shared, and those that may delete. */
+  private record SpanLocks(DisjointSpans all, DisjointSpans written, DisjointSpans deleted) {}
 
   /** The sorted index outlasts a span request by this many new keys, plus four per locked key. */
   private static final int MIN_SORTED_INSERTIONS = 1024;
@@ -65,10 +65,14 @@ final class LockIndex {
     if (lock.range().end() != null) {
       SpanLocks spans =
           spanLocksByHolder.computeIfAbsent(
-              holder, _ -> new SpanLocks(new DisjointSpans(), new DisjointSpans()));
+              holder,
+              _ -> new SpanLocks(new DisjointSpans(), new DisjointSpans(), new DisjointSpans()));
       spans.all().addSpan(lock.range().toSpan());
-      if (lock.mode() == LockMode.WRITE) {
+      if (lock.mode() != LockMode.SHARED) {
         spans.written().addSpan(lock.range().toSpan());
+      }
+      if (lock.mode() == LockMode.DELETE) {
+        spans.deleted().addSpan(lock.range().toSpan());
       }
       return;
     }
@@ -162,8 +166,13 @@ final class LockIndex {
   }
 
   private static boolean conflicts(SpanLocks spans, Lock lock) {
-    return lock.mode().conflictsWith(LockMode.WRITE)
-        && (lock.mode() == LockMode.SHARED ? spans.written() : spans.all()).overlaps(lock.range());
+    DisjointSpans conflicting =
+        switch (lock.mode()) {
+          case PRESENCE -> spans.deleted();
+          case SHARED -> spans.written();
+          case DELTA, WRITE, DELETE -> spans.all();
+        };
+    return conflicting.overlaps(lock.range());
   }
 
   private void unlinkLock(KeyLock lock) {

@@ -1,9 +1,11 @@
 package dev.muro.txn.protocol;
 
+import dev.muro.common.EncodedWith;
 import dev.muro.common.GroupId;
 import dev.muro.common.Span;
 import dev.muro.txn.api.ReadRequest;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A message to the transaction service of a node. Append new types at the end of each list. */
 public sealed interface Request {
@@ -46,17 +48,22 @@ public sealed interface Request {
   /** A follower asks for the log index at which it has every write up to {@code timestamp}. */
   record CloseTimestamp(GroupId group, long timestamp) implements ToGroup {}
 
-  /** Locks and reads the newest versions, appended ones included. */
+  /**
+   * Locks and reads the newest versions, appended ones included.
+   *
+   * @param coveringSpans if not empty, they contain all reads and are locked instead of them
+   */
   record LockedRead(
       GroupId group,
       long schemaVersion,
       Contender contender,
       boolean exclusive,
-      List<ReadRequest> reads)
+      List<ReadRequest> reads,
+      List<Span> coveringSpans)
       implements ToGroup {
     @Override
     public List<KeyRange> listRanges() {
-      return KeyRange.ofReads(reads);
+      return coveringSpans.isEmpty() ? KeyRange.ofReads(reads) : KeyRange.ofSpans(coveringSpans);
     }
   }
 
@@ -66,6 +73,8 @@ public sealed interface Request {
    *
    * @param participants all groups of a multi-group commit, this one included; otherwise empty
    * @param readTimestamp at or above every version that the transaction has read in any group
+   * @param staged the answer to all of the transaction's {@code Stage} requests to this group, if
+   *     any
    */
   record Commit(
       GroupId group,
@@ -74,7 +83,8 @@ public sealed interface Request {
       long priority,
       long readTimestamp,
       List<GroupId> participants,
-      CommitPart part)
+      CommitPart part,
+      Response.@Nullable Staged staged)
       implements ToGroup {
     @Override
     public List<KeyRange> listRanges() {
@@ -168,4 +178,24 @@ public sealed interface Request {
 
   /** Asks for the uptime of the node's machine. */
   record GetUptime() implements Request {}
+
+  /**
+   * Locks {@code span}, checks the inserts among {@code writes} and replicates them, invisibly.
+   * They are discarded unless a {@code Commit} of the same lock holder follows.
+   *
+   * @param writes one packed chunk within {@code span}, disjoint from the transaction's other
+   *     chunks
+   */
+  record Stage(
+      GroupId group,
+      long schemaVersion,
+      Contender contender,
+      StagedSpan span,
+      @EncodedWith(PackedWrites.ListCodec.class) List<Write> writes)
+      implements ToGroup {
+    @Override
+    public List<KeyRange> listRanges() {
+      return List.of(span.toRange());
+    }
+  }
 }

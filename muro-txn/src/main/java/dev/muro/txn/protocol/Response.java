@@ -122,4 +122,9 @@ public sealed interface Response {
 
   /** Answers {@code GetUptime}. Readings with the same {@code bootId} are comparable. */
   record Uptime(long bootId, long nanos) implements Response {}
+
+  /**
+   * The writes are replicated. They stay valid for as long as this lock holder of this term exists.
+   */
+  record Staged(long term, long grantId) implements Response {}
 }

@@ -1,7 +1,11 @@
 package dev.muro.txn.routing;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
 import dev.muro.common.Span;
+import dev.muro.common.SpanSets;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupRoute;
 import dev.muro.replica.Layout;
@@ -15,6 +19,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** Relates key ranges to the groups that own them. */
 public final class KeyOwnership {
@@ -32,6 +37,24 @@ public final class KeyOwnership {
       }
     }
     return true;
+  }
+
+  /**
+   * Returns few spans that cover {@code ranges}: one for each key space in each span of their
+   * owner.
+   */
+  public static List<Span> coverRanges(GroupDescriptor owner, List<KeyRange> ranges) {
+    Map<Bytes, Span> spansByStart = new TreeMap<>();
+    for (KeyRange range : ranges) {
+      Span owned = requireNonNull(SpanSets.findContaining(owner.spans(), range.start()));
+      spansByStart.merge(
+          Bytes.max(owned.start(), PackedWrites.getKeySpace(range.start()).start()),
+          range.toSpan(),
+          (first, second) ->
+              new Span(
+                  Bytes.min(first.start(), second.start()), Bytes.max(first.end(), second.end())));
+    }
+    return List.copyOf(spansByStart.values());
   }
 
   /** Cuts {@code spans} at group boundaries and returns each group's parts. */

@@ -8,6 +8,7 @@ import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.Request;
+import dev.muro.txn.protocol.TransactionId;
 import dev.muro.txn.protocol.Write;
 import dev.muro.txn.state.SortedWrites;
 import dev.muro.txn.state.UnresolvedPrepare;
@@ -23,7 +24,30 @@ import java.util.TreeMap;
  * outcome is final, so waiting for its replication would only cost a round trip.
  */
 final class DecidedWrites {
+  /** A read that needs more staged chunks than this waits until they are applied. */
+  private static final int MAX_CHUNK_READS = 16;
+
   private DecidedWrites() {}
+
+  /**
+   * Returns whether {@link #listOverrides} is a short step. The outcomes of {@code prepares} are
+   * known.
+   */
+  static boolean hasFewOverrides(
+      GroupContext group, List<UnresolvedPrepare> prepares, List<KeyRange> ranges, long timestamp) {
+    for (UnresolvedPrepare prepare : prepares) {
+      if (isVisible(prepare, timestamp)
+          && group.countChunkReads(prepare, ranges, MAX_CHUNK_READS + 1) > MAX_CHUNK_READS) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean isVisible(UnresolvedPrepare prepare, long timestamp) {
+    long outcome = requireNonNull(prepare.getOutcomeTimestamp());
+    return outcome != Request.Resolve.ABORTED && outcome <= timestamp;
+  }
 
   /**
    * Returns the values at {@code timestamp} that the store lacks in {@code ranges}, sorted by key.
@@ -38,11 +62,15 @@ final class DecidedWrites {
       if (group.state().findPrepare(prepare.getCommand().id()) == null) {
         continue;
       }
-      long outcome = requireNonNull(prepare.getOutcomeTimestamp());
-      boolean visible = outcome != Request.Resolve.ABORTED && outcome <= timestamp;
+      boolean visible = isVisible(prepare, timestamp);
       Set<Write> writes = new LinkedHashSet<>();
       ranges.forEach(
           range -> writes.addAll(SortedWrites.selectRange(prepare.getCommand().writes(), range)));
+      if (visible && prepare.getCommand().hasStagedWrites()) {
+        TransactionId transaction = prepare.getCommand().id().transaction();
+        ranges.forEach(
+            range -> writes.addAll(group.state().getStagedWrites().listWrites(transaction, range)));
+      }
       for (Write write : writes) {
         if (write.isDelta()) {
           Bytes value =

@@ -43,18 +43,31 @@ record GroupContext(
     List<UnresolvedPrepare> found = new ArrayList<>(0);
     for (UnresolvedPrepare prepare : state.findCandidatePrepares(ranges)) {
       if (prepare.getCommand().timestamp() <= timestamp
-          && SortedWrites.overlapsAny(prepare.getCommand().writes(), ranges)) {
+          && (SortedWrites.overlapsAny(prepare.getCommand().writes(), ranges)
+              || countChunkReads(prepare, ranges, 1) > 0)) {
         found.add(prepare);
       }
     }
     return found;
   }
 
+  /**
+   * Counts the staged chunks of {@code prepare} in each of {@code ranges}, up to {@code limit} in
+   * all.
+   */
+  int countChunkReads(UnresolvedPrepare prepare, List<KeyRange> ranges, int limit) {
+    return prepare.getCommand().hasStagedWrites()
+        ? state
+            .getStagedWrites()
+            .countChunkReads(prepare.getCommand().id().transaction(), ranges, limit)
+        : 0;
+  }
+
   /** Returns the lowest timestamp of an applied prepare that writes, or Long.MAX_VALUE. */
   long findLowestPrepareTimestamp() {
     long lowest = Long.MAX_VALUE;
     for (UnresolvedPrepare prepare : state.getPrepares()) {
-      if (!prepare.getCommand().writes().isEmpty()) {
+      if (!prepare.getCommand().writes().isEmpty() || prepare.getCommand().hasStagedWrites()) {
         lowest = Math.min(lowest, prepare.getCommand().timestamp());
       }
     }

@@ -27,8 +27,11 @@ final class LatestReader {
   /** The bytes that the scans of one request may read, since they run on the node loop. */
   private static final int MAX_SCAN_BYTES = 256 << 10;
 
-  /** A span that is larger than this is not validated again; its transaction retries instead. */
-  private static final int MAX_VALIDATION_BYTES = 1 << 20;
+  /**
+   * Spans with more rows than this, in all, are not validated again; their transaction retries
+   * instead.
+   */
+  static final int MAX_VALIDATION_BYTES = 8 << 20;
 
   /** The gateway could not count these values toward the limit on a log entry. */
   private static final int MAX_TRANSFORMED_BYTES = 256 << 10;
@@ -69,6 +72,7 @@ final class LatestReader {
     long timestamp =
         Math.max(
             newestTimestamp, Math.min(group.node().getClock().getTimestamp(), limits.ceiling()));
+    holder.addReadBytes(stored.getReadBytes());
     if (stored.isOversized()) {
       return VersionReader.OVERSIZED;
     }
@@ -115,17 +119,33 @@ final class LatestReader {
     return new Write(write.key(), write.value(), Write.Kind.INSERT);
   }
 
-  /** Returns whether {@code read} would return the same now, whether or not its locks survived. */
-  boolean isUnchanged(ObservedRead read, LockHolder holder) {
-    ReadStamp stamp = read.stamp();
-    boolean sameTerm = stamp.group().equals(group.getGroupId()) && stamp.term() == term;
-    // A lock does not protect a key that was split off, written and merged back since the read.
-    if (sameTerm
-        && stamp.grantId() == holder.getGrantId()
-        && stamp.timestamp() >= group.state().getMergeTimestamp()) {
-      return true;
+  /**
+   * Returns whether {@code reads} would return the same now, whether or not their locks survived.
+   */
+  boolean areUnchanged(List<ObservedRead> reads, LockHolder holder) {
+    long[] remainingBytes = {MAX_VALIDATION_BYTES};
+    for (ObservedRead read : reads) {
+      if (!isLockedSinceRead(read.stamp(), holder) && !hasNoNewerVersion(read, remainingBytes)) {
+        return false;
+      }
     }
-    if (!sameTerm && stamp.dependencyIndex() != 0) {
+    return true;
+  }
+
+  private boolean isSameTerm(ReadStamp stamp) {
+    return stamp.group().equals(group.getGroupId()) && stamp.term() == term;
+  }
+
+  private boolean isLockedSinceRead(ReadStamp stamp, LockHolder holder) {
+    // A lock does not protect a key that was split off, written and merged back since the read.
+    return isSameTerm(stamp)
+        && stamp.grantId() == holder.getGrantId()
+        && stamp.timestamp() >= group.state().getMergeTimestamp();
+  }
+
+  private boolean hasNoNewerVersion(ObservedRead read, long[] remainingBytes) {
+    ReadStamp stamp = read.stamp();
+    if (!isSameTerm(stamp) && stamp.dependencyIndex() != 0) {
       return false;
     }
     KeyRange range = read.range();
@@ -145,7 +165,8 @@ final class LatestReader {
             Mvcc.MAX_TIMESTAMP,
             Direction.FORWARD,
             Long.MAX_VALUE,
-            MAX_VALIDATION_BYTES);
+            Math.max(1, remainingBytes[0]));
+    scan.rows().forEach(row -> remainingBytes[0] -= row.key().length() + row.value().length());
     return scan.resumeSpan() == null && scan.newestTimestamp() <= stamp.timestamp();
   }
 }

@@ -57,6 +57,7 @@ final class Leader {
       case Request.LockedRead read -> locking.readLocked(read, call);
       case Request.LockPart lock -> locking.lockPart(lock, call);
       case Request.Commit commit -> locking.commit(commit, call);
+      case Request.Stage stage -> locking.stageChunk(stage, call);
       case Request.GetFreshTimestamp fresh ->
           snapshots.replyFreshTimestamp(fresh.listRanges(), call, Response.FreshTimestamp::new);
       case Request.CloseTimestamp close -> snapshots.closeTimestamp(close.timestamp(), call);
@@ -125,6 +126,12 @@ final class Leader {
   }
 
   CompletableFuture<Void> startDrain(List<Span> movedSpans) {
+    if (prepares.getStagedCommits().hasStagedWrites(movedSpans)) {
+      // A drain would block every writer of these spans for as long as that commit takes.
+      return CompletableFuture.failedFuture(
+          new IllegalStateException(
+              "group " + group.getGroupId() + " is committing a large transaction"));
+    }
     gate.startDrain(movedSpans);
     drainFuture = new CompletableFuture<>();
     return drainFuture;

@@ -7,6 +7,7 @@ import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
+import dev.muro.txn.protocol.StagedSpan;
 import dev.muro.txn.protocol.Write;
 import dev.muro.txn.state.Command;
 import dev.muro.txn.state.GroupState;
@@ -54,6 +55,7 @@ final class LeaderLog {
       int sizeBytes,
       long timestamp,
       List<Write> writes,
+      List<StagedSpan> stagedSpans,
       boolean visible,
       boolean unacknowledged,
       @Nullable Call call,
@@ -158,7 +160,17 @@ final class LeaderLog {
     return indexes;
   }
 
-  /** Appends a command that writes no versions. Returns false if it was rejected. */
+  /**
+   * Appends a chunk, and sends {@code reply} when it is applied. Returns false if it was rejected.
+   */
+  boolean appendStage(Command.Stage stage, Call call, Response reply) {
+    return append(stage, 0, List.of(), call, reply);
+  }
+
+  /**
+   * Appends a command that no reader must see before it is applied. Returns false if it was
+   * rejected.
+   */
   boolean appendCommand(Command command) {
     return append(command, 0, List.of(), null, null);
   }
@@ -175,6 +187,8 @@ final class LeaderLog {
     }
     lastIndex = accepted.index();
     unappliedBytes += encoded.length();
+    List<StagedSpan> stagedSpans =
+        command instanceof Command.Prepare prepared ? prepared.stagedSpans() : List.of();
     boolean prepare = command instanceof Command.Prepare;
     if (!prepare) {
       highestVisibleTimestamp = Math.max(highestVisibleTimestamp, timestamp);
@@ -182,8 +196,16 @@ final class LeaderLog {
     boolean unacknowledged = prepare || command instanceof Command.Commit;
     entries.addLast(
         new Entry(
-            lastIndex, encoded.length(), timestamp, writes, !prepare, unacknowledged, call, reply));
-    registrations.addLast(writtenKeys.addWrites(entries.getLast(), writes));
+            lastIndex,
+            encoded.length(),
+            timestamp,
+            writes,
+            stagedSpans,
+            !prepare,
+            unacknowledged,
+            call,
+            reply));
+registrations.addLast(writtenKeys.addWrites(entries.getLast(), writes, !stagedSpans.isEmpty()));
     return true;
   }
 
@@ -230,7 +252,9 @@ final class LeaderLog {
   /** Returns the lowest timestamp of an unapplied commit or prepare, or Long.MAX_VALUE. */
   long findLowestUnacknowledgedTimestamp() {
     for (Entry entry : entries) {
-      if (entry.unacknowledged() && !entry.writes().isEmpty() && !isApplied(entry.index())) {
+      if (entry.unacknowledged()
+          && !(entry.writes().isEmpty() && entry.stagedSpans().isEmpty())
+          && !isApplied(entry.index())) {
         return entry.timestamp();
       }
     }
@@ -248,10 +272,10 @@ final class LeaderLog {
         if (entry.unacknowledged()
             && entry.timestamp() <= timestamp
             && !isApplied(entry.index())
-            && !SortedWrites.selectRange(entry.writes(), range).isEmpty()) {
-          return true;
+            && (!SortedWrites.selectRange(entry.writes(), range).isEmpty() || entry.stagedSpans().stream().anyMatch(staged -> staged.toRange().overlaps(range)))) { return true;
         }
       }
+      
     }
     return false;
   }

@@ -237,7 +237,21 @@ final class LeaderSnapshots {
                     || isAnyStuck(group.findPrepares(ranges, timestamp)),
             () -> {
               List<UnresolvedPrepare> prepares = group.findPrepares(ranges, timestamp);
-              awaitOutcomes(prepares, call, () -> next.accept(prepares));
+              if (prepares.isEmpty()) {
+                next.accept(prepares);
+                return;
+              }
+              awaitOutcomes(
+                  prepares,
+                  call,
+                  () ->
+                      group
+                          .waitList()
+                          .waitUntil(
+                              call,
+                              () ->
+                                  DecidedWrites.hasFewOverrides(group, prepares, ranges, timestamp),
+                              () -> next.accept(prepares)));
             });
   }
 
@@ -272,6 +286,9 @@ final class LeaderSnapshots {
   private boolean isAnyStuck(List<UnresolvedPrepare> prepares) {
     long nowNanos = group.node().getMonotonicNanos();
     return prepares.stream()
-        .anyMatch(prepare -> nowNanos - prepare.getAppliedNanos() > Timeouts.STUCK_PREPARE_NANOS);
+        .anyMatch(
+            prepare ->
+                !hasOutcome(prepare)
+                    && nowNanos - prepare.getAppliedNanos() > Timeouts.STUCK_PREPARE_NANOS);
   }
 }

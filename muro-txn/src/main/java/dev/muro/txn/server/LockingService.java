@@ -12,10 +12,10 @@ import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.Condition;
 import dev.muro.txn.protocol.Contender;
 import dev.muro.txn.protocol.KeyRange;
-import dev.muro.txn.protocol.ObservedRead;
 import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
+import dev.muro.txn.protocol.StagedSpan;
 import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.protocol.Write;
 import dev.muro.txn.routing.NodeServices;
@@ -215,6 +215,67 @@ final class LockingService {
         });
   }
 
+  void stageChunk(Request.Stage request, Call call) {
+    LockHolder known = locks.findHolder(request.contender().id());
+    if (known != null && !known.isPrepared() && known.getStagedSpans().contains(request.span())) {
+      // The lock table would displace the holder's request for its next span.
+      stageUnderLock(
+          request, locks.openHolder(request.contender(), node.getMonotonicNanos()), call);
+    } else {
+      acquireLocks(
+          request.contender(),
+          request.schemaVersion(),
+          List.of(Lock.ofStagedSpan(request.span())),
+          call,
+          _ -> {},
+          holder -> stageUnderLock(request, holder, call));
+    }
+  }
+
+  private void stageUnderLock(Request.Stage request, LockHolder holder, Call call) {
+    List<KeyRange> ranges = request.listRanges();
+    Response rejection = gate.findRejection(ranges, request.schemaVersion());
+    if (rejection != null || !hasDiskSpace()) {
+      call.sendReply(rejection == null ? new Response.DiskFull() : rejection);
+      return;
+    }
+    BooleanSupplier admissible = () -> !gate.overlapsDrain(ranges) && log.hasCapacity();
+    if (!admissible.getAsBoolean()) {
+      group.waitList().waitUntil(call, admissible, () -> stageChunk(request, call));
+      return;
+    }
+    if (!holder.getStagedSpans().contains(request.span())) {
+      locks.holdLocks(holder, List.of(Lock.ofStagedSpan(request.span())));
+      holder.getStagedSpans().add(request.span());
+    }
+    InsertCheck check = InsertCheck.checkInserts(group, log, (PackedWrites) request.writes());
+    if (check.presentKey() != null) {
+      replyWithoutEntry(
+          new Response.ConditionFailed(check.presentKey()), log.getLastIndex(), 0, holder, call);
+    } else if (!log.appendStage(
+        new Command.Stage(request.contender().id(), check.writes()),
+        call,
+        describeStaging(holder))) {
+      call.sendReply(group.createNotLeader());
+    }
+  }
+
+  private Response.Staged describeStaging(LockHolder holder) {
+    return new Response.Staged(group.replica().getTerm(), holder.getGrantId());
+  }
+
+  /** Returns why the staged writes of {@code request} can't commit, or null if they can. */
+  private @Nullable Response findStagingRejection(Request.Commit request) {
+    LockHolder holder = locks.findHolder(request.id().transaction());
+    if (holder == null || !describeStaging(holder).equals(request.staged())) {
+      return new Response.Refused();
+    }
+    // No split or merge takes a span away from such a holder, so only a fence can reject it.
+    return gate.findRejection(
+        holder.getStagedSpans().stream().map(StagedSpan::toRange).toList(),
+        request.schemaVersion());
+  }
+
   void commit(Request.Commit request, Call call) {
     commit(request, List.of(), call);
   }
@@ -280,6 +341,9 @@ final class LockingService {
             || request.id().startTimestamp() < advancer.getOutcomeHorizon())) {
       rejection = new Response.Refused();
     }
+    if (rejection == null && request.staged() != null) {
+      rejection = findStagingRejection(request);
+    }
     if (rejection == null && request.appendsEntry() && !hasDiskSpace()) {
       rejection = new Response.DiskFull();
     }
@@ -287,7 +351,7 @@ final class LockingService {
       call.sendReply(rejection);
       return false;
     }
-    boolean writes = !request.part().writes().isEmpty();
+    boolean writes = !request.part().writes().isEmpty() || request.staged() != null;
     BooleanSupplier admissible =
         () ->
             !gate.overlapsDrain(ranges)
@@ -387,7 +451,8 @@ final class LockingService {
               request.participants(),
               writes,
               partLocks.readRanges(),
-              partLocks.presentKeys());
+              partLocks.presentKeys(),
+              request.staged() == null ? List.of() : List.copyOf(holder.getStagedSpans()));
       if (log.appendPrepare(prepare, call)) {
         prepares.openPrepare(prepare);
         return;
@@ -398,12 +463,10 @@ final class LockingService {
 
   /** Returns whether the reads of {@code part} are unchanged. If not, {@code call} is rejected. */
   private boolean validateReads(CommitPart part, LockHolder holder, Call call) {
-    for (ObservedRead read : part.reads()) {
-      if (!reader.isUnchanged(read, holder)) {
-        call.sendReply(new Response.Conflict("a row that it read was changed concurrently"));
-        locks.releaseHolder(holder);
-        return false;
-      }
+    if (!reader.areUnchanged(part.reads(), holder)) {
+      call.sendReply(new Response.Conflict("a row that it read was changed concurrently"));
+      locks.releaseHolder(holder);
+      return false;
     }
     return true;
   }

@@ -8,6 +8,7 @@ import dev.muro.txn.protocol.Condition;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.ObservedRead;
 import dev.muro.txn.protocol.PackedWrites;
+import dev.muro.txn.protocol.StagedSpan;
 import dev.muro.txn.protocol.Write;
 import dev.muro.txn.state.Command;
 import dev.muro.txn.state.SortedWrites;
@@ -20,9 +21,14 @@ import java.util.List;
  * @param readRanges without the keys whose write locks cover them
  * @param presentKeys the keys that must exist and are not written
  */
-record PartLocks(List<Write> writes, List<KeyRange> readRanges, List<Bytes> presentKeys) {
+record PartLocks(
+    List<Write> writes,
+    List<KeyRange> readRanges,
+    List<Bytes> presentKeys,
+    List<StagedSpan> stagedSpans) {
   static PartLocks ofPart(CommitPart part) {
-    PartLocks locks = new PartLocks(part.writes(), new ArrayList<>(0), new ArrayList<>(0));
+    PartLocks locks =
+        new PartLocks(part.writes(), new ArrayList<>(0), new ArrayList<>(0), List.of());
     for (Condition condition : part.conditions()) {
       KeyRange range = KeyRange.ofKey(condition.key());
       if (!SortedWrites.selectRange(part.writes(), range).isEmpty()) {
@@ -47,7 +53,8 @@ record PartLocks(List<Write> writes, List<KeyRange> readRanges, List<Bytes> pres
   }
 
   static PartLocks ofPrepare(Command.Prepare prepare) {
-    return new PartLocks(prepare.writes(), prepare.readRanges(), prepare.presentKeys());
+    return new PartLocks(
+        prepare.writes(), prepare.readRanges(), prepare.presentKeys(), prepare.stagedSpans());
   }
 
   List<Lock> listLocks() {
@@ -58,6 +65,7 @@ record PartLocks(List<Write> writes, List<KeyRange> readRanges, List<Bytes> pres
     }
     readRanges.forEach(range -> locks.add(new Lock(range, LockMode.SHARED)));
     presentKeys.forEach(key -> locks.add(Lock.ofKey(key, LockMode.PRESENCE)));
+    stagedSpans.forEach(staged -> locks.add(Lock.ofStagedSpan(staged)));
     return locks;
   }
 
@@ -66,7 +74,7 @@ record PartLocks(List<Write> writes, List<KeyRange> readRanges, List<Bytes> pres
    * packed}.
    */
   List<Lock> listCoveringLocks(PackedWrites packed) {
-    List<Lock> locks = new PartLocks(List.of(), readRanges, presentKeys).listLocks();
+    List<Lock> locks = new PartLocks(List.of(), readRanges, presentKeys, stagedSpans).listLocks();
     packed
         .splitByKeySpace()
         .forEach(

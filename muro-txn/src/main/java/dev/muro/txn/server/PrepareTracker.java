@@ -54,6 +54,9 @@ final class PrepareTracker {
     boolean wounded;
     boolean recovering;
 
+    /** Whether it is committed, and its staged writes are being applied. */
+    boolean applying;
+
     /** Whether anyone but its gateway may have learned this vote, and so decided the commit. */
     boolean queried;
 
@@ -70,6 +73,7 @@ final class PrepareTracker {
   private final Runnable wakeListener;
   private final DeltaReservations reservations;
   private final LockTable locks;
+  private final StagedCommits stagedCommits;
   private final Map<TransactionId, OpenPrepare> openPrepares = new LinkedHashMap<>();
 
   /** The refusals that are appended but whose question has not been answered yet. */
@@ -87,6 +91,7 @@ final class PrepareTracker {
     this.log = log;
     reservations = new DeltaReservations(group);
     locks = new LockTable(this::woundHolder, reservations::releaseDeltas);
+    stagedCommits = new StagedCommits(group, gate, log, locks);
     lastRetainedSweepNanos = node.getMonotonicNanos();
     for (UnresolvedPrepare prepare : group.state().getPrepares()) {
       openPrepare(prepare.getCommand(), prepare.getAppliedNanos()).queried = true;
@@ -97,6 +102,10 @@ final class PrepareTracker {
 
   LockTable getLocks() {
     return locks;
+  }
+
+  StagedCommits getStagedCommits() {
+    return stagedCommits;
   }
 
   DeltaReservations getReservations() {
@@ -115,6 +124,9 @@ final class PrepareTracker {
     locks.holdLocks(holder, PartLocks.ofPrepare(prepare).listLocks());
     reservations.reserveDeltas(holder, prepare.writes());
     locks.markPrepared(holder);
+    if (holder.getStagedSpans().isEmpty()) {
+      holder.getStagedSpans().addAll(prepare.stagedSpans());
+    }
     OpenPrepare opened = new OpenPrepare(prepare, openedNanos);
     openPrepares.put(id, opened);
     return opened;
@@ -129,13 +141,14 @@ final class PrepareTracker {
   boolean isStuck(TransactionId transaction) {
     OpenPrepare prepare = openPrepares.get(transaction);
     return prepare != null
+        && !prepare.applying
         && node.getMonotonicNanos() - prepare.openedNanos > Timeouts.STUCK_PREPARE_NANOS;
   }
 
   /** Returns whether only the gateway of {@code transaction} can have decided its open prepare. */
   boolean isOpenAndUnqueried(TransactionId transaction) {
     OpenPrepare prepare = openPrepares.get(transaction);
-    return prepare != null && !prepare.queried;
+    return prepare != null && !prepare.queried && !prepare.applying;
   }
 
   boolean isRefused(CommitId id) {
@@ -177,6 +190,13 @@ final class PrepareTracker {
   void resolvePrepare(Request.Resolve request, Call call) {
     TransactionId transaction = request.id().transaction();
     OpenPrepare prepare = openPrepares.get(transaction);
+    if (prepare != null
+        && request.timestamp() != Request.Resolve.ABORTED
+        && group.state().getStagedWrites().countChunks(transaction) > 0) {
+      applyStagedWrites(prepare, request);
+      replyWhenResolved(request.id(), call);
+      return;
+    }
     if (prepare != null) {
 
       node.getClock().observeTimestamp(request.timestamp());
@@ -186,26 +206,50 @@ final class PrepareTracker {
         return;
       }
       openPrepares.remove(transaction);
-      UnresolvedPrepare applied = group.state().findPrepare(request.id());
-      if (applied != null) {
-        // The vote left after the prepare was applied.
-        applied.recordOutcome(
-            request.timestamp(),
-            prepare.queried ? 0 : Timeouts.subtractDriftMargin(request.undecidedNanos()));
-        wakeListener.run();
-      }
+      recordOutcome(prepare, request);
     }
     LockHolder holder = locks.findHolder(transaction);
     if (holder != null) {
       locks.releaseHolder(holder);
     }
     if (prepare == null) {
-      group
-          .waitList()
-          .waitUntil(
-              call,
-              () -> group.state().findPrepare(request.id()) == null,
-              () -> call.sendReply(new Response.Done()));
+      replyWhenResolved(request.id(), call);
+    }
+  }
+
+  private void replyWhenResolved(CommitId id, Call call) {
+    group
+        .waitList()
+        .waitUntil(
+            call,
+            () -> group.state().findPrepare(id) == null,
+            () -> call.sendReply(new Response.Done()));
+  }
+
+  private void recordOutcome(OpenPrepare prepare, Request.Resolve request) {
+    UnresolvedPrepare applied = group.state().findPrepare(request.id());
+    if (applied != null) {
+      // The vote left after the prepare was applied.
+      applied.recordOutcome(
+          request.timestamp(),
+          prepare.queried ? 0 : Timeouts.subtractDriftMargin(request.undecidedNanos()));
+      wakeListener.run();
+    }
+  }
+
+  /**
+   * Keeps {@code prepare} and its locks until its last chunk is applied. Snapshots see its writes
+   * at once.
+   */
+  private void applyStagedWrites(OpenPrepare prepare, Request.Resolve request) {
+    if (!prepare.applying) {
+      prepare.applying = true;
+      node.getClock().observeTimestamp(request.timestamp());
+      recordOutcome(prepare, request);
+      stagedCommits.applyChunks(
+          request.id().transaction(),
+          request.timestamp(),
+          () -> resolvePrepare(request, new Call(_ -> {}, node.getMonotonicNanos())));
     }
   }
 
@@ -236,6 +280,7 @@ final class PrepareTracker {
   /** Ends what gateways have abandoned. */
   void runTick() {
     refusalIndexes.values().removeIf(log::isApplied);
+    stagedCommits.discardAbandonedChunks();
     long nowNanos = node.getMonotonicNanos();
     Map<NodeId, List<TransactionId>> silentByGateway = new LinkedHashMap<>();
     for (LockHolder holder : locks.listHolders()) {
@@ -270,9 +315,23 @@ final class PrepareTracker {
           Set<TransactionId> abandoned = new LinkedHashSet<>(transactions);
           if (response instanceof Response.Running running) {
             running.transactions().forEach(abandoned::remove);
+          } else if (node.isReachable(gateway)) {
+            abandoned.removeIf(this::isLargeAndUnprepared);
           }
           abandoned.forEach(this::endAbandoned);
         });
+  }
+
+  /**
+   * Such a transaction would have to start over, so it keeps its locks while its gateway is only
+   * slow.
+   */
+  private boolean isLargeAndUnprepared(TransactionId transaction) {
+    LockHolder holder = locks.findHolder(transaction);
+    return holder != null
+        && !holder.isPrepared()
+        && (!holder.getStagedSpans().isEmpty()
+            || holder.getReadBytes() > LatestReader.MAX_VALIDATION_BYTES / 8);
   }
 
   private void endAbandoned(TransactionId transaction) {

@@ -27,6 +27,7 @@ final class VersionReader {
 
   private final StoreReader store;
   private final long timestamp;
+  private final long scanBudgetBytes;
   private long remainingScanBytes;
   private long newestTimestamp;
   private long pointReadBytes;
@@ -35,6 +36,7 @@ final class VersionReader {
   VersionReader(StoreReader store, long timestamp, long scanBudgetBytes) {
     this.store = store;
     this.timestamp = timestamp;
+    this.scanBudgetBytes = scanBudgetBytes;
     this.remainingScanBytes = scanBudgetBytes;
   }
 
@@ -62,6 +64,11 @@ final class VersionReader {
   /** Returns the highest timestamp of any version that the reads met, visible or not. */
   long getNewestTimestamp() {
     return newestTimestamp;
+  }
+
+  /** Returns the size of the values of point reads, and of the scanned rows. */
+  long getReadBytes() {
+    return pointReadBytes + scanBudgetBytes - remainingScanBytes;
   }
 
   /** Returns whether reads were skipped for their size, so that the results must be discarded. */

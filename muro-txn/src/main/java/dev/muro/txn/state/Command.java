@@ -7,6 +7,8 @@ import dev.muro.common.Span;
 import dev.muro.txn.protocol.CommitId;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.PackedWrites;
+import dev.muro.txn.protocol.StagedSpan;
+import dev.muro.txn.protocol.TransactionId;
 import dev.muro.txn.protocol.Write;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +27,7 @@ public sealed interface Command {
    * @param writes sorted by key
    * @param readRanges the ranges that stay share-locked until the outcome is appended
    * @param presentKeys the keys that may not be deleted until then
+   * @param stagedSpans the spans of the transaction's {@link StagedWrites}, which commit with it
    */
   record Prepare(
       CommitId id,
@@ -34,14 +37,20 @@ public sealed interface Command {
       List<GroupId> participants,
       @EncodedWith(PackedWrites.ListCodec.class) List<Write> writes,
       List<KeyRange> readRanges,
-      List<Bytes> presentKeys)
+      List<Bytes> presentKeys,
+      List<StagedSpan> stagedSpans)
       implements Command {
     /** Returns every range that it reads or writes. */
     public List<KeyRange> listRanges() {
       List<KeyRange> ranges = new ArrayList<>(readRanges);
       writes.forEach(write -> ranges.add(KeyRange.ofKey(write.key())));
       presentKeys.forEach(key -> ranges.add(KeyRange.ofKey(key)));
+      stagedSpans.forEach(staged -> ranges.add(staged.toRange()));
       return ranges;
+    }
+
+    public boolean hasStagedWrites() {
+      return !stagedSpans.isEmpty();
     }
   }
 
@@ -70,4 +79,18 @@ public sealed interface Command {
 
   /** Removes all versions in {@code spans}. */
   record Clear(List<Span> spans) implements Command {}
+
+  /** Stores one chunk of a large transaction's writes, which no reader sees. */
+  record Stage(
+      TransactionId transaction, @EncodedWith(PackedWrites.ListCodec.class) List<Write> writes)
+      implements Command {}
+
+  /**
+   * Makes versions of the first staged chunk of a committed prepare. Its {@link Resolve} follows
+   * the last.
+   */
+  record ApplyStaged(TransactionId transaction, long timestamp) implements Command {}
+
+  /** Deletes the staged chunks of a transaction that can no longer prepare. */
+  record DiscardStaged(TransactionId transaction) implements Command {}
 }

@@ -41,7 +41,9 @@ import org.jspecify.annotations.Nullable;
  * 5 commit id        a {@link RetainedOutcome}, until every participant has resolved
  * 6 group id         a {@link MergedGroup}, until the outcome horizon passes
  * 7 sequence         a committed delta, until {@link DeltaQueues} has made it a version
+ * 8 transaction, key a chunk of {@link StagedWrites}
  * 9                  the {@link SchemaFences}
+ * 10 transaction, key the bounds of that chunk
  * </pre>
  */
 public final class GroupState {
@@ -61,7 +63,9 @@ public final class GroupState {
   private static final byte RETAINED_OUTCOME = 5;
   private static final byte MERGED_GROUP = 6;
   private static final byte QUEUED_DELTA = 7;
+  private static final byte STAGED_CHUNK = 8;
   private static final byte FENCES = 9;
+  private static final byte STAGED_BOUNDS = 10;
   private static final int COMMIT_KEY_LENGTH = 1 + 3 * Long.BYTES + Integer.BYTES;
 
   private static final Codec<GroupLimits> LIMITS_CODEC = Codec.of(GroupLimits.class);
@@ -80,6 +84,7 @@ public final class GroupState {
   private final WrittenKeys<UnresolvedPrepare> preparedKeys = new WrittenKeys<>();
   private final List<MergedGroup> mergedGroups = new ArrayList<>();
   private final DeltaQueues deltaQueues;
+  private final StagedWrites stagedWrites;
   private GroupLimits limits;
   private volatile SchemaFences fences;
   private long mergeTimestamp;
@@ -103,6 +108,13 @@ public final class GroupState {
     readSection(MERGED_GROUP).forEach(value -> mergedGroups.add(MERGED_CODEC.decode(value)));
     readSection(QUEUED_DELTA)
         .forEach(value -> deltaQueues.loadDelta(DeltaQueues.CODEC.decode(value)));
+    stagedWrites =
+        new StagedWrites(
+            store,
+            encodeSectionKey(groupId, STAGED_BOUNDS),
+            encodeSectionKey(groupId, STAGED_CHUNK));
+    readSection(STAGED_BOUNDS)
+        .forEach(value -> stagedWrites.addBounds(StagedWrites.BOUNDS_CODEC.decode(value)));
     readSection(REFUSAL).forEach(value -> refusals.add(ID_CODEC.decode(value)));
     for (Bytes value : readSection(RETAINED_OUTCOME)) {
       RetainedOutcome outcome = RETAINED_CODEC.decode(value);
@@ -120,6 +132,10 @@ public final class GroupState {
 
   public DeltaQueues getDeltaQueues() {
     return deltaQueues;
+  }
+
+  public StagedWrites getStagedWrites() {
+    return stagedWrites;
   }
 
   /** Returns the unresolved prepares, as a view. */
@@ -204,6 +220,11 @@ public final class GroupState {
       case Command.Advance advance -> applyAdvance(advance, batch);
       case Command.Fence fence -> addFences(List.of(fence.fence()), batch);
       case Command.Clear clear -> clear.spans().forEach(span -> Mvcc.clearSpan(batch, span));
+      case Command.Stage stage -> stagedWrites.addChunk(stage, batch);
+      case Command.ApplyStaged(TransactionId transaction, long timestamp) ->
+          writeVersions(timestamp, stagedWrites.removeFirstChunk(transaction, batch), batch);
+      case Command.DiscardStaged discard ->
+          stagedWrites.discardChunks(discard.transaction(), batch);
     }
     batch.put(limitsKey, LIMITS_CODEC.encode(limits));
   }
@@ -227,6 +248,8 @@ public final class GroupState {
   public long applyMerge(GroupId sourceId, long handoffTimestamp, WriteBatch batch) {
     GroupState source = new GroupState(sourceId, store, transformer, 0);
     Invariants.check(source.prepares.isEmpty(), "merged group %s has a prepare", sourceId);
+    List.copyOf(source.stagedWrites.getTransactions())
+        .forEach(abandoned -> source.stagedWrites.discardChunks(abandoned, batch));
     source.retainedOutcomes.values().forEach(outcome -> retainOutcome(outcome, batch));
     source.mergedGroups.add(new MergedGroup(sourceId, source.limits.ceiling()));
     for (MergedGroup merged : source.mergedGroups) {
@@ -294,11 +317,18 @@ public final class GroupState {
   private void addPrepare(UnresolvedPrepare prepare) {
     UnresolvedPrepare replaced = prepares.put(prepare.getCommand().id(), prepare);
     Invariants.check(replaced == null, "the log holds a prepare twice");
-    prepare.registration = preparedKeys.addWrites(prepare, prepare.getCommand().writes());
+    prepare.registration = preparedKeys.addWrites(prepare, prepare.getCommand().writes(), prepare.getCommand().hasStagedWrites());
     deltaQueues.addPrepare(prepare.getCommand());
   }
 
   private void applyWrites(CommitId id, long timestamp, List<Write> writes, WriteBatch batch) {
+    writeVersions(timestamp, writes, batch);
+    batch.put(
+        encodeCommitKey(OUTCOME, id),
+        Bytes.wrap(ByteBuffer.allocate(Long.BYTES).putLong(timestamp).array()));
+  }
+
+  private void writeVersions(long timestamp, List<Write> writes, WriteBatch batch) {
     for (Write write : writes) {
       Bytes value = write.value();
       if (value == null) {
@@ -309,9 +339,6 @@ public final class GroupState {
         Mvcc.put(batch, write.key(), timestamp, value);
       }
     }
-    batch.put(
-        encodeCommitKey(OUTCOME, id),
-        Bytes.wrap(ByteBuffer.allocate(Long.BYTES).putLong(timestamp).array()));
     limits = limits.raiseTimestamps(timestamp, timestamp);
   }
 
@@ -322,6 +349,12 @@ public final class GroupState {
       return;
     }
     preparedKeys.removeWrites(Objects.requireNonNull(prepare.registration));
+    if (resolve.timestamp() == Request.Resolve.ABORTED) {
+      stagedWrites.discardChunks(id.transaction(), batch);
+    } else if (prepare.getCommand().hasStagedWrites()) {
+      Invariants.check(
+          stagedWrites.countChunks(id.transaction()) == 0, "a resolved commit has a staged chunk");
+    }
     prepare.completeOutcome(resolve.timestamp());
     batch.delete(encodeCommitKey(PREPARE, id));
     deltaQueues.resolvePrepare(prepare.getCommand(), resolve.timestamp(), batch);

@@ -46,10 +46,12 @@ public final class WrittenKeys<T> {
   public static final class Registration<T> {
     private final T transaction;
     private final List<Write> writes;
-    private final long sequence;
+    private final boolean hasStagedWrites;
+private final long sequence;
     private @Nullable Node<T> lastNode;
 
-    private Registration(T transaction, List<Write> writes, long sequence) {
+    private Registration(T transaction, List<Write> writes, boolean hasStagedWrites, long sequence) {
+this.hasStagedWrites = hasStagedWrites;
       this.transaction = transaction;
       this.writes = writes;
       this.sequence = sequence;
@@ -81,11 +83,12 @@ public final class WrittenKeys<T> {
   private long lastSequence;
   private long lastResetSequence;
 
-  public Registration<T> addWrites(T transaction, List<Write> writes) {
+  /** Adds {@code transaction}. If it {@code hasStagedWrites}, it is a candidate for any range. */
+public Registration<T> addWrites(T transaction, List<Write> writes, boolean hasStagedWrites) {
     if (nodeCount > buckets.size() / 2) {
       rebuildTable();
     }
-    Registration<T> registration = new Registration<>(transaction, writes, ++lastSequence);
+    Registration<T> registration = new Registration<>(transaction, writes, hasStagedWrites, ++lastSequence);
     linkNodes(registration);
     return registration;
   }
@@ -148,11 +151,11 @@ public final class WrittenKeys<T> {
   }
 
   private void linkNodes(Registration<T> owner) {
-    if (owner.writes.isEmpty()) {
+    if (owner.writes.isEmpty() && !owner.hasStagedWrites) {
       return;
     }
     linkNode(owner, 0, ALL_BUCKET);
-    if (owner.writes.size() > MAX_INDEXED_WRITES) {
+    if (owner.writes.size() > MAX_INDEXED_WRITES || owner.hasStagedWrites) {
       linkNode(owner, 0, UNINDEXED_BUCKET);
       return;
     }

@@ -36,7 +36,7 @@ final class WrittenKeysTest {
             Stream.generate(() -> new Write(generateKey(), null))
                 .limit(random.nextInt(50) == 0 ? BULK_WRITE_COUNT : random.nextInt(4))
                 .toList();
-        pending.addFirst(new Pending(step, writes, index.addWrites(step, writes)));
+        pending.addFirst(new Pending(step, writes, index.addWrites(step, writes, false)));
       }
       Bytes first = generateKey();
       Bytes second = generateKey();

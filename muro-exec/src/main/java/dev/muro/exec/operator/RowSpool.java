@@ -1,0 +1,60 @@
+package dev.muro.exec.operator;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.muro.exec.column.ColumnBatch;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Holds rows until all are known, in memory up to one group of them and then in a spill file. */
+public final class RowSpool {
+  private final TaskContext context;
+  private final long groupBytes;
+  private @Nullable SpillFile file;
+  private @Nullable ColumnOperator spilledRows;
+  private int spilledGroupCount;
+  private List<@Nullable Object[]> rows = new ArrayList<>();
+  private long rowBytes;
+
+  /** Creates a spool whose groups take about {@code groupBytes} of heap. */
+  public RowSpool(TaskContext context, long groupBytes) {
+    this.context = context;
+    this.groupBytes = groupBytes;
+  }
+
+  public void addRow(@Nullable Object[] row) {
+    if (rowBytes >= groupBytes) {
+      spillGroup();
+    }
+    long byteCount = MemoryAccount.estimateRowBytes(row);
+    // The consumer of a group holds about twice as much again, in new rows and encoded entries.
+    context.memory().allocate(3 * byteCount);
+    rowBytes += byteCount;
+    rows.add(row);
+  }
+
+  /** Returns the next group of rows in the order of their addition, or null after the last. */
+  public @Nullable List<@Nullable Object[]> takeGroup() {
+    if (file != null && spilledGroupCount > 0) {
+      spilledGroupCount--;
+      context.memory().allocate(spilledRows == null ? 3 * groupBytes : 0);
+      spilledRows = spilledRows == null ? file.readStream(0) : spilledRows;
+      return requireNonNull(spilledRows.nextColumns()).toRows();
+    }
+    List<@Nullable Object[]> last = rows;
+    rows = List.of();
+    return last.isEmpty() ? null : last;
+  }
+
+  private void spillGroup() {
+    ColumnBatch batch = new ColumnBatch(rows.getFirst().length);
+    rows.forEach(batch::appendRow);
+    file = file == null ? new SpillFile(context) : file;
+    file.writeBatch(0, batch);
+    spilledGroupCount++;
+    rows.clear();
+    context.memory().free(3 * rowBytes);
+    rowBytes = 0;
+  }
+}

@@ -1,0 +1,207 @@
+package dev.muro.sim;
+
+import static dev.muro.sim.BankFixture.HOME_LEADER;
+import static dev.muro.sim.BankFixture.HOME_NEIGHBOR;
+import static dev.muro.sim.bank.BankKeys.encodeLedgerKey;
+import static dev.muro.sim.bank.BankWorkload.ALL_ACCOUNTS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.muro.common.Bytes;
+import dev.muro.common.MuroException;
+import dev.muro.common.NodeId;
+import dev.muro.common.Span;
+import dev.muro.common.SqlState;
+import dev.muro.sim.FaultInjector.Fault;
+import dev.muro.sim.bank.BankWorkload;
+import dev.muro.storage.Direction;
+import dev.muro.storage.StoreIterator;
+import dev.muro.storage.StoreKeys;
+import dev.muro.storage.mvcc.Mvcc;
+import dev.muro.txn.api.ConditionFailedException;
+import dev.muro.txn.api.KvClient;
+import dev.muro.txn.api.KvSnapshot;
+import dev.muro.txn.api.KvTransaction;
+import dev.muro.txn.api.ReadRequest;
+import dev.muro.txn.api.StagingLimits;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Packed and staged commits. The second node of each site stages a transaction beyond 2,000 bytes.
+ */
+class LargeTransactionTest {
+  private static final long VERSION = KvClient.ANY_SCHEMA_VERSION;
+  private static final StagingLimits LIMITS = new StagingLimits(2000, 4, 8, 1 << 20);
+  private static final Bytes VALUE = Bytes.of(1);
+
+  @ParameterizedTest
+  @MethodSource("dev.muro.sim.BankSimulationTest#listSeeds")
+  void batchesAreAtomicUnderFaultsAndLayoutChanges(long seed) {
+    KvCluster cluster = createCluster(seed);
+    cluster.setDetectionDelay(Duration.ofSeconds(seed % 2 == 0 ? 2 : 0));
+    BatchWorkload batches = new BatchWorkload(cluster, seed);
+    LayoutShuffler shuffler = new LayoutShuffler(cluster, 31 * seed + 1);
+    shuffler.start();
+    List<Fault> faults =
+        seed % 3 == 0
+            ? List.of(Fault.WIPE_DISK, Fault.ROLL_BACK_DISK)
+            : Arrays.stream(Fault.values())
+                .filter(fault -> fault != Fault.WIPE_DISK && fault != Fault.ROLL_BACK_DISK)
+                .toList();
+    new FaultInjector(cluster, 31 * seed + 2).runFaults(faults, Duration.ofSeconds(45));
+    shuffler.stop();
+    cluster.runFor(Duration.ofSeconds(20));
+    batches.stop();
+    cluster.runFor(Duration.ofSeconds(20));
+
+    assertThat(batches.checkFinalState()).isPositive();
+    assertNothingIsStaged(cluster);
+  }
+
+  @Test
+  void crashOfTheGatewayDuringStagingLeavesNothing() {
+    KvCluster cluster = createCluster(1);
+    beginInserts(cluster, HOME_NEIGHBOR, 0, 2000).commit();
+    cluster
+        .getSimulation()
+        .runUntil(() -> countStagedChunks(cluster, HOME_LEADER) > 20, KvCluster.AWAIT_TIMEOUT);
+
+    cluster.crashNode(HOME_NEIGHBOR);
+    cluster.runFor(Duration.ofSeconds(5));
+    cluster.startNode(HOME_NEIGHBOR);
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(countLedgerRows(cluster)).isZero();
+    assertNothingIsStaged(cluster);
+  }
+
+  @Test
+  void commitOutlivesACrashOfTheLeaderDuringStaging() {
+    KvCluster cluster = createCluster(1);
+    CompletableFuture<Long> commit = beginInserts(cluster, HOME_NEIGHBOR, 0, 2000).commit();
+    cluster
+        .getSimulation()
+        .runUntil(() -> countStagedChunks(cluster, HOME_LEADER) > 20, KvCluster.AWAIT_TIMEOUT);
+
+    cluster.crashNode(HOME_LEADER);
+    cluster.await(commit);
+    cluster.startNode(HOME_LEADER);
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(countLedgerRows(cluster)).isEqualTo(2000);
+    assertNothingIsStaged(cluster);
+  }
+
+  @Test
+  void lookupSeesACommitWhoseChunksAreStillBeingApplied() {
+    KvCluster cluster = createCluster(1);
+    CompletableFuture<Long> commit = beginInserts(cluster, HOME_NEIGHBOR, 0, 2000).commit();
+    cluster
+        .getSimulation()
+        .runUntil(
+            () ->
+                Mvcc.get(cluster.getStore(HOME_LEADER), encodeLedgerKey(0, 0), Mvcc.MAX_TIMESTAMP)
+                        .value()
+                    != null,
+            KvCluster.AWAIT_TIMEOUT);
+
+    var lookup =
+        cluster
+            .getClient(HOME_LEADER)
+            .beginAdaptiveSnapshot(VERSION)
+            .read(List.of(new ReadRequest.Get(encodeLedgerKey(0, 1999))));
+
+    assertThat(cluster.measureDuration(lookup)).isLessThan(Duration.ofMillis(2));
+    assertThat(lookup.resultNow().getFirst().getValue()).isEqualTo(VALUE);
+    assertThat(commit).isNotDone();
+  }
+
+  /** The first node of a site packs these commits, and the second stages them. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void exactlyOneOfTwoConcurrentLoadsInsertsTheirCommonKey(int nodeIndex) {
+    KvCluster cluster = createCluster(1);
+    NodeId gateway = KvCluster.getNode(0, nodeIndex);
+    KvTransaction second = beginInserts(cluster, gateway, 500, 1000);
+    second.putIfAbsent(encodeLedgerKey(0, 400), VALUE);
+
+    List<CompletableFuture<Long>> commits =
+        List.of(beginInserts(cluster, gateway, 0, 500).commit(), second.commit());
+
+    assertThat(commits.stream().map(cluster::awaitSqlState))
+        .containsExactly(SqlState.SUCCESSFUL_COMPLETION, SqlState.SERIALIZATION_FAILURE);
+    assertThat(commits.getLast().exceptionNow())
+        .isInstanceOfSatisfying(
+            ConditionFailedException.class,
+            failure -> assertThat(failure.getKey()).isEqualTo(encodeLedgerKey(0, 400)));
+    assertThat(countLedgerRows(cluster)).isEqualTo(500);
+  }
+
+  @Test
+  void writesBeyondTheLimitAreRefusedBeforeTheCommit() {
+    KvCluster cluster = createCluster(1);
+
+    assertThatThrownBy(() -> beginInserts(cluster, HOME_NEIGHBOR, 0, 40_000))
+        .isInstanceOfSatisfying(
+            MuroException.class,
+            failure ->
+                assertThat(failure.getSqlState()).isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED));
+  }
+
+  static void assertNothingIsStaged(KvCluster cluster) {
+    cluster.runFor(Duration.ofSeconds(3));
+    for (NodeId node : cluster.getNodeIds()) {
+      assertThat(countStagedChunks(cluster, node)).as("chunks on %s", node).isZero();
+      assertThat(
+              countKeys(cluster, node, StoreKeys.encodeNodeKey(Bytes.ofUtf8("spill/")), _ -> true))
+          .as("spilled writes on %s", node)
+          .isZero();
+    }
+  }
+
+  private static KvCluster createCluster(long seed) {
+    return new BankFixture(new KvCluster(seed, LIMITS), seed).cluster;
+  }
+
+  private static KvTransaction beginInserts(
+      KvCluster cluster, NodeId gateway, int firstRow, int endRow) {
+    KvTransaction transaction = cluster.getClient(gateway).begin(VERSION, null);
+    IntStream.range(firstRow, endRow)
+        .forEach(row -> transaction.putIfAbsent(encodeLedgerKey(0, row), VALUE));
+    return transaction;
+  }
+
+  private static int countLedgerRows(KvCluster cluster) {
+    KvSnapshot snapshot =
+        cluster.await(
+            cluster.getClient(HOME_LEADER).beginFixedSnapshot(VERSION, List.of(ALL_ACCOUNTS)));
+    return cluster.await(BankWorkload.scanAll(snapshot, ALL_ACCOUNTS, false)).size()
+        - BankWorkload.ACCOUNT_COUNT;
+  }
+
+  /** Counts the records in section 8 of all groups. */
+  private static int countStagedChunks(KvCluster cluster, NodeId node) {
+    return countKeys(cluster, node, Bytes.of(3), key -> StoreKeys.decodeGroupKey(key).get(0) == 8);
+  }
+
+  private static int countKeys(
+      KvCluster cluster, NodeId node, Bytes prefix, Predicate<Bytes> filter) {
+    int count = 0;
+    try (StoreIterator iterator =
+        cluster.getStore(node).openIterator(Span.ofPrefix(prefix), Direction.FORWARD)) {
+      while (iterator.next()) {
+        count += filter.test(iterator.getKey()) ? 1 : 0;
+      }
+    }
+    return count;
+  }
+}

@@ -1,0 +1,16 @@
+package dev.muro.txn.api;
+
+/**
+ * The sizes at which a gateway treats a transaction as large.
+ *
+ * @param bufferBytes beyond this, writes move from the heap to the gateway's store, and the commit
+ *     stages them
+ * @param chunkWriteCount the writes that a replica applies in one step of its node loop
+ * @param keyLockCount after this many reads, a transaction locks spans instead of single keys
+ * @param totalBytes beyond this, a write fails with 54000
+ */
+public record StagingLimits(
+    int bufferBytes, int chunkWriteCount, int keyLockCount, long totalBytes) {
+  /** A full buffer of narrow rows takes about 30 MiB of heap, and a chunk 1 to 2 ms. */
+  public static final StagingLimits DEFAULT = new StagingLimits(8 << 20, 512, 16_384, 4L << 30);
+}

@@ -1,0 +1,176 @@
+package dev.muro.txn.gateway;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.muro.common.Bytes;
+import dev.muro.common.BytesWriter;
+import dev.muro.common.Span;
+import dev.muro.storage.Direction;
+import dev.muro.storage.Store;
+import dev.muro.storage.StoreIterator;
+import dev.muro.storage.StoreKeys;
+import dev.muro.storage.StoreReader;
+import dev.muro.storage.WriteBatch;
+import dev.muro.txn.api.ReadRequest;
+import dev.muro.txn.protocol.PackedWrites;
+import dev.muro.txn.protocol.StagedSpan;
+import dev.muro.txn.protocol.Write;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The writes of a large transaction that have left its buffer. They are node records in the
+ * gateway's store, which sorts them and finds them again for the transaction's own reads. Only
+ * {@link #discard} may be called concurrently with other methods.
+ */
+final class SpilledWrites {
+  private static final Bytes SECTION = StoreKeys.encodeNodeKey(Bytes.ofUtf8("spill/"));
+  private static final int INSERT_FLAG = 1;
+  private static final int DELETION_FLAG = 2;
+
+  /** The node loop's own write waits for a running one, so these are short. */
+  private static final int MAX_BATCH_WRITE_COUNT = 256;
+
+  /** What is known about the writes of one key space. */
+  private static final class KeySpace {
+    Span coveringSpan;
+    boolean hasInserts;
+    boolean hasDeletions;
+
+    KeySpace(Span coveringSpan) {
+      this.coveringSpan = coveringSpan;
+    }
+  }
+
+  private final Store store;
+  private final Bytes prefix;
+
+  /** By the start of the key space. */
+  private final NavigableMap<Bytes, KeySpace> keySpaces = new TreeMap<>();
+
+  private boolean discarded;
+
+  SpilledWrites(Store store, long id) {
+    this.store = store;
+    prefix = new BytesWriter().writeRaw(SECTION).writeLong(id).toBytes();
+  }
+
+  /** Deletes what the transactions of an earlier process have left in {@code store}. */
+  static void deleteAll(Store store) {
+    boolean hasLeftovers;
+    try (StoreIterator iterator = store.openIterator(Span.ofPrefix(SECTION), Direction.FORWARD)) {
+      hasLeftovers = iterator.next();
+    }
+    if (hasLeftovers) {
+      deletePrefix(store, SECTION);
+    }
+  }
+
+  /** Adds {@code writes}, which are sorted by key and replace earlier writes of their keys. */
+  synchronized void addWrites(List<Write> writes) {
+    for (int start = 0; start < writes.size() && !discarded; start += MAX_BATCH_WRITE_COUNT) {
+      WriteBatch batch = store.createBatch();
+      for (Write write :
+          writes.subList(start, Math.min(writes.size(), start + MAX_BATCH_WRITE_COUNT))) {
+        recordKey(write);
+        batch.put(prefix.concat(write.key()), encodeValue(write));
+      }
+      store.write(batch);
+    }
+  }
+
+  @Nullable Write findWrite(Bytes key) {
+    Bytes value = findKeySpace(key) == null ? null : store.get(prefix.concat(key));
+    return value == null ? null : decodeWrite(key, value);
+  }
+
+  /** Returns whether {@code key} has a write of the kind {@code INSERT}. */
+  boolean hasInsert(Bytes key) {
+    KeySpace keySpace = findKeySpace(key);
+    Write write = keySpace != null && keySpace.hasInserts ? findWrite(key) : null;
+    return write != null && write.kind() == Write.Kind.INSERT;
+  }
+
+  /** Returns the first writes of {@code scan} in its order, within its limits. */
+  List<Write> listWrites(ReadRequest.Scan scan) {
+    return keySpaces.values().stream()
+            .anyMatch(keySpace -> keySpace.coveringSpan.overlaps(scan.span()))
+        ? readWrites(store, scan)
+        : List.of();
+  }
+
+  /** As {@link #listWrites}, from {@code reader}, which is the store or a view of it. */
+  List<Write> readWrites(StoreReader reader, ReadRequest.Scan scan) {
+    List<Write> writes = new ArrayList<>();
+    long byteCount = 0;
+    Span range = new Span(prefix.concat(scan.span().start()), prefix.concat(scan.span().end()));
+    try (StoreIterator iterator =
+        reader.openIterator(range, scan.reverse() ? Direction.REVERSE : Direction.FORWARD)) {
+      while (writes.size() < scan.maxRows() && byteCount < scan.maxBytes() && iterator.next()) {
+        Bytes storeKey = iterator.getKey();
+        writes.add(
+            decodeWrite(storeKey.slice(prefix.length(), storeKey.length()), iterator.getValue()));
+        byteCount += writes.getLast().getSizeBytes();
+      }
+    }
+    return writes;
+  }
+
+  /** Returns the span of all writes in the key space of {@code key}, which has a write. */
+  StagedSpan getCoveringSpan(Bytes key) {
+    KeySpace keySpace = requireNonNull(findKeySpace(key));
+    return new StagedSpan(keySpace.coveringSpan, keySpace.hasDeletions);
+  }
+
+  /** Deletes the writes, and ignores later ones. Idempotent. */
+  synchronized void discard() {
+    if (!discarded) {
+      discarded = true;
+      deletePrefix(store, prefix);
+    }
+  }
+
+  private static void deletePrefix(Store store, Bytes prefix) {
+    WriteBatch batch = store.createBatch();
+    batch.deleteRange(Span.ofPrefix(prefix));
+    store.write(batch);
+  }
+
+  /** Returns the key space whose covering span contains {@code key}, or null. */
+  private @Nullable KeySpace findKeySpace(Bytes key) {
+    Map.Entry<Bytes, KeySpace> floor = keySpaces.floorEntry(key);
+    return floor != null && floor.getValue().coveringSpan.contains(key) ? floor.getValue() : null;
+  }
+
+  private void recordKey(Write write) {
+    Bytes key = write.key();
+    KeySpace keySpace =
+        keySpaces.computeIfAbsent(
+            PackedWrites.getKeySpace(key).start(), _ -> new KeySpace(Span.ofKey(key)));
+    Span covering = keySpace.coveringSpan;
+    if (!covering.contains(key)) {
+      keySpace.coveringSpan =
+          new Span(Bytes.min(covering.start(), key), Bytes.max(covering.end(), key.successor()));
+    }
+    keySpace.hasInserts |= write.kind() == Write.Kind.INSERT;
+    keySpace.hasDeletions |= write.value() == null;
+  }
+
+  private static Bytes encodeValue(Write write) {
+    Bytes value = write.value();
+    int flags = write.kind() == Write.Kind.INSERT ? INSERT_FLAG : 0;
+    return value == null ? Bytes.of(flags | DELETION_FLAG) : Bytes.of(flags).concat(value);
+  }
+
+  private static Write decodeWrite(Bytes key, Bytes stored) {
+    int flags = stored.get(0);
+    return new Write(
+        key,
+        (flags & DELETION_FLAG) == 0 ? stored.slice(1, stored.length()) : null,
+        (flags & INSERT_FLAG) == 0 ? Write.Kind.REPLACE : Write.Kind.INSERT);
+  }
+}
