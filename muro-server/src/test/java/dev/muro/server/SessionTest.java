@@ -60,6 +60,24 @@ class SessionTest extends ClusterTestBase {
   }
 
   @Test
+  void statementsBeyondTheWriteBufferAreAtomic() throws SQLException {
+    String insert =
+        "INSERT INTO large SELECT g %% %d, g, repeat('x', 1000) FROM generate_series(1, 12000) g";
+    String summary = "SELECT count(*), sum(amount) FROM large";
+    executeSql(
+        "CREATE TABLE large (id int PRIMARY KEY, amount int CHECK (amount <= 12001), body text)");
+    assertSqlState("23505", insert.formatted(11_999));
+    assertThat(executeSql("SELECT count(*) FROM large")).containsExactly("0");
+
+    executeSql(insert.formatted(20_000) + "; UPDATE large SET amount = amount + 1");
+    assertSqlState("23514", "UPDATE large SET amount = amount + 1");
+    assertThat(executeSql(summary)).containsExactly("12000|72018000");
+
+    executeSql("DELETE FROM large WHERE id > 1");
+    assertThat(executeSql(summary)).containsExactly("1|2");
+  }
+
+  @Test
   void rejectsOversizedRowsAndKeys() throws SQLException {
     executeSql(
         "CREATE TABLE wide (k text PRIMARY KEY, u text UNIQUE, v text)",

@@ -54,7 +54,12 @@ public final class TxnNode {
     server = new TxnServer(node, environment, resolver, transformer);
     gateway =
         new Gateway(
-            node, caller, resolver, observer, new SpillArea(store, stagingLimits), transformer);
+            node,
+            caller,
+            resolver,
+            observer,
+            new SpillArea(store, environment.disk(), stagingLimits),
+            transformer);
     wallClockSampler = new WallClockSampler(node);
   }
 

@@ -171,9 +171,9 @@ spillIfFull();
     SpilledWrites spill;
     try {
       spill = buffer.finishSpilling();
-    } catch (MuroException tooLarge) {
+    } catch (MuroException refusal) {
       rollback();
-      return CompletableFuture.failedFuture(tooLarge);
+      return CompletableFuture.failedFuture(refusal);
     }
     if (ended.getAndSet(true)) { return CompletableFuture.failedFuture(LockingSession.createCancellation());
     }

@@ -278,6 +278,7 @@ final class WriteBuffer {
               + spillArea.getLimits().totalBytes()
               + " bytes");
     }
+    spillArea.checkDiskSpace();
     SpilledWrites spilled = spill == null ? spillArea.createSpill() : spill;
     spill = spilled;
     spilled.addWrites(moved);

@@ -13,10 +13,17 @@ import java.util.List;
  * chunk, and discards those that can no longer commit.
  */
 final class StagedCommits {
-  /** A replica may apply this many chunks in one turn of its node loop. */
-  private static final int MAX_UNAPPLIED_CHUNKS = 8;
+  /**
+   * Enough for a round trip of 64 ms. After a pause, a replica applies this many in one turn of its
+   * loop.
+   */
+  private static final int MAX_UNAPPLIED_CHUNKS = 32;
 
-  private static final long APPEND_INTERVAL_NANOS = Timeouts.MILLISECOND;
+  /**
+   * Spreads the chunks over the turns of the replicas' loops, so that other requests run between
+   * them.
+   */
+  private static final long APPEND_INTERVAL_NANOS = 2 * Timeouts.MILLISECOND;
 
   private final GroupContext group;
   private final LeaderGate gate;
