@@ -10,6 +10,7 @@ import dev.muro.txn.api.StagingLimits;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -25,6 +26,7 @@ import org.slf4j.LoggerFactory;
 class BankSimulationTest {
   private static final Logger LOG = LoggerFactory.getLogger(BankSimulationTest.class);
   private static final Duration RUN_TIME = Duration.ofSeconds(30);
+  private static final Duration SETTLING_TIME = Duration.ofSeconds(15);
 
   static LongStream listSeeds() {
     long first = Long.getLong("muro.sim.firstSeed", 1);
@@ -65,7 +67,9 @@ class BankSimulationTest {
   void stagedTransfersSurviveFaultsDuringLayoutChanges(long seed) {
     // The third write of a transfer exceeds the buffer.
     KvCluster cluster = new KvCluster(seed, new StagingLimits(100, 1, 2, 1 << 20));
-    runBank(new BankFixture(cluster, seed), seed, listFaultsWithoutDiskLoss(), true, RUN_TIME);
+    BankFixture fixture = new BankFixture(cluster, seed);
+    runBank(
+        fixture, seed, listFaultsWithoutDiskLoss(), true, RUN_TIME, () -> awaitBacklog(fixture));
     LargeTransactionTest.assertNothingIsStaged(cluster);
   }
 
@@ -81,6 +85,18 @@ class BankSimulationTest {
     assertThat(run.get()).isEqualTo(run.get());
   }
 
+  /**
+   * Staged commits on one span run one at a time, and the open loop starts them faster than that.
+   */
+  private static void awaitBacklog(BankFixture fixture) {
+    Map<String, Integer> resultCounts = Map.of();
+    for (int round = 0; !resultCounts.equals(fixture.bank.getResultCounts()); round++) {
+      assertThat(round).as("settling rounds in which an operation ended").isLessThan(20);
+      resultCounts = Map.copyOf(fixture.bank.getResultCounts());
+      fixture.cluster.runFor(SETTLING_TIME);
+    }
+  }
+
   private static List<Fault> listFaultsWithoutDiskLoss() {
     return Arrays.stream(Fault.values())
         .filter(fault -> fault != Fault.WIPE_DISK && fault != Fault.ROLL_BACK_DISK)
@@ -89,7 +105,14 @@ class BankSimulationTest {
 
   private static BankFixture runBank(
       long seed, List<Fault> faults, boolean changesLayout, Duration duration) {
-    return runBank(new BankFixture(seed), seed, faults, changesLayout, duration);
+    BankFixture fixture = new BankFixture(seed);
+    return runBank(
+        fixture,
+        seed,
+        faults,
+        changesLayout,
+        duration,
+        () -> fixture.cluster.runFor(SETTLING_TIME));
   }
 
   private static BankFixture runBank(
@@ -97,7 +120,8 @@ class BankSimulationTest {
       long seed,
       List<Fault> faults,
       boolean changesLayout,
-      Duration duration) {
+      Duration duration,
+      Runnable settle) {
     KvCluster cluster = fixture.cluster;
     cluster.setDetectionDelay(Duration.ofSeconds(seed % 2 == 0 ? 2 : 0));
     LayoutShuffler shuffler = new LayoutShuffler(cluster, 31 * seed + 1);
@@ -112,7 +136,7 @@ class BankSimulationTest {
     }
     shuffler.stop();
     fixture.bank.stop();
-    cluster.runFor(Duration.ofSeconds(15));
+    settle.run();
     LOG.info(
         "seed {}: {} layout changes, {}",
         seed,
