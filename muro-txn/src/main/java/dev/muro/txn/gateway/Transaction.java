@@ -86,7 +86,7 @@ final class Transaction implements KvTransaction {
   @Override
   public void putAbsent(Bytes key, Bytes value) {
     buffer.addAbsentWrite(key, value);
-spillIfFull();
+    spillIfFull();
   }
 
   @Override
@@ -175,7 +175,8 @@ spillIfFull();
       rollback();
       return CompletableFuture.failedFuture(refusal);
     }
-    if (ended.getAndSet(true)) { return CompletableFuture.failedFuture(LockingSession.createCancellation());
+    if (ended.getAndSet(true)) {
+      return CompletableFuture.failedFuture(LockingSession.createCancellation());
     }
     CommitPart part = buffer.toCommitPart();
     return gateway.submit(

@@ -285,7 +285,7 @@ final class WriteBuffer {
     List<Write> retained =
         operations.keySet().stream().map(key -> requireNonNull(writes.get(key))).toList();
     writes.clear();
-absentKeys.clear();
+    absentKeys.clear();
     retained.forEach(write -> writes.put(write.key(), write));
     spilledBytes += movedBytes;
     writeBytes -= movedBytes;

@@ -205,7 +205,7 @@ final class LeaderLog {
             unacknowledged,
             call,
             reply));
-registrations.addLast(writtenKeys.addWrites(entries.getLast(), writes, !stagedSpans.isEmpty()));
+    registrations.addLast(writtenKeys.addWrites(entries.getLast(), writes, !stagedSpans.isEmpty()));
     return true;
   }
 
@@ -272,10 +272,12 @@ registrations.addLast(writtenKeys.addWrites(entries.getLast(), writes, !stagedSp
         if (entry.unacknowledged()
             && entry.timestamp() <= timestamp
             && !isApplied(entry.index())
-            && (!SortedWrites.selectRange(entry.writes(), range).isEmpty() || entry.stagedSpans().stream().anyMatch(staged -> staged.toRange().overlaps(range)))) { return true;
+            && (!SortedWrites.selectRange(entry.writes(), range).isEmpty()
+                || entry.stagedSpans().stream()
+                    .anyMatch(staged -> staged.toRange().overlaps(range)))) {
+          return true;
         }
       }
-      
     }
     return false;
   }

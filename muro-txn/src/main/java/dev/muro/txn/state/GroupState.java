@@ -317,7 +317,9 @@ public final class GroupState {
   private void addPrepare(UnresolvedPrepare prepare) {
     UnresolvedPrepare replaced = prepares.put(prepare.getCommand().id(), prepare);
     Invariants.check(replaced == null, "the log holds a prepare twice");
-    prepare.registration = preparedKeys.addWrites(prepare, prepare.getCommand().writes(), prepare.getCommand().hasStagedWrites());
+    prepare.registration =
+        preparedKeys.addWrites(
+            prepare, prepare.getCommand().writes(), prepare.getCommand().hasStagedWrites());
     deltaQueues.addPrepare(prepare.getCommand());
   }
 

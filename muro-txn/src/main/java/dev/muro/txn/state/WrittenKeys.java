@@ -47,11 +47,12 @@ public final class WrittenKeys<T> {
     private final T transaction;
     private final List<Write> writes;
     private final boolean hasStagedWrites;
-private final long sequence;
+    private final long sequence;
     private @Nullable Node<T> lastNode;
 
-    private Registration(T transaction, List<Write> writes, boolean hasStagedWrites, long sequence) {
-this.hasStagedWrites = hasStagedWrites;
+    private Registration(
+        T transaction, List<Write> writes, boolean hasStagedWrites, long sequence) {
+      this.hasStagedWrites = hasStagedWrites;
       this.transaction = transaction;
       this.writes = writes;
       this.sequence = sequence;
@@ -84,11 +85,12 @@ this.hasStagedWrites = hasStagedWrites;
   private long lastResetSequence;
 
   /** Adds {@code transaction}. If it {@code hasStagedWrites}, it is a candidate for any range. */
-public Registration<T> addWrites(T transaction, List<Write> writes, boolean hasStagedWrites) {
+  public Registration<T> addWrites(T transaction, List<Write> writes, boolean hasStagedWrites) {
     if (nodeCount > buckets.size() / 2) {
       rebuildTable();
     }
-    Registration<T> registration = new Registration<>(transaction, writes, hasStagedWrites, ++lastSequence);
+    Registration<T> registration =
+        new Registration<>(transaction, writes, hasStagedWrites, ++lastSequence);
     linkNodes(registration);
     return registration;
   }
