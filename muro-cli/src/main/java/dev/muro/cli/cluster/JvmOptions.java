@@ -50,7 +50,10 @@ public final class JvmOptions {
             "-XX:ReservedCodeCacheSize=96m",
             "-XX:+UseCompactObjectHeaders",
             "-XX:+UseTransparentHugePages",
+            // Under a backlog G1 would shrink the young generation and collect many times a second.
             "-Xmn220m",
+            // Collections are seconds apart, so what survives two of them is long-lived.
+            "-XX:MaxTenuringThreshold=1",
             // Sizes the collector's, the compiler's and the virtual threads' pools.
             "-XX:ActiveProcessorCount=" + coreCount));
     String overrides = System.getenv().getOrDefault("MURO_NODE_JAVA_OPTIONS", "").strip();
