@@ -138,13 +138,13 @@ final class GroupAccumulator {
     for (int row = 0; row < count; row++) {
       if (groups[row] >= 0 && !values.isNull(row)) {
         Accumulator accumulator = getAccumulator(groups[row]);
-        accumulatorBytes -= isSum ? 0 : Values.estimateHeapBytes(accumulator.getPartialState());
+        accumulatorBytes -= isSum ? 0 : accumulator.estimateHeapBytes();
         if (step == AggregationStep.FINAL) {
           accumulator.mergePartialState(values.getValue(row));
         } else {
           accumulator.add(values.getValue(row));
         }
-        accumulatorBytes += isSum ? 0 : Values.estimateHeapBytes(accumulator.getPartialState());
+        accumulatorBytes += isSum ? 0 : accumulator.estimateHeapBytes();
       }
     }
   }

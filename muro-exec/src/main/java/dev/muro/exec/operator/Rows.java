@@ -1,5 +1,7 @@
 package dev.muro.exec.operator;
 
+import java.util.function.Supplier;
+
 import dev.muro.types.Values;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -61,7 +63,20 @@ public final class Rows {
     return batch;
   }
 
-  static Object toKeyElement(@Nullable Object value) {
+  /** Returns a batch of the rows of {@code source}, which ends with null; null if there is none. */
+static @Nullable RowBatch fillBatch(Supplier<@Nullable Object @Nullable []> source) {
+  RowBatch batch = new RowBatch();
+  long batchBytes = 0;
+  while (!batch.isFull() && batchBytes < RowBatch.TARGET_BYTES) {
+    @Nullable Object[] row = source.get();
+    if (row == null) { break; }
+    batch.add(row);
+    batchBytes += MemoryAccount.estimateRowBytes(row);
+  }
+  return batch.isEmpty() ? null : batch;
+}
+
+static Object toKeyElement(@Nullable Object value) {
     return Objects.requireNonNullElse(Values.toEqualityKey(value), NULL_KEY);
   }
 }

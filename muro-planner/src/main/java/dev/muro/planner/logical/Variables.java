@@ -39,7 +39,14 @@ public final class Variables {
     return set;
   }
 
-  /** Returns {@code variables} and the variables that {@code expressions} read. */
+  /** Returns a new set of {@code variables} and {@code others}. */
+public static BitSet addAll(BitSet variables, Collection<Integer> others) {
+  BitSet set = toSet(others);
+  set.or(variables);
+  return set;
+}
+
+/** Returns {@code variables} and the variables that {@code expressions} read. */
   public static BitSet addReferences(BitSet variables, Collection<Expression> expressions) {
     BitSet set = (BitSet) variables.clone();
     expressions.forEach(expression -> set.or(Expressions.getReferencedColumns(expression)));

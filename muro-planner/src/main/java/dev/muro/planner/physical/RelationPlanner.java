@@ -49,7 +49,7 @@ final class RelationPlanner {
   }
 
   /** Returns candidates that output at least those of their variables that are {@code required}. */
-  private List<Candidate> plan(Relation relation, BitSet required, Goal goal) {
+  List<Candidate> plan(Relation relation, BitSet required, Goal goal) {
     return switch (relation) {
       case Relation.Table table -> new AccessPlanner(search).planTable(table, required, goal);
       case Relation.Source(var node, var outputs, var rowCount, var description) ->
@@ -70,6 +70,10 @@ final class RelationPlanner {
       case Relation.Sort sort -> List.of(planSort(sort, required, goal));
       case Relation.Limit limit -> List.of(planLimit(limit, required));
       case Relation.Union union -> List.of(planUnion(union, required));
+case Relation.Unnest unnest -> new RowExpansionPlanner(search).planUnnest(unnest, required);
+case Relation.Window window -> List.of(new RowExpansionPlanner(search).planWindow(window, required));
+case Relation.Apply apply -> List.of(new RowExpansionPlanner(search).planApply(apply, required));
+case Relation.Recursion recursion -> List.of(new RowExpansionPlanner(search).planRecursion(recursion));
     };
   }
 
@@ -235,7 +239,7 @@ final class RelationPlanner {
   }
 
   /** Returns the kind with the left side as the probe, then the one with the right, if any. */
-  private static List<JoinKind> getKinds(JoinType type) {
+  static List<JoinKind> getKinds(JoinType type) {
     return switch (type) {
       case INNER -> List.of(JoinKind.INNER, JoinKind.INNER);
       case LEFT -> List.of(JoinKind.PROBE_OUTER, JoinKind.BUILD_OUTER);

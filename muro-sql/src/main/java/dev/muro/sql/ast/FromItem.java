@@ -12,10 +12,10 @@ public sealed interface FromItem {
   record Table(QualifiedName name, @Nullable Alias alias) implements FromItem {}
 
   /** A parenthesized query. */
-  record Subquery(Query query, @Nullable Alias alias) implements FromItem {}
+  record Subquery(Query query, boolean lateral, @Nullable Alias alias) implements FromItem {}
 
   /** A function call that produces rows. */
-  record Function(Expr.Call call, @Nullable Alias alias) implements FromItem {}
+  record Function(Expr.Call call, boolean withOrdinality, @Nullable Alias alias) implements FromItem {}
 
   /** A join. A cross join is an inner join without {@code on}, {@code using} or {@code natural}. */
   record Join(

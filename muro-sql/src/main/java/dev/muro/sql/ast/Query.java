@@ -1,5 +1,7 @@
 package dev.muro.sql.ast;
 
+import java.util.Map;
+
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +19,8 @@ public record Query(
     return new Query(List.of(), body, List.of(), null, null, null);
   }
 
-  /** One item of a WITH clause. */
-  public record CommonTable(String name, List<String> columns, Query query) {}
+  /** One item of a WITH clause; it may refer to itself if the clause is {@code recursive}. */
+public record CommonTable(String name, List<String> columns, Query query, boolean recursive) {}
 
   /** One key of ORDER BY, with the default position of nulls filled in. */
   public record OrderItem(Expr expression, boolean descending, boolean nullsFirst) {}
@@ -33,15 +35,13 @@ public record Query(
   /** The part of a query that produces rows. */
   public sealed interface Body {}
 
-  /** A SELECT block. */
-  public record SelectBlock(
-      boolean distinct,
-      List<SelectItem> items,
-      List<FromItem> from,
-      @Nullable Expr where,
-      List<Expr> groupBy,
-      @Nullable Expr having)
-      implements Body {}
+  /**
+ * A SELECT block.
+ *
+ * @param distinct true for DISTINCT without ON
+ * @param groupingSets the keys of each set; a plain GROUP BY has one set
+ */
+public record SelectBlock(boolean distinct, List<Expr> distinctOn, List<SelectItem> items, List<FromItem> from, @Nullable Expr where, List<List<Expr>> groupingSets, @Nullable Expr having, Map<String, WindowSpecification> windows) implements Body {}
 
   /** VALUES. */
   public record Values(List<List<Expr>> rows) implements Body {}

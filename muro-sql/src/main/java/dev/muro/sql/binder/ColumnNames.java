@@ -20,7 +20,7 @@ final class ColumnNames {
           SqlType.resolveName(cast.type().name().replace("[]", ""), cast.type().modifiers())
               .kind()
               .getCatalogName();
-      case Expr.Case _ -> "case";
+      case Expr.Case _ -> "case"; case Expr.Subscript subscript -> deriveName(context, subscript.array(), value);
       default -> "?column?";
     };
   }

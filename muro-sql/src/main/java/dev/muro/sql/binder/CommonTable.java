@@ -8,7 +8,7 @@ final class CommonTable {
   private final Relation relation;
   private final List<String> columnNames;
   private final boolean isVolatile;
-  private boolean referenced;
+  private int referenceCount;
 
   CommonTable(Relation relation, List<String> columnNames, boolean isVolatile) {
     this.relation = relation;
@@ -16,18 +16,20 @@ final class CommonTable {
     this.isVolatile = isVolatile;
   }
 
-  List<String> getColumnNames() {
+  int getReferenceCount() { return referenceCount; }
+
+List<String> getColumnNames() {
     return columnNames;
   }
 
   /** Returns the plan with new column ids. */
   Relation createReference(BindContext context) {
     // Two inlined copies would see different values, where PostgreSQL evaluates the query once.
-    if (isVolatile && referenced) {
+    if (isVolatile && referenceCount > 0) {
       throw SqlErrors.createUnsupported(
           "second reference to a WITH query with a volatile function");
     }
-    referenced = true;
+    referenceCount++;
     if (isVolatile) {
       context.recordVolatileCall();
     }

@@ -1,5 +1,7 @@
 package dev.muro.sql.binder;
 
+import dev.muro.types.window.WindowCall;
+
 import dev.muro.types.expr.Expression;
 import java.util.List;
 
@@ -17,6 +19,14 @@ sealed interface DeferredValue {
   /** Whether {@code operands} equal a row of {@code query}. */
   record In(List<Expression> operands, QueryBlock query) implements DeferredValue {}
 
-  /** A volatile value that is used several times but must be evaluated once. */
+  /** The value of a window function. */
+record Window(WindowKeys keys, WindowCall call) implements DeferredValue {
+  List<Expression> listExpressions() { return Relation.concatenate(keys.listValues(), call.listExpressions()); }
+}
+
+/** Each element of {@code array} in turn: the value of a set-returning function. */
+record Element(Expression array) implements DeferredValue {}
+
+/** A volatile value that is used several times but must be evaluated once. */
   record Computed(Expression value) implements DeferredValue {}
 }

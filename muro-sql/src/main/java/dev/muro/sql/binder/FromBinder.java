@@ -1,5 +1,12 @@
 package dev.muro.sql.binder;
 
+import java.util.Objects;
+import dev.muro.types.expr.Expression.Constant;
+import java.util.stream.Collectors;
+import dev.muro.types.function.PlanFunctions;
+import java.util.Map;
+import dev.muro.types.function.SetFunctions;
+
 import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.ViewDescriptor;
@@ -60,8 +67,9 @@ final class FromBinder {
   Source addItems(Source first, List<FromItem> items) {
     Source source = first;
     for (FromItem item : items) {
-      Source next = bindItem(item);
-      source = new Source(source.relation().crossJoin(next.relation()), mergeScopes(source, next));
+      Source next = bindItem(item, source.scope());
+Relation left = source.relation();
+source = new Source(left.findColumnsReadBy(next.relation()).isEmpty() ? left.crossJoin(next.relation()) : left.apply(JoinType.INNER, next.relation(), Constant.TRUE), mergeScopes(source, next));
     }
     return source;
   }
@@ -72,12 +80,13 @@ final class FromBinder {
             right.scope(), Relation.concatenate(left.scope().columns(), right.scope().columns()));
   }
 
-  private Source bindItem(FromItem item) {
+  /** Binds {@code item}; {@code lateralScope} also has the items on its left. */
+private Source bindItem(FromItem item, Scope lateralScope) {
     return switch (item) {
       case FromItem.Table table -> bindNamedRelation(table);
-      case FromItem.Subquery subquery -> bindSubquery(subquery);
-      case FromItem.Function function -> bindFunction(function);
-      case FromItem.Join join -> context.bindNested(() -> bindJoin(join));
+      case FromItem.Subquery subquery -> bindSubquery(subquery, subquery.lateral() ? lateralScope : outer);
+      case FromItem.Function function -> bindFunction(function, lateralScope);
+      case FromItem.Join join -> context.bindNested(() -> bindJoin(join, lateralScope));
     };
   }
 
@@ -130,7 +139,7 @@ final class FromBinder {
     return new Source(scan, createScope(alias, names, columns, primaryKey));
   }
 
-  private Source bindSubquery(FromItem.Subquery item) {
+  private Source bindSubquery(FromItem.Subquery item, Scope scope) {
     FromItem.Alias alias = getAlias(item.alias(), "subquery " + context.getNextColumnId());
     Query query = item.query();
     Query.Locking lock = findLocking(alias);
@@ -145,73 +154,62 @@ final class FromBinder {
               query.offset(),
               inherited);
     }
-    QueryBlock block = new QueryBinder(context).bindQuery(query, outer);
+    QueryBlock block = new QueryBinder(context).bindQuery(query, scope);
     return createSource(new BlockPlanner(context).planBlock(block), alias, block.getOutputNames());
   }
 
-  private Source bindFunction(FromItem.Function item) {
-    Expr.Call call = item.call();
-    FromItem.Alias alias = getAlias(item.alias(), call.name());
-    ExpressionBinder binder = new ExpressionBinder(context, outer, "functions in FROM");
-    Relation relation;
-    if (call.name().equals("generate_series")) {
-      List<Expression> arguments =
-          call.arguments().stream().map(binder::bindWithoutSubquery).toList();
-      relation = context.createRelation(planSeries(Relation.SINGLE_ROW.resolveAll(arguments)));
-    } else {
-      relation = new BlockPlanner(context).project(Relation.SINGLE_ROW, List.of(binder.bind(call)));
-    }
-    return createSource(relation, alias, List.of(alias.name()));
+  private Source bindFunction(FromItem.Function item, Scope scope) {
+  Expr.Call call = item.call();
+  FromItem.Alias alias = getAlias(item.alias(), call.name());
+  ExpressionBinder binder = new ExpressionBinder(context, scope, "functions in FROM");
+  List<SetFunctions.Column> outputs;
+  if (SetFunctions.isSetFunction(call.name())) { outputs = SetFunctions.buildColumns(builder, call.name(), binder.bindAll(call.arguments())); }
+  else {
+    Expression value = binder.bind(call);
+    outputs = List.of(new SetFunctions.Column(null, PlanFunctions.construct(List.of(value), SqlType.RECORD), value.type()));
   }
+  List<String> names = new ArrayList<>(outputs.stream().map(output -> Objects.requireNonNullElse(output.name(), alias.name())).toList());
+  List<ColumnReference> columns = new ArrayList<>(outputs.stream().map(output -> context.createColumn(output.type())).toList());
+  ColumnReference position = item.withOrdinality() ? context.createColumn(SqlType.INT8) : null;
+  Relation relation = new RowSetPlanner(context).expandSets(Relation.SINGLE_ROW, outputs.stream().map(SetFunctions.Column::array).toList(), List.copyOf(columns), position);
+  if (position != null) { names.add("ordinality"); columns.add(position); }
+  return createSource(relation.project(columns, columns), alias, names);
+}
 
-  private LogicalPlan planSeries(List<Expression> arguments) {
-    List<SqlType> types = arguments.stream().map(Expression::type).toList();
-    boolean isTemporal =
-        types.size() == 3
-            && types.stream()
-                .anyMatch(type -> type.kind().isDateTime() || type.kind() == TypeKind.INTERVAL);
-    SqlType type;
-    if (isTemporal) {
-      boolean isLocal = types.contains(SqlType.TIMESTAMP) && !types.contains(SqlType.TIMESTAMPTZ);
-      type = isLocal ? SqlType.TIMESTAMP : SqlType.TIMESTAMPTZ;
-    } else if (types.stream().anyMatch(argument -> argument.kind() == TypeKind.NUMERIC)) {
-      throw SqlErrors.createUnsupported("generate_series over numeric");
-    } else if ((types.size() == 2 || types.size() == 3)
-        && types.stream().allMatch(t -> t.kind().isInteger() || t.kind() == TypeKind.UNKNOWN)) {
-      type = types.contains(SqlType.INT8) ? SqlType.INT8 : SqlType.INT4;
-    } else {
-      throw new MuroException(
-          SqlState.UNDEFINED_FUNCTION, "function generate_series does not exist for " + types);
-    }
-    Expression step = arguments.size() == 3 ? arguments.get(2) : Expression.Constant.of(1L, type);
-    return new LogicalPlan.GenerateSeries(
-        builder.coerce(arguments.get(0), type, CastContext.IMPLICIT),
-        builder.coerce(arguments.get(1), type, CastContext.IMPLICIT),
-        builder.coerce(step, isTemporal ? SqlType.INTERVAL : type, CastContext.IMPLICIT));
-  }
-
-  private Source bindJoin(FromItem.Join join) {
-    Source left = bindItem(join.left());
-    Source right = bindItem(join.right());
+private Source bindJoin(FromItem.Join join, Scope lateralScope) {
+Source left = bindItem(join.left(), lateralScope);
+Source right = bindItem(join.right(), left.scope().withParent(lateralScope));
     List<Expression> conjuncts = new ArrayList<>();
     Scope scope = bindUsing(join, left.scope(), right.scope(), conjuncts);
     conjuncts.addAll(
         new ExpressionBinder(context, scope, "JOIN conditions").bindConjuncts(join.on()));
-    List<Expression> withSubqueries = conjuncts.stream().filter(context::hasDeferredValue).toList();
-    if (join.kind() != JoinKind.INNER && !withSubqueries.isEmpty()) {
-      throw SqlErrors.createUnsupported("subquery in the condition of an outer join");
-    }
-    conjuncts.removeAll(withSubqueries);
-    Expression condition = Expressions.combineConjuncts(conjuncts);
-    Relation relation =
-        switch (join.kind()) {
-          case INNER -> left.relation().join(JoinType.INNER, right.relation(), condition);
-          case LEFT -> left.relation().join(JoinType.LEFT, right.relation(), condition);
-          case RIGHT -> right.relation().join(JoinType.LEFT, left.relation(), condition);
-          case FULL -> left.relation().join(JoinType.FULL, right.relation(), condition);
-        };
-    return new Source(new BlockPlanner(context).filter(relation, withSubqueries), scope);
+    JoinType type = switch (join.kind()) { case INNER -> JoinType.INNER; case LEFT, RIGHT -> JoinType.LEFT; case FULL -> JoinType.FULL; };
+if ((join.kind() == JoinKind.RIGHT || join.kind() == JoinKind.FULL) && !left.relation().findColumnsReadBy(right.relation()).isEmpty()) {
+  throw new MuroException(SqlState.INVALID_COLUMN_REFERENCE, "the combining JOIN type must be INNER or LEFT for a LATERAL reference");
+}
+return new Source(join.kind() == JoinKind.RIGHT ? planJoin(type, right.relation(), left.relation(), conjuncts) : planJoin(type, left.relation(), right.relation(), conjuncts), scope);
+}
+
+private Relation planJoin(JoinType type, Relation first, Relation second, List<Expression> conjuncts) {
+  BlockPlanner planner = new BlockPlanner(context);
+  if (!first.findColumnsReadBy(second).isEmpty()) { return first.apply(type, planner.filter(second, conjuncts), Constant.TRUE); }
+  if (type == JoinType.INNER) {
+    Map<Boolean, List<Expression>> bySubquery = conjuncts.stream().collect(Collectors.partitioningBy(context::hasDeferredValue));
+    return planner.filter(first.join(type, second, Expressions.combineConjuncts(bySubquery.getOrDefault(false, List.of()))), bySubquery.getOrDefault(true, List.of()));
   }
+  Relation left = first;
+  Relation right = second;
+  for (ColumnReference column : BindContext.collectColumns(conjuncts)) {
+    if (context.findDeferredValue(column) == null) { continue; }
+    List<Expression> value = List.of(column);
+    List<ColumnReference> inputs = context.collectInputColumns(value);
+    if (inputs.stream().noneMatch(second.columns()::contains)) { left = planner.addDeferredValues(left, value); }
+    else if (inputs.stream().noneMatch(first.columns()::contains)) { right = planner.addDeferredValues(right, value); }
+    else if (type == JoinType.LEFT) { return first.apply(type, planner.filter(second, conjuncts), Constant.TRUE); }
+    else { throw SqlErrors.createUnsupported("subquery over both sides in the condition of a full join"); }
+  }
+  return left.join(type, right, Expressions.combineConjuncts(conjuncts));
+}
 
   /** Returns the join's scope, and appends the equalities of USING to {@code conjuncts}. */
   private Scope bindUsing(FromItem.Join join, Scope left, Scope right, List<Expression> conjuncts) {

@@ -1,5 +1,13 @@
 package dev.muro.sql.binder;
 
+import dev.muro.types.expr.Expression.Constant;
+import org.jspecify.annotations.Nullable;
+import dev.muro.types.window.WindowCall;
+import dev.muro.types.SqlType;
+import java.util.stream.Collectors;
+import dev.muro.types.SqlArray;
+import java.util.Set;
+
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
@@ -21,7 +29,12 @@ final class GroupingBinder {
   private final List<AggregateCall> calls = new ArrayList<>();
   private final List<ColumnReference> callColumns = new ArrayList<>();
 
-  /** Keeps a select item and the sort key that names it equal after rewriting. */
+  /** The arguments of each call of GROUPING, by the id that stands for its value. */
+private final Map<ColumnReference, List<Expression>> groupingCalls = new HashMap<>();
+
+private QueryBlock.@Nullable GroupingSets sets;
+
+/** Keeps a select item and the sort key that names it equal after rewriting. */
   private final Map<ColumnReference, Expression> rewrittenDeferredValues = new HashMap<>();
 
   GroupingBinder(BindContext context, Relation input) {
@@ -30,7 +43,7 @@ final class GroupingBinder {
   }
 
   boolean isEmpty() {
-    return keys.isEmpty() && calls.isEmpty();
+    return keys.isEmpty() && calls.isEmpty() && sets == null && groupingCalls.isEmpty();
   }
 
   /** Returns the column that holds the result of {@code call}. */
@@ -47,8 +60,38 @@ final class GroupingBinder {
     return callColumns.get(calls.indexOf(call));
   }
 
-  void addKey(Expression key) {
-    if (context.collectInputColumns(List.of(key)).stream().anyMatch(callColumns::contains)) {
+  /** Returns the column that stands for {@code GROUPING(arguments)} until it is rewritten. */
+ColumnReference addGroupingCall(List<Expression> arguments) {
+  if (arguments.isEmpty() || arguments.size() >= Integer.SIZE) { throw new MuroException(SqlState.TOO_MANY_ARGUMENTS, "GROUPING must have 1 to 31 arguments"); }
+  ColumnReference column = context.createColumn(SqlType.INT4);
+  groupingCalls.put(column, arguments);
+  return column;
+}
+
+/** Groups by each of {@code keyLists} in turn. */
+void addSets(List<List<Expression>> keyLists) {
+  keyLists.forEach(keyList -> keyList.forEach(this::addKey));
+  if (keyLists.size() > 1 || keys.isEmpty()) {
+    sets = new QueryBlock.GroupingSets(keyLists.stream().map(keyList -> keyList.stream().map(keys::indexOf).collect(Collectors.toSet())).toList(), context.createColumn(SqlType.INT4));
+  }
+}
+
+/** Looks up the bit mask of the {@code arguments} that are not in a group's set. */
+private Expression buildGroupingMask(List<Expression> arguments) {
+  if (!keys.containsAll(arguments)) { throw new MuroException(SqlState.GROUPING_ERROR, "arguments to GROUPING must be grouping expressions of the associated query level"); }
+  if (sets == null) { return Constant.of(0L, SqlType.INT4); }
+  List<Long> masks = new ArrayList<>();
+  for (Set<Integer> set : sets.keyIndexes()) {
+    long mask = 0;
+    for (Expression argument : arguments) { mask = 2 * mask + (set.contains(keys.indexOf(argument)) ? 0 : 1); }
+    masks.add(mask);
+  }
+  return context.getBuilder().buildFunction("array_subscript", List.of(Constant.of(SqlArray.of(masks), SqlType.INT4.getArrayType()), sets.numberColumn()));
+}
+
+private void addKey(Expression key) {
+if (context.collectRowSetValues(List.of(key)).stream().anyMatch(column -> context.findDeferredValue(column) instanceof DeferredValue.Window)) { throw WindowBinder.createMisplacedError("GROUP BY"); }
+    if (context.collectInputColumns(List.of(key)).stream().anyMatch(column -> callColumns.contains(column) || groupingCalls.containsKey(column))) {
       throw new MuroException(
           SqlState.GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY");
     }
@@ -88,7 +131,9 @@ final class GroupingBinder {
               column.type());
       case DeferredValue.Computed(Expression value) ->
           context.defer(new DeferredValue.Computed(rewrite(value)), column.type());
-      case null, default -> column;
+      case DeferredValue.Element(Expression array) -> context.defer(new DeferredValue.Element(rewrite(array)), column.type());
+case DeferredValue.Window(WindowKeys windowKeys, WindowCall call) -> context.defer(new DeferredValue.Window(windowKeys.mapValues(this::rewrite), call.mapExpressions(this::rewrite)), column.type());
+case null, default -> groupingCalls.containsKey(column) ? buildGroupingMask(groupingCalls.get(column)) : column;
     };
   }
 
@@ -98,7 +143,7 @@ final class GroupingBinder {
       return;
     }
     BindContext.ColumnOrigin origin = context.findOrigin(column);
-    if (origin == null || origin.primaryKey().isEmpty() || !keys.containsAll(origin.primaryKey())) {
+    if (sets != null || origin == null || origin.primaryKey().isEmpty() || !keys.containsAll(origin.primaryKey())) {
       throw new MuroException(
           SqlState.GROUPING_ERROR,
           "column \"%s\" must appear in the GROUP BY clause or be used in an aggregate function"
@@ -115,6 +160,5 @@ final class GroupingBinder {
         List.copyOf(keyColumns),
         List.copyOf(calls),
         List.copyOf(callColumns),
-        rewrittenHaving);
-  }
+        rewrittenHaving, sets); }
 }

@@ -49,15 +49,17 @@ final class QueryBinder {
           case Query.SelectBlock select ->
               new SelectBinder(context).bindSelect(select, query, scope);
           case Query.Values values -> bindValues(values, scope, firstColumnId);
-          case Query.SetOperation operation -> bindSetOperation(operation, scope, firstColumnId);
+          case Query.SetOperation operation -> combineBlocks(operation, bindQuery(operation.left(), scope), bindQuery(operation.right(), scope), firstColumnId);
           case Query.Nested(Query nested) -> {
             QueryBlock block = bindQuery(nested, scope);
             yield selectAll(firstColumnId, planner.planBlock(block), block.getOutputNames());
           }
         };
-    if (query.body() instanceof Query.SelectBlock) {
-      return body;
-    }
+    return query.body() instanceof Query.SelectBlock ? body : bindTrailingClauses(body, query, scope);
+}
+
+/** Adds the ORDER BY, LIMIT and OFFSET of {@code query} to its {@code body}, which is no SELECT. */
+QueryBlock bindTrailingClauses(QueryBlock body, Query query, Scope scope) {
     if (query.locking() != null) {
       throw SqlErrors.createUnsupported("FOR UPDATE or FOR SHARE outside a plain SELECT");
     }
@@ -65,7 +67,7 @@ final class QueryBinder {
     ExpressionBinder keys =
         new ExpressionBinder(context, scope.createChild(body.outputs()), "ORDER BY");
     return body.withOrdering(
-        selects.bindOrdering(selects.bindOrderKeys(query, body.outputs(), keys), query, scope));
+        selects.bindOrdering(selects.bindOrderKeys(query, body.outputs(), keys), List.of(), query, scope));
   }
 
   /** Returns {@code outer} extended by the common tables {@code with}. */
@@ -82,7 +84,7 @@ final class QueryBinder {
             "WITH query name \"" + table.name() + "\" specified more than once");
       }
       int volatileCallCount = context.getVolatileCallCount();
-      QueryBlock block = bindQuery(table.query(), scope);
+      QueryBlock block = table.recursive() ? new RecursionBinder(context, table).bindTable(scope) : bindQuery(table.query(), scope);
       CommonTable bound =
           new CommonTable(
               planner.planBlock(block),
@@ -166,11 +168,8 @@ final class QueryBinder {
         : Relation.unionAll(inputs, context.createColumnsFor(rows.getFirst()));
   }
 
-  private QueryBlock bindSetOperation(
-      Query.SetOperation operation, Scope scope, int firstColumnId) {
-    String name = operation.operator().name();
-    QueryBlock left = bindQuery(operation.left(), scope);
-    QueryBlock right = bindQuery(operation.right(), scope);
+  /** Plans both terms of {@code operation}, with their columns converted to common types. */
+List<Relation> planTerms(Query.SetOperation operation, QueryBlock left, QueryBlock right) { String name = operation.operator().name();
     if (left.outputs().size() != right.outputs().size()) {
       throw SqlErrors.createSyntaxError(
           "each " + name + " query must have the same number of columns");
@@ -183,20 +182,25 @@ final class QueryBinder {
               List.of(
                   left.outputs().get(i).value().type(), right.outputs().get(i).value().type())));
     }
-    List<Relation> inputs =
-        Stream.of(left, right)
+    return Stream.of(left, right)
             .map(
                 block ->
                     planConverted(
                         block,
                         (value, i) -> builder.coerce(value, types.get(i), CastContext.IMPLICIT)))
             .toList();
-    Relation result;
+    }
+
+QueryBlock combineBlocks(Query.SetOperation operation, QueryBlock left, QueryBlock right, int firstColumnId) {
+List<Relation> inputs = planTerms(operation, left, right);
+Relation result;
     if (operation.operator() == Query.SetOperator.UNION) {
       result = Relation.unionAll(inputs, context.createColumnsFor(inputs.getFirst().columns()));
       result = operation.all() ? result : result.removeDuplicates();
     } else if (operation.all()) {
-      throw SqlErrors.createUnsupported(name + " ALL");
+      // Numbering the copies of each row makes them distinct, so the set operation counts them.
+RowSetPlanner windows = new RowSetPlanner(context);
+result = planDifferenceOrIntersection(operation.operator(), inputs.stream().map(input -> windows.numberRows(input, new WindowKeys(List.copyOf(input.columns()), List.of()))).toList());
     } else {
       result = planDifferenceOrIntersection(operation.operator(), inputs);
     }
@@ -228,7 +232,7 @@ final class QueryBinder {
         .project(columns, columns);
   }
 
-  private static QueryBlock selectAll(int firstColumnId, Relation relation, List<String> names) {
+  static QueryBlock selectAll(int firstColumnId, Relation relation, List<String> names) {
     List<NamedValue> outputs =
         IntStream.range(0, names.size())
             .mapToObj(i -> new NamedValue(names.get(i), relation.columns().get(i)))

@@ -1,5 +1,8 @@
 package dev.muro.sql.binder;
 
+import java.util.Set;
+import java.util.function.UnaryOperator;
+
 import dev.muro.types.aggregate.AggregateCall;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expression.ColumnReference;
@@ -30,37 +33,44 @@ record QueryBlock(
    *
    * @param keyColumns the id of each of {@code keys} after grouping
    * @param callColumns the id of each of {@code calls}
+ * @param sets null for a plain GROUP BY
    */
   record Grouping(
       List<Expression> keys,
       List<ColumnReference> keyColumns,
       List<AggregateCall> calls,
       List<ColumnReference> callColumns,
-      List<Expression> having) {
+      List<Expression> having, @Nullable GroupingSets sets) {
 
     Grouping addKeys(List<Expression> moreKeys, List<ColumnReference> moreKeyColumns) {
       return new Grouping(
           Relation.concatenate(keys, moreKeys),
           Relation.concatenate(keyColumns, moreKeyColumns),
           calls,
-          callColumns,
-          having);
+          callColumns, having, sets);
     }
 
     /** Returns the expressions that are evaluated before grouping. */
     List<Expression> getInputs() {
       List<Expression> inputs = new ArrayList<>(keys);
-      for (AggregateCall call : calls) {
-        Stream.ofNullable(call.argument()).forEach(inputs::add);
-        Stream.ofNullable(call.filter()).forEach(inputs::add);
-      }
+      calls.forEach(call -> inputs.addAll(call.listExpressions()));
       return inputs;
     }
   }
 
-  /** ORDER BY, LIMIT and OFFSET. */
-  record Ordering(List<OrderKey> keys, @Nullable Expression limit, @Nullable Expression offset) {
-    static final Ordering NONE = new Ordering(List.of(), null, null);
+  /**
+ * The grouping sets of a block.
+ *
+ * @param keyIndexes the keys of each set
+ * @param numberColumn the id of the one-based number of a group's set
+ */
+record GroupingSets(List<Set<Integer>> keyIndexes, ColumnReference numberColumn) {}
+
+/** ORDER BY, DISTINCT ON, LIMIT and OFFSET. */
+record Ordering(List<OrderKey> keys, List<Expression> distinctOn, @Nullable Expression limit, @Nullable Expression offset) {
+static final Ordering NONE = new Ordering(List.of(), List.of(), null, null);
+
+List<Expression> listRowCounts() { return Stream.concat(Stream.ofNullable(limit), Stream.ofNullable(offset)).toList(); }
 
     boolean limitsRows() {
       return limit != null || offset != null;
@@ -68,7 +78,9 @@ record QueryBlock(
   }
 
   /** One key of ORDER BY. */
-  record OrderKey(Expression value, boolean descending, boolean nullsFirst) {}
+  record OrderKey(Expression value, boolean descending, boolean nullsFirst) {
+ OrderKey mapValue(UnaryOperator<Expression> mapper) { return new OrderKey(mapper.apply(value), descending, nullsFirst); }
+}
 
   List<Expression> getOutputValues() {
     return outputs.stream().map(NamedValue::value).toList();
@@ -80,7 +92,7 @@ record QueryBlock(
 
   /** Returns whether this aggregates without GROUP BY, and so has a row for empty input too. */
   boolean isGlobalAggregate() {
-    return grouping != null && grouping.keys().isEmpty();
+    return grouping != null && grouping.keys().isEmpty() && grouping.sets() == null;
   }
 
   /** Returns the expressions of every clause but FROM and WHERE. */
@@ -90,11 +102,19 @@ record QueryBlock(
       expressions.addAll(grouping.getInputs());
       expressions.addAll(grouping.having());
     }
-    ordering.keys().forEach(key -> expressions.add(key.value()));
+    ordering.keys().forEach(key -> expressions.add(key.value())); expressions.addAll(ordering.distinctOn()); expressions.addAll(ordering.listRowCounts());
     return expressions;
   }
 
-  QueryBlock withOutputs(List<NamedValue> newOutputs) {
+  /** Returns whether WHERE is followed by nothing but a projection and a sort. */
+boolean isPlainSelection(BindContext context) { return grouping == null && !distinct && !dependsOnOtherRows(context); }
+
+/** Returns whether it has a clause whose result changes if rows for other outer rows join in. */
+boolean dependsOnOtherRows(BindContext context) {
+  return ordering.limitsRows() || !ordering.distinctOn().isEmpty() || (grouping != null && grouping.sets() != null) || !context.collectRowSetValues(getExpressionsAfterWhere()).isEmpty();
+}
+
+QueryBlock withOutputs(List<NamedValue> newOutputs) {
     return new QueryBlock(firstColumnId, from, where, grouping, newOutputs, distinct, ordering);
   }
 

@@ -1,5 +1,7 @@
 package dev.muro.sql.binder;
 
+import dev.muro.types.SqlType;
+
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.plan.JoinType;
 import dev.muro.sql.plan.LogicalPlan;
@@ -30,7 +32,7 @@ record Relation(LogicalPlan plan, List<ColumnReference> columns, int operatorCou
     }
   }
 
-  /** Returns {@code expression} with each column id replaced by its index in this relation. */
+  /** Returns {@code expression} with each column id replaced by its index in this relation. Any other column becomes a parameter, which {@link #apply} binds. */
   Expression resolve(Expression expression) {
     return resolve(expression, columns);
   }
@@ -40,11 +42,7 @@ record Relation(LogicalPlan plan, List<ColumnReference> columns, int operatorCou
         expression,
         column -> {
           int index = columns.indexOf(column);
-          if (index < 0) {
-            throw SqlErrors.createUnsupported(
-                "outer reference in FROM, VALUES or a set operation of a subquery");
-          }
-          return new ColumnReference(index, column.type());
+          return index < 0 ? OuterReferences.toParameter(column) : new ColumnReference(index, column.type());
         });
   }
 
@@ -91,7 +89,22 @@ record Relation(LogicalPlan plan, List<ColumnReference> columns, int operatorCou
         operatorCount + right.operatorCount + 1);
   }
 
-  Relation crossJoin(Relation right) {
+  /** Returns the columns of this relation that {@code subquery} reads. */
+List<ColumnReference> findColumnsReadBy(Relation subquery) { return OuterReferences.collectUnbound(subquery.plan).stream().filter(columns::contains).toList(); }
+
+/** Joins each row for which {@code guard} is true with a run of {@code subquery}. */
+Relation apply(JoinType type, Relation subquery, Expression guard) {
+  List<ColumnReference> arguments = findColumnsReadBy(subquery);
+  return new Relation(new LogicalPlan.Apply(type, plan, subquery.plan, arguments.stream().map(column -> OuterReferences.toParameter(column).index()).toList(), resolveAll(arguments), resolve(guard)), concatenate(columns, subquery.columns), operatorCount + subquery.operatorCount + 1);
+}
+
+/** Appends {@code outputs}: an element of each of {@code arrays}, and then their position. */
+Relation unnest(List<Expression> arrays, List<ColumnReference> outputs) {
+  List<SqlType> types = outputs.stream().limit(arrays.size()).map(ColumnReference::type).toList();
+  return new Relation(new LogicalPlan.Unnest(plan, resolveAll(arrays), types), concatenate(columns, outputs), operatorCount + 1);
+}
+
+Relation crossJoin(Relation right) {
     return equals(SINGLE_ROW) ? right : join(JoinType.INNER, right, Expression.Constant.TRUE);
   }
 
@@ -100,14 +113,7 @@ record Relation(LogicalPlan plan, List<ColumnReference> columns, int operatorCou
       List<? extends Expression> keys, List<AggregateCall> calls, List<ColumnReference> outputs) {
     List<AggregateCall> resolvedCalls =
         calls.stream()
-            .map(
-                call ->
-                    new AggregateCall(
-                        call.function(),
-                        resolveNullable(call.argument()),
-                        call.distinct(),
-                        resolveNullable(call.filter()),
-                        call.type()))
+            .map(call -> call.mapExpressions(this::resolve))
             .toList();
     return new Relation(
         new LogicalPlan.Aggregate(plan, resolveAll(keys), resolvedCalls),
@@ -130,7 +136,5 @@ record Relation(LogicalPlan plan, List<ColumnReference> columns, int operatorCou
     return Stream.<T>concat(first.stream(), second.stream()).toList();
   }
 
-  private @Nullable Expression resolveNullable(@Nullable Expression expression) {
-    return expression == null ? null : resolve(expression);
-  }
+  
 }

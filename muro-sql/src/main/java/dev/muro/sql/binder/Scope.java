@@ -1,5 +1,7 @@
 package dev.muro.sql.binder;
 
+import java.util.Optional;
+
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
@@ -20,7 +22,7 @@ record Scope(
     @Nullable Scope parent,
     List<NamedValue> columns,
     Map<String, List<NamedValue>> tables,
-    Map<String, CommonTable> commonTables) {
+    Map<String, Optional<CommonTable>> commonTables) {
   static final Scope EMPTY = new Scope(null, List.of(), Map.of(), Map.of());
 
   Scope createChild(List<NamedValue> childColumns) {
@@ -32,9 +34,11 @@ record Scope(
     return new Scope(this, tableColumns, Map.of(alias, tableColumns), Map.of());
   }
 
-  Scope addCommonTable(String name, CommonTable table) {
-    return new Scope(this, List.of(), Map.of(), Map.of(name, table));
-  }
+  /** Adds a common table; null stands for a recursive one where it must not be read. */
+Scope addCommonTable(String name, @Nullable CommonTable table) { return new Scope(this, List.of(), Map.of(), Map.of(name, Optional.ofNullable(table))); }
+
+/** Returns this level's tables as a child of {@code newParent}. */
+Scope withParent(Scope newParent) { return new Scope(newParent, columns, tables, commonTables); }
 
   /** Returns the level that has the tables of this level and of its sibling {@code right}. */
   Scope merge(Scope right, List<NamedValue> mergedColumns) {
@@ -50,8 +54,10 @@ record Scope(
   }
 
   @Nullable CommonTable findCommonTable(String name) {
-    CommonTable table = commonTables.get(name);
-    return table != null || parent == null ? table : parent.findCommonTable(name);
+    if (commonTables.containsKey(name)) {
+  return commonTables.get(name).orElseThrow(() -> new MuroException(SqlState.INVALID_RECURSION, "recursive query \"" + name + "\" does not have the form non-recursive-term UNION [ALL] recursive-term"));
+}
+return parent == null ? null : parent.findCommonTable(name);
   }
 
   List<NamedValue> getTableColumns(String alias) {
@@ -80,7 +86,12 @@ record Scope(
         return column.value();
       }
     }
-    if (tables.containsKey(name)) {
+    for (Scope level = this; level != null; level = level.parent) {
+  // The JSON set functions name their column "value", and their alias stands for it too.
+  List<NamedValue> tableColumns = level.tables.getOrDefault(name, List.of());
+  if (tableColumns.size() == 1 && tableColumns.getFirst().name().equals("value")) { return tableColumns.getFirst().value(); }
+}
+if (tables.containsKey(name)) {
       throw SqlErrors.createUnsupported("whole-row reference in an expression");
     }
     throw new MuroException(SqlState.UNDEFINED_COLUMN, "column \"" + name + "\" does not exist");

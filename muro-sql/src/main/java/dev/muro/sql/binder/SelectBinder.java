@@ -1,5 +1,8 @@
 package dev.muro.sql.binder;
 
+import java.util.HashMap;
+import java.util.Map;
+
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
@@ -25,64 +28,47 @@ final class SelectBinder {
     this.context = context;
   }
 
-  /** Binds {@code block} with the ORDER BY, LIMIT and locking clauses of {@code query}. */
-  QueryBlock bindSelect(Query.SelectBlock block, Query query, Scope outer) {
+  /** Binds {@code select} with the ORDER BY, LIMIT and locking clauses of {@code query}. */
+  QueryBlock bindSelect(Query.SelectBlock select, Query query, Scope outer) {
     int firstColumnId = context.getNextColumnId();
-    Query.SelectBlock select = moveSeriesToFrom(block);
+    
     FromBinder.Source from =
         new FromBinder(context, outer, query.locking()).bindFromList(select.from());
     Scope scope = from.scope();
     List<Expression> where =
         new ExpressionBinder(context, scope, "WHERE").bindConjuncts(select.where());
     GroupingBinder groups = new GroupingBinder(context, from.relation());
-    ExpressionBinder values = new ExpressionBinder(context, scope, "SELECT", groups);
+    ExpressionBinder values = new ExpressionBinder(context, scope, "SELECT", groups, new WindowBinder(context, select.windows()));
     List<NamedValue> outputs = bindItems(select.items(), scope, values);
     List<Expression> having =
-        new ExpressionBinder(context, scope, "HAVING", groups).bindConjuncts(select.having());
+        new ExpressionBinder(context, scope, "HAVING", groups, null).bindConjuncts(select.having());
     List<OrderKey> orderKeys = bindOrderKeys(query, outputs, values);
-    for (Expr key : select.groupBy()) {
-      groups.addKey(context.getBuilder().resolveUnknown(bindGroupKey(key, outputs, scope)));
-    }
+    List<Expression> distinctOn = bindDistinctKeys(select.distinctOn(), outputs, values);
+if (!select.groupingSets().isEmpty()) { groups.addSets(bindGroupingSets(select.groupingSets(), outputs, scope)); }
     QueryBlock.Grouping grouping = null;
     if (!groups.isEmpty() || select.having() != null) {
       outputs =
           outputs.stream()
               .map(output -> new NamedValue(output.name(), groups.rewrite(output.value())))
               .toList();
-      orderKeys =
-          orderKeys.stream()
-              .map(
-                  key ->
-                      new OrderKey(groups.rewrite(key.value()), key.descending(), key.nullsFirst()))
-              .toList();
+      orderKeys = orderKeys.stream().map(key -> key.mapValue(groups::rewrite)).toList();
+distinctOn = distinctOn.stream().map(groups::rewrite).toList();
       grouping = groups.build(having);
     }
-    if (query.locking() != null && (grouping != null || select.distinct())) {
-      throw SqlErrors.createUnsupported("FOR UPDATE or FOR SHARE with DISTINCT or aggregation");
-    }
+    if (query.locking() != null && (grouping != null || select.distinct() || !distinctOn.isEmpty() || !context.collectRowSetValues(outputs.stream().map(NamedValue::value).toList()).isEmpty())) {
+throw SqlErrors.createUnsupported("FOR UPDATE or FOR SHARE with DISTINCT, aggregation, window or set-returning functions"); }
     if (select.distinct()) {
       requireKeysInOutputs(orderKeys, outputs);
     }
-    Ordering ordering = bindOrdering(orderKeys, query, outer);
+    Ordering ordering = bindOrdering(orderKeys, distinctOn, query, outer);
     return new QueryBlock(
         firstColumnId, from.relation(), where, grouping, outputs, select.distinct(), ordering);
   }
 
-  /** Rewrites {@code SELECT generate_series(...), ...} without FROM to read from the function. */
-  private static Query.SelectBlock moveSeriesToFrom(Query.SelectBlock select) {
-    for (int i = 0; select.from().isEmpty() && i < select.items().size(); i++) {
-      if (select.items().get(i) instanceof SelectItem.Value item
-          && item.expression() instanceof Expr.Call call
-          && call.name().equals("generate_series")) {
-        List<SelectItem> items = new ArrayList<>(select.items());
-        items.set(i, new SelectItem.Value(new Expr.Column(null, call.name()), item.alias()));
-        List<FromItem> from = List.of(new FromItem.Function(call, null));
-        return new Query.SelectBlock(
-            select.distinct(), items, from, select.where(), select.groupBy(), select.having());
-      }
-    }
-    return select;
-  }
+  private List<List<Expression>> bindGroupingSets(List<List<Expr>> sets, List<NamedValue> outputs, Scope scope) {
+  Map<Expr, Expression> keys = new HashMap<>();
+  return sets.stream().map(set -> set.stream().map(key -> keys.computeIfAbsent(key, _ -> context.getBuilder().requireComparable(bindGroupKey(key, outputs, scope)))).toList()).toList();
+}
 
   /** Binds a select list or RETURNING list. */
   List<NamedValue> bindItems(List<SelectItem> items, Scope scope, ExpressionBinder values) {
@@ -118,16 +104,27 @@ final class SelectBinder {
   List<OrderKey> bindOrderKeys(Query query, List<NamedValue> outputs, ExpressionBinder values) {
     List<OrderKey> keys = new ArrayList<>();
     for (Query.OrderItem item : query.orderBy()) {
-      Expression output = findOutput(item.expression(), outputs, "ORDER BY");
-      Expression value = output != null ? output : values.bind(item.expression());
+      Expression value = bindSortValue(item.expression(), outputs, values, "ORDER BY");
       keys.add(new OrderKey(value, item.descending(), item.nullsFirst()));
     }
     return keys;
   }
 
-  Ordering bindOrdering(List<OrderKey> keys, Query query, Scope outer) {
-    return new Ordering(
-        keys,
+  private static List<Expression> bindDistinctKeys(List<Expr> keys, List<NamedValue> outputs, ExpressionBinder values) {
+ return keys.stream().map(key -> bindSortValue(key, outputs, values, "DISTINCT ON")).toList();
+}
+
+private static Expression bindSortValue(Expr key, List<NamedValue> outputs, ExpressionBinder values, String clauseName) {
+  Expression output = findOutput(key, outputs, clauseName);
+  return output != null ? output : values.bind(key);
+}
+
+Ordering bindOrdering(List<OrderKey> keys, List<Expression> distinctOn, Query query, Scope outer) {
+List<Expression> leadingKeys = keys.stream().map(OrderKey::value).takeWhile(distinctOn::contains).toList();
+if (leadingKeys.size() < keys.size() && !leadingKeys.containsAll(distinctOn)) {
+  throw new MuroException(SqlState.INVALID_COLUMN_REFERENCE, "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
+}
+return new Ordering(keys, distinctOn,
         bindRowCount(query.limit(), "LIMIT", outer),
         bindRowCount(query.offset(), "OFFSET", outer));
   }
@@ -136,9 +133,7 @@ final class SelectBinder {
     if (count == null || count instanceof Expr.NullLiteral) {
       return null;
     }
-    Expression value = new ExpressionBinder(context, outer, clauseName).bindWithoutSubquery(count);
-    return Relation.SINGLE_ROW.resolve(
-        context.getBuilder().coerceForAssignment(value, SqlType.INT8, clauseName));
+    Expression value = new ExpressionBinder(context, outer, clauseName).bind(count); return context.getBuilder().coerceForAssignment(value, SqlType.INT8, clauseName);
   }
 
   /** A name in GROUP BY means an input column first, and an output column otherwise. */

@@ -1,5 +1,7 @@
 package dev.muro.sql.binder;
 
+import dev.muro.sql.plan.LogicalPlan;
+
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.plan.JoinType;
 import dev.muro.types.SqlType;
@@ -63,18 +65,50 @@ final class SubqueryPlanner {
     boolean negated = condition instanceof Expression.Not;
     Expression test = negated ? Expressions.getChildren(condition).getFirst() : condition;
     switch (context.findDeferredValue(test)) {
-      case DeferredValue.Exists(QueryBlock query) when !isCorrelatedGlobalAggregate(query) -> {
+      case DeferredValue value when needsRunPerRow(value) -> filterByValue(condition);
+case DeferredValue.Exists(QueryBlock query) when !isCorrelatedGlobalAggregate(query) -> {
         Subplan subplan = planSubquery(simplifyExists(query), false);
         join(negated ? JoinType.ANTI : JoinType.SEMI, subplan.rows(), subplan.getConditions());
       }
       case DeferredValue.In in when !isCorrelatedGlobalAggregate(in.query()) ->
           applyMembership(in, negated);
-      case null, default -> {
-        addDeferredValues(List.of(condition));
-        relation = relation.filter(List.of(condition));
-      }
-    }
-  }
+      case null, default -> filterByValue(condition); } }
+
+private void filterByValue(Expression condition) {
+  addDeferredValues(List.of(condition));
+  relation = relation.filter(List.of(condition));
+}
+
+private boolean needsRunPerRow(DeferredValue deferred) {
+  return switch (deferred) {
+    case DeferredValue.Scalar(QueryBlock query) -> Decorrelation.isImpossible(context, query);
+    case DeferredValue.Exists(QueryBlock query) -> Decorrelation.isImpossible(context, simplifyExists(query));
+    case DeferredValue.In in -> Decorrelation.isImpossible(context, in.query());
+    default -> false;
+  };
+}
+
+/** Appends the only row of a run of {@code rows} per outer row, and returns its first column. */
+private Expression applySubquery(Relation rows) {
+  relation = relation.apply(JoinType.SINGLE, rows, Expressions.combineConjuncts(guard.getConjuncts()));
+  return rows.columns().getFirst();
+}
+
+private Expression applyExists(QueryBlock query) {
+  Relation rows = planner.planBlock(simplifyExists(query));
+  Relation firstRow = rows.wrap(new LogicalPlan.Limit(rows.plan(), ONE, null));
+  return coalesce(applySubquery(planner.project(firstRow, List.of(Constant.TRUE))), Constant.FALSE);
+}
+
+/** The greatest rank decides: 2 for a row that matches, 1 for one that compares as NULL. */
+private Expression applyMembershipValue(DeferredValue.In in) {
+  addDeferredValues(in.operands());
+  Relation rows = planner.planBlock(in.query());
+  Expression equality = Expressions.combineConjuncts(buildEqualities(in.operands(), rows.columns()));
+  Expression rank = builder.buildCase(List.of(equality, new Expression.IsNull(equality)), List.of(Constant.of(2L, SqlType.INT8), ONE), ZERO);
+  Expression maxRank = coalesce(applySubquery(rows.aggregate(List.of(), List.of(builder.buildAggregate(AggregateFunction.MAX, List.of(rank), false, null)), List.of(context.createColumn(SqlType.INT8)))), ZERO);
+  return builder.buildComparison(ComparisonOperator.GREATER, builder.buildFunction("nullif", List.of(maxRank, ONE)), ZERO);
+}
 
   private void applyMembership(DeferredValue.In in, boolean negated) {
     addDeferredValues(in.operands());
@@ -117,6 +151,10 @@ final class SubqueryPlanner {
   private Expression planValue(DeferredValue deferred) {
     return switch (deferred) {
       case DeferredValue.Computed(Expression value) -> value;
+case DeferredValue.Window _, DeferredValue.Element _ -> throw new IllegalStateException("RowSetPlanner did not plan " + deferred);
+case DeferredValue.Scalar(QueryBlock query) when needsRunPerRow(deferred) -> applySubquery(planner.planBlock(query));
+case DeferredValue.Exists(QueryBlock query) when needsRunPerRow(deferred) -> applyExists(query);
+case DeferredValue.In in when in.operands().size() > 1 || needsRunPerRow(in) -> applyMembershipValue(in);
       case DeferredValue.Scalar(QueryBlock query) when isCorrelatedGlobalAggregate(query) -> {
         Expression value = query.getOutputValues().getFirst();
         yield planGlobalAggregate(query, value, Constant.of(null, value.type()));
@@ -146,9 +184,7 @@ final class SubqueryPlanner {
 
   /** IN is true with a match; else NULL if a comparison with some row is NULL; else false. */
   private Expression planMembershipValue(DeferredValue.In in) {
-    if (in.operands().size() > 1) {
-      throw SqlErrors.createUnsupported("multi-column IN (subquery) outside a WHERE conjunct");
-    }
+    
     addDeferredValues(in.operands());
     Expression operand = protectIfPartial(in.operands().getFirst());
     Subplan subplan = planSubquery(in.query(), true);
@@ -195,8 +231,7 @@ final class SubqueryPlanner {
                 decorrelation.keys(),
                 decorrelation.keyColumns(),
                 grouping.calls(),
-                results,
-                List.of()));
+                results, List.of(), null));
     join(JoinType.LEFT, groups, decorrelation.conditions());
     for (int i = 0; i < results.size(); i++) {
       boolean isCount = grouping.calls().get(i).function() == AggregateFunction.COUNT;
@@ -234,7 +269,7 @@ final class SubqueryPlanner {
             || (ordering.limit() instanceof Constant limit
                 && limit.getValue() instanceof Long count
                 && count > 0);
-    if (!keepsFirstRow || ordering.offset() != null) {
+    if (!keepsFirstRow || ordering.offset() != null || !context.collectRowSetValues(query.getOutputValues()).isEmpty()) {
       return query;
     }
     QueryBlock simplified =
@@ -247,7 +282,7 @@ final class SubqueryPlanner {
             false,
             QueryBlock.Ordering.NONE);
     return context.collectOuterColumns(simplified).isEmpty()
-        ? simplified.withOrdering(new QueryBlock.Ordering(List.of(), ONE, null))
+        ? simplified.withOrdering(new QueryBlock.Ordering(List.of(), List.of(), ONE, null))
         : simplified;
   }
 

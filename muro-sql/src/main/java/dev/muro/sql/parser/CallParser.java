@@ -1,5 +1,8 @@
 package dev.muro.sql.parser;
 
+import dev.muro.sql.ast.Query;
+import dev.muro.sql.ast.WindowSpecification;
+
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.parser.Token.Kind;
@@ -57,27 +60,22 @@ final class CallParser {
           case "extract" -> parseExtract();
           case "position" -> parsePosition();
           case "substring" -> parseSubstring();
-          case "trim" -> parseTrim();
+          case "trim" -> parseTrim(); case "overlay" -> parseOverlay();
           default -> parseArguments(name);
         };
     tokens.expect(")");
-    tokens.rejectUnsupported("within", "group");
-    if (tokens.accept("filter", "(")) {
-      tokens.expect("where");
-      Expr filter = expressions.parseExpression();
-      tokens.expect(")");
-      call = new Expr.Call(call.name(), call.arguments(), call.distinct(), call.star(), filter);
-    }
-    if (tokens.isAt("over")) {
-      throw SqlErrors.createUnsupported("window function");
-    }
-    return call;
-  }
+    List<Query.OrderItem> orderBy = call.orderBy();
+boolean withinGroup = orderBy.isEmpty() && tokens.accept("within", "group", "(");
+if (withinGroup) { orderBy = expressions.parseOrderBy(); tokens.expect(")"); }
+Expr filter = null;
+if (tokens.accept("filter", "(")) { tokens.expect("where"); filter = expressions.parseExpression(); tokens.expect(")"); }
+WindowSpecification window = tokens.accept("over") ? new WindowParser(tokens, expressions).parseOver() : null;
+return new Expr.Call(call.name(), call.arguments(), call.distinct(), call.star(), filter, orderBy, withinGroup, window); }
 
   private Expr.Call parseArguments(String name) {
     boolean star = tokens.accept("*");
     if (star || tokens.isAt(")")) {
-      return new Expr.Call(name, List.of(), false, star, null);
+      return new Expr.Call(name, List.of(), false, star, null, List.of(), false, null);
     }
     tokens.rejectUnsupported("variadic");
     if (tokens.peek(1).is("=>")) {
@@ -85,10 +83,7 @@ final class CallParser {
     }
     boolean distinct = !tokens.accept("all") && tokens.accept("distinct");
     List<Expr> arguments = tokens.parseList(expressions::parseExpression);
-    if (tokens.isAt("order", "by")) {
-      throw SqlErrors.createUnsupported("ORDER BY in an aggregate");
-    }
-    return new Expr.Call(name, arguments, distinct, false, null);
+    return new Expr.Call(name, arguments, distinct, false, null, expressions.parseOrderBy(), false, null);
   }
 
   private Expr.Call parseExtract() {
@@ -125,4 +120,12 @@ final class CallParser {
     }
     return Expr.Call.of(name, arguments.toArray(Expr[]::new));
   }
+
+private Expr.Call parseOverlay() {
+  List<Expr> arguments = new ArrayList<>(tokens.parseList(expressions::parseExpression));
+  for (String keyword : List.of("placing", "from", "for")) {
+    if (tokens.accept(keyword)) { arguments.add(expressions.parseExpression()); }
+  }
+  return Expr.Call.of("overlay", arguments.toArray(Expr[]::new));
+}
 }

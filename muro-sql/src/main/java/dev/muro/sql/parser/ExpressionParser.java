@@ -51,7 +51,18 @@ final class ExpressionParser {
     return parseAbove(Precedence.NONE);
   }
 
-  /** Parses an expression that stops before comparisons, IN, IS, NOT, AND and OR. */
+  /** Parses an ORDER BY clause if one is next. */
+List<Query.OrderItem> parseOrderBy() { return tokens.accept("order", "by") ? tokens.parseList(this::parseOrderItem) : List.of(); }
+
+private Query.OrderItem parseOrderItem() {
+  Expr expression = parseExpression();
+  if (tokens.isAt("using")) { throw SqlErrors.createUnsupported("ORDER BY ... USING"); }
+  boolean descending = !tokens.accept("asc") && tokens.accept("desc");
+  boolean nullsFirst = tokens.accept("nulls", "first") || (!tokens.accept("nulls", "last") && descending);
+  return new Query.OrderItem(expression, descending, nullsFirst);
+}
+
+/** Parses an expression that stops before comparisons, IN, IS, NOT, AND and OR. */
   Expr parseOperand() {
     return parseAbove(Precedence.PREDICATE);
   }
@@ -105,7 +116,7 @@ final class ExpressionParser {
       case IS -> parseIs(left);
       case COMPARISON -> parseComparison(left);
       case PREDICATE ->
-          tokens.accept("not") ? new Expr.Not(parsePredicate(left)) : parsePredicate(left);
+          tokens.accept("not") ? negatePredicate(parsePredicate(left)) : parsePredicate(left);
       case AT_TIME_ZONE -> {
         tokens.expect("at", "time", "zone");
         yield Expr.Call.of("timezone", parseAbove(precedence), left);
@@ -229,16 +240,29 @@ final class ExpressionParser {
     return negated ? new Expr.Not(test) : test;
   }
 
-  private Expr parsePredicate(Expr operand) {
-    tokens.rejectUnsupported("similar", "to");
-    tokens.rejectUnsupported("between", "symmetric");
-    if (tokens.accept("between")) {
-      tokens.accept("asymmetric");
-      Expr lower = createOperator(">=", operand, parseOperand());
-      tokens.expect("and");
-      return new Expr.And(List.of(lower, createOperator("<=", operand, parseOperand())));
-    }
-    if (tokens.accept("in")) {
+  /** The NOT of {@code NOT LIKE ANY} applies to each element. */
+private static Expr negatePredicate(Expr predicate) {
+  return predicate instanceof Expr.Quantified(Expr operand, String symbol, boolean all, Expr values) ? new Expr.Quantified(operand, "!" + symbol, all, values) : new Expr.Not(predicate);
+}
+
+private static Expr createRangeTest(Expr operand, Expr lower, Expr upper) {
+  return new Expr.And(List.of(createOperator(">=", operand, lower), createOperator("<=", operand, upper)));
+}
+
+private Expr parsePredicate(Expr operand) {
+if (tokens.accept("similar", "to")) {
+  Expr pattern = parseOperand();
+  return createOperator("~", operand, Expr.Call.of("similar_to_escape", pattern, tokens.accept("escape") ? parseOperand() : new Expr.StringLiteral("\\")));
+}
+if (tokens.accept("between")) {
+  boolean symmetric = !tokens.accept("asymmetric") && tokens.accept("symmetric");
+  Expr first = parseOperand();
+  tokens.expect("and");
+  Expr second = parseOperand();
+  Expr test = createRangeTest(operand, first, second);
+  return symmetric ? new Expr.Or(List.of(test, createRangeTest(operand, second, first))) : test;
+}
+if (tokens.accept("in")) {
       return tokens.isAtParenthesizedQuery()
           ? new Expr.InSubquery(operand, queries.parseParenthesizedQuery())
           : new Expr.InList(operand, tokens.parseParenthesizedList(this::parseExpression));
@@ -246,7 +270,7 @@ final class ExpressionParser {
     String symbol = tokens.accept("ilike") ? "~~*" : "~~";
     if (symbol.equals("~~")) {
       tokens.expect("like");
-    }
+    } if (isAtQuantifier()) { return parseRightOperand(symbol, operand, Precedence.PREDICATE); }
     Expr pattern = parseOperand();
     if (tokens.accept("escape")) {
       pattern = Expr.Call.of("like_escape", pattern, parseOperand());

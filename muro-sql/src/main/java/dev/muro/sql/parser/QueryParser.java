@@ -1,5 +1,7 @@
 package dev.muro.sql.parser;
 
+import java.util.Map;
+
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.FromItem;
@@ -41,18 +43,21 @@ final class QueryParser {
 
   /** Parses a WITH clause if one is next. */
   List<Query.CommonTable> parseWith() {
-    tokens.rejectUnsupported("with", "recursive");
-    return tokens.accept("with") ? tokens.parseList(this::parseCommonTable) : List.of();
-  }
+    if (!tokens.accept("with")) { return List.of(); }
+boolean recursive = tokens.accept("recursive");
+return tokens.parseList(() -> parseCommonTable(recursive)); }
 
-  private Query.CommonTable parseCommonTable() {
+  private Query.CommonTable parseCommonTable(boolean recursive) {
     String name = tokens.parseIdentifier();
     List<String> columns = tokens.parseOptionalColumnList();
     tokens.expect("as");
     if (!tokens.accept("materialized")) {
       tokens.accept("not", "materialized");
     }
-    return new Query.CommonTable(name, columns, parseParenthesizedQuery());
+    Query query = parseParenthesizedQuery();
+tokens.rejectUnsupported("search");
+tokens.rejectUnsupported("cycle");
+return new Query.CommonTable(name, columns, query, recursive);
   }
 
   /** Parses the query that follows the WITH clause {@code with}. */
@@ -60,7 +65,7 @@ final class QueryParser {
     int previousDepth = tokens.increaseDepth();
     Query.Body body = parseUnion();
     List<Query.OrderItem> orderBy =
-        tokens.accept("order", "by") ? tokens.parseList(this::parseOrderItem) : List.of();
+        expressions.parseOrderBy();
     Expr limit = null;
     Expr offset = null;
     Query.Locking locking = null;
@@ -85,16 +90,7 @@ final class QueryParser {
         : query;
   }
 
-  private Query.OrderItem parseOrderItem() {
-    Expr expression = expressions.parseExpression();
-    if (tokens.isAt("using")) {
-      throw SqlErrors.createUnsupported("ORDER BY ... USING");
-    }
-    boolean descending = !tokens.accept("asc") && tokens.accept("desc");
-    boolean nullsFirst =
-        tokens.accept("nulls", "first") || (!tokens.accept("nulls", "last") && descending);
-    return new Query.OrderItem(expression, descending, nullsFirst);
-  }
+  
 
   private Expr parseFetchCount() {
     if (!tokens.accept("first")) {
@@ -166,11 +162,11 @@ final class QueryParser {
     if (tokens.accept("table")) {
       FromItem table = new FromItem.Table(tokens.parseQualifiedName(), null);
       return new Query.SelectBlock(
-          false, List.of(new SelectItem.Star(null)), List.of(table), null, List.of(), null);
+          false, List.of(), List.of(new SelectItem.Star(null)), List.of(table), null, List.of(), null, Map.of());
     }
     tokens.expect("select");
-    tokens.rejectUnsupported("distinct", "on");
-    boolean distinct = !tokens.accept("all") && tokens.accept("distinct");
+    List<Expr> distinctOn = tokens.accept("distinct", "on") ? tokens.parseParenthesizedList(expressions::parseExpression) : List.of();
+boolean distinct = distinctOn.isEmpty() && !tokens.accept("all") && tokens.accept("distinct");
     boolean hasNoItems =
         tokens.isAtStatementEnd() || Stream.of("from", "where", ")").anyMatch(tokens.peek()::is);
     List<SelectItem> items = hasNoItems && !distinct ? List.of() : parseSelectItems();
@@ -179,22 +175,9 @@ final class QueryParser {
     }
     List<FromItem> from = tokens.accept("from") ? parseFromList() : List.of();
     Expr where = parseWhere();
-    List<Expr> groupBy =
-        tokens.accept("group", "by") ? tokens.parseList(this::parseGroupKey) : List.of();
+    List<List<Expr>> groupingSets = new GroupByParser(tokens, expressions).parseGroupingSets();
     Expr having = tokens.accept("having") ? expressions.parseExpression() : null;
-    tokens.rejectUnsupported("window");
-    return new Query.SelectBlock(distinct, items, from, where, groupBy, having);
-  }
-
-  private Expr parseGroupKey() {
-    if (tokens.isAt("grouping", "sets")
-        || tokens.isAt("rollup", "(")
-        || tokens.isAt("cube", "(")
-        || tokens.isAt("(", ")")) {
-      throw SqlErrors.createUnsupported("GROUPING SETS, ROLLUP or CUBE");
-    }
-    return expressions.parseExpression();
-  }
+    return new Query.SelectBlock(distinct, distinctOn, items, from, where, groupingSets, having, new WindowParser(tokens, expressions).parseDefinitions()); }
 
   @Nullable Expr parseWhere() {
     tokens.rejectUnsupported("where", "current", "of");
@@ -272,9 +255,9 @@ final class QueryParser {
   }
 
   private FromItem parseFromPrimary() {
-    tokens.rejectUnsupported("lateral");
+    boolean lateral = tokens.accept("lateral");
     if (tokens.isAtParenthesizedQuery()) {
-      return new FromItem.Subquery(parseParenthesizedQuery(), parseAlias());
+      return new FromItem.Subquery(parseParenthesizedQuery(), lateral, parseAlias());
     }
     if (tokens.accept("(")) {
       FromItem joins = parseJoins();
@@ -287,8 +270,7 @@ final class QueryParser {
     CallParser calls = new CallParser(tokens, expressions);
     if (calls.isAtCall()) {
       Expr.Call call = calls.parseCall();
-      tokens.rejectUnsupported("with", "ordinality");
-      return new FromItem.Function(call, parseAlias());
+      return new FromItem.Function(call, tokens.accept("with", "ordinality"), parseAlias());
     }
     tokens.accept("only");
     QualifiedName name = tokens.parseQualifiedName();

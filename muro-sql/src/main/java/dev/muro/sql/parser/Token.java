@@ -1,5 +1,7 @@
 package dev.muro.sql.parser;
 
+import dev.muro.types.Identifiers;
+
 /**
  * One lexical unit.
  *
@@ -28,6 +30,6 @@ record Token(Kind kind, String text, int start, int end) {
 
   /** Returns whether this can name a table or a column. */
   boolean isIdentifier() {
-    return kind == Kind.QUOTED_IDENTIFIER || (kind == Kind.WORD && !Keywords.isReserved(text));
+    return kind == Kind.QUOTED_IDENTIFIER || (kind == Kind.WORD && !Identifiers.isReserved(text));
   }
 }

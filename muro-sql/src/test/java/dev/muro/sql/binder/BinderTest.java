@@ -110,8 +110,7 @@ class BinderTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "SELECT (SELECT b FROM pairs WHERE a = team_id ORDER BY b LIMIT 1) FROM teams",
-        "SELECT (SELECT 1 FROM (SELECT team_id) s) FROM teams",
+        
         "SELECT (SELECT max(team_id) FROM pairs) FROM teams",
         "WITH r AS (SELECT random()) SELECT * FROM r a, r b",
         "DELETE FROM pairs RETURNING (SELECT 1)",

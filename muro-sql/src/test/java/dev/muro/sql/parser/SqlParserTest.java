@@ -90,8 +90,8 @@ class SqlParserTest {
       delimiter = '|',
       textBlock =
           """
-          SELECT rank() OVER ()                                   | window function
-          WITH RECURSIVE x AS (SELECT 1) SELECT 1                 | WITH RECURSIVE
+          SELECT rank() OVER (ROWS 1 PRECEDING EXCLUDE TIES)      | EXCLUDE
+          WITH RECURSIVE x AS (SELECT 1) CYCLE a SET b SELECT 1   | CYCLE
           INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING         | ON CONFLICT
           SELECT * FROM t FOR UPDATE SKIP LOCKED                  | SKIP LOCKED
           CREATE TABLE t (a int REFERENCES u ON DELETE CASCADE)   | ON DELETE CASCADE

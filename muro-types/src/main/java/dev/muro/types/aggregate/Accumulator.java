@@ -1,5 +1,7 @@
 package dev.muro.types.aggregate;
 
+import dev.muro.types.Values;
+
 import org.jspecify.annotations.Nullable;
 
 /** The state of one aggregate function for one group. Not thread-safe. */
@@ -16,7 +18,10 @@ public interface Accumulator {
   /** Returns the final result. */
   @Nullable Object getResult();
 
-  /** Merges {@code inputCount} inputs whose sum, minimum or maximum is {@code combinedValue}. */
+  /** Estimates the heap that the state retains, in constant time. */
+default long estimateHeapBytes() { return Values.estimateHeapBytes(getPartialState()); }
+
+/** Merges {@code inputCount} inputs whose sum, minimum or maximum is {@code combinedValue}. */
   default void mergeInputs(@Nullable Object combinedValue, long inputCount) {
     mergePartialState(combinedValue);
   }

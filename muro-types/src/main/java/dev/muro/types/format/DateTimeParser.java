@@ -182,7 +182,7 @@ final class DateTimeParser {
     return matcher.start(group) < 0 ? 0 : Integer.parseInt(matcher.group(group));
   }
 
-  private static MuroException createRangeError(String text) {
+  static MuroException createRangeError(String text) {
     return new MuroException(
         SqlState.DATETIME_FIELD_OVERFLOW, "date/time field value out of range: \"" + text + "\"");
   }

@@ -1,5 +1,7 @@
 package dev.muro.types.function;
 
+import java.time.LocalTime;
+
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.DateTimeField;
@@ -59,7 +61,11 @@ final class DateTimeFields {
     DateTimeField field = resolveField(unit);
     return switch (source) {
       case Interval interval -> extractFromInterval(field, unit, interval);
-      case LocalDate date -> BigDecimal.valueOf(extractFromDate(field, unit, date));
+      case LocalTime time -> {
+  if (!isTimeField(field) && field != DateTimeField.EPOCH) { throw createUnsupportedError(unit); }
+  yield extractFromInterval(field, unit, new Interval(0, 0, DateTimes.toMicros(time)));
+}
+case LocalDate date -> BigDecimal.valueOf(extractFromDate(field, unit, date));
       case LocalDateTime timestamp ->
           field == DateTimeField.EPOCH
               ? BigDecimal.valueOf(DateTimes.toEpochMicros(timestamp), MICROSECOND_SCALE)

@@ -1,5 +1,7 @@
 package dev.muro.types.function;
 
+import static dev.muro.types.TypeKind.TIME;
+
 import static dev.muro.types.TypeKind.DATE;
 import static dev.muro.types.TypeKind.FLOAT8;
 import static dev.muro.types.TypeKind.INT4;
@@ -192,7 +194,7 @@ final class DateTimeFunctions {
         (values, _) ->
             DateTimeFields.truncate(
                 (String) values[0], (Instant) values[1], resolveZone(values[2])));
-    for (TypeKind kind : List.of(DATE, TIMESTAMP, INTERVAL)) {
+    for (TypeKind kind : List.of(DATE, TIME, TIMESTAMP, INTERVAL)) {
       functions.addImmutable(
           "extract", List.of(TEXT, kind), NUMERIC, DateTimeFunctions::extractField);
       functions.addImmutable(
@@ -278,7 +280,7 @@ final class DateTimeFunctions {
     return DateTimes.checkRange(DateTimes.toInstant((long) Math.rint(seconds * 1e6)));
   }
 
-  private static LocalDate createDate(int year, int month, int day) {
+  static LocalDate createDate(int year, int month, int day) {
     try {
       if (year == 0) {
         throw new DateTimeException("year 0 does not exist");

@@ -17,7 +17,7 @@ public final class FunctionRegistry {
   private static final List<FunctionDefinition> DEFINITIONS = createDefinitions();
   private static final Map<String, List<FunctionDefinition>> OVERLOADS_BY_NAME =
       DEFINITIONS.stream()
-          .filter(definition -> !definition.name().startsWith(PlanFunctions.PREFIX))
+          
           .collect(Collectors.groupingBy(FunctionDefinition::name));
   private static final Map<String, FunctionDefinition> DEFINITIONS_BY_SIGNATURE =
       DEFINITIONS.stream()
@@ -26,13 +26,12 @@ public final class FunctionRegistry {
   /** Functions and operators of PostgreSQL that fail with 0A000 rather than 42883. */
   private static final Set<String> UNSUPPORTED_NAMES =
       Set.of(
-          ("~ ~* -> ->> @> <@ && age array_agg cbrt corr currval date_bin decode encode format"
-                  + " generate_subscripts json_agg json_build_object jsonb_agg jsonb_build_object"
-                  + " justify_days justify_hours justify_interval lastval nextval overlay"
-                  + " percentile_cont percentile_disc pg_sleep regexp_match regexp_matches"
-                  + " regexp_replace set_config setseed setval stddev stddev_pop stddev_samp"
-                  + " string_agg string_to_array to_char to_date to_json to_jsonb to_number unnest"
-                  + " var_pop var_samp variance width_bucket")
+          ("@@ @? array_dims array_fill array_positions bit_and bit_or bit_xor convert_from"
+ + " convert_to current_time currval json_populate_record json_to_record"
+ + " json_to_recordset jsonb_insert jsonb_path_exists jsonb_path_query"
+ + " jsonb_populate_record jsonb_pretty jsonb_to_record jsonb_to_recordset lastval"
+ + " nextval normalize pg_sleep regexp_instr row_to_json set_config setseed setval"
+ + " to_tsquery to_tsvector xmlagg")
               .split(" ", -1));
 
   private FunctionRegistry() {}
@@ -52,14 +51,20 @@ public final class FunctionRegistry {
     if (candidates.size() == 1) {
       return candidates.getFirst();
     }
-    String call =
-        arguments.stream()
-            .map(TypeKind::getSqlName)
-            .collect(Collectors.joining(", ", "function " + name + "(", ")"));
-    throw candidates.isEmpty()
-        ? createUndefinedError(name, "function", call + " does not exist")
-        : new MuroException(SqlState.AMBIGUOUS_FUNCTION, call + " is not unique");
-  }
+    throw candidates.isEmpty() ? createUndefinedFunctionError(name, arguments) : new MuroException(SqlState.AMBIGUOUS_FUNCTION, describeCall(name, arguments) + " is not unique");
+}
+
+/** Creates the error 42883, or 0A000 for a function that only PostgreSQL has. */
+public static MuroException createUndefinedFunctionError(String name, List<TypeKind> arguments) {
+  return createUndefinedError(name, "function", describeCall(name, arguments) + " does not exist");
+}
+
+/** Returns the overloads of {@code name}. */
+static List<FunctionDefinition> listOverloads(String name) { return OVERLOADS_BY_NAME.getOrDefault(name, List.of()); }
+
+private static String describeCall(String name, List<TypeKind> arguments) {
+  return arguments.stream().map(TypeKind::getSqlName).collect(Collectors.joining(", ", "function " + name.replace(PlanFunctions.PREFIX, "") + "(", ")"));
+}
 
   /** Chooses the overload of a prefix or infix operator other than a comparison. */
   public static FunctionDefinition resolveOperator(String symbol, List<TypeKind> operands) {
@@ -68,7 +73,7 @@ public final class FunctionRegistry {
     if (operands.size() == 2 && known.size() == 1) {
       TypeKind kind = known.getFirst().isArray() ? TypeKind.ANY_ARRAY : known.getFirst();
       List<TypeKind> assumed = List.of(kind, kind);
-      for (FunctionDefinition overload : OVERLOADS_BY_NAME.getOrDefault(symbol, List.of())) {
+      for (FunctionDefinition overload : listOverloads(symbol)) {
         if (overload.parameterKinds().equals(assumed)) {
           return overload;
         }
@@ -96,7 +101,7 @@ public final class FunctionRegistry {
   private static List<FunctionDefinition> findBestCandidates(
       String name, List<TypeKind> arguments) {
     List<FunctionDefinition> candidates =
-        OVERLOADS_BY_NAME.getOrDefault(name, List.of()).stream()
+        listOverloads(name).stream()
             .filter(overload -> overload.acceptsArguments(arguments))
             .toList();
     candidates = keepBest(candidates, arguments, (argument, parameter) -> argument == parameter);
@@ -165,7 +170,7 @@ public final class FunctionRegistry {
     SystemFunctions.register(functions);
     ArrayFunctions.register(functions);
     JsonFunctions.register(functions);
-    PlanFunctions.register(functions);
+    PlanFunctions.register(functions); CollectedFunctions.register(functions); StatisticsFunctions.register(functions); SetFunctions.register(functions); RegexFunctions.register(functions); TextConversionFunctions.register(functions); CalendarFunctions.register(functions); MathFunctions.register(functions); TemplateFunctions.register(functions);
     return functions.getDefinitions();
   }
 }

@@ -43,15 +43,7 @@ final class NumericFunctions {
     registerRounding(functions, "round", RoundingMode.HALF_UP);
     registerRounding(functions, "trunc", RoundingMode.DOWN);
     functions.addUnary("scale", NUMERIC, INT4, value -> (long) ((BigDecimal) value).scale());
-    // Without these overloads a numeric argument would silently lose precision as a float8.
-    for (String name : List.of("exp", "ln", "log", "log10")) {
-      registerUnary(
-          functions,
-          name,
-          _ -> {
-            throw createUnsupportedError("function " + name + "(numeric)");
-          });
-    }
+    
   }
 
   private static void registerUnary(
@@ -93,19 +85,22 @@ final class NumericFunctions {
         Math.min(
             Math.max(Numerics.MIN_SIGNIFICANT_DIGITS - resultWeight, value.scale()),
             Numerics.MAX_DISPLAY_SCALE);
-    // One digit beyond the scale, truncated, decides the rounding exactly.
+    return computeSquareRoot(value, scale);
+}
+
+static BigDecimal computeSquareRoot(BigDecimal value, int scale) {
+// One digit beyond the scale, truncated, decides the rounding exactly.
     BigInteger root = value.movePointRight(2 * (scale + 1)).toBigInteger().sqrt();
     return new BigDecimal(root, scale + 1).setScale(scale, RoundingMode.HALF_UP);
   }
 
   private static BigDecimal computePower(BigDecimal base, BigDecimal exponent) {
-    if (exponent.remainder(BigDecimal.ONE).signum() != 0) {
-      throw createUnsupportedError("a numeric power with a fractional exponent");
-    }
+    
     if (base.signum() == 0 && exponent.signum() < 0) {
       throw FloatFunctions.createPowerError("zero raised to a negative power is undefined");
     }
-    if (exponent.abs().doubleValue() * (base.precision() + base.scale()) > MAX_EXACT_POWER_DIGITS) {
+    if (exponent.remainder(BigDecimal.ONE).signum() != 0) { return MathFunctions.computeFractionalPower(base, exponent); }
+if (exponent.abs().doubleValue() * (base.precision() + base.scale()) > MAX_EXACT_POWER_DIGITS) {
       throw Numerics.createOverflowError();
     }
     int scale =
@@ -117,9 +112,5 @@ final class NumericFunctions {
             : power.setScale(scale, RoundingMode.HALF_UP));
   }
 
-  private static MuroException createUnsupportedError(String feature) {
-    return new MuroException(
-        SqlState.FEATURE_NOT_SUPPORTED,
-        feature + " is not supported; cast the argument to double precision");
-  }
+  
 }

@@ -1,5 +1,11 @@
 package dev.muro.types.function;
 
+import dev.muro.types.EvaluationContext;
+
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.Optional;
+
 import static dev.muro.types.TypeKind.ANY;
 import static dev.muro.types.TypeKind.BOOLEAN;
 import static dev.muro.types.TypeKind.INT4;
@@ -20,10 +26,11 @@ import org.jspecify.annotations.Nullable;
  * Functions that the binder calls and a statement cannot name. The caller states the result type.
  */
 public final class PlanFunctions {
-  static final String PREFIX = "$";
+  /** Starts the name of every such function. */
+public static final String PREFIX = "$";
 
   private static final String CONSTRUCTOR = "$array(any...)";
-  private static final String FIELD = "$field(record,int4)";
+  
   private static final String ANY_ELEMENT_MATCHES = "$any(any,text,record)";
   private static final Constant EQUAL = Constant.of("=", SqlType.TEXT);
 
@@ -40,14 +47,18 @@ public final class PlanFunctions {
     functions.addNullAware(
         "$any",
         List.of(ANY, TEXT, RECORD),
-        BOOLEAN,
-        (values, _) ->
+        BOOLEAN, (values, context) ->
             (values[1] instanceof String symbol && values[2] instanceof SqlArray array)
-                ? matchAnyElement(values[0], symbol, array)
+                ? matchAnyElement(values[0], symbol, array, context)
                 : null);
   }
 
-  /** Returns the array or record of {@code type} that has {@code elements}. */
+  /** Calls the function {@code name}, written without the prefix, which has one overload. */
+public static Expression call(String name, List<Expression> arguments, SqlType type) {
+  return new Expression.Call(FunctionRegistry.listOverloads(PREFIX + name).getFirst().getSignature(), arguments, type);
+}
+
+/** Returns the array or record of {@code type} that has {@code elements}. */
   public static Expression construct(List<? extends Expression> elements, SqlType type) {
     return elements.isEmpty()
         ? Constant.of(SqlArray.EMPTY, type)
@@ -68,8 +79,7 @@ public final class PlanFunctions {
 
   /** Returns the field of {@code record} at the zero-based {@code index}. */
   public static Expression getField(Expression record, int index, SqlType type) {
-    return new Expression.Call(
-        FIELD, List.of(record, Constant.of((long) index, SqlType.INT4)), type);
+    return call("field", List.of(record, Constant.of((long) index, SqlType.INT4)), type);
   }
 
   /** Returns {@code operand operator ANY (array)}; the operand has the elements' Java class. */
@@ -81,24 +91,29 @@ public final class PlanFunctions {
         SqlType.BOOLEAN);
   }
 
-  /** Returns whether {@code call} is {@code first argument = ANY (last argument)}. */
+  /** Returns {@code text symbol ANY (patterns)} for a pattern operator, which {@code !} negates. */
+public static Expression matchAnyPattern(Expression text, String symbol, Expression patterns) {
+  return new Expression.Call(ANY_ELEMENT_MATCHES, List.of(text, Constant.of(symbol, SqlType.TEXT), patterns), SqlType.BOOLEAN);
+}
+
+/** Returns whether {@code call} is {@code first argument = ANY (last argument)}. */
   public static boolean isArrayMembership(Expression.Call call) {
     return call.signature().equals(ANY_ELEMENT_MATCHES) && call.arguments().get(1).equals(EQUAL);
   }
 
   private static @Nullable Boolean matchAnyElement(
-      @Nullable Object value, String symbol, SqlArray array) {
+      @Nullable Object value, String symbol, SqlArray array, EvaluationContext context) {
     if (value == null) {
       return array.size() == 0 ? Boolean.FALSE : null;
     }
-    ComparisonOperator operator = ComparisonOperator.findBySymbol(symbol).orElseThrow();
-    boolean hasMatch =
-        operator == ComparisonOperator.EQUAL
-            ? array.contains(value)
-            : array.getElements().stream()
-                .anyMatch(
-                    element ->
-                        element != null && operator.acceptsOrder(Values.compare(value, element)));
+    boolean hasMatch = symbol.equals("=") ? array.contains(value) : array.getElements().stream().filter(Objects::nonNull).anyMatch(createPredicate(value, symbol, context));
     return (hasMatch || !array.contains(null)) ? Boolean.valueOf(hasMatch) : null;
   }
+
+private static Predicate<Object> createPredicate(Object value, String symbol, EvaluationContext context) {
+  Optional<ComparisonOperator> comparison = ComparisonOperator.findBySymbol(symbol);
+  if (comparison.isPresent()) { return element -> comparison.get().acceptsOrder(Values.compare(value, element)); }
+  FunctionBody.Strict body = (FunctionBody.Strict) FunctionRegistry.getFunction(symbol.replace("!", "") + "(text,text)").body();
+  return pattern -> Objects.equals(body.apply(new Object[] {value, pattern}, context), !symbol.startsWith("!"));
+}
 }

@@ -91,7 +91,10 @@ final class StringFunctions {
         "right",
         (text, count) ->
             slice(text, count < 0 ? -count : countCodePoints(text) - count, Long.MAX_VALUE));
-    registerTrim(functions, "btrim", true, true);
+    for (List<TypeKind> parameters : List.of(List.of(TEXT, TEXT, INT4), List.of(TEXT, TEXT, INT4, INT4))) {
+  functions.addImmutable("overlay", parameters, TEXT, (values, _) -> overlayText((String) values[0], (String) values[1], (Long) values[2], values.length > 3 ? (Long) values[3] : countCodePoints((String) values[1])));
+}
+registerTrim(functions, "btrim", true, true);
     registerTrim(functions, "ltrim", true, false);
     registerTrim(functions, "rtrim", false, true);
     functions.addImmutable(
@@ -302,10 +305,10 @@ final class StringFunctions {
   }
 
   private static String computeMd5(byte[] bytes) {
-    try {
-      return HexFormat.of().formatHex(MessageDigest.getInstance("MD5").digest(bytes));
-    } catch (NoSuchAlgorithmException exception) {
-      throw new IllegalStateException("the JDK provides no MD5", exception);
-    }
+    return HexFormat.of().formatHex(TextConversionFunctions.computeDigest("MD5", bytes));
   }
+
+private static String overlayText(String text, String replacement, long position, long length) {
+  return concatenate(getSubstring(text, 1, position - 1) + replacement, slice(text, position - 1 + length, Long.MAX_VALUE));
+}
 }
