@@ -1,10 +1,9 @@
 package dev.muro.types;
 
-import dev.muro.common.MuroException;
-import dev.muro.common.SqlState;
-
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -29,8 +28,8 @@ public final class EvaluationContext {
   private final ZoneId timeZone;
   private final Map<String, String> settings;
 
-/** The innermost value that an operator has bound for its subplan. It never leaves the node. */
-private final @Nullable Binding binding;
+  /** The innermost value that an operator has bound for its subplan. It never leaves the node. */
+  private final @Nullable Binding binding;
 
   /** Set only while a copy is created. */
   private @Nullable Cancellation cancellation;
@@ -43,10 +42,17 @@ private final @Nullable Binding binding;
       ZoneId timeZone,
       Map<String, String> settings) {
     this(parameters, transactionTime, statementTime, timeZone, settings, null);
-}
+  }
 
-private EvaluationContext(@Nullable Object[] parameters, Instant transactionTime, Instant statementTime, ZoneId timeZone, Map<String, String> settings, @Nullable Binding binding) {
-this.binding = binding; this.parameters = parameters;
+  private EvaluationContext(
+      @Nullable Object[] parameters,
+      Instant transactionTime,
+      Instant statementTime,
+      ZoneId timeZone,
+      Map<String, String> settings,
+      @Nullable Binding binding) {
+    this.binding = binding;
+    this.parameters = parameters;
     this.transactionTime = transactionTime;
     this.statementTime = statementTime;
     this.timeZone = timeZone;
@@ -77,7 +83,8 @@ this.binding = binding; this.parameters = parameters;
 
   /** Returns a copy whose parameter values are {@code newParameters}. */
   public EvaluationContext withParameters(@Nullable Object[] newParameters) {
-    return new EvaluationContext(newParameters, transactionTime, statementTime, timeZone, settings, binding);
+    return new EvaluationContext(
+        newParameters, transactionTime, statementTime, timeZone, settings, binding);
   }
 
   /** Returns a copy whose {@link #checkCancellation} asks {@code newCancellation}. */
@@ -105,22 +112,33 @@ this.binding = binding; this.parameters = parameters;
   }
 
   /** Returns a copy in which the parameter with the negative {@code index} has {@code value}. */
-public EvaluationContext bindParameter(int index, @Nullable Object value) {
-  EvaluationContext copy = new EvaluationContext(parameters, transactionTime, statementTime, timeZone, settings, new Binding(index, value, binding));
-copy.cancellation = cancellation;
-return copy;
-}
-
-/** Returns a statement's parameter by its zero-based {@code index}, or a bound one. */
-public @Nullable Object getParameter(int index) { return index >= 0 ? parameters[index] : getBoundParameter(index); }
-
-private @Nullable Object getBoundParameter(int index) {
-  for (Binding current = binding; current != null; current = current.previous()) {
-    if (current.index() == index) { return current.value(); }
+  public EvaluationContext bindParameter(int index, @Nullable Object value) {
+    EvaluationContext copy =
+        new EvaluationContext(
+            parameters,
+            transactionTime,
+            statementTime,
+            timeZone,
+            settings,
+            new Binding(index, value, binding));
+    copy.cancellation = cancellation;
+    return copy;
   }
-  // The planner gets here when it tries to fold an outer reference, and then leaves it as it is.
-  throw new MuroException(SqlState.INTERNAL_ERROR, "parameter " + index + " is not bound");
-}
+
+  /** Returns a statement's parameter by its zero-based {@code index}, or a bound one. */
+  public @Nullable Object getParameter(int index) {
+    return index >= 0 ? parameters[index] : getBoundParameter(index);
+  }
+
+  private @Nullable Object getBoundParameter(int index) {
+    for (Binding current = binding; current != null; current = current.previous()) {
+      if (current.index() == index) {
+        return current.value();
+      }
+    }
+    // The planner gets here when it tries to fold an outer reference, and then leaves it as it is.
+    throw new MuroException(SqlState.INTERNAL_ERROR, "parameter " + index + " is not bound");
+  }
 
   public int getParameterCount() {
     return parameters.length;
@@ -145,7 +163,7 @@ private @Nullable Object getBoundParameter(int index) {
 
   private record Binding(int index, @Nullable Object value, @Nullable Binding previous) {}
 
-record Encoded(
+  record Encoded(
       Bytes parameters,
       long transactionTimeMicros,
       long statementTimeMicros,

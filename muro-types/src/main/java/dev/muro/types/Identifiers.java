@@ -6,7 +6,8 @@ import java.util.regex.Pattern;
 /** The keywords that restrict identifiers, and the quoting that avoids them. */
 public final class Identifiers {
   /** PostgreSQL's reserved words, including those that may name only a function or a type. */
-  private static final Set<String> RESERVED = splitWords(
+  private static final Set<String> RESERVED =
+      splitWords(
           """
           all analyse analyze and any array as asc asymmetric authorization binary both case cast
           check collate collation column concurrently constraint create cross current_catalog
@@ -20,7 +21,8 @@ public final class Identifiers {
           """);
 
   /** The keywords that may name a column, but not a function or a type. */
-  private static final Set<String> COLUMN_KEYWORDS = splitWords(
+  private static final Set<String> COLUMN_KEYWORDS =
+      splitWords(
           """
           between bigint bit boolean char character coalesce dec decimal exists extract float
           greatest grouping inout int integer interval least national nchar none normalize nullif
@@ -32,14 +34,21 @@ public final class Identifiers {
 
   private Identifiers() {}
 
-  public static boolean isReserved(String word) { return RESERVED.contains(word); }
+  public static boolean isReserved(String word) {
+    return RESERVED.contains(word);
+  }
 
   /** Returns {@code name} as {@code quote_ident} does. */
   public static String quoteIfNeeded(String name) {
-    boolean isPlain = PLAIN_IDENTIFIER.matcher(name).matches() && !isReserved(name) && !COLUMN_KEYWORDS.contains(name);
+    boolean isPlain =
+        PLAIN_IDENTIFIER.matcher(name).matches()
+            && !isReserved(name)
+            && !COLUMN_KEYWORDS.contains(name);
     return isPlain ? name : '"' + name.replace("\"", "\"\"") + '"';
   }
 
   /** Returns the words of {@code words}, which are separated by whitespace. */
-  public static Set<String> splitWords(String words) { return Set.of(words.strip().split("\\s+", -1)); }
+  public static Set<String> splitWords(String words) {
+    return Set.of(words.strip().split("\\s+", -1));
+  }
 }

@@ -1,14 +1,14 @@
 package dev.muro.exec.operator;
 
-import dev.muro.types.expr.Evaluator;
-import org.jspecify.annotations.Nullable;
-import dev.muro.types.expr.ExpressionCompiler;
-import dev.muro.types.EvaluationContext;
-import java.util.Arrays;
-import dev.muro.exec.plan.PlanNode;
-import dev.muro.exec.plan.JoinKind;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.exec.plan.JoinKind;
+import dev.muro.exec.plan.PlanNode;
+import dev.muro.types.EvaluationContext;
+import dev.muro.types.expr.Evaluator;
+import dev.muro.types.expr.ExpressionCompiler;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link PlanNode.Apply}. */
 final class ApplyOperator implements Operator {
@@ -26,19 +26,31 @@ final class ApplyOperator implements Operator {
   private boolean hasMatch;
   private int batchRunCount;
 
-  private ApplyOperator(TaskContext context, PlanNode.Apply node, RowProjector arguments, Evaluator guard, Operator input, OperatorFactory subplan) {
-    this.context = context; this.node = node; this.arguments = arguments; this.guard = guard;
+  private ApplyOperator(
+      TaskContext context,
+      PlanNode.Apply node,
+      RowProjector arguments,
+      Evaluator guard,
+      Operator input,
+      OperatorFactory subplan) {
+    this.context = context;
+    this.node = node;
+    this.arguments = arguments;
+    this.guard = guard;
     this.input = new RowIterator(input);
     this.subplan = new SubplanRunner(context, subplan);
   }
 
-  static OperatorFactory compile(PlanNode.Apply node, OperatorFactory input, OperatorFactory subplan) {
+  static OperatorFactory compile(
+      PlanNode.Apply node, OperatorFactory input, OperatorFactory subplan) {
     RowProjector arguments = new RowProjector(node.arguments());
     Evaluator guard = ExpressionCompiler.compile(node.guard());
-    return context -> new ApplyOperator(context, node, arguments, guard, input.createOperator(context), subplan);
+    return context ->
+        new ApplyOperator(context, node, arguments, guard, input.createOperator(context), subplan);
   }
 
-  @Override public @Nullable RowBatch nextBatch() {
+  @Override
+  public @Nullable RowBatch nextBatch() {
     batchRunCount = 0;
     RowBatch batch = Rows.fillBatch(this::computeNextRow);
     return (batch == null && batchRunCount == MAX_RUNS_PER_BATCH) ? new RowBatch() : batch;
@@ -46,15 +58,23 @@ final class ApplyOperator implements Operator {
 
   private @Nullable Object @Nullable [] computeNextRow() {
     while (matches != null || (batchRunCount < MAX_RUNS_PER_BATCH && input.hasRow())) {
-      if (matches == null) { matches = startRun(); }
+      if (matches == null) {
+        matches = startRun();
+      }
       if (matches.hasRow()) {
-        if (hasMatch && node.kind() == JoinKind.SINGLE) { throw new MuroException(SqlState.CARDINALITY_VIOLATION, "more than one row returned by a subquery used as an expression"); }
+        if (hasMatch && node.kind() == JoinKind.SINGLE) {
+          throw new MuroException(
+              SqlState.CARDINALITY_VIOLATION,
+              "more than one row returned by a subquery used as an expression");
+        }
         hasMatch = true;
         return appendColumns(matches.takeRow());
       }
       matches = null;
       subplan.close();
-      if (!hasMatch && node.kind() != JoinKind.INNER) { return appendColumns(Rows.EMPTY); }
+      if (!hasMatch && node.kind() != JoinKind.INNER) {
+        return appendColumns(Rows.EMPTY);
+      }
     }
     return null;
   }
@@ -64,9 +84,13 @@ final class ApplyOperator implements Operator {
     hasMatch = false;
     batchRunCount++;
     EvaluationContext evaluation = context.evaluation();
-    if (!guard.isTrue(row, evaluation)) { return new RowIterator(() -> null); }
+    if (!guard.isTrue(row, evaluation)) {
+      return new RowIterator(() -> null);
+    }
     @Nullable Object[] values = arguments.project(row, evaluation);
-    for (int index = 0; index < values.length; index++) { evaluation = evaluation.bindParameter(node.parameterIndexes().get(index), values[index]); }
+    for (int index = 0; index < values.length; index++) {
+      evaluation = evaluation.bindParameter(node.parameterIndexes().get(index), values[index]);
+    }
     return new RowIterator(subplan.startRun(evaluation));
   }
 

@@ -3,7 +3,6 @@ package dev.muro.exec.operator;
 import dev.muro.exec.column.Vector;
 import dev.muro.exec.column.VectorKind;
 import dev.muro.exec.plan.AggregationStep;
-import dev.muro.types.Values;
 import dev.muro.types.aggregate.Accumulator;
 import dev.muro.types.aggregate.AggregateCall;
 import dev.muro.types.aggregate.AggregateFunction;

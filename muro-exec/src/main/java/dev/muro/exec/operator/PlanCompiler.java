@@ -65,7 +65,8 @@ public final class PlanCompiler {
       case PlanNode.ValueRows node -> compileValues(node);
       case PlanNode.Series node -> {
         RowProjector bounds = new RowProjector(List.of(node.start(), node.stop(), node.step()));
-        yield context -> new SeriesOperator(context, bounds.project(Rows.EMPTY, context.evaluation()));
+        yield context ->
+            new SeriesOperator(context, bounds.project(Rows.EMPTY, context.evaluation()));
       }
       case PlanNode.SystemViewScan node ->
           context -> {
@@ -92,10 +93,13 @@ public final class PlanCompiler {
                 0);
       }
       case PlanNode.Unnest node -> UnnestOperator.compile(node, compileCounted(node.input()));
-case PlanNode.Window node -> WindowOperator.compile(node, compileCounted(node.input()));
-case PlanNode.Apply node -> ApplyOperator.compile(node, compileCounted(node.input()), compileCounted(node.subplan()));
-case PlanNode.Recursion node -> RecursionOperator.compile(node, compileCounted(node.anchor()), compileCounted(node.step()));
-case PlanNode.Sort node -> compileSort(node);
+      case PlanNode.Window node -> WindowOperator.compile(node, compileCounted(node.input()));
+      case PlanNode.Apply node ->
+          ApplyOperator.compile(node, compileCounted(node.input()), compileCounted(node.subplan()));
+      case PlanNode.Recursion node ->
+          RecursionOperator.compile(
+              node, compileCounted(node.anchor()), compileCounted(node.step()));
+      case PlanNode.Sort node -> compileSort(node);
       case PlanNode.Limit node -> compileLimit(node);
       case PlanNode.UnionAll node -> compileUnion(node);
       case PlanNode.KeyFilterBuild node -> {

@@ -1,13 +1,13 @@
 package dev.muro.exec.operator;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.HashSet;
-import java.util.Arrays;
-import dev.muro.types.SqlArray;
 import dev.muro.exec.plan.PlanNode;
-import java.util.Set;
+import dev.muro.types.SqlArray;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link PlanNode.Recursion}. It outputs rows as it finds them, so a LIMIT can end it. */
 final class RecursionOperator implements Operator {
@@ -25,17 +25,22 @@ final class RecursionOperator implements Operator {
   /** The size of {@link #seenKeys}, or without it that of the previous round's rows. */
   private long retainedBytes;
 
-  private RecursionOperator(TaskContext context, PlanNode.Recursion node, Operator anchor, OperatorFactory step) {
-    this.context = context; this.node = node; this.round = anchor;
+  private RecursionOperator(
+      TaskContext context, PlanNode.Recursion node, Operator anchor, OperatorFactory step) {
+    this.context = context;
+    this.node = node;
+    this.round = anchor;
     this.step = new SubplanRunner(context, step);
     this.memory = new MemoryReservation(context.memory());
   }
 
-  static OperatorFactory compile(PlanNode.Recursion node, OperatorFactory anchor, OperatorFactory step) {
+  static OperatorFactory compile(
+      PlanNode.Recursion node, OperatorFactory anchor, OperatorFactory step) {
     return context -> new RecursionOperator(context, node, anchor.createOperator(context), step);
   }
 
-  @Override public @Nullable RowBatch nextBatch() {
+  @Override
+  public @Nullable RowBatch nextBatch() {
     RowBatch batch = round.nextBatch();
     if (batch == null && roundRows.isEmpty()) {
       round = () -> null;
@@ -46,7 +51,9 @@ final class RecursionOperator implements Operator {
     }
     RowBatch output = new RowBatch();
     if (batch == null) {
-      round = step.startRun(context.evaluation().bindParameter(node.parameterIndex(), SqlArray.of(roundRows)));
+      round =
+          step.startRun(
+              context.evaluation().bindParameter(node.parameterIndex(), SqlArray.of(roundRows)));
       roundRows.clear();
       retainedBytes = roundBytes + (node.distinct() ? retainedBytes : 0);
       roundBytes = 0;

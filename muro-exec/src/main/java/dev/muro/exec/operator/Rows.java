@@ -1,12 +1,11 @@
 package dev.muro.exec.operator;
 
-import java.util.function.Supplier;
-
 import dev.muro.types.Values;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Operations on rows that several operators share. */
@@ -64,19 +63,21 @@ public final class Rows {
   }
 
   /** Returns a batch of the rows of {@code source}, which ends with null; null if there is none. */
-static @Nullable RowBatch fillBatch(Supplier<@Nullable Object @Nullable []> source) {
-  RowBatch batch = new RowBatch();
-  long batchBytes = 0;
-  while (!batch.isFull() && batchBytes < RowBatch.TARGET_BYTES) {
-    @Nullable Object[] row = source.get();
-    if (row == null) { break; }
-    batch.add(row);
-    batchBytes += MemoryAccount.estimateRowBytes(row);
+  static @Nullable RowBatch fillBatch(Supplier<@Nullable Object @Nullable []> source) {
+    RowBatch batch = new RowBatch();
+    long batchBytes = 0;
+    while (!batch.isFull() && batchBytes < RowBatch.TARGET_BYTES) {
+      @Nullable Object[] row = source.get();
+      if (row == null) {
+        break;
+      }
+      batch.add(row);
+      batchBytes += MemoryAccount.estimateRowBytes(row);
+    }
+    return batch.isEmpty() ? null : batch;
   }
-  return batch.isEmpty() ? null : batch;
-}
 
-static Object toKeyElement(@Nullable Object value) {
+  static Object toKeyElement(@Nullable Object value) {
     return Objects.requireNonNullElse(Values.toEqualityKey(value), NULL_KEY);
   }
 }

@@ -1,9 +1,9 @@
 package dev.muro.exec.operator;
 
+import dev.muro.types.function.SetFunctions;
+import java.util.Collections;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
-import java.util.Collections;
-import dev.muro.types.function.SetFunctions;
 
 /** {@code generate_series}. */
 final class SeriesOperator implements Operator {
@@ -13,13 +13,23 @@ final class SeriesOperator implements Operator {
   /** Creates a series whose {@code bounds} are its start, stop and step. */
   SeriesOperator(TaskContext context, @Nullable Object[] bounds) {
     this.context = context;
-    this.values = (bounds[0] instanceof Object start && bounds[1] instanceof Object stop && bounds[2] instanceof Object step) ? SetFunctions.streamSeries(start, stop, step, context.evaluation().getTimeZone()).iterator() : Collections.emptyIterator();
+    Object start = bounds[0];
+    Object stop = bounds[1];
+    Object step = bounds[2];
+    this.values =
+        (start != null && stop != null && step != null)
+            ? SetFunctions.streamSeries(start, stop, step, context.evaluation().getTimeZone())
+                .iterator()
+            : Collections.emptyIterator();
   }
 
-  @Override public @Nullable RowBatch nextBatch() {
+  @Override
+  public @Nullable RowBatch nextBatch() {
     context.checkpoint();
     RowBatch batch = new RowBatch();
-    while (!batch.isFull() && values.hasNext()) { batch.add(new Object[] {values.next()}); }
+    while (!batch.isFull() && values.hasNext()) {
+      batch.add(new Object[] {values.next()});
+    }
     return batch.isEmpty() ? null : batch;
   }
 }

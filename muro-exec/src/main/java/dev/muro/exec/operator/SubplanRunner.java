@@ -21,10 +21,18 @@ final class SubplanRunner implements TaskResource {
     MemoryAccount account = new MemoryAccount(context.memory().getPool());
     memory = account;
     context.memory().addResource(this);
-    return subplan.createOperator(new TaskContext(evaluation, context.tableReader(), context.systemViews(), account, context.host(), context.counters()));
+    return subplan.createOperator(
+        new TaskContext(
+            evaluation,
+            context.tableReader(),
+            context.systemViews(),
+            account,
+            context.host(),
+            context.counters()));
   }
 
-  @Override public void close() {
+  @Override
+  public void close() {
     if (memory != null) {
       memory.close();
       memory = null;

@@ -1,13 +1,13 @@
 package dev.muro.exec.operator;
 
+import dev.muro.exec.plan.PlanNode;
+import dev.muro.types.window.Partition;
+import dev.muro.types.window.WindowEvaluator;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.muro.types.window.Partition;
-import java.util.Arrays;
-import dev.muro.exec.plan.PlanNode;
-import java.util.Comparator;
-import java.util.ArrayList;
-import dev.muro.types.window.WindowEvaluator;
 
 /** Runs a {@link PlanNode.Window}. It holds one partition in memory. */
 final class WindowOperator implements Operator {
@@ -24,7 +24,8 @@ final class WindowOperator implements Operator {
   private List<WindowEvaluator.Cursor> cursors = List.of();
   private int position;
 
-  private WindowOperator(TaskContext context, Operator input, PlanNode.Window node, List<WindowEvaluator> calls) {
+  private WindowOperator(
+      TaskContext context, Operator input, PlanNode.Window node, List<WindowEvaluator> calls) {
     this.context = context;
     this.input = new RowIterator(input);
     this.partitionOrder = SortOperator.createComparator(node.partitionKeys());
@@ -35,21 +36,29 @@ final class WindowOperator implements Operator {
 
   static OperatorFactory compile(PlanNode.Window node, OperatorFactory input) {
     boolean descending = !node.orderKeys().isEmpty() && node.orderKeys().getFirst().descending();
-    List<WindowEvaluator> calls = node.calls().stream().map(call -> new WindowEvaluator(call, descending)).toList();
+    List<WindowEvaluator> calls =
+        node.calls().stream().map(call -> new WindowEvaluator(call, descending)).toList();
     return context -> new WindowOperator(context, input.createOperator(context), node, calls);
   }
 
-  @Override public @Nullable RowBatch nextBatch() {
+  @Override
+  public @Nullable RowBatch nextBatch() {
     context.checkpoint();
     return Rows.fillBatch(this::computeNextRow);
   }
 
   private @Nullable Object @Nullable [] computeNextRow() {
-    if (position == rows.size()) { readPartition(); }
-    if (rows.isEmpty()) { return null; }
+    if (position == rows.size()) {
+      readPartition();
+    }
+    if (rows.isEmpty()) {
+      return null;
+    }
     @Nullable Object[] row = rows.get(position++);
     @Nullable Object[] output = Arrays.copyOf(row, row.length + cursors.size());
-    for (int index = 0; index < cursors.size(); index++) { output[row.length + index] = cursors.get(index).computeNextValue(); }
+    for (int index = 0; index < cursors.size(); index++) {
+      output[row.length + index] = cursors.get(index).computeNextValue();
+    }
     return output;
   }
 
@@ -58,8 +67,10 @@ final class WindowOperator implements Operator {
     position = 0;
     long sizeBytes = 0;
     memory.resize(0);
-    while (input.hasRow() && (rows.isEmpty() || partitionOrder.compare(rows.getFirst(), input.peekRow()) == 0)) {
-      sizeBytes += MemoryAccount.estimateRowBytes(input.peekRow()) + BYTES_PER_ROW_AND_CALL * calls.size();
+    while (input.hasRow()
+        && (rows.isEmpty() || partitionOrder.compare(rows.getFirst(), input.peekRow()) == 0)) {
+      sizeBytes +=
+          MemoryAccount.estimateRowBytes(input.peekRow()) + BYTES_PER_ROW_AND_CALL * calls.size();
       memory.resize(sizeBytes);
       rows.add(input.takeRow());
     }

@@ -1,9 +1,8 @@
 package dev.muro.exec.plan;
 
-import dev.muro.types.window.WindowCall;
-
 import dev.muro.types.aggregate.AggregateCall;
 import dev.muro.types.expr.Expression;
+import dev.muro.types.window.WindowCall;
 import java.util.List;
 
 /**
@@ -22,7 +21,11 @@ public sealed interface PlanNode {
       case LookupJoin node -> List.of(node.probe());
       case Aggregate node -> List.of(node.input());
       case Sort node -> List.of(node.input());
-      case Limit node -> List.of(node.input()); case Unnest node -> List.of(node.input()); case Window node -> List.of(node.input()); case Apply node -> List.of(node.input(), node.subplan()); case Recursion node -> List.of(node.anchor(), node.step());
+      case Limit node -> List.of(node.input());
+      case Unnest node -> List.of(node.input());
+      case Window node -> List.of(node.input());
+      case Apply node -> List.of(node.input(), node.subplan());
+      case Recursion node -> List.of(node.anchor(), node.step());
       case UnionAll node -> node.inputs();
       case Exchange node -> List.of(node.input());
       case KeyFilterBuild node -> List.of(node.input());
@@ -98,25 +101,41 @@ public sealed interface PlanNode {
   record Limit(PlanNode input, RowLimit limit, boolean isPartial) implements PlanNode {}
 
   /** Repeats each row for the elements of {@code arrays}, and appends those and their position. */
-record Unnest(PlanNode input, List<Expression> arrays) implements PlanNode {}
+  record Unnest(PlanNode input, List<Expression> arrays) implements PlanNode {}
 
-/** Appends a column per call. The input is sorted by the partition keys, then the order keys. */
-record Window(PlanNode input, List<OrderKey> partitionKeys, List<OrderKey> orderKeys, List<WindowCall> calls) implements PlanNode {}
+  /** Appends a column per call. The input is sorted by the partition keys, then the order keys. */
+  record Window(
+      PlanNode input,
+      List<OrderKey> partitionKeys,
+      List<OrderKey> orderKeys,
+      List<WindowCall> calls)
+      implements PlanNode {}
 
-/**
- * Joins each input row with the rows of {@code subplan}, which has no exchange and runs once per row with {@code arguments} bound to {@code parameterIndexes}.
- *
- * @param kind INNER, PROBE_OUTER or SINGLE
- * @param guard the subplan is taken to be empty for a row for which this is not true
- */
-record Apply(PlanNode input, PlanNode subplan, JoinKind kind, int subplanWidth, List<Integer> parameterIndexes, List<Expression> arguments, Expression guard) implements PlanNode {}
+  /**
+   * Joins each input row with the rows of {@code subplan}, which has no exchange and runs once per
+   * row with {@code arguments} bound to {@code parameterIndexes}.
+   *
+   * @param kind INNER, PROBE_OUTER or SINGLE
+   * @param guard the subplan is taken to be empty for a row for which this is not true
+   */
+  record Apply(
+      PlanNode input,
+      PlanNode subplan,
+      JoinKind kind,
+      int subplanWidth,
+      List<Integer> parameterIndexes,
+      List<Expression> arguments,
+      Expression guard)
+      implements PlanNode {}
 
-/**
- * Outputs {@code anchor}, and then {@code step} until it is empty. The step has no exchange, and reads the previous round's rows from the parameter {@code parameterIndex}.
- */
-record Recursion(PlanNode anchor, PlanNode step, int parameterIndex, boolean distinct) implements PlanNode {}
+  /**
+   * Outputs {@code anchor}, and then {@code step} until it is empty. The step has no exchange, and
+   * reads the previous round's rows from the parameter {@code parameterIndex}.
+   */
+  record Recursion(PlanNode anchor, PlanNode step, int parameterIndex, boolean distinct)
+      implements PlanNode {}
 
-/** The rows of each input in turn. */
+  /** The rows of each input in turn. */
   record UnionAll(List<PlanNode> inputs) implements PlanNode {}
 
   /** Runs {@code input} as a stage of its own, with one task on each node of {@code placement}. */

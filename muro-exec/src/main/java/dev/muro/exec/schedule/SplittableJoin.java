@@ -117,7 +117,8 @@ public record SplittableJoin(int nodeId, PlanNode.HashJoin join) {
   private static boolean acceptsAnyPartitioning(PlanNode node) {
     return switch (node) {
       case PlanNode.Filter _,
-          PlanNode.Project _, PlanNode.Unnest _,
+          PlanNode.Project _,
+          PlanNode.Unnest _,
           PlanNode.LookupJoin _,
           PlanNode.KeyFilterBuild _,
           PlanNode.KeyFilterProbe _,

@@ -1,7 +1,6 @@
 package dev.muro.planner.logical;
 
 import dev.muro.exec.plan.OrderKey;
-
 import dev.muro.sql.plan.JoinType;
 import dev.muro.types.expr.ComparisonOperator;
 import dev.muro.types.expr.Expression;
@@ -53,21 +52,31 @@ final class PredicatePushdown {
       case Relation.Limit(var input, var limit) ->
           addFilter(new Relation.Limit(pushDown(input, List.of()), limit), conjuncts);
       case Relation.Union union -> pushIntoUnion(union, conjuncts);
-case Relation.Unnest(var input, var arrays, var results) -> {
-  List<Expression> pushed = extractReadingOnly(conjuncts, input);
-  yield addFilter(new Relation.Unnest(pushDown(input, pushed), arrays, results), conjuncts);
-}
-case Relation.Window window -> {
-  // A predicate on the partition keys removes whole partitions, which no other row reads.
-  BitSet keys = Variables.toSet(window.partitionKeys().stream().map(OrderKey::columnIndex).toList());
-  List<Expression> pushed = extract(conjuncts, conjunct -> Variables.readsOnly(conjunct, keys));
-  yield addFilter(window.withInput(pushDown(window.input(), pushed)), conjuncts);
-}
-case Relation.Apply(var type, var input, var subquery, var indexes, var arguments, var guard) -> {
-  List<Expression> pushed = extractReadingOnly(conjuncts, input);
-  yield addFilter(new Relation.Apply(type, pushDown(input, pushed), subquery, indexes, arguments, guard), conjuncts);
-}
-case Relation.Recursion recursion -> addFilter(recursion, conjuncts);
+      case Relation.Unnest(var input, var arrays, var results) -> {
+        List<Expression> pushed = extractReadingOnly(conjuncts, input);
+        yield addFilter(new Relation.Unnest(pushDown(input, pushed), arrays, results), conjuncts);
+      }
+      case Relation.Window window -> {
+        // A predicate on the partition keys removes whole partitions, which no other row reads.
+        BitSet keys =
+            Variables.toSet(window.partitionKeys().stream().map(OrderKey::columnIndex).toList());
+        List<Expression> pushed =
+            extract(conjuncts, conjunct -> Variables.readsOnly(conjunct, keys));
+        yield addFilter(window.withInput(pushDown(window.input(), pushed)), conjuncts);
+      }
+      case Relation.Apply(
+              var type,
+              var input,
+              var subquery,
+              var indexes,
+              var arguments,
+              var guard) -> {
+        List<Expression> pushed = extractReadingOnly(conjuncts, input);
+        yield addFilter(
+            new Relation.Apply(type, pushDown(input, pushed), subquery, indexes, arguments, guard),
+            conjuncts);
+      }
+      case Relation.Recursion recursion -> addFilter(recursion, conjuncts);
     };
   }
 

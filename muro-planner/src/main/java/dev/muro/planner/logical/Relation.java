@@ -1,7 +1,5 @@
 package dev.muro.planner.logical;
 
-import dev.muro.types.window.WindowCall;
-
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.exec.plan.OrderKey;
 import dev.muro.exec.plan.PlanNode;
@@ -10,6 +8,7 @@ import dev.muro.sql.plan.JoinType;
 import dev.muro.types.aggregate.AggregateCall;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
+import dev.muro.types.window.WindowCall;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -137,28 +136,64 @@ public sealed interface Relation {
   }
 
   /** Repeats rows for the elements of {@code arrays}; the last of {@code results} counts them. */
-record Unnest(Relation input, List<Expression> arrays, List<Integer> results) implements Relation {
-  @Override public BitSet getVariables() { return Variables.addAll(input.getVariables(), results); }
-}
+  record Unnest(Relation input, List<Expression> arrays, List<Integer> results)
+      implements Relation {
+    @Override
+    public BitSet getVariables() {
+      return Variables.addAll(input.getVariables(), results);
+    }
+  }
 
-/** Window functions over an input that is sorted by the keys, whose column indexes are variables. */
-record Window(Relation input, List<OrderKey> partitionKeys, List<OrderKey> orderKeys, List<WindowCall> calls, List<Integer> results) implements Relation {
-  Window withInput(Relation newInput) { return new Window(newInput, partitionKeys, orderKeys, calls, results); }
+  /**
+   * Window functions over an input that is sorted by the keys, whose column indexes are variables.
+   */
+  record Window(
+      Relation input,
+      List<OrderKey> partitionKeys,
+      List<OrderKey> orderKeys,
+      List<WindowCall> calls,
+      List<Integer> results)
+      implements Relation {
+    Window withInput(Relation newInput) {
+      return new Window(newInput, partitionKeys, orderKeys, calls, results);
+    }
 
-  @Override public BitSet getVariables() { return Variables.addAll(input.getVariables(), results); }
-}
+    @Override
+    public BitSet getVariables() {
+      return Variables.addAll(input.getVariables(), results);
+    }
+  }
 
-/** Runs {@code subquery} once per input row; see {@link PlanNode.Apply}. */
-record Apply(JoinType type, Relation input, Projection subquery, List<Integer> parameterIndexes, List<Expression> arguments, Expression guard) implements Relation {
-  @Override public BitSet getVariables() { return Variables.addAll(input.getVariables(), subquery.outputs()); }
-}
+  /** Runs {@code subquery} once per input row; see {@link PlanNode.Apply}. */
+  record Apply(
+      JoinType type,
+      Relation input,
+      Projection subquery,
+      List<Integer> parameterIndexes,
+      List<Expression> arguments,
+      Expression guard)
+      implements Relation {
+    @Override
+    public BitSet getVariables() {
+      return Variables.addAll(input.getVariables(), subquery.outputs());
+    }
+  }
 
-/** A recursive query; see {@link PlanNode.Recursion}. */
-record Recursion(Projection anchor, Projection step, int parameterIndex, boolean distinct, List<Integer> outputs) implements Relation {
-  @Override public BitSet getVariables() { return Variables.toSet(outputs); }
-}
+  /** A recursive query; see {@link PlanNode.Recursion}. */
+  record Recursion(
+      Projection anchor,
+      Projection step,
+      int parameterIndex,
+      boolean distinct,
+      List<Integer> outputs)
+      implements Relation {
+    @Override
+    public BitSet getVariables() {
+      return Variables.toSet(outputs);
+    }
+  }
 
-/** UNION ALL. Each input's outputs correspond to {@code outputs} by position. */
+  /** UNION ALL. Each input's outputs correspond to {@code outputs} by position. */
   record Union(List<Projection> inputs, List<Integer> outputs) implements Relation {
     @Override
     public BitSet getVariables() {

@@ -1,7 +1,5 @@
 package dev.muro.planner.logical;
 
-import dev.muro.types.window.WindowCall;
-
 import dev.muro.exec.plan.OrderKey;
 import dev.muro.exec.plan.PlanNode;
 import dev.muro.exec.plan.RowLimit;
@@ -14,6 +12,7 @@ import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expression.ColumnReference;
 import dev.muro.types.expr.Expression.Constant;
 import dev.muro.types.expr.Expressions;
+import dev.muro.types.window.WindowCall;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -68,21 +67,40 @@ public final class RelationBuilder {
       case LogicalPlan.Join join -> convertJoin(join);
       case LogicalPlan.Aggregate aggregate -> convertAggregate(aggregate);
       case LogicalPlan.Sort sort -> convertSort(sort);
-case LogicalPlan.Unnest unnest -> {
-  Projection input = convert(unnest.input());
-  List<Integer> results = createOutputs(plan, input.outputs().size());
-  yield appendOutputs(new Relation.Unnest(input.relation(), remapAll(unnest.arrays(), input), results), input, results);
-}
-case LogicalPlan.Window window -> convertWindow(window);
-case LogicalPlan.Apply apply -> {
-  Projection input = convert(apply.input());
-  Projection subquery = build(apply.subquery(), variables);
-  yield appendOutputs(new Relation.Apply(apply.type(), input.relation(), subquery, apply.parameterIndexes(), remapAll(apply.arguments(), input), toVariables(apply.guard(), input.outputs())), input, subquery.outputs());
-}
-case LogicalPlan.Recursion(var anchor, var step, var parameterIndex, var distinct) -> {
-  List<Integer> outputs = createOutputs(plan, 0);
-  yield new Projection(new Relation.Recursion(build(anchor, variables), build(step, variables), parameterIndex, distinct, outputs), outputs);
-}
+      case LogicalPlan.Unnest unnest -> {
+        Projection input = convert(unnest.input());
+        List<Integer> results = createOutputs(plan, input.outputs().size());
+        yield appendOutputs(
+            new Relation.Unnest(input.relation(), remapAll(unnest.arrays(), input), results),
+            input,
+            results);
+      }
+      case LogicalPlan.Window window -> convertWindow(window);
+      case LogicalPlan.Apply apply -> {
+        Projection input = convert(apply.input());
+        Projection subquery = build(apply.subquery(), variables);
+        yield appendOutputs(
+            new Relation.Apply(
+                apply.type(),
+                input.relation(),
+                subquery,
+                apply.parameterIndexes(),
+                remapAll(apply.arguments(), input),
+                toVariables(apply.guard(), input.outputs())),
+            input,
+            subquery.outputs());
+      }
+      case LogicalPlan.Recursion(var anchor, var step, var parameterIndex, var distinct) -> {
+        List<Integer> outputs = createOutputs(plan, 0);
+        yield new Projection(
+            new Relation.Recursion(
+                build(anchor, variables),
+                build(step, variables),
+                parameterIndex,
+                distinct,
+                outputs),
+            outputs);
+      }
       case LogicalPlan.Limit limit -> {
         Projection input = convert(limit.input());
         RowLimit rowLimit = new RowLimit(foldLimit(limit.count()), foldLimit(limit.offset()));
@@ -103,28 +121,47 @@ case LogicalPlan.Recursion(var anchor, var step, var parameterIndex, var distinc
   }
 
   /** Creates a variable for each column of {@code plan} from {@code firstIndex} on. */
-private List<Integer> createOutputs(LogicalPlan plan, int firstIndex) {
-  List<Integer> outputs = new ArrayList<>();
-  List<SqlType> types = plan.outputTypes();
-  for (int index = firstIndex; index < types.size(); index++) { outputs.add(variables.create("column" + (index + 1), types.get(index))); }
-  return outputs;
-}
+  private List<Integer> createOutputs(LogicalPlan plan, int firstIndex) {
+    List<Integer> outputs = new ArrayList<>();
+    List<SqlType> types = plan.outputTypes();
+    for (int index = firstIndex; index < types.size(); index++) {
+      outputs.add(variables.create("column" + (index + 1), types.get(index)));
+    }
+    return outputs;
+  }
 
-private static Projection appendOutputs(Relation relation, Projection input, List<Integer> outputs) {
-  return new Projection(relation, Stream.concat(input.outputs().stream(), outputs.stream()).toList());
-}
+  private static Projection appendOutputs(
+      Relation relation, Projection input, List<Integer> outputs) {
+    return new Projection(
+        relation, Stream.concat(input.outputs().stream(), outputs.stream()).toList());
+  }
 
-private Projection convertWindow(LogicalPlan.Window window) {
-  Projection input = convert(window.input());
-  List<OrderKey> keys = toOrderKeys(window.keys(), input);
-  List<WindowCall> calls = window.calls().stream().map(call -> call.mapExpressions(expression -> toVariables(expression, input.outputs()))).toList();
-  List<Integer> results = calls.stream().map(call -> variables.create(call.getName() + "()", call.type())).toList();
-  return appendOutputs(new Relation.Window(keys.isEmpty() ? input.relation() : new Relation.Sort(input.relation(), keys), keys.subList(0, window.partitionKeyCount()), keys.subList(window.partitionKeyCount(), keys.size()), calls, results), input, results);
-}
+  private Projection convertWindow(LogicalPlan.Window window) {
+    Projection input = convert(window.input());
+    List<OrderKey> keys = toOrderKeys(window.keys(), input);
+    List<WindowCall> calls =
+        window.calls().stream()
+            .map(
+                call -> call.mapExpressions(expression -> toVariables(expression, input.outputs())))
+            .toList();
+    List<Integer> results =
+        calls.stream().map(call -> variables.create(call.getName() + "()", call.type())).toList();
+    return appendOutputs(
+        new Relation.Window(
+            keys.isEmpty() ? input.relation() : new Relation.Sort(input.relation(), keys),
+            keys.subList(0, window.partitionKeyCount()),
+            keys.subList(window.partitionKeyCount(), keys.size()),
+            calls,
+            results),
+        input,
+        results);
+  }
 
-private static List<Expression> remapAll(List<Expression> expressions, Projection input) {
-  return expressions.stream().map(expression -> toVariables(expression, input.outputs())).toList();
-}
+  private static List<Expression> remapAll(List<Expression> expressions, Projection input) {
+    return expressions.stream()
+        .map(expression -> toVariables(expression, input.outputs()))
+        .toList();
+  }
 
   private Projection compute(Projection input, List<Expression> expressions) {
     Map<Integer, Expression> definitions = new LinkedHashMap<>();
@@ -193,10 +230,11 @@ private static List<Expression> remapAll(List<Expression> expressions, Projectio
   private Projection convertSort(LogicalPlan.Sort sort) {
     Projection input = convert(sort.input());
     return input.withRelation(new Relation.Sort(input.relation(), toOrderKeys(sort.keys(), input)));
-}
+  }
 
-private static List<OrderKey> toOrderKeys(List<SortKey> sortKeys, Projection input) {
-List<OrderKey> keys = new ArrayList<>(); for (SortKey key : sortKeys) {
+  private static List<OrderKey> toOrderKeys(List<SortKey> sortKeys, Projection input) {
+    List<OrderKey> keys = new ArrayList<>();
+    for (SortKey key : sortKeys) {
       int variable = input.outputs().get(key.columnIndex());
       keys.add(new OrderKey(variable, key.descending(), key.nullsFirst()));
     }

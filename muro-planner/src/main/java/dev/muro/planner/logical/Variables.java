@@ -40,13 +40,13 @@ public final class Variables {
   }
 
   /** Returns a new set of {@code variables} and {@code others}. */
-public static BitSet addAll(BitSet variables, Collection<Integer> others) {
-  BitSet set = toSet(others);
-  set.or(variables);
-  return set;
-}
+  public static BitSet addAll(BitSet variables, Collection<Integer> others) {
+    BitSet set = toSet(others);
+    set.or(variables);
+    return set;
+  }
 
-/** Returns {@code variables} and the variables that {@code expressions} read. */
+  /** Returns {@code variables} and the variables that {@code expressions} read. */
   public static BitSet addReferences(BitSet variables, Collection<Expression> expressions) {
     BitSet set = (BitSet) variables.clone();
     expressions.forEach(expression -> set.or(Expressions.getReferencedColumns(expression)));

@@ -72,7 +72,10 @@ final class EagerAggregation {
       AggregateCall call = aggregate.calls().get(index);
       Expression argument = call.argument() == null ? null : inline.apply(call.argument());
       // The lower part also evaluates its arguments for rows that the join then drops.
-      boolean isExact = !call.type().kind().isFloat() && call.type().kind() != TypeKind.INTERVAL && call.type().kind() != TypeKind.RECORD;
+      boolean isExact =
+          !call.type().kind().isFloat()
+              && call.type().kind() != TypeKind.INTERVAL
+              && call.type().kind() != TypeKind.RECORD;
       if (call.distinct()
           || !isExact
           || (argument != null && !SafeExpressions.neverFails(argument))) {
@@ -144,7 +147,9 @@ final class EagerAggregation {
               List.of(
                   addCalls(AggregateFunction.SUM, argument, AggregateFunction.SUM),
                   addCalls(AggregateFunction.COUNT, argument, AggregateFunction.SUM)));
-      case MIN, MAX, BOOL_AND, BOOL_OR -> addCalls(call.function(), argument, call.function()); case COLLECT, MOMENTS -> throw new IllegalArgumentException("cannot split " + call.function());
+      case MIN, MAX, BOOL_AND, BOOL_OR -> addCalls(call.function(), argument, call.function());
+      case COLLECT, MOMENTS ->
+          throw new IllegalArgumentException("cannot split " + call.function());
     };
   }
 

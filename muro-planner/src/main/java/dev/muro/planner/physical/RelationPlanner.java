@@ -70,10 +70,13 @@ final class RelationPlanner {
       case Relation.Sort sort -> List.of(planSort(sort, required, goal));
       case Relation.Limit limit -> List.of(planLimit(limit, required));
       case Relation.Union union -> List.of(planUnion(union, required));
-case Relation.Unnest unnest -> new RowExpansionPlanner(search).planUnnest(unnest, required);
-case Relation.Window window -> List.of(new RowExpansionPlanner(search).planWindow(window, required));
-case Relation.Apply apply -> List.of(new RowExpansionPlanner(search).planApply(apply, required));
-case Relation.Recursion recursion -> List.of(new RowExpansionPlanner(search).planRecursion(recursion));
+      case Relation.Unnest unnest -> new RowExpansionPlanner(search).planUnnest(unnest, required);
+      case Relation.Window window ->
+          List.of(new RowExpansionPlanner(search).planWindow(window, required));
+      case Relation.Apply apply ->
+          List.of(new RowExpansionPlanner(search).planApply(apply, required));
+      case Relation.Recursion recursion ->
+          List.of(new RowExpansionPlanner(search).planRecursion(recursion));
     };
   }
 

@@ -62,7 +62,8 @@ final class Search {
   /** The site that the session forces joins to, if any. */
   final @Nullable SiteId forcedSite;
 
-  private final Objective objective; private final PlanningEnvironment environment;
+  private final Objective objective;
+  private final PlanningEnvironment environment;
   private double shippedBytes;
   private int filterCount;
 
@@ -72,7 +73,8 @@ final class Search {
       Variables variables,
       Estimator estimator,
       Pricer pricer) {
-    this.variant = variant; this.environment = environment;
+    this.variant = variant;
+    this.environment = environment;
     this.mode = variant.mode();
     this.options = variant.options();
     this.catalog = environment.catalog();
@@ -89,11 +91,18 @@ final class Search {
   }
 
   /** Returns a search for a subplan that runs many times, and so only at the gateway. */
-Search createLocalSearch() {
-  return mode == Mode.DISTRIBUTED ? new Search(new Variant(Mode.LOCAL, options, CopyPreference.LEADER, Double.POSITIVE_INFINITY), environment, variables, estimator, pricer) : this;
-}
+  Search createLocalSearch() {
+    return mode == Mode.DISTRIBUTED
+        ? new Search(
+            new Variant(Mode.LOCAL, options, CopyPreference.LEADER, Double.POSITIVE_INFINITY),
+            environment,
+            variables,
+            estimator,
+            pricer)
+        : this;
+  }
 
-double computeScore(Candidate candidate) {
+  double computeScore(Candidate candidate) {
     Cost cost = candidate.price().cost();
     double excess =
         cost.wideAreaBytes() > variant.maxWideAreaBytes()

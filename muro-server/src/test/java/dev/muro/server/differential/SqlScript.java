@@ -27,9 +27,12 @@ public final class SqlScript {
   }
 
   /** Runs {@code requests} on both servers, and describes each answer that differs. */
-public static List<String> compareServers(List<String> requests, SqlClient postgres, SqlClient muro) { return findDifferences(recordAnswers(requests, postgres), muro); }
+  public static List<String> compareServers(
+      List<String> requests, SqlClient postgres, SqlClient muro) {
+    return findDifferences(recordAnswers(requests, postgres), muro);
+  }
 
-/** Runs {@code script}, and describes each answer of {@code client} that differs. */
+  /** Runs {@code script}, and describes each answer of {@code client} that differs. */
   public static List<String> findDifferences(List<String> script, SqlClient client) {
     List<String> differences = new ArrayList<>();
     for (int index = 1; index < script.size(); index++) {

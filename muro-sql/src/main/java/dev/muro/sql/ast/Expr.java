@@ -94,13 +94,24 @@ public sealed interface Expr {
    * A call of a function or aggregate. {@code count(*)} has {@code star} set and no arguments.
    *
    * @param filter the condition of an aggregate's FILTER clause
- * @param orderBy the order of an aggregate's input
- * @param withinGroup whether WITHIN GROUP gave that order
+   * @param orderBy the order of an aggregate's input
+   * @param withinGroup whether WITHIN GROUP gave that order
    */
   record Call(
-      String name, List<Expr> arguments, boolean distinct, boolean star, @Nullable Expr filter, List<Query.OrderItem> orderBy, boolean withinGroup, @Nullable WindowSpecification window) implements Expr {
-/** Returns whether it has a clause that only an aggregate may have. */
-public boolean hasAggregateClause() { return distinct || filter != null || !orderBy.isEmpty(); }
+      String name,
+      List<Expr> arguments,
+      boolean distinct,
+      boolean star,
+      @Nullable Expr filter,
+      List<Query.OrderItem> orderBy,
+      boolean withinGroup,
+      @Nullable WindowSpecification window)
+      implements Expr {
+    /** Returns whether it has a clause that only an aggregate may have. */
+    public boolean hasAggregateClause() {
+      return distinct || filter != null || !orderBy.isEmpty();
+    }
+
     /** Returns a plain function call. */
     public static Call of(String name, Expr... arguments) {
       return new Call(name, List.of(arguments), false, false, null, List.of(), false, null);

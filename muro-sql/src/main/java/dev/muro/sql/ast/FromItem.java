@@ -15,7 +15,8 @@ public sealed interface FromItem {
   record Subquery(Query query, boolean lateral, @Nullable Alias alias) implements FromItem {}
 
   /** A function call that produces rows. */
-  record Function(Expr.Call call, boolean withOrdinality, @Nullable Alias alias) implements FromItem {}
+  record Function(Expr.Call call, boolean withOrdinality, @Nullable Alias alias)
+      implements FromItem {}
 
   /** A join. A cross join is an inner join without {@code on}, {@code using} or {@code natural}. */
   record Join(

@@ -1,8 +1,7 @@
 package dev.muro.sql.ast;
 
-import java.util.Map;
-
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A query expression with its WITH, ORDER BY, LIMIT, OFFSET and locking clauses. */
@@ -20,7 +19,7 @@ public record Query(
   }
 
   /** One item of a WITH clause; it may refer to itself if the clause is {@code recursive}. */
-public record CommonTable(String name, List<String> columns, Query query, boolean recursive) {}
+  public record CommonTable(String name, List<String> columns, Query query, boolean recursive) {}
 
   /** One key of ORDER BY, with the default position of nulls filled in. */
   public record OrderItem(Expr expression, boolean descending, boolean nullsFirst) {}
@@ -36,12 +35,21 @@ public record CommonTable(String name, List<String> columns, Query query, boolea
   public sealed interface Body {}
 
   /**
- * A SELECT block.
- *
- * @param distinct true for DISTINCT without ON
- * @param groupingSets the keys of each set; a plain GROUP BY has one set
- */
-public record SelectBlock(boolean distinct, List<Expr> distinctOn, List<SelectItem> items, List<FromItem> from, @Nullable Expr where, List<List<Expr>> groupingSets, @Nullable Expr having, Map<String, WindowSpecification> windows) implements Body {}
+   * A SELECT block.
+   *
+   * @param distinct true for DISTINCT without ON
+   * @param groupingSets the keys of each set; a plain GROUP BY has one set
+   */
+  public record SelectBlock(
+      boolean distinct,
+      List<Expr> distinctOn,
+      List<SelectItem> items,
+      List<FromItem> from,
+      @Nullable Expr where,
+      List<List<Expr>> groupingSets,
+      @Nullable Expr having,
+      Map<String, WindowSpecification> windows)
+      implements Body {}
 
   /** VALUES. */
   public record Values(List<List<Expr>> rows) implements Body {}

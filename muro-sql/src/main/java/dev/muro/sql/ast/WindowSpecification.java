@@ -10,7 +10,12 @@ import org.jspecify.annotations.Nullable;
  * @param baseName the window that this one extends
  * @param isReference whether it is only {@code baseName}, without parentheses
  */
-public record WindowSpecification(@Nullable String baseName, boolean isReference, List<Expr> partitionBy, List<Query.OrderItem> orderBy, @Nullable Frame frame) {
+public record WindowSpecification(
+    @Nullable String baseName,
+    boolean isReference,
+    List<Expr> partitionBy,
+    List<Query.OrderItem> orderBy,
+    @Nullable Frame frame) {
   /** A frame clause. */
   public record Frame(WindowFrame.Unit unit, Bound start, Bound end) {}
 

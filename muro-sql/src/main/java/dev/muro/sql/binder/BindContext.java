@@ -111,20 +111,21 @@ final class BindContext {
   }
 
   /** Returns the window functions and set elements that {@code expressions} use directly. */
-List<ColumnReference> collectRowSetValues(List<Expression> expressions) {
-  List<ColumnReference> found = new ArrayList<>();
-  for (ColumnReference column : collectColumns(expressions)) {
-    switch (deferredValues.get(column)) {
-      case DeferredValue.Window _, DeferredValue.Element _ -> found.add(column);
-      case DeferredValue.In in -> found.addAll(collectRowSetValues(in.operands()));
-      case DeferredValue.Computed(Expression value) -> found.addAll(collectRowSetValues(List.of(value)));
-      case null, default -> {}
+  List<ColumnReference> collectRowSetValues(List<Expression> expressions) {
+    List<ColumnReference> found = new ArrayList<>();
+    for (ColumnReference column : collectColumns(expressions)) {
+      switch (deferredValues.get(column)) {
+        case DeferredValue.Window _, DeferredValue.Element _ -> found.add(column);
+        case DeferredValue.In in -> found.addAll(collectRowSetValues(in.operands()));
+        case DeferredValue.Computed(Expression value) ->
+            found.addAll(collectRowSetValues(List.of(value)));
+        case null, default -> {}
+      }
     }
+    return found;
   }
-  return found;
-}
 
-/** Returns the columns that appear in {@code expressions}, without entering deferred values. */
+  /** Returns the columns that appear in {@code expressions}, without entering deferred values. */
   static Set<ColumnReference> collectColumns(List<Expression> expressions) {
     Set<ColumnReference> columns = new LinkedHashSet<>();
     for (Expression expression : expressions) {
@@ -150,7 +151,9 @@ List<ColumnReference> collectRowSetValues(List<Expression> expressions) {
             case DeferredValue.Exists(QueryBlock query) -> collectOuterColumns(query);
             case DeferredValue.In(List<Expression> operands, QueryBlock query) ->
                 Relation.concatenate(collectInputColumns(operands), collectOuterColumns(query));
-            case DeferredValue.Computed(Expression value) -> collectInputColumns(List.of(value)); case DeferredValue.Element(Expression array) -> collectInputColumns(List.of(array)); case DeferredValue.Window window -> collectInputColumns(window.listExpressions());
+            case DeferredValue.Computed(Expression value) -> collectInputColumns(List.of(value));
+            case DeferredValue.Element(Expression array) -> collectInputColumns(List.of(array));
+            case DeferredValue.Window window -> collectInputColumns(window.listExpressions());
           });
     }
     return List.copyOf(inputs);
@@ -159,9 +162,9 @@ List<ColumnReference> collectRowSetValues(List<Expression> expressions) {
   /** Returns the columns of enclosing queries that {@code query} refers to. */
   List<ColumnReference> collectOuterColumns(QueryBlock query) {
     List<Expression> expressions = new ArrayList<>(query.where());
-expressions.addAll(query.getExpressionsAfterWhere());
-expressions.addAll(OuterReferences.collectUnbound(query.from().plan()));
-return collectInputColumns(expressions).stream()
+    expressions.addAll(query.getExpressionsAfterWhere());
+    expressions.addAll(OuterReferences.collectUnbound(query.from().plan()));
+    return collectInputColumns(expressions).stream()
         .filter(column -> column.index() < query.firstColumnId())
         .toList();
   }

@@ -1,18 +1,17 @@
 package dev.muro.sql.binder;
 
-import dev.muro.types.expr.Expression.Constant;
-import dev.muro.types.SqlType;
-import java.util.Arrays;
-import dev.muro.types.expr.ComparisonOperator;
 import dev.muro.sql.plan.JoinType;
-import java.util.function.ToIntFunction;
-
 import dev.muro.sql.plan.LogicalPlan;
 import dev.muro.sql.plan.SortKey;
+import dev.muro.types.SqlType;
+import dev.muro.types.expr.ComparisonOperator;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expression.ColumnReference;
+import dev.muro.types.expr.Expression.Constant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.ToIntFunction;
 
 /** Turns the clauses of a query block into operators, in SQL's order of evaluation. */
 final class BlockPlanner {
@@ -34,45 +33,83 @@ final class BlockPlanner {
         .getOutputValues()
         .forEach(value -> values.add(context.getBuilder().resolveUnknown(value)));
     QueryBlock.Ordering ordering = block.ordering();
-ToIntFunction<Expression> addKey = key -> {
-  Expression value = context.getBuilder().requireComparable(key);
-  if (!values.contains(value)) { values.add(value); }
-  return values.indexOf(value);
-};
-List<SortKey> sortKeys = ordering.keys().stream().map(key -> new SortKey(addKey.applyAsInt(key.value()), key.descending(), key.nullsFirst())).toList();
-int[] distinctIndexes = ordering.distinctOn().stream().mapToInt(addKey).toArray();
-relation = project(relation, values);
-if (block.distinct()) {
-  values.forEach(context.getBuilder()::requireComparable);
-  relation = relation.removeDuplicates();
-}
-if (distinctIndexes.length > 0) { relation = keepFirstRows(relation, distinctIndexes, sortKeys); }
+    ToIntFunction<Expression> addKey =
+        key -> {
+          Expression value = context.getBuilder().requireComparable(key);
+          if (!values.contains(value)) {
+            values.add(value);
+          }
+          return values.indexOf(value);
+        };
+    List<SortKey> sortKeys =
+        ordering.keys().stream()
+            .map(
+                key ->
+                    new SortKey(addKey.applyAsInt(key.value()), key.descending(), key.nullsFirst()))
+            .toList();
+    int[] distinctIndexes = ordering.distinctOn().stream().mapToInt(addKey).toArray();
+    relation = project(relation, values);
+    if (block.distinct()) {
+      values.forEach(context.getBuilder()::requireComparable);
+      relation = relation.removeDuplicates();
+    }
+    if (distinctIndexes.length > 0) {
+      relation = keepFirstRows(relation, distinctIndexes, sortKeys);
+    }
     if (!sortKeys.isEmpty()) {
       relation = relation.wrap(new LogicalPlan.Sort(relation.plan(), List.copyOf(sortKeys)));
     }
     List<ColumnReference> outputs = relation.columns().subList(0, block.outputs().size());
-if (ordering.limitsRows()) { relation = limitRows(relation, ordering); }
+    if (ordering.limitsRows()) {
+      relation = limitRows(relation, ordering);
+    }
     return relation.project(outputs, outputs);
   }
 
   /** Keeps the first row in the order of {@code sortKeys} for each value of the key columns. */
-private Relation keepFirstRows(Relation input, int[] keyIndexes, List<SortKey> sortKeys) {
-  WindowKeys keys = new WindowKeys(Arrays.stream(keyIndexes).<Expression>mapToObj(input.columns()::get).toList(), sortKeys.stream().map(key -> new QueryBlock.OrderKey(input.columns().get(key.columnIndex()), key.descending(), key.nullsFirst())).toList());
-  Relation numbered = new RowSetPlanner(context).numberRows(input, keys);
-  return numbered.filter(List.of(new Expression.Comparison(ComparisonOperator.EQUAL, numbered.columns().getLast(), Constant.of(1L, SqlType.INT8))));
-}
+  private Relation keepFirstRows(Relation input, int[] keyIndexes, List<SortKey> sortKeys) {
+    WindowKeys keys =
+        new WindowKeys(
+            Arrays.stream(keyIndexes).<Expression>mapToObj(input.columns()::get).toList(),
+            sortKeys.stream()
+                .map(
+                    key ->
+                        new QueryBlock.OrderKey(
+                            input.columns().get(key.columnIndex()),
+                            key.descending(),
+                            key.nullsFirst()))
+                .toList());
+    Relation numbered = new RowSetPlanner(context).numberRows(input, keys);
+    return numbered.filter(
+        List.of(
+            new Expression.Comparison(
+                ComparisonOperator.EQUAL,
+                numbered.columns().getLast(),
+                Constant.of(1L, SqlType.INT8))));
+  }
 
-private Relation limitRows(Relation input, QueryBlock.Ordering ordering) {
-  Relation limited = input.wrap(new LogicalPlan.Limit(input.plan(), ordering.limit() == null ? null : Relation.SINGLE_ROW.resolve(ordering.limit()), ordering.offset() == null ? null : Relation.SINGLE_ROW.resolve(ordering.offset())));
-  return supplyDeferredValues(limited, ordering.listRowCounts());
-}
+  private Relation limitRows(Relation input, QueryBlock.Ordering ordering) {
+    Relation limited =
+        input.wrap(
+            new LogicalPlan.Limit(
+                input.plan(),
+                ordering.limit() == null ? null : Relation.SINGLE_ROW.resolve(ordering.limit()),
+                ordering.offset() == null ? null : Relation.SINGLE_ROW.resolve(ordering.offset())));
+    return supplyDeferredValues(limited, ordering.listRowCounts());
+  }
 
-/** Computes the subqueries in {@code values}, which {@code relation} reads as outer references. */
-Relation supplyDeferredValues(Relation relation, List<Expression> values) {
-  return values.stream().noneMatch(context::hasDeferredValue) ? relation : addDeferredValues(Relation.SINGLE_ROW, values).apply(JoinType.INNER, relation, Constant.TRUE).project(relation.columns(), relation.columns());
-}
+  /**
+   * Computes the subqueries in {@code values}, which {@code relation} reads as outer references.
+   */
+  Relation supplyDeferredValues(Relation relation, List<Expression> values) {
+    return values.stream().noneMatch(context::hasDeferredValue)
+        ? relation
+        : addDeferredValues(Relation.SINGLE_ROW, values)
+            .apply(JoinType.INNER, relation, Constant.TRUE)
+            .project(relation.columns(), relation.columns());
+  }
 
-/**
+  /**
    * Applies {@code conjuncts}; those without subqueries first, so that the joins see fewer rows.
    */
   Relation filter(Relation input, List<Expression> conjuncts) {
@@ -86,11 +123,13 @@ Relation supplyDeferredValues(Relation relation, List<Expression> values) {
 
   Relation aggregate(Relation input, QueryBlock.Grouping grouping) {
     Relation rows = addDeferredValues(input, grouping.getInputs());
-if (grouping.sets() != null) { return new GroupingSetPlanner(context, grouping, grouping.sets()).aggregate(rows); }
-return rows.aggregate(
-            grouping.keys(),
-            grouping.calls(),
-            Relation.concatenate(grouping.keyColumns(), grouping.callColumns()));
+    if (grouping.sets() != null) {
+      return new GroupingSetPlanner(context, grouping, grouping.sets()).aggregate(rows);
+    }
+    return rows.aggregate(
+        grouping.keys(),
+        grouping.calls(),
+        Relation.concatenate(grouping.keyColumns(), grouping.callColumns()));
   }
 
   Relation project(Relation input, List<Expression> values) {
@@ -99,7 +138,9 @@ return rows.aggregate(
 
   /** Returns {@code input} with a column appended for each deferred value in {@code values}. */
   Relation addDeferredValues(Relation input, List<Expression> values) {
-    SubqueryPlanner subqueries = new SubqueryPlanner(context, new RowSetPlanner(context).addValues(input, values)); subqueries.addDeferredValues(values);
+    SubqueryPlanner subqueries =
+        new SubqueryPlanner(context, new RowSetPlanner(context).addValues(input, values));
+    subqueries.addDeferredValues(values);
     return subqueries.getRelation();
   }
 }

@@ -20,7 +20,8 @@ final class ColumnNames {
           SqlType.resolveName(cast.type().name().replace("[]", ""), cast.type().modifiers())
               .kind()
               .getCatalogName();
-      case Expr.Case _ -> "case"; case Expr.Subscript subscript -> deriveName(context, subscript.array(), value);
+      case Expr.Case _ -> "case";
+      case Expr.Subscript subscript -> deriveName(context, subscript.array(), value);
       default -> "?column?";
     };
   }

@@ -16,9 +16,11 @@ final class CommonTable {
     this.isVolatile = isVolatile;
   }
 
-  int getReferenceCount() { return referenceCount; }
+  int getReferenceCount() {
+    return referenceCount;
+  }
 
-List<String> getColumnNames() {
+  List<String> getColumnNames() {
     return columnNames;
   }
 

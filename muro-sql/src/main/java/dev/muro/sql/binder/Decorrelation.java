@@ -30,11 +30,12 @@ record Decorrelation(
     List<Expression> conditions) {
 
   /** Returns whether {@code query} is correlated in a way that no join can express. */
-static boolean isImpossible(BindContext context, QueryBlock query) {
-  return !OuterReferences.collectUnbound(query.from().plan()).isEmpty() || (query.dependsOnOtherRows(context) && !context.collectOuterColumns(query).isEmpty());
-}
+  static boolean isImpossible(BindContext context, QueryBlock query) {
+    return !OuterReferences.collectUnbound(query.from().plan()).isEmpty()
+        || (query.dependsOnOtherRows(context) && !context.collectOuterColumns(query).isEmpty());
+  }
 
-/**
+  /**
    * Decorrelates {@code query}.
    *
    * @param outer a relation that has the outer columns of {@code query}
@@ -46,7 +47,7 @@ static boolean isImpossible(BindContext context, QueryBlock query) {
     if (outerColumns.isEmpty()) {
       return new Decorrelation(query.from(), query.where(), List.of(), List.of(), List.of());
     }
-    
+
     boolean needsEqualities = groupsByKeys || query.grouping() != null || query.distinct();
     Decorrelation moved = moveConditions(context, query, outerColumns, needsEqualities);
     return moved != null ? moved : joinOuterValues(context, query, outer, outerColumns);

@@ -1,8 +1,7 @@
 package dev.muro.sql.binder;
 
-import dev.muro.types.window.WindowCall;
-
 import dev.muro.types.expr.Expression;
+import dev.muro.types.window.WindowCall;
 import java.util.List;
 
 /**
@@ -20,13 +19,15 @@ sealed interface DeferredValue {
   record In(List<Expression> operands, QueryBlock query) implements DeferredValue {}
 
   /** The value of a window function. */
-record Window(WindowKeys keys, WindowCall call) implements DeferredValue {
-  List<Expression> listExpressions() { return Relation.concatenate(keys.listValues(), call.listExpressions()); }
-}
+  record Window(WindowKeys keys, WindowCall call) implements DeferredValue {
+    List<Expression> listExpressions() {
+      return Relation.concatenate(keys.listValues(), call.listExpressions());
+    }
+  }
 
-/** Each element of {@code array} in turn: the value of a set-returning function. */
-record Element(Expression array) implements DeferredValue {}
+  /** Each element of {@code array} in turn: the value of a set-returning function. */
+  record Element(Expression array) implements DeferredValue {}
 
-/** A volatile value that is used several times but must be evaluated once. */
+  /** A volatile value that is used several times but must be evaluated once. */
   record Computed(Expression value) implements DeferredValue {}
 }

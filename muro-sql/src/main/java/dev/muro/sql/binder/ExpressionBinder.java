@@ -1,11 +1,5 @@
 package dev.muro.sql.binder;
 
-import dev.muro.types.function.SetFunctions;
-import dev.muro.types.function.PlanFunctions;
-import dev.muro.types.aggregate.AggregateBuilder;
-import dev.muro.types.function.CastContext;
-import dev.muro.types.window.WindowFunction;
-
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
@@ -13,29 +7,33 @@ import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.Query;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
-import dev.muro.types.aggregate.AggregateFunction;
+import dev.muro.types.aggregate.AggregateBuilder;
 import dev.muro.types.expr.ComparisonOperator;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expression.Constant;
 import dev.muro.types.expr.ExpressionBuilder;
 import dev.muro.types.expr.Expressions;
+import dev.muro.types.function.CastContext;
+import dev.muro.types.function.PlanFunctions;
+import dev.muro.types.function.SetFunctions;
 import dev.muro.types.function.Volatility;
+import dev.muro.types.window.WindowFunction;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the names in the expressions of one clause and builds typed expressions. */
-final class ExpressionBinder { private static final String AGGREGATE_ARGUMENTS = "aggregate arguments";
+final class ExpressionBinder {
+  private static final String AGGREGATE_ARGUMENTS = "aggregate arguments";
   private final BindContext context;
   private final ExpressionBuilder builder;
   private final Scope scope;
   private final String clauseName;
   private final @Nullable GroupingBinder grouping;
 
-/** Null unless the clause may have window functions and set-returning functions. */
-private final @Nullable WindowBinder windows;
+  /** Null unless the clause may have window functions and set-returning functions. */
+  private final @Nullable WindowBinder windows;
 
   /** Creates a binder for a clause that does not allow aggregates. */
   ExpressionBinder(BindContext context, Scope scope, String clauseName) {
@@ -44,7 +42,12 @@ private final @Nullable WindowBinder windows;
 
   /** Creates a binder that registers aggregates with {@code grouping}. */
   ExpressionBinder(
-      BindContext context, Scope scope, String clauseName, @Nullable GroupingBinder grouping, @Nullable WindowBinder windows) { this.windows = windows;
+      BindContext context,
+      Scope scope,
+      String clauseName,
+      @Nullable GroupingBinder grouping,
+      @Nullable WindowBinder windows) {
+    this.windows = windows;
     this.context = context;
     this.builder = context.getBuilder();
     this.scope = scope;
@@ -102,7 +105,8 @@ private final @Nullable WindowBinder windows;
       case Expr.Row _ -> throw SqlErrors.createUnsupported("row value outside a comparison");
       case Expr.Cast cast -> bindCast(cast);
       case Expr.Array(List<Expr> elements) -> builder.buildArray(bindAll(elements), null);
-      case Expr.ArraySubquery(Query query) -> new ArraySubqueries(context).collectRows(bindSubquery(query));
+      case Expr.ArraySubquery(Query query) ->
+          new ArraySubqueries(context).collectRows(bindSubquery(query));
       case Expr.Subscript subscript -> bindSubscript(subscript);
       case Expr.Quantified quantified -> bindQuantified(quantified);
       case Expr.Case choice -> bindCase(choice);
@@ -123,10 +127,15 @@ private final @Nullable WindowBinder windows;
   }
 
   List<QueryBlock.OrderKey> bindOrderItems(List<Query.OrderItem> items) {
-  return items.stream().map(item -> new QueryBlock.OrderKey(bind(item.expression()), item.descending(), item.nullsFirst())).toList();
-}
+    return items.stream()
+        .map(
+            item ->
+                new QueryBlock.OrderKey(
+                    bind(item.expression()), item.descending(), item.nullsFirst()))
+        .toList();
+  }
 
-List<Expression> bindAll(List<Expr> exprs) {
+  List<Expression> bindAll(List<Expr> exprs) {
     return exprs.stream().map(this::bind).toList();
   }
 
@@ -198,18 +207,28 @@ List<Expression> bindAll(List<Expr> exprs) {
 
   private Expression bindQuantified(Expr.Quantified quantified) {
     Expression operand = bind(quantified.operand());
-String symbol = quantified.symbol();
-ComparisonOperator operator = ComparisonOperator.findBySymbol(symbol).orElse(null);
-Expression any;
-if (operator != null) {
-  Expression values = quantified.values() instanceof Expr.ArraySubquery(Query query) ? new ArraySubqueries(context).collectExtremes(bindSubquery(query)) : bind(quantified.values());
-  any = builder.buildAnyComparison(quantified.all() ? operator.negate() : operator, operand, values);
-} else if (symbol.matches("!?~~?\\*?")) {
-  String negation = symbol.startsWith("!") ? symbol.substring(1) : "!" + symbol;
-  any = PlanFunctions.matchAnyPattern(builder.coerce(operand, SqlType.TEXT, CastContext.IMPLICIT), quantified.all() ? negation : symbol, builder.coerce(bind(quantified.values()), SqlType.TEXT.getArrayType(), CastContext.IMPLICIT));
-} else {
-  throw SqlErrors.createUnsupported("ANY or ALL with operator " + symbol);
-}
+    String symbol = quantified.symbol();
+    ComparisonOperator operator = ComparisonOperator.findBySymbol(symbol).orElse(null);
+    Expression any;
+    if (operator != null) {
+      Expression values =
+          quantified.values() instanceof Expr.ArraySubquery(Query query)
+              ? new ArraySubqueries(context).collectExtremes(bindSubquery(query))
+              : bind(quantified.values());
+      any =
+          builder.buildAnyComparison(
+              quantified.all() ? operator.negate() : operator, operand, values);
+    } else if (symbol.matches("!?~~?\\*?")) {
+      String negation = symbol.startsWith("!") ? symbol.substring(1) : "!" + symbol;
+      any =
+          PlanFunctions.matchAnyPattern(
+              builder.coerce(operand, SqlType.TEXT, CastContext.IMPLICIT),
+              quantified.all() ? negation : symbol,
+              builder.coerce(
+                  bind(quantified.values()), SqlType.TEXT.getArrayType(), CastContext.IMPLICIT));
+    } else {
+      throw SqlErrors.createUnsupported("ANY or ALL with operator " + symbol);
+    }
     return quantified.all() ? new Expression.Not(any) : any;
   }
 
@@ -292,21 +311,37 @@ if (operator != null) {
 
   private Expression bindCall(Expr.Call call) {
     if (call.window() != null) {
-  if (windows == null) {
-    throw clauseName.equals(AGGREGATE_ARGUMENTS) ? new MuroException(SqlState.GROUPING_ERROR, "aggregate function calls cannot contain window function calls") : WindowBinder.createMisplacedError(clauseName);
-  }
-  return windows.bindCall(call, call.window(), new ExpressionBinder(context, scope, "window functions", grouping, null));
-}
-if (WindowFunction.findByName(call.name()).isPresent()) {
-  throw call.withinGroup() ? SqlErrors.createUnsupported(call.name() + " WITHIN GROUP") : new MuroException(SqlState.WRONG_OBJECT_TYPE, "window function " + call.name() + " requires an OVER clause");
-}
-if (AggregateBuilder.isAggregate(call.name())) {
-  GroupingBinder groups = requireGrouping();
-  AggregateBuilder.Aggregate aggregate = buildAggregate(call, new ExpressionBinder(context, scope, AGGREGATE_ARGUMENTS));
-  return aggregate.finisher().apply(groups.addAggregate(aggregate.call()));
-}
-if (call.name().equals("grouping")) { return requireGrouping().addGroupingCall(bindAll(call.arguments())); }
-if (SetFunctions.isSetFunction(call.name())) { return bindSetFunction(call); }
+      if (windows == null) {
+        throw clauseName.equals(AGGREGATE_ARGUMENTS)
+            ? new MuroException(
+                SqlState.GROUPING_ERROR,
+                "aggregate function calls cannot contain window function calls")
+            : WindowBinder.createMisplacedError(clauseName);
+      }
+      return windows.bindCall(
+          call,
+          call.window(),
+          new ExpressionBinder(context, scope, "window functions", grouping, null));
+    }
+    if (WindowFunction.findByName(call.name()).isPresent()) {
+      throw call.withinGroup()
+          ? SqlErrors.createUnsupported(call.name() + " WITHIN GROUP")
+          : new MuroException(
+              SqlState.WRONG_OBJECT_TYPE,
+              "window function " + call.name() + " requires an OVER clause");
+    }
+    if (AggregateBuilder.isAggregate(call.name())) {
+      GroupingBinder groups = requireGrouping();
+      AggregateBuilder.Aggregate aggregate =
+          buildAggregate(call, new ExpressionBinder(context, scope, AGGREGATE_ARGUMENTS));
+      return aggregate.finisher().apply(groups.addAggregate(aggregate.call()));
+    }
+    if (call.name().equals("grouping")) {
+      return requireGrouping().addGroupingCall(bindAll(call.arguments()));
+    }
+    if (SetFunctions.isSetFunction(call.name())) {
+      return bindSetFunction(call);
+    }
     Expression result =
         call.name().equals("nullif")
             ? countNodes(
@@ -316,7 +351,9 @@ if (SetFunctions.isSetFunction(call.name())) { return bindSetFunction(call); }
     if (call.star() || call.hasAggregateClause()) {
       throw new MuroException(
           SqlState.WRONG_OBJECT_TYPE,
-          "DISTINCT, *, ORDER BY or FILTER specified, but " + call.name() + " is not an aggregate function");
+          "DISTINCT, *, ORDER BY or FILTER specified, but "
+              + call.name()
+              + " is not an aggregate function");
     }
     if (Expressions.getVolatility(result) == Volatility.VOLATILE) {
       context.recordVolatileCall();
@@ -325,26 +362,53 @@ if (SetFunctions.isSetFunction(call.name())) { return bindSetFunction(call); }
   }
 
   private Expression bindSetFunction(Expr.Call call) {
-  if (windows == null) { throw SqlErrors.createUnsupported("set-returning function in " + clauseName); }
-  List<SetFunctions.Column> columns = SetFunctions.buildColumns(builder, call.name(), bindAll(call.arguments()));
-  if (columns.size() > 1) { throw SqlErrors.createUnsupported(call.name() + " with several columns outside FROM"); }
-  return context.defer(new DeferredValue.Element(columns.getFirst().array()), columns.getFirst().type());
-}
-
-private GroupingBinder requireGrouping() {
-  if (grouping == null) { throw new MuroException(SqlState.GROUPING_ERROR, "aggregate functions are not allowed in " + clauseName); }
-  return grouping;
-}
-
-/** Builds the aggregate of {@code call}; {@code inputs} binds what is evaluated for each row. */
-AggregateBuilder.Aggregate buildAggregate(Expr.Call call, ExpressionBinder inputs) {
-  if (call.name().equals("count") && call.arguments().isEmpty() && !call.star()) {
-    throw new MuroException(SqlState.WRONG_OBJECT_TYPE, "count(*) must be used to call a parameterless aggregate function");
+    if (windows == null) {
+      throw SqlErrors.createUnsupported("set-returning function in " + clauseName);
+    }
+    List<SetFunctions.Column> columns =
+        SetFunctions.buildColumns(builder, call.name(), bindAll(call.arguments()));
+    if (columns.size() > 1) {
+      throw SqlErrors.createUnsupported(call.name() + " with several columns outside FROM");
+    }
+    return context.defer(
+        new DeferredValue.Element(columns.getFirst().array()), columns.getFirst().type());
   }
-  if (call.withinGroup() != AggregateBuilder.isOrderedSet(call.name())) {
-    throw new MuroException(SqlState.WRONG_OBJECT_TYPE, "WITHIN GROUP is " + (call.withinGroup() ? "not allowed" : "required") + " for aggregate " + call.name());
+
+  private GroupingBinder requireGrouping() {
+    if (grouping == null) {
+      throw new MuroException(
+          SqlState.GROUPING_ERROR, "aggregate functions are not allowed in " + clauseName);
+    }
+    return grouping;
   }
-  return new AggregateBuilder(builder, call.name(), call.distinct(), call.filter() == null ? null : inputs.bind(call.filter()))
-    .build((call.withinGroup() ? this : inputs).bindAll(call.arguments()), inputs.bindOrderItems(call.orderBy()).stream().map(key -> new AggregateBuilder.InputOrder(key.value(), key.descending(), key.nullsFirst())).toList());
-}
+
+  /** Builds the aggregate of {@code call}; {@code inputs} binds what is evaluated for each row. */
+  AggregateBuilder.Aggregate buildAggregate(Expr.Call call, ExpressionBinder inputs) {
+    if (call.name().equals("count") && call.arguments().isEmpty() && !call.star()) {
+      throw new MuroException(
+          SqlState.WRONG_OBJECT_TYPE,
+          "count(*) must be used to call a parameterless aggregate function");
+    }
+    if (call.withinGroup() != AggregateBuilder.isOrderedSet(call.name())) {
+      throw new MuroException(
+          SqlState.WRONG_OBJECT_TYPE,
+          "WITHIN GROUP is "
+              + (call.withinGroup() ? "not allowed" : "required")
+              + " for aggregate "
+              + call.name());
+    }
+    return new AggregateBuilder(
+            builder,
+            call.name(),
+            call.distinct(),
+            call.filter() == null ? null : inputs.bind(call.filter()))
+        .build(
+            (call.withinGroup() ? this : inputs).bindAll(call.arguments()),
+            inputs.bindOrderItems(call.orderBy()).stream()
+                .map(
+                    key ->
+                        new AggregateBuilder.InputOrder(
+                            key.value(), key.descending(), key.nullsFirst()))
+                .toList());
+  }
 }

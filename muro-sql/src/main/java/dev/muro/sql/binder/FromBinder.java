@@ -1,12 +1,5 @@
 package dev.muro.sql.binder;
 
-import java.util.Objects;
-import dev.muro.types.expr.Expression.Constant;
-import java.util.stream.Collectors;
-import dev.muro.types.function.PlanFunctions;
-import java.util.Map;
-import dev.muro.types.function.SetFunctions;
-
 import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.ViewDescriptor;
@@ -22,16 +15,21 @@ import dev.muro.sql.plan.LogicalPlan;
 import dev.muro.sql.plan.ResultColumn;
 import dev.muro.sql.plan.SystemView;
 import dev.muro.types.SqlType;
-import dev.muro.types.TypeKind;
 import dev.muro.types.expr.ComparisonOperator;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expression.ColumnReference;
+import dev.muro.types.expr.Expression.Constant;
 import dev.muro.types.expr.ExpressionBuilder;
 import dev.muro.types.expr.Expressions;
 import dev.muro.types.function.CastContext;
+import dev.muro.types.function.PlanFunctions;
+import dev.muro.types.function.SetFunctions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the items of one FROM clause. */
@@ -68,8 +66,13 @@ final class FromBinder {
     Source source = first;
     for (FromItem item : items) {
       Source next = bindItem(item, source.scope());
-Relation left = source.relation();
-source = new Source(left.findColumnsReadBy(next.relation()).isEmpty() ? left.crossJoin(next.relation()) : left.apply(JoinType.INNER, next.relation(), Constant.TRUE), mergeScopes(source, next));
+      Relation left = source.relation();
+      source =
+          new Source(
+              left.findColumnsReadBy(next.relation()).isEmpty()
+                  ? left.crossJoin(next.relation())
+                  : left.apply(JoinType.INNER, next.relation(), Constant.TRUE),
+              mergeScopes(source, next));
     }
     return source;
   }
@@ -81,10 +84,11 @@ source = new Source(left.findColumnsReadBy(next.relation()).isEmpty() ? left.cro
   }
 
   /** Binds {@code item}; {@code lateralScope} also has the items on its left. */
-private Source bindItem(FromItem item, Scope lateralScope) {
+  private Source bindItem(FromItem item, Scope lateralScope) {
     return switch (item) {
       case FromItem.Table table -> bindNamedRelation(table);
-      case FromItem.Subquery subquery -> bindSubquery(subquery, subquery.lateral() ? lateralScope : outer);
+      case FromItem.Subquery subquery ->
+          bindSubquery(subquery, subquery.lateral() ? lateralScope : outer);
       case FromItem.Function function -> bindFunction(function, lateralScope);
       case FromItem.Join join -> context.bindNested(() -> bindJoin(join, lateralScope));
     };
@@ -159,57 +163,105 @@ private Source bindItem(FromItem item, Scope lateralScope) {
   }
 
   private Source bindFunction(FromItem.Function item, Scope scope) {
-  Expr.Call call = item.call();
-  FromItem.Alias alias = getAlias(item.alias(), call.name());
-  ExpressionBinder binder = new ExpressionBinder(context, scope, "functions in FROM");
-  List<SetFunctions.Column> outputs;
-  if (SetFunctions.isSetFunction(call.name())) { outputs = SetFunctions.buildColumns(builder, call.name(), binder.bindAll(call.arguments())); }
-  else {
-    Expression value = binder.bind(call);
-    outputs = List.of(new SetFunctions.Column(null, PlanFunctions.construct(List.of(value), SqlType.RECORD), value.type()));
+    Expr.Call call = item.call();
+    FromItem.Alias alias = getAlias(item.alias(), call.name());
+    ExpressionBinder binder = new ExpressionBinder(context, scope, "functions in FROM");
+    List<SetFunctions.Column> outputs;
+    if (SetFunctions.isSetFunction(call.name())) {
+      outputs = SetFunctions.buildColumns(builder, call.name(), binder.bindAll(call.arguments()));
+    } else {
+      Expression value = binder.bind(call);
+      outputs =
+          List.of(
+              new SetFunctions.Column(
+                  null, PlanFunctions.construct(List.of(value), SqlType.RECORD), value.type()));
+    }
+    List<String> names =
+        new ArrayList<>(
+            outputs.stream()
+                .map(output -> Objects.requireNonNullElse(output.name(), alias.name()))
+                .toList());
+    List<ColumnReference> columns =
+        new ArrayList<>(
+            outputs.stream().map(output -> context.createColumn(output.type())).toList());
+    ColumnReference position = item.withOrdinality() ? context.createColumn(SqlType.INT8) : null;
+    Relation relation =
+        new RowSetPlanner(context)
+            .expandSets(
+                Relation.SINGLE_ROW,
+                outputs.stream().map(SetFunctions.Column::array).toList(),
+                List.copyOf(columns),
+                position);
+    if (position != null) {
+      names.add("ordinality");
+      columns.add(position);
+    }
+    return createSource(relation.project(columns, columns), alias, names);
   }
-  List<String> names = new ArrayList<>(outputs.stream().map(output -> Objects.requireNonNullElse(output.name(), alias.name())).toList());
-  List<ColumnReference> columns = new ArrayList<>(outputs.stream().map(output -> context.createColumn(output.type())).toList());
-  ColumnReference position = item.withOrdinality() ? context.createColumn(SqlType.INT8) : null;
-  Relation relation = new RowSetPlanner(context).expandSets(Relation.SINGLE_ROW, outputs.stream().map(SetFunctions.Column::array).toList(), List.copyOf(columns), position);
-  if (position != null) { names.add("ordinality"); columns.add(position); }
-  return createSource(relation.project(columns, columns), alias, names);
-}
 
-private Source bindJoin(FromItem.Join join, Scope lateralScope) {
-Source left = bindItem(join.left(), lateralScope);
-Source right = bindItem(join.right(), left.scope().withParent(lateralScope));
+  private Source bindJoin(FromItem.Join join, Scope lateralScope) {
+    Source left = bindItem(join.left(), lateralScope);
+    Source right = bindItem(join.right(), left.scope().withParent(lateralScope));
     List<Expression> conjuncts = new ArrayList<>();
     Scope scope = bindUsing(join, left.scope(), right.scope(), conjuncts);
     conjuncts.addAll(
         new ExpressionBinder(context, scope, "JOIN conditions").bindConjuncts(join.on()));
-    JoinType type = switch (join.kind()) { case INNER -> JoinType.INNER; case LEFT, RIGHT -> JoinType.LEFT; case FULL -> JoinType.FULL; };
-if ((join.kind() == JoinKind.RIGHT || join.kind() == JoinKind.FULL) && !left.relation().findColumnsReadBy(right.relation()).isEmpty()) {
-  throw new MuroException(SqlState.INVALID_COLUMN_REFERENCE, "the combining JOIN type must be INNER or LEFT for a LATERAL reference");
-}
-return new Source(join.kind() == JoinKind.RIGHT ? planJoin(type, right.relation(), left.relation(), conjuncts) : planJoin(type, left.relation(), right.relation(), conjuncts), scope);
-}
+    JoinType type =
+        switch (join.kind()) {
+          case INNER -> JoinType.INNER;
+          case LEFT, RIGHT -> JoinType.LEFT;
+          case FULL -> JoinType.FULL;
+        };
+    if ((join.kind() == JoinKind.RIGHT || join.kind() == JoinKind.FULL)
+        && !left.relation().findColumnsReadBy(right.relation()).isEmpty()) {
+      throw new MuroException(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "the combining JOIN type must be INNER or LEFT for a LATERAL reference");
+    }
+    return new Source(
+        join.kind() == JoinKind.RIGHT
+            ? planJoin(type, right.relation(), left.relation(), conjuncts)
+            : planJoin(type, left.relation(), right.relation(), conjuncts),
+        scope);
+  }
 
-private Relation planJoin(JoinType type, Relation first, Relation second, List<Expression> conjuncts) {
-  BlockPlanner planner = new BlockPlanner(context);
-  if (!first.findColumnsReadBy(second).isEmpty()) { return first.apply(type, planner.filter(second, conjuncts), Constant.TRUE); }
-  if (type == JoinType.INNER) {
-    Map<Boolean, List<Expression>> bySubquery = conjuncts.stream().collect(Collectors.partitioningBy(context::hasDeferredValue));
-    return planner.filter(first.join(type, second, Expressions.combineConjuncts(bySubquery.getOrDefault(false, List.of()))), bySubquery.getOrDefault(true, List.of()));
+  private Relation planJoin(
+      JoinType type, Relation first, Relation second, List<Expression> conjuncts) {
+    BlockPlanner planner = new BlockPlanner(context);
+    if (!first.findColumnsReadBy(second).isEmpty()) {
+      return first.apply(type, planner.filter(second, conjuncts), Constant.TRUE);
+    }
+    if (type == JoinType.INNER) {
+      Map<Boolean, List<Expression>> bySubquery =
+          conjuncts.stream().collect(Collectors.partitioningBy(context::hasDeferredValue));
+      return planner.filter(
+          first.join(
+              type,
+              second,
+              Expressions.combineConjuncts(bySubquery.getOrDefault(false, List.of()))),
+          bySubquery.getOrDefault(true, List.of()));
+    }
+    Relation left = first;
+    Relation right = second;
+    for (ColumnReference column : BindContext.collectColumns(conjuncts)) {
+      if (context.findDeferredValue(column) == null) {
+        continue;
+      }
+      List<Expression> value = List.of(column);
+      List<ColumnReference> inputs = context.collectInputColumns(value);
+      if (inputs.stream().noneMatch(second.columns()::contains)) {
+        left = planner.addDeferredValues(left, value);
+      } else if (inputs.stream().noneMatch(first.columns()::contains)) {
+        right = planner.addDeferredValues(right, value);
+      } else if (type == JoinType.LEFT) {
+        return first.apply(type, planner.filter(second, conjuncts), Constant.TRUE);
+      } else {
+        throw SqlErrors.createUnsupported(
+            "subquery over both sides in the condition of a full join");
+      }
+    }
+    return left.join(type, right, Expressions.combineConjuncts(conjuncts));
   }
-  Relation left = first;
-  Relation right = second;
-  for (ColumnReference column : BindContext.collectColumns(conjuncts)) {
-    if (context.findDeferredValue(column) == null) { continue; }
-    List<Expression> value = List.of(column);
-    List<ColumnReference> inputs = context.collectInputColumns(value);
-    if (inputs.stream().noneMatch(second.columns()::contains)) { left = planner.addDeferredValues(left, value); }
-    else if (inputs.stream().noneMatch(first.columns()::contains)) { right = planner.addDeferredValues(right, value); }
-    else if (type == JoinType.LEFT) { return first.apply(type, planner.filter(second, conjuncts), Constant.TRUE); }
-    else { throw SqlErrors.createUnsupported("subquery over both sides in the condition of a full join"); }
-  }
-  return left.join(type, right, Expressions.combineConjuncts(conjuncts));
-}
 
   /** Returns the join's scope, and appends the equalities of USING to {@code conjuncts}. */
   private Scope bindUsing(FromItem.Join join, Scope left, Scope right, List<Expression> conjuncts) {

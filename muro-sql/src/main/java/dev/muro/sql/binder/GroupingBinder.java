@@ -1,24 +1,23 @@
 package dev.muro.sql.binder;
 
-import dev.muro.types.expr.Expression.Constant;
-import org.jspecify.annotations.Nullable;
-import dev.muro.types.window.WindowCall;
-import dev.muro.types.SqlType;
-import java.util.stream.Collectors;
-import dev.muro.types.SqlArray;
-import java.util.Set;
-
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
+import dev.muro.types.SqlArray;
+import dev.muro.types.SqlType;
 import dev.muro.types.aggregate.AggregateCall;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expression.ColumnReference;
+import dev.muro.types.expr.Expression.Constant;
 import dev.muro.types.expr.Expressions;
+import dev.muro.types.window.WindowCall;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Collects one SELECT block's group keys and aggregates, and rewrites expressions over them. */
 final class GroupingBinder {
@@ -30,11 +29,11 @@ final class GroupingBinder {
   private final List<ColumnReference> callColumns = new ArrayList<>();
 
   /** The arguments of each call of GROUPING, by the id that stands for its value. */
-private final Map<ColumnReference, List<Expression>> groupingCalls = new HashMap<>();
+  private final Map<ColumnReference, List<Expression>> groupingCalls = new HashMap<>();
 
-private QueryBlock.@Nullable GroupingSets sets;
+  private QueryBlock.@Nullable GroupingSets sets;
 
-/** Keeps a select item and the sort key that names it equal after rewriting. */
+  /** Keeps a select item and the sort key that names it equal after rewriting. */
   private final Map<ColumnReference, Expression> rewrittenDeferredValues = new HashMap<>();
 
   GroupingBinder(BindContext context, Relation input) {
@@ -61,37 +60,61 @@ private QueryBlock.@Nullable GroupingSets sets;
   }
 
   /** Returns the column that stands for {@code GROUPING(arguments)} until it is rewritten. */
-ColumnReference addGroupingCall(List<Expression> arguments) {
-  if (arguments.isEmpty() || arguments.size() >= Integer.SIZE) { throw new MuroException(SqlState.TOO_MANY_ARGUMENTS, "GROUPING must have 1 to 31 arguments"); }
-  ColumnReference column = context.createColumn(SqlType.INT4);
-  groupingCalls.put(column, arguments);
-  return column;
-}
-
-/** Groups by each of {@code keyLists} in turn. */
-void addSets(List<List<Expression>> keyLists) {
-  keyLists.forEach(keyList -> keyList.forEach(this::addKey));
-  if (keyLists.size() > 1 || keys.isEmpty()) {
-    sets = new QueryBlock.GroupingSets(keyLists.stream().map(keyList -> keyList.stream().map(keys::indexOf).collect(Collectors.toSet())).toList(), context.createColumn(SqlType.INT4));
+  ColumnReference addGroupingCall(List<Expression> arguments) {
+    if (arguments.isEmpty() || arguments.size() >= Integer.SIZE) {
+      throw new MuroException(SqlState.TOO_MANY_ARGUMENTS, "GROUPING must have 1 to 31 arguments");
+    }
+    ColumnReference column = context.createColumn(SqlType.INT4);
+    groupingCalls.put(column, arguments);
+    return column;
   }
-}
 
-/** Looks up the bit mask of the {@code arguments} that are not in a group's set. */
-private Expression buildGroupingMask(List<Expression> arguments) {
-  if (!keys.containsAll(arguments)) { throw new MuroException(SqlState.GROUPING_ERROR, "arguments to GROUPING must be grouping expressions of the associated query level"); }
-  if (sets == null) { return Constant.of(0L, SqlType.INT4); }
-  List<Long> masks = new ArrayList<>();
-  for (Set<Integer> set : sets.keyIndexes()) {
-    long mask = 0;
-    for (Expression argument : arguments) { mask = 2 * mask + (set.contains(keys.indexOf(argument)) ? 0 : 1); }
-    masks.add(mask);
+  /** Groups by each of {@code keyLists} in turn. */
+  void addSets(List<List<Expression>> keyLists) {
+    keyLists.forEach(keyList -> keyList.forEach(this::addKey));
+    if (keyLists.size() > 1 || keys.isEmpty()) {
+      sets =
+          new QueryBlock.GroupingSets(
+              keyLists.stream()
+                  .map(keyList -> keyList.stream().map(keys::indexOf).collect(Collectors.toSet()))
+                  .toList(),
+              context.createColumn(SqlType.INT4));
+    }
   }
-  return context.getBuilder().buildFunction("array_subscript", List.of(Constant.of(SqlArray.of(masks), SqlType.INT4.getArrayType()), sets.numberColumn()));
-}
 
-private void addKey(Expression key) {
-if (context.collectRowSetValues(List.of(key)).stream().anyMatch(column -> context.findDeferredValue(column) instanceof DeferredValue.Window)) { throw WindowBinder.createMisplacedError("GROUP BY"); }
-    if (context.collectInputColumns(List.of(key)).stream().anyMatch(column -> callColumns.contains(column) || groupingCalls.containsKey(column))) {
+  /** Looks up the bit mask of the {@code arguments} that are not in a group's set. */
+  private Expression buildGroupingMask(List<Expression> arguments) {
+    if (!keys.containsAll(arguments)) {
+      throw new MuroException(
+          SqlState.GROUPING_ERROR,
+          "arguments to GROUPING must be grouping expressions of the associated query level");
+    }
+    if (sets == null) {
+      return Constant.of(0L, SqlType.INT4);
+    }
+    List<Long> masks = new ArrayList<>();
+    for (Set<Integer> set : sets.keyIndexes()) {
+      long mask = 0;
+      for (Expression argument : arguments) {
+        mask = 2 * mask + (set.contains(keys.indexOf(argument)) ? 0 : 1);
+      }
+      masks.add(mask);
+    }
+    return context
+        .getBuilder()
+        .buildFunction(
+            "array_subscript",
+            List.of(
+                Constant.of(SqlArray.of(masks), SqlType.INT4.getArrayType()), sets.numberColumn()));
+  }
+
+  private void addKey(Expression key) {
+    if (context.collectRowSetValues(List.of(key)).stream()
+        .anyMatch(column -> context.findDeferredValue(column) instanceof DeferredValue.Window)) {
+      throw WindowBinder.createMisplacedError("GROUP BY");
+    }
+    if (context.collectInputColumns(List.of(key)).stream()
+        .anyMatch(column -> callColumns.contains(column) || groupingCalls.containsKey(column))) {
       throw new MuroException(
           SqlState.GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY");
     }
@@ -131,9 +154,15 @@ if (context.collectRowSetValues(List.of(key)).stream().anyMatch(column -> contex
               column.type());
       case DeferredValue.Computed(Expression value) ->
           context.defer(new DeferredValue.Computed(rewrite(value)), column.type());
-      case DeferredValue.Element(Expression array) -> context.defer(new DeferredValue.Element(rewrite(array)), column.type());
-case DeferredValue.Window(WindowKeys windowKeys, WindowCall call) -> context.defer(new DeferredValue.Window(windowKeys.mapValues(this::rewrite), call.mapExpressions(this::rewrite)), column.type());
-case null, default -> groupingCalls.containsKey(column) ? buildGroupingMask(groupingCalls.get(column)) : column;
+      case DeferredValue.Element(Expression array) ->
+          context.defer(new DeferredValue.Element(rewrite(array)), column.type());
+      case DeferredValue.Window(WindowKeys windowKeys, WindowCall call) ->
+          context.defer(
+              new DeferredValue.Window(
+                  windowKeys.mapValues(this::rewrite), call.mapExpressions(this::rewrite)),
+              column.type());
+      case null, default ->
+          groupingCalls.containsKey(column) ? buildGroupingMask(groupingCalls.get(column)) : column;
     };
   }
 
@@ -143,7 +172,10 @@ case null, default -> groupingCalls.containsKey(column) ? buildGroupingMask(grou
       return;
     }
     BindContext.ColumnOrigin origin = context.findOrigin(column);
-    if (sets != null || origin == null || origin.primaryKey().isEmpty() || !keys.containsAll(origin.primaryKey())) {
+    if (sets != null
+        || origin == null
+        || origin.primaryKey().isEmpty()
+        || !keys.containsAll(origin.primaryKey())) {
       throw new MuroException(
           SqlState.GROUPING_ERROR,
           "column \"%s\" must appear in the GROUP BY clause or be used in an aggregate function"
@@ -160,5 +192,7 @@ case null, default -> groupingCalls.containsKey(column) ? buildGroupingMask(grou
         List.copyOf(keyColumns),
         List.copyOf(calls),
         List.copyOf(callColumns),
-        rewrittenHaving, sets); }
+        rewrittenHaving,
+        sets);
+  }
 }

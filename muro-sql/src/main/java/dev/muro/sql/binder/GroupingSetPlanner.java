@@ -1,28 +1,35 @@
 package dev.muro.sql.binder;
 
-import dev.muro.types.expr.Expression.ColumnReference;
-import java.util.stream.IntStream;
-import java.util.List;
-import dev.muro.types.expr.Expression.Constant;
-import java.util.stream.Stream;
-import dev.muro.types.SqlType;
-import dev.muro.sql.plan.LogicalPlan;
-import dev.muro.types.expr.ComparisonOperator;
-import java.util.function.Predicate;
 import dev.muro.sql.plan.JoinType;
+import dev.muro.sql.plan.LogicalPlan;
+import dev.muro.types.SqlType;
 import dev.muro.types.aggregate.AggregateFunction;
-import java.util.Set;
-import java.util.ArrayList;
-import dev.muro.types.function.PlanFunctions;
+import dev.muro.types.expr.ComparisonOperator;
 import dev.muro.types.expr.Expression;
+import dev.muro.types.expr.Expression.ColumnReference;
+import dev.muro.types.expr.Expression.Constant;
+import dev.muro.types.function.PlanFunctions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Aggregates all grouping sets in one pass: each row is repeated per set, with the other keys NULL. */
+/**
+ * Aggregates all grouping sets in one pass: each row is repeated per set, with the other keys NULL.
+ */
 final class GroupingSetPlanner {
   private final BindContext context;
   private final QueryBlock.Grouping grouping;
   private final QueryBlock.GroupingSets sets;
 
-  GroupingSetPlanner(BindContext context, QueryBlock.Grouping grouping, QueryBlock.GroupingSets sets) { this.context = context; this.grouping = grouping; this.sets = sets; }
+  GroupingSetPlanner(
+      BindContext context, QueryBlock.Grouping grouping, QueryBlock.GroupingSets sets) {
+    this.context = context;
+    this.grouping = grouping;
+    this.sets = sets;
+  }
 
   Relation aggregate(Relation input) {
     List<Expression> allNumbers = listSetNumbers(_ -> true);
@@ -31,29 +38,59 @@ final class GroupingSetPlanner {
     for (Expression key : grouping.keys()) {
       int keyIndex = keys.size();
       List<Expression> numbers = listSetNumbers(set -> set.contains(keyIndex));
-      keys.add(numbers.equals(allNumbers) ? key : new Expression.Case(List.of(new Expression.InList(number, numbers)), List.of(key), Constant.of(null, key.type()), key.type()));
+      keys.add(
+          numbers.equals(allNumbers)
+              ? key
+              : new Expression.Case(
+                  List.of(new Expression.InList(number, numbers)),
+                  List.of(key),
+                  Constant.of(null, key.type()),
+                  key.type()));
     }
     keys.add(number);
-    List<ColumnReference> outputs = Stream.of(grouping.keyColumns(), List.of(sets.numberColumn()), grouping.callColumns()).flatMap(List::stream).toList();
-    Relation groups = input.unnest(List.of(PlanFunctions.construct(allNumbers, SqlType.INT4.getArrayType())), List.of(number, context.createColumn(SqlType.INT8))).aggregate(keys, grouping.calls(), outputs);
+    List<ColumnReference> outputs =
+        Stream.of(grouping.keyColumns(), List.of(sets.numberColumn()), grouping.callColumns())
+            .flatMap(List::stream)
+            .toList();
+    Relation groups =
+        input
+            .unnest(
+                List.of(PlanFunctions.construct(allNumbers, SqlType.INT4.getArrayType())),
+                List.of(number, context.createColumn(SqlType.INT8)))
+            .aggregate(keys, grouping.calls(), outputs);
     List<Expression> emptyNumbers = listSetNumbers(Set::isEmpty);
     return emptyNumbers.isEmpty() ? groups : addEmptyGroups(groups, emptyNumbers);
   }
 
   /** A set without keys has a group even if the input has no row. */
   private Relation addEmptyGroups(Relation groups, List<Expression> numbers) {
-    Relation required = context.createRelation(new LogicalPlan.Values(List.of(SqlType.INT4), numbers.stream().map(List::of).toList()));
+    Relation required =
+        context.createRelation(
+            new LogicalPlan.Values(List.of(SqlType.INT4), numbers.stream().map(List::of).toList()));
     ColumnReference requiredNumber = required.columns().getFirst();
     List<Expression> values = new ArrayList<>(grouping.keyColumns());
     values.add(new Expression.Coalesce(List.of(sets.numberColumn(), requiredNumber), SqlType.INT4));
     for (int index = 0; index < grouping.calls().size(); index++) {
       ColumnReference result = grouping.callColumns().get(index);
-      values.add(grouping.calls().get(index).function() == AggregateFunction.COUNT ? new Expression.Coalesce(List.of(result, Constant.of(0L, SqlType.INT8)), SqlType.INT8) : result);
+      values.add(
+          grouping.calls().get(index).function() == AggregateFunction.COUNT
+              ? new Expression.Coalesce(
+                  List.of(result, Constant.of(0L, SqlType.INT8)), SqlType.INT8)
+              : result);
     }
-    return groups.join(JoinType.FULL, required, new Expression.Comparison(ComparisonOperator.EQUAL, sets.numberColumn(), requiredNumber)).project(values, groups.columns());
+    return groups
+        .join(
+            JoinType.FULL,
+            required,
+            new Expression.Comparison(
+                ComparisonOperator.EQUAL, sets.numberColumn(), requiredNumber))
+        .project(values, groups.columns());
   }
 
   private List<Expression> listSetNumbers(Predicate<Set<Integer>> predicate) {
-    return IntStream.range(0, sets.keyIndexes().size()).filter(index -> predicate.test(sets.keyIndexes().get(index))).<Expression>mapToObj(index -> Constant.of(index + 1L, SqlType.INT4)).toList();
+    return IntStream.range(0, sets.keyIndexes().size())
+        .filter(index -> predicate.test(sets.keyIndexes().get(index)))
+        .<Expression>mapToObj(index -> Constant.of(index + 1L, SqlType.INT4))
+        .toList();
   }
 }

@@ -49,17 +49,26 @@ final class QueryBinder {
           case Query.SelectBlock select ->
               new SelectBinder(context).bindSelect(select, query, scope);
           case Query.Values values -> bindValues(values, scope, firstColumnId);
-          case Query.SetOperation operation -> combineBlocks(operation, bindQuery(operation.left(), scope), bindQuery(operation.right(), scope), firstColumnId);
+          case Query.SetOperation operation ->
+              combineBlocks(
+                  operation,
+                  bindQuery(operation.left(), scope),
+                  bindQuery(operation.right(), scope),
+                  firstColumnId);
           case Query.Nested(Query nested) -> {
             QueryBlock block = bindQuery(nested, scope);
             yield selectAll(firstColumnId, planner.planBlock(block), block.getOutputNames());
           }
         };
-    return query.body() instanceof Query.SelectBlock ? body : bindTrailingClauses(body, query, scope);
-}
+    return query.body() instanceof Query.SelectBlock
+        ? body
+        : bindTrailingClauses(body, query, scope);
+  }
 
-/** Adds the ORDER BY, LIMIT and OFFSET of {@code query} to its {@code body}, which is no SELECT. */
-QueryBlock bindTrailingClauses(QueryBlock body, Query query, Scope scope) {
+  /**
+   * Adds the ORDER BY, LIMIT and OFFSET of {@code query} to its {@code body}, which is no SELECT.
+   */
+  QueryBlock bindTrailingClauses(QueryBlock body, Query query, Scope scope) {
     if (query.locking() != null) {
       throw SqlErrors.createUnsupported("FOR UPDATE or FOR SHARE outside a plain SELECT");
     }
@@ -67,7 +76,8 @@ QueryBlock bindTrailingClauses(QueryBlock body, Query query, Scope scope) {
     ExpressionBinder keys =
         new ExpressionBinder(context, scope.createChild(body.outputs()), "ORDER BY");
     return body.withOrdering(
-        selects.bindOrdering(selects.bindOrderKeys(query, body.outputs(), keys), List.of(), query, scope));
+        selects.bindOrdering(
+            selects.bindOrderKeys(query, body.outputs(), keys), List.of(), query, scope));
   }
 
   /** Returns {@code outer} extended by the common tables {@code with}. */
@@ -84,7 +94,10 @@ QueryBlock bindTrailingClauses(QueryBlock body, Query query, Scope scope) {
             "WITH query name \"" + table.name() + "\" specified more than once");
       }
       int volatileCallCount = context.getVolatileCallCount();
-      QueryBlock block = table.recursive() ? new RecursionBinder(context, table).bindTable(scope) : bindQuery(table.query(), scope);
+      QueryBlock block =
+          table.recursive()
+              ? new RecursionBinder(context, table).bindTable(scope)
+              : bindQuery(table.query(), scope);
       CommonTable bound =
           new CommonTable(
               planner.planBlock(block),
@@ -169,7 +182,8 @@ QueryBlock bindTrailingClauses(QueryBlock body, Query query, Scope scope) {
   }
 
   /** Plans both terms of {@code operation}, with their columns converted to common types. */
-List<Relation> planTerms(Query.SetOperation operation, QueryBlock left, QueryBlock right) { String name = operation.operator().name();
+  List<Relation> planTerms(Query.SetOperation operation, QueryBlock left, QueryBlock right) {
+    String name = operation.operator().name();
     if (left.outputs().size() != right.outputs().size()) {
       throw SqlErrors.createSyntaxError(
           "each " + name + " query must have the same number of columns");
@@ -183,24 +197,32 @@ List<Relation> planTerms(Query.SetOperation operation, QueryBlock left, QueryBlo
                   left.outputs().get(i).value().type(), right.outputs().get(i).value().type())));
     }
     return Stream.of(left, right)
-            .map(
-                block ->
-                    planConverted(
-                        block,
-                        (value, i) -> builder.coerce(value, types.get(i), CastContext.IMPLICIT)))
-            .toList();
-    }
+        .map(
+            block ->
+                planConverted(
+                    block, (value, i) -> builder.coerce(value, types.get(i), CastContext.IMPLICIT)))
+        .toList();
+  }
 
-QueryBlock combineBlocks(Query.SetOperation operation, QueryBlock left, QueryBlock right, int firstColumnId) {
-List<Relation> inputs = planTerms(operation, left, right);
-Relation result;
+  QueryBlock combineBlocks(
+      Query.SetOperation operation, QueryBlock left, QueryBlock right, int firstColumnId) {
+    List<Relation> inputs = planTerms(operation, left, right);
+    Relation result;
     if (operation.operator() == Query.SetOperator.UNION) {
       result = Relation.unionAll(inputs, context.createColumnsFor(inputs.getFirst().columns()));
       result = operation.all() ? result : result.removeDuplicates();
     } else if (operation.all()) {
       // Numbering the copies of each row makes them distinct, so the set operation counts them.
-RowSetPlanner windows = new RowSetPlanner(context);
-result = planDifferenceOrIntersection(operation.operator(), inputs.stream().map(input -> windows.numberRows(input, new WindowKeys(List.copyOf(input.columns()), List.of()))).toList());
+      RowSetPlanner windows = new RowSetPlanner(context);
+      result =
+          planDifferenceOrIntersection(
+              operation.operator(),
+              inputs.stream()
+                  .map(
+                      input ->
+                          windows.numberRows(
+                              input, new WindowKeys(List.copyOf(input.columns()), List.of())))
+                  .toList());
     } else {
       result = planDifferenceOrIntersection(operation.operator(), inputs);
     }

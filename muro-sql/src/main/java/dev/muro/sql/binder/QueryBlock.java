@@ -1,13 +1,12 @@
 package dev.muro.sql.binder;
 
-import java.util.Set;
-import java.util.function.UnaryOperator;
-
 import dev.muro.types.aggregate.AggregateCall;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expression.ColumnReference;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,21 +32,24 @@ record QueryBlock(
    *
    * @param keyColumns the id of each of {@code keys} after grouping
    * @param callColumns the id of each of {@code calls}
- * @param sets null for a plain GROUP BY
+   * @param sets null for a plain GROUP BY
    */
   record Grouping(
       List<Expression> keys,
       List<ColumnReference> keyColumns,
       List<AggregateCall> calls,
       List<ColumnReference> callColumns,
-      List<Expression> having, @Nullable GroupingSets sets) {
+      List<Expression> having,
+      @Nullable GroupingSets sets) {
 
     Grouping addKeys(List<Expression> moreKeys, List<ColumnReference> moreKeyColumns) {
       return new Grouping(
           Relation.concatenate(keys, moreKeys),
           Relation.concatenate(keyColumns, moreKeyColumns),
           calls,
-          callColumns, having, sets);
+          callColumns,
+          having,
+          sets);
     }
 
     /** Returns the expressions that are evaluated before grouping. */
@@ -59,18 +61,24 @@ record QueryBlock(
   }
 
   /**
- * The grouping sets of a block.
- *
- * @param keyIndexes the keys of each set
- * @param numberColumn the id of the one-based number of a group's set
- */
-record GroupingSets(List<Set<Integer>> keyIndexes, ColumnReference numberColumn) {}
+   * The grouping sets of a block.
+   *
+   * @param keyIndexes the keys of each set
+   * @param numberColumn the id of the one-based number of a group's set
+   */
+  record GroupingSets(List<Set<Integer>> keyIndexes, ColumnReference numberColumn) {}
 
-/** ORDER BY, DISTINCT ON, LIMIT and OFFSET. */
-record Ordering(List<OrderKey> keys, List<Expression> distinctOn, @Nullable Expression limit, @Nullable Expression offset) {
-static final Ordering NONE = new Ordering(List.of(), List.of(), null, null);
+  /** ORDER BY, DISTINCT ON, LIMIT and OFFSET. */
+  record Ordering(
+      List<OrderKey> keys,
+      List<Expression> distinctOn,
+      @Nullable Expression limit,
+      @Nullable Expression offset) {
+    static final Ordering NONE = new Ordering(List.of(), List.of(), null, null);
 
-List<Expression> listRowCounts() { return Stream.concat(Stream.ofNullable(limit), Stream.ofNullable(offset)).toList(); }
+    List<Expression> listRowCounts() {
+      return Stream.concat(Stream.ofNullable(limit), Stream.ofNullable(offset)).toList();
+    }
 
     boolean limitsRows() {
       return limit != null || offset != null;
@@ -79,8 +87,10 @@ List<Expression> listRowCounts() { return Stream.concat(Stream.ofNullable(limit)
 
   /** One key of ORDER BY. */
   record OrderKey(Expression value, boolean descending, boolean nullsFirst) {
- OrderKey mapValue(UnaryOperator<Expression> mapper) { return new OrderKey(mapper.apply(value), descending, nullsFirst); }
-}
+    OrderKey mapValue(UnaryOperator<Expression> mapper) {
+      return new OrderKey(mapper.apply(value), descending, nullsFirst);
+    }
+  }
 
   List<Expression> getOutputValues() {
     return outputs.stream().map(NamedValue::value).toList();
@@ -102,19 +112,26 @@ List<Expression> listRowCounts() { return Stream.concat(Stream.ofNullable(limit)
       expressions.addAll(grouping.getInputs());
       expressions.addAll(grouping.having());
     }
-    ordering.keys().forEach(key -> expressions.add(key.value())); expressions.addAll(ordering.distinctOn()); expressions.addAll(ordering.listRowCounts());
+    ordering.keys().forEach(key -> expressions.add(key.value()));
+    expressions.addAll(ordering.distinctOn());
+    expressions.addAll(ordering.listRowCounts());
     return expressions;
   }
 
   /** Returns whether WHERE is followed by nothing but a projection and a sort. */
-boolean isPlainSelection(BindContext context) { return grouping == null && !distinct && !dependsOnOtherRows(context); }
+  boolean isPlainSelection(BindContext context) {
+    return grouping == null && !distinct && !dependsOnOtherRows(context);
+  }
 
-/** Returns whether it has a clause whose result changes if rows for other outer rows join in. */
-boolean dependsOnOtherRows(BindContext context) {
-  return ordering.limitsRows() || !ordering.distinctOn().isEmpty() || (grouping != null && grouping.sets() != null) || !context.collectRowSetValues(getExpressionsAfterWhere()).isEmpty();
-}
+  /** Returns whether it has a clause whose result changes if rows for other outer rows join in. */
+  boolean dependsOnOtherRows(BindContext context) {
+    return ordering.limitsRows()
+        || !ordering.distinctOn().isEmpty()
+        || (grouping != null && grouping.sets() != null)
+        || !context.collectRowSetValues(getExpressionsAfterWhere()).isEmpty();
+  }
 
-QueryBlock withOutputs(List<NamedValue> newOutputs) {
+  QueryBlock withOutputs(List<NamedValue> newOutputs) {
     return new QueryBlock(firstColumnId, from, where, grouping, newOutputs, distinct, ordering);
   }
 

@@ -1,16 +1,16 @@
 package dev.muro.sql.binder;
 
-import dev.muro.sql.ast.Query;
-import dev.muro.types.expr.Expression.ColumnReference;
-import java.util.List;
-import java.util.stream.IntStream;
-import dev.muro.sql.SqlErrors;
-import dev.muro.types.SqlType;
-import dev.muro.sql.plan.LogicalPlan;
-import dev.muro.types.expr.Expression;
-import dev.muro.types.function.PlanFunctions;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.sql.SqlErrors;
+import dev.muro.sql.ast.Query;
+import dev.muro.sql.plan.LogicalPlan;
+import dev.muro.types.SqlType;
+import dev.muro.types.expr.Expression;
+import dev.muro.types.expr.Expression.ColumnReference;
+import dev.muro.types.function.PlanFunctions;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** Binds a query of WITH RECURSIVE that may refer to itself. */
 final class RecursionBinder {
@@ -18,40 +18,88 @@ final class RecursionBinder {
   private final QueryBinder queries;
   private final Query.CommonTable table;
 
-  RecursionBinder(BindContext context, Query.CommonTable table) { this.context = context; this.queries = new QueryBinder(context); this.table = table; }
+  RecursionBinder(BindContext context, Query.CommonTable table) {
+    this.context = context;
+    this.queries = new QueryBinder(context);
+    this.table = table;
+  }
 
   /** Returns the rows of the table, whether or not it refers to itself. */
   QueryBlock bindTable(Scope outer) {
     Query query = table.query();
     Scope withoutSelf = outer.addCommonTable(table.name(), null);
-    if (!(query.body() instanceof Query.SetOperation union) || union.operator() != Query.SetOperator.UNION) { return queries.bindQuery(query, withoutSelf); }
+    if (!(query.body() instanceof Query.SetOperation union)
+        || union.operator() != Query.SetOperator.UNION) {
+      return queries.bindQuery(query, withoutSelf);
+    }
     int firstColumnId = context.getNextColumnId();
     Scope scope = queries.bindWith(query.with(), withoutSelf);
     QueryBlock anchor = queries.bindQuery(union.left(), scope);
-    List<SqlType> types = anchor.getOutputValues().stream().map(value -> context.getBuilder().resolveUnknown(value).type()).toList();
+    List<SqlType> types =
+        anchor.getOutputValues().stream()
+            .map(value -> context.getBuilder().resolveUnknown(value).type())
+            .toList();
     ColumnReference previousRows = context.createColumn(SqlType.RECORD);
-    CommonTable self = new CommonTable(readRows(previousRows, types), FromBinder.applyColumnAliases(table.name(), anchor.getOutputNames(), table.columns()), false);
+    CommonTable self =
+        new CommonTable(
+            readRows(previousRows, types),
+            FromBinder.applyColumnAliases(table.name(), anchor.getOutputNames(), table.columns()),
+            false);
     QueryBlock step = queries.bindQuery(union.right(), scope.addCommonTable(table.name(), self));
-    if (self.getReferenceCount() == 0) { return queries.bindTrailingClauses(queries.combineBlocks(union, anchor, step, firstColumnId), query, scope); }
-    if (self.getReferenceCount() > 1 || (step.grouping() != null && !step.grouping().calls().isEmpty())) {
-      throw new MuroException(SqlState.INVALID_RECURSION, "the recursive term of \"" + table.name() + "\" must refer to it once, and must not aggregate");
+    if (self.getReferenceCount() == 0) {
+      return queries.bindTrailingClauses(
+          queries.combineBlocks(union, anchor, step, firstColumnId), query, scope);
     }
-    if (!query.orderBy().isEmpty() || query.limit() != null || query.offset() != null || query.locking() != null) { throw SqlErrors.createUnsupported("ORDER BY, LIMIT, OFFSET or FOR UPDATE in a recursive query"); }
+    if (self.getReferenceCount() > 1
+        || (step.grouping() != null && !step.grouping().calls().isEmpty())) {
+      throw new MuroException(
+          SqlState.INVALID_RECURSION,
+          "the recursive term of \""
+              + table.name()
+              + "\" must refer to it once, and must not aggregate");
+    }
+    if (!query.orderBy().isEmpty()
+        || query.limit() != null
+        || query.offset() != null
+        || query.locking() != null) {
+      throw SqlErrors.createUnsupported(
+          "ORDER BY, LIMIT, OFFSET or FOR UPDATE in a recursive query");
+    }
     List<Relation> terms = queries.planTerms(union, anchor, step);
     for (int index = 0; index < types.size(); index++) {
       SqlType type = terms.getFirst().columns().get(index).type();
       if (type.kind() != types.get(index).kind()) {
-        throw new MuroException(SqlState.DATATYPE_MISMATCH, "recursive query \"%s\" column %d has type %s in non-recursive term but type %s overall".formatted(table.name(), index + 1, types.get(index), type));
+        throw new MuroException(
+            SqlState.DATATYPE_MISMATCH,
+            "recursive query \"%s\" column %d has type %s in non-recursive term but type %s overall"
+                .formatted(table.name(), index + 1, types.get(index), type));
       }
     }
-    LogicalPlan plan = new LogicalPlan.Recursion(terms.getFirst().plan(), terms.getLast().plan(), OuterReferences.toParameter(previousRows).index(), !union.all());
-    return QueryBinder.selectAll(firstColumnId, new Relation(plan, context.createColumnsFor(terms.getFirst().columns()), terms.stream().mapToInt(Relation::operatorCount).sum() + 1), anchor.getOutputNames());
+    LogicalPlan plan =
+        new LogicalPlan.Recursion(
+            terms.getFirst().plan(),
+            terms.getLast().plan(),
+            OuterReferences.toParameter(previousRows).index(),
+            !union.all());
+    return QueryBinder.selectAll(
+        firstColumnId,
+        new Relation(
+            plan,
+            context.createColumnsFor(terms.getFirst().columns()),
+            terms.stream().mapToInt(Relation::operatorCount).sum() + 1),
+        anchor.getOutputNames());
   }
 
   /** Returns the relation of {@code rows}, a record of records. */
   private Relation readRows(ColumnReference rows, List<SqlType> types) {
     ColumnReference row = context.createColumn(SqlType.RECORD);
-    List<Expression> fields = IntStream.range(0, types.size()).mapToObj(index -> PlanFunctions.getField(row, index, types.get(index).withoutModifiers())).toList();
-    return Relation.SINGLE_ROW.unnest(List.of(rows), List.of(row, context.createColumn(SqlType.INT8))).project(fields, context.createColumnsFor(fields));
+    List<Expression> fields =
+        IntStream.range(0, types.size())
+            .mapToObj(
+                index -> PlanFunctions.getField(row, index, types.get(index).withoutModifiers()))
+            .toList();
+    return Relation.SINGLE_ROW
+        .unnest(List.of(rows), List.of(row, context.createColumn(SqlType.INT8)))
+        .project(fields, context.createColumnsFor(fields));
   }
 }

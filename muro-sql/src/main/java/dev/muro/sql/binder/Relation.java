@@ -1,10 +1,9 @@
 package dev.muro.sql.binder;
 
-import dev.muro.types.SqlType;
-
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.plan.JoinType;
 import dev.muro.sql.plan.LogicalPlan;
+import dev.muro.types.SqlType;
 import dev.muro.types.aggregate.AggregateCall;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expression.ColumnReference;
@@ -12,7 +11,6 @@ import dev.muro.types.expr.Expressions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A plan together with the ids of its output columns. Its methods take expressions over ids.
@@ -32,7 +30,10 @@ record Relation(LogicalPlan plan, List<ColumnReference> columns, int operatorCou
     }
   }
 
-  /** Returns {@code expression} with each column id replaced by its index in this relation. Any other column becomes a parameter, which {@link #apply} binds. */
+  /**
+   * Returns {@code expression} with each column id replaced by its index in this relation. Any
+   * other column becomes a parameter, which {@link #apply} binds.
+   */
   Expression resolve(Expression expression) {
     return resolve(expression, columns);
   }
@@ -42,7 +43,9 @@ record Relation(LogicalPlan plan, List<ColumnReference> columns, int operatorCou
         expression,
         column -> {
           int index = columns.indexOf(column);
-          return index < 0 ? OuterReferences.toParameter(column) : new ColumnReference(index, column.type());
+          return index < 0
+              ? OuterReferences.toParameter(column)
+              : new ColumnReference(index, column.type());
         });
   }
 
@@ -90,21 +93,37 @@ record Relation(LogicalPlan plan, List<ColumnReference> columns, int operatorCou
   }
 
   /** Returns the columns of this relation that {@code subquery} reads. */
-List<ColumnReference> findColumnsReadBy(Relation subquery) { return OuterReferences.collectUnbound(subquery.plan).stream().filter(columns::contains).toList(); }
+  List<ColumnReference> findColumnsReadBy(Relation subquery) {
+    return OuterReferences.collectUnbound(subquery.plan).stream()
+        .filter(columns::contains)
+        .toList();
+  }
 
-/** Joins each row for which {@code guard} is true with a run of {@code subquery}. */
-Relation apply(JoinType type, Relation subquery, Expression guard) {
-  List<ColumnReference> arguments = findColumnsReadBy(subquery);
-  return new Relation(new LogicalPlan.Apply(type, plan, subquery.plan, arguments.stream().map(column -> OuterReferences.toParameter(column).index()).toList(), resolveAll(arguments), resolve(guard)), concatenate(columns, subquery.columns), operatorCount + subquery.operatorCount + 1);
-}
+  /** Joins each row for which {@code guard} is true with a run of {@code subquery}. */
+  Relation apply(JoinType type, Relation subquery, Expression guard) {
+    List<ColumnReference> arguments = findColumnsReadBy(subquery);
+    return new Relation(
+        new LogicalPlan.Apply(
+            type,
+            plan,
+            subquery.plan,
+            arguments.stream().map(column -> OuterReferences.toParameter(column).index()).toList(),
+            resolveAll(arguments),
+            resolve(guard)),
+        concatenate(columns, subquery.columns),
+        operatorCount + subquery.operatorCount + 1);
+  }
 
-/** Appends {@code outputs}: an element of each of {@code arrays}, and then their position. */
-Relation unnest(List<Expression> arrays, List<ColumnReference> outputs) {
-  List<SqlType> types = outputs.stream().limit(arrays.size()).map(ColumnReference::type).toList();
-  return new Relation(new LogicalPlan.Unnest(plan, resolveAll(arrays), types), concatenate(columns, outputs), operatorCount + 1);
-}
+  /** Appends {@code outputs}: an element of each of {@code arrays}, and then their position. */
+  Relation unnest(List<Expression> arrays, List<ColumnReference> outputs) {
+    List<SqlType> types = outputs.stream().limit(arrays.size()).map(ColumnReference::type).toList();
+    return new Relation(
+        new LogicalPlan.Unnest(plan, resolveAll(arrays), types),
+        concatenate(columns, outputs),
+        operatorCount + 1);
+  }
 
-Relation crossJoin(Relation right) {
+  Relation crossJoin(Relation right) {
     return equals(SINGLE_ROW) ? right : join(JoinType.INNER, right, Expression.Constant.TRUE);
   }
 
@@ -112,9 +131,7 @@ Relation crossJoin(Relation right) {
   Relation aggregate(
       List<? extends Expression> keys, List<AggregateCall> calls, List<ColumnReference> outputs) {
     List<AggregateCall> resolvedCalls =
-        calls.stream()
-            .map(call -> call.mapExpressions(this::resolve))
-            .toList();
+        calls.stream().map(call -> call.mapExpressions(this::resolve)).toList();
     return new Relation(
         new LogicalPlan.Aggregate(plan, resolveAll(keys), resolvedCalls),
         outputs,
@@ -135,6 +152,4 @@ Relation crossJoin(Relation right) {
   static <T> List<T> concatenate(List<? extends T> first, List<? extends T> second) {
     return Stream.<T>concat(first.stream(), second.stream()).toList();
   }
-
-  
 }

@@ -1,7 +1,5 @@
 package dev.muro.sql.binder;
 
-import java.util.Optional;
-
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
@@ -9,6 +7,7 @@ import dev.muro.types.expr.Expression;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,10 +34,14 @@ record Scope(
   }
 
   /** Adds a common table; null stands for a recursive one where it must not be read. */
-Scope addCommonTable(String name, @Nullable CommonTable table) { return new Scope(this, List.of(), Map.of(), Map.of(name, Optional.ofNullable(table))); }
+  Scope addCommonTable(String name, @Nullable CommonTable table) {
+    return new Scope(this, List.of(), Map.of(), Map.of(name, Optional.ofNullable(table)));
+  }
 
-/** Returns this level's tables as a child of {@code newParent}. */
-Scope withParent(Scope newParent) { return new Scope(newParent, columns, tables, commonTables); }
+  /** Returns this level's tables as a child of {@code newParent}. */
+  Scope withParent(Scope newParent) {
+    return new Scope(newParent, columns, tables, commonTables);
+  }
 
   /** Returns the level that has the tables of this level and of its sibling {@code right}. */
   Scope merge(Scope right, List<NamedValue> mergedColumns) {
@@ -55,9 +58,17 @@ Scope withParent(Scope newParent) { return new Scope(newParent, columns, tables,
 
   @Nullable CommonTable findCommonTable(String name) {
     if (commonTables.containsKey(name)) {
-  return commonTables.get(name).orElseThrow(() -> new MuroException(SqlState.INVALID_RECURSION, "recursive query \"" + name + "\" does not have the form non-recursive-term UNION [ALL] recursive-term"));
-}
-return parent == null ? null : parent.findCommonTable(name);
+      return commonTables
+          .get(name)
+          .orElseThrow(
+              () ->
+                  new MuroException(
+                      SqlState.INVALID_RECURSION,
+                      "recursive query \""
+                          + name
+                          + "\" does not have the form non-recursive-term UNION [ALL] recursive-term"));
+    }
+    return parent == null ? null : parent.findCommonTable(name);
   }
 
   List<NamedValue> getTableColumns(String alias) {
@@ -87,11 +98,13 @@ return parent == null ? null : parent.findCommonTable(name);
       }
     }
     for (Scope level = this; level != null; level = level.parent) {
-  // The JSON set functions name their column "value", and their alias stands for it too.
-  List<NamedValue> tableColumns = level.tables.getOrDefault(name, List.of());
-  if (tableColumns.size() == 1 && tableColumns.getFirst().name().equals("value")) { return tableColumns.getFirst().value(); }
-}
-if (tables.containsKey(name)) {
+      // The JSON set functions name their column "value", and their alias stands for it too.
+      List<NamedValue> tableColumns = level.tables.getOrDefault(name, List.of());
+      if (tableColumns.size() == 1 && tableColumns.getFirst().name().equals("value")) {
+        return tableColumns.getFirst().value();
+      }
+    }
+    if (tables.containsKey(name)) {
       throw SqlErrors.createUnsupported("whole-row reference in an expression");
     }
     throw new MuroException(SqlState.UNDEFINED_COLUMN, "column \"" + name + "\" does not exist");

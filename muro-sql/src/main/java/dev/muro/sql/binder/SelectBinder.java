@@ -1,13 +1,9 @@
 package dev.muro.sql.binder;
 
-import java.util.HashMap;
-import java.util.Map;
-
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Expr;
-import dev.muro.sql.ast.FromItem;
 import dev.muro.sql.ast.Query;
 import dev.muro.sql.ast.SelectItem;
 import dev.muro.sql.binder.QueryBlock.OrderKey;
@@ -15,7 +11,9 @@ import dev.muro.sql.binder.QueryBlock.Ordering;
 import dev.muro.types.SqlType;
 import dev.muro.types.expr.Expression;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the clauses of one SELECT block. */
@@ -31,20 +29,24 @@ final class SelectBinder {
   /** Binds {@code select} with the ORDER BY, LIMIT and locking clauses of {@code query}. */
   QueryBlock bindSelect(Query.SelectBlock select, Query query, Scope outer) {
     int firstColumnId = context.getNextColumnId();
-    
+
     FromBinder.Source from =
         new FromBinder(context, outer, query.locking()).bindFromList(select.from());
     Scope scope = from.scope();
     List<Expression> where =
         new ExpressionBinder(context, scope, "WHERE").bindConjuncts(select.where());
     GroupingBinder groups = new GroupingBinder(context, from.relation());
-    ExpressionBinder values = new ExpressionBinder(context, scope, "SELECT", groups, new WindowBinder(context, select.windows()));
+    ExpressionBinder values =
+        new ExpressionBinder(
+            context, scope, "SELECT", groups, new WindowBinder(context, select.windows()));
     List<NamedValue> outputs = bindItems(select.items(), scope, values);
     List<Expression> having =
         new ExpressionBinder(context, scope, "HAVING", groups, null).bindConjuncts(select.having());
     List<OrderKey> orderKeys = bindOrderKeys(query, outputs, values);
     List<Expression> distinctOn = bindDistinctKeys(select.distinctOn(), outputs, values);
-if (!select.groupingSets().isEmpty()) { groups.addSets(bindGroupingSets(select.groupingSets(), outputs, scope)); }
+    if (!select.groupingSets().isEmpty()) {
+      groups.addSets(bindGroupingSets(select.groupingSets(), outputs, scope));
+    }
     QueryBlock.Grouping grouping = null;
     if (!groups.isEmpty() || select.having() != null) {
       outputs =
@@ -52,11 +54,19 @@ if (!select.groupingSets().isEmpty()) { groups.addSets(bindGroupingSets(select.g
               .map(output -> new NamedValue(output.name(), groups.rewrite(output.value())))
               .toList();
       orderKeys = orderKeys.stream().map(key -> key.mapValue(groups::rewrite)).toList();
-distinctOn = distinctOn.stream().map(groups::rewrite).toList();
+      distinctOn = distinctOn.stream().map(groups::rewrite).toList();
       grouping = groups.build(having);
     }
-    if (query.locking() != null && (grouping != null || select.distinct() || !distinctOn.isEmpty() || !context.collectRowSetValues(outputs.stream().map(NamedValue::value).toList()).isEmpty())) {
-throw SqlErrors.createUnsupported("FOR UPDATE or FOR SHARE with DISTINCT, aggregation, window or set-returning functions"); }
+    if (query.locking() != null
+        && (grouping != null
+            || select.distinct()
+            || !distinctOn.isEmpty()
+            || !context
+                .collectRowSetValues(outputs.stream().map(NamedValue::value).toList())
+                .isEmpty())) {
+      throw SqlErrors.createUnsupported(
+          "FOR UPDATE or FOR SHARE with DISTINCT, aggregation, window or set-returning functions");
+    }
     if (select.distinct()) {
       requireKeysInOutputs(orderKeys, outputs);
     }
@@ -65,10 +75,24 @@ throw SqlErrors.createUnsupported("FOR UPDATE or FOR SHARE with DISTINCT, aggreg
         firstColumnId, from.relation(), where, grouping, outputs, select.distinct(), ordering);
   }
 
-  private List<List<Expression>> bindGroupingSets(List<List<Expr>> sets, List<NamedValue> outputs, Scope scope) {
-  Map<Expr, Expression> keys = new HashMap<>();
-  return sets.stream().map(set -> set.stream().map(key -> keys.computeIfAbsent(key, _ -> context.getBuilder().requireComparable(bindGroupKey(key, outputs, scope)))).toList()).toList();
-}
+  private List<List<Expression>> bindGroupingSets(
+      List<List<Expr>> sets, List<NamedValue> outputs, Scope scope) {
+    Map<Expr, Expression> keys = new HashMap<>();
+    return sets.stream()
+        .map(
+            set ->
+                set.stream()
+                    .map(
+                        key ->
+                            keys.computeIfAbsent(
+                                key,
+                                _ ->
+                                    context
+                                        .getBuilder()
+                                        .requireComparable(bindGroupKey(key, outputs, scope))))
+                    .toList())
+        .toList();
+  }
 
   /** Binds a select list or RETURNING list. */
   List<NamedValue> bindItems(List<SelectItem> items, Scope scope, ExpressionBinder values) {
@@ -110,21 +134,29 @@ throw SqlErrors.createUnsupported("FOR UPDATE or FOR SHARE with DISTINCT, aggreg
     return keys;
   }
 
-  private static List<Expression> bindDistinctKeys(List<Expr> keys, List<NamedValue> outputs, ExpressionBinder values) {
- return keys.stream().map(key -> bindSortValue(key, outputs, values, "DISTINCT ON")).toList();
-}
+  private static List<Expression> bindDistinctKeys(
+      List<Expr> keys, List<NamedValue> outputs, ExpressionBinder values) {
+    return keys.stream().map(key -> bindSortValue(key, outputs, values, "DISTINCT ON")).toList();
+  }
 
-private static Expression bindSortValue(Expr key, List<NamedValue> outputs, ExpressionBinder values, String clauseName) {
-  Expression output = findOutput(key, outputs, clauseName);
-  return output != null ? output : values.bind(key);
-}
+  private static Expression bindSortValue(
+      Expr key, List<NamedValue> outputs, ExpressionBinder values, String clauseName) {
+    Expression output = findOutput(key, outputs, clauseName);
+    return output != null ? output : values.bind(key);
+  }
 
-Ordering bindOrdering(List<OrderKey> keys, List<Expression> distinctOn, Query query, Scope outer) {
-List<Expression> leadingKeys = keys.stream().map(OrderKey::value).takeWhile(distinctOn::contains).toList();
-if (leadingKeys.size() < keys.size() && !leadingKeys.containsAll(distinctOn)) {
-  throw new MuroException(SqlState.INVALID_COLUMN_REFERENCE, "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
-}
-return new Ordering(keys, distinctOn,
+  Ordering bindOrdering(
+      List<OrderKey> keys, List<Expression> distinctOn, Query query, Scope outer) {
+    List<Expression> leadingKeys =
+        keys.stream().map(OrderKey::value).takeWhile(distinctOn::contains).toList();
+    if (leadingKeys.size() < keys.size() && !leadingKeys.containsAll(distinctOn)) {
+      throw new MuroException(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
+    }
+    return new Ordering(
+        keys,
+        distinctOn,
         bindRowCount(query.limit(), "LIMIT", outer),
         bindRowCount(query.offset(), "OFFSET", outer));
   }
@@ -133,7 +165,8 @@ return new Ordering(keys, distinctOn,
     if (count == null || count instanceof Expr.NullLiteral) {
       return null;
     }
-    Expression value = new ExpressionBinder(context, outer, clauseName).bind(count); return context.getBuilder().coerceForAssignment(value, SqlType.INT8, clauseName);
+    Expression value = new ExpressionBinder(context, outer, clauseName).bind(count);
+    return context.getBuilder().coerceForAssignment(value, SqlType.INT8, clauseName);
   }
 
   /** A name in GROUP BY means an input column first, and an output column otherwise. */

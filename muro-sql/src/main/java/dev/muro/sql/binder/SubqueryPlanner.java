@@ -1,9 +1,7 @@
 package dev.muro.sql.binder;
 
-import dev.muro.sql.plan.LogicalPlan;
-
-import dev.muro.sql.SqlErrors;
 import dev.muro.sql.plan.JoinType;
+import dev.muro.sql.plan.LogicalPlan;
 import dev.muro.types.SqlType;
 import dev.muro.types.aggregate.AggregateCall;
 import dev.muro.types.aggregate.AggregateFunction;
@@ -66,49 +64,68 @@ final class SubqueryPlanner {
     Expression test = negated ? Expressions.getChildren(condition).getFirst() : condition;
     switch (context.findDeferredValue(test)) {
       case DeferredValue value when needsRunPerRow(value) -> filterByValue(condition);
-case DeferredValue.Exists(QueryBlock query) when !isCorrelatedGlobalAggregate(query) -> {
+      case DeferredValue.Exists(QueryBlock query) when !isCorrelatedGlobalAggregate(query) -> {
         Subplan subplan = planSubquery(simplifyExists(query), false);
         join(negated ? JoinType.ANTI : JoinType.SEMI, subplan.rows(), subplan.getConditions());
       }
       case DeferredValue.In in when !isCorrelatedGlobalAggregate(in.query()) ->
           applyMembership(in, negated);
-      case null, default -> filterByValue(condition); } }
+      case null, default -> filterByValue(condition);
+    }
+  }
 
-private void filterByValue(Expression condition) {
-  addDeferredValues(List.of(condition));
-  relation = relation.filter(List.of(condition));
-}
+  private void filterByValue(Expression condition) {
+    addDeferredValues(List.of(condition));
+    relation = relation.filter(List.of(condition));
+  }
 
-private boolean needsRunPerRow(DeferredValue deferred) {
-  return switch (deferred) {
-    case DeferredValue.Scalar(QueryBlock query) -> Decorrelation.isImpossible(context, query);
-    case DeferredValue.Exists(QueryBlock query) -> Decorrelation.isImpossible(context, simplifyExists(query));
-    case DeferredValue.In in -> Decorrelation.isImpossible(context, in.query());
-    default -> false;
-  };
-}
+  private boolean needsRunPerRow(DeferredValue deferred) {
+    return switch (deferred) {
+      case DeferredValue.Scalar(QueryBlock query) -> Decorrelation.isImpossible(context, query);
+      case DeferredValue.Exists(QueryBlock query) ->
+          Decorrelation.isImpossible(context, simplifyExists(query));
+      case DeferredValue.In in -> Decorrelation.isImpossible(context, in.query());
+      default -> false;
+    };
+  }
 
-/** Appends the only row of a run of {@code rows} per outer row, and returns its first column. */
-private Expression applySubquery(Relation rows) {
-  relation = relation.apply(JoinType.SINGLE, rows, Expressions.combineConjuncts(guard.getConjuncts()));
-  return rows.columns().getFirst();
-}
+  /** Appends the only row of a run of {@code rows} per outer row, and returns its first column. */
+  private Expression applySubquery(Relation rows) {
+    relation =
+        relation.apply(JoinType.SINGLE, rows, Expressions.combineConjuncts(guard.getConjuncts()));
+    return rows.columns().getFirst();
+  }
 
-private Expression applyExists(QueryBlock query) {
-  Relation rows = planner.planBlock(simplifyExists(query));
-  Relation firstRow = rows.wrap(new LogicalPlan.Limit(rows.plan(), ONE, null));
-  return coalesce(applySubquery(planner.project(firstRow, List.of(Constant.TRUE))), Constant.FALSE);
-}
+  private Expression applyExists(QueryBlock query) {
+    Relation rows = planner.planBlock(simplifyExists(query));
+    Relation firstRow = rows.wrap(new LogicalPlan.Limit(rows.plan(), ONE, null));
+    return coalesce(
+        applySubquery(planner.project(firstRow, List.of(Constant.TRUE))), Constant.FALSE);
+  }
 
-/** The greatest rank decides: 2 for a row that matches, 1 for one that compares as NULL. */
-private Expression applyMembershipValue(DeferredValue.In in) {
-  addDeferredValues(in.operands());
-  Relation rows = planner.planBlock(in.query());
-  Expression equality = Expressions.combineConjuncts(buildEqualities(in.operands(), rows.columns()));
-  Expression rank = builder.buildCase(List.of(equality, new Expression.IsNull(equality)), List.of(Constant.of(2L, SqlType.INT8), ONE), ZERO);
-  Expression maxRank = coalesce(applySubquery(rows.aggregate(List.of(), List.of(builder.buildAggregate(AggregateFunction.MAX, List.of(rank), false, null)), List.of(context.createColumn(SqlType.INT8)))), ZERO);
-  return builder.buildComparison(ComparisonOperator.GREATER, builder.buildFunction("nullif", List.of(maxRank, ONE)), ZERO);
-}
+  /** The greatest rank decides: 2 for a row that matches, 1 for one that compares as NULL. */
+  private Expression applyMembershipValue(DeferredValue.In in) {
+    addDeferredValues(in.operands());
+    Relation rows = planner.planBlock(in.query());
+    Expression equality =
+        Expressions.combineConjuncts(buildEqualities(in.operands(), rows.columns()));
+    Expression rank =
+        builder.buildCase(
+            List.of(equality, new Expression.IsNull(equality)),
+            List.of(Constant.of(2L, SqlType.INT8), ONE),
+            ZERO);
+    Expression maxRank =
+        coalesce(
+            applySubquery(
+                rows.aggregate(
+                    List.of(),
+                    List.of(
+                        builder.buildAggregate(AggregateFunction.MAX, List.of(rank), false, null)),
+                    List.of(context.createColumn(SqlType.INT8)))),
+            ZERO);
+    return builder.buildComparison(
+        ComparisonOperator.GREATER, builder.buildFunction("nullif", List.of(maxRank, ONE)), ZERO);
+  }
 
   private void applyMembership(DeferredValue.In in, boolean negated) {
     addDeferredValues(in.operands());
@@ -151,10 +168,14 @@ private Expression applyMembershipValue(DeferredValue.In in) {
   private Expression planValue(DeferredValue deferred) {
     return switch (deferred) {
       case DeferredValue.Computed(Expression value) -> value;
-case DeferredValue.Window _, DeferredValue.Element _ -> throw new IllegalStateException("RowSetPlanner did not plan " + deferred);
-case DeferredValue.Scalar(QueryBlock query) when needsRunPerRow(deferred) -> applySubquery(planner.planBlock(query));
-case DeferredValue.Exists(QueryBlock query) when needsRunPerRow(deferred) -> applyExists(query);
-case DeferredValue.In in when in.operands().size() > 1 || needsRunPerRow(in) -> applyMembershipValue(in);
+      case DeferredValue.Window _, DeferredValue.Element _ ->
+          throw new IllegalStateException("RowSetPlanner did not plan " + deferred);
+      case DeferredValue.Scalar(QueryBlock query) when needsRunPerRow(deferred) ->
+          applySubquery(planner.planBlock(query));
+      case DeferredValue.Exists(QueryBlock query) when needsRunPerRow(deferred) ->
+          applyExists(query);
+      case DeferredValue.In in when in.operands().size() > 1 || needsRunPerRow(in) ->
+          applyMembershipValue(in);
       case DeferredValue.Scalar(QueryBlock query) when isCorrelatedGlobalAggregate(query) -> {
         Expression value = query.getOutputValues().getFirst();
         yield planGlobalAggregate(query, value, Constant.of(null, value.type()));
@@ -184,7 +205,7 @@ case DeferredValue.In in when in.operands().size() > 1 || needsRunPerRow(in) -> 
 
   /** IN is true with a match; else NULL if a comparison with some row is NULL; else false. */
   private Expression planMembershipValue(DeferredValue.In in) {
-    
+
     addDeferredValues(in.operands());
     Expression operand = protectIfPartial(in.operands().getFirst());
     Subplan subplan = planSubquery(in.query(), true);
@@ -231,7 +252,9 @@ case DeferredValue.In in when in.operands().size() > 1 || needsRunPerRow(in) -> 
                 decorrelation.keys(),
                 decorrelation.keyColumns(),
                 grouping.calls(),
-                results, List.of(), null));
+                results,
+                List.of(),
+                null));
     join(JoinType.LEFT, groups, decorrelation.conditions());
     for (int i = 0; i < results.size(); i++) {
       boolean isCount = grouping.calls().get(i).function() == AggregateFunction.COUNT;
@@ -269,7 +292,9 @@ case DeferredValue.In in when in.operands().size() > 1 || needsRunPerRow(in) -> 
             || (ordering.limit() instanceof Constant limit
                 && limit.getValue() instanceof Long count
                 && count > 0);
-    if (!keepsFirstRow || ordering.offset() != null || !context.collectRowSetValues(query.getOutputValues()).isEmpty()) {
+    if (!keepsFirstRow
+        || ordering.offset() != null
+        || !context.collectRowSetValues(query.getOutputValues()).isEmpty()) {
       return query;
     }
     QueryBlock simplified =

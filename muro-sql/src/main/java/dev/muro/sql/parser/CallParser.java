@@ -1,10 +1,9 @@
 package dev.muro.sql.parser;
 
-import dev.muro.sql.ast.Query;
-import dev.muro.sql.ast.WindowSpecification;
-
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Expr;
+import dev.muro.sql.ast.Query;
+import dev.muro.sql.ast.WindowSpecification;
 import dev.muro.sql.parser.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,17 +59,35 @@ final class CallParser {
           case "extract" -> parseExtract();
           case "position" -> parsePosition();
           case "substring" -> parseSubstring();
-          case "trim" -> parseTrim(); case "overlay" -> parseOverlay();
+          case "trim" -> parseTrim();
+          case "overlay" -> parseOverlay();
           default -> parseArguments(name);
         };
     tokens.expect(")");
     List<Query.OrderItem> orderBy = call.orderBy();
-boolean withinGroup = orderBy.isEmpty() && tokens.accept("within", "group", "(");
-if (withinGroup) { orderBy = expressions.parseOrderBy(); tokens.expect(")"); }
-Expr filter = null;
-if (tokens.accept("filter", "(")) { tokens.expect("where"); filter = expressions.parseExpression(); tokens.expect(")"); }
-WindowSpecification window = tokens.accept("over") ? new WindowParser(tokens, expressions).parseOver() : null;
-return new Expr.Call(call.name(), call.arguments(), call.distinct(), call.star(), filter, orderBy, withinGroup, window); }
+    boolean withinGroup = orderBy.isEmpty() && tokens.accept("within", "group", "(");
+    if (withinGroup) {
+      orderBy = expressions.parseOrderBy();
+      tokens.expect(")");
+    }
+    Expr filter = null;
+    if (tokens.accept("filter", "(")) {
+      tokens.expect("where");
+      filter = expressions.parseExpression();
+      tokens.expect(")");
+    }
+    WindowSpecification window =
+        tokens.accept("over") ? new WindowParser(tokens, expressions).parseOver() : null;
+    return new Expr.Call(
+        call.name(),
+        call.arguments(),
+        call.distinct(),
+        call.star(),
+        filter,
+        orderBy,
+        withinGroup,
+        window);
+  }
 
   private Expr.Call parseArguments(String name) {
     boolean star = tokens.accept("*");
@@ -83,7 +100,8 @@ return new Expr.Call(call.name(), call.arguments(), call.distinct(), call.star()
     }
     boolean distinct = !tokens.accept("all") && tokens.accept("distinct");
     List<Expr> arguments = tokens.parseList(expressions::parseExpression);
-    return new Expr.Call(name, arguments, distinct, false, null, expressions.parseOrderBy(), false, null);
+    return new Expr.Call(
+        name, arguments, distinct, false, null, expressions.parseOrderBy(), false, null);
   }
 
   private Expr.Call parseExtract() {
@@ -121,11 +139,13 @@ return new Expr.Call(call.name(), call.arguments(), call.distinct(), call.star()
     return Expr.Call.of(name, arguments.toArray(Expr[]::new));
   }
 
-private Expr.Call parseOverlay() {
-  List<Expr> arguments = new ArrayList<>(tokens.parseList(expressions::parseExpression));
-  for (String keyword : List.of("placing", "from", "for")) {
-    if (tokens.accept(keyword)) { arguments.add(expressions.parseExpression()); }
+  private Expr.Call parseOverlay() {
+    List<Expr> arguments = new ArrayList<>(tokens.parseList(expressions::parseExpression));
+    for (String keyword : List.of("placing", "from", "for")) {
+      if (tokens.accept(keyword)) {
+        arguments.add(expressions.parseExpression());
+      }
+    }
+    return Expr.Call.of("overlay", arguments.toArray(Expr[]::new));
   }
-  return Expr.Call.of("overlay", arguments.toArray(Expr[]::new));
-}
 }

@@ -52,17 +52,22 @@ final class ExpressionParser {
   }
 
   /** Parses an ORDER BY clause if one is next. */
-List<Query.OrderItem> parseOrderBy() { return tokens.accept("order", "by") ? tokens.parseList(this::parseOrderItem) : List.of(); }
+  List<Query.OrderItem> parseOrderBy() {
+    return tokens.accept("order", "by") ? tokens.parseList(this::parseOrderItem) : List.of();
+  }
 
-private Query.OrderItem parseOrderItem() {
-  Expr expression = parseExpression();
-  if (tokens.isAt("using")) { throw SqlErrors.createUnsupported("ORDER BY ... USING"); }
-  boolean descending = !tokens.accept("asc") && tokens.accept("desc");
-  boolean nullsFirst = tokens.accept("nulls", "first") || (!tokens.accept("nulls", "last") && descending);
-  return new Query.OrderItem(expression, descending, nullsFirst);
-}
+  private Query.OrderItem parseOrderItem() {
+    Expr expression = parseExpression();
+    if (tokens.isAt("using")) {
+      throw SqlErrors.createUnsupported("ORDER BY ... USING");
+    }
+    boolean descending = !tokens.accept("asc") && tokens.accept("desc");
+    boolean nullsFirst =
+        tokens.accept("nulls", "first") || (!tokens.accept("nulls", "last") && descending);
+    return new Query.OrderItem(expression, descending, nullsFirst);
+  }
 
-/** Parses an expression that stops before comparisons, IN, IS, NOT, AND and OR. */
+  /** Parses an expression that stops before comparisons, IN, IS, NOT, AND and OR. */
   Expr parseOperand() {
     return parseAbove(Precedence.PREDICATE);
   }
@@ -241,28 +246,38 @@ private Query.OrderItem parseOrderItem() {
   }
 
   /** The NOT of {@code NOT LIKE ANY} applies to each element. */
-private static Expr negatePredicate(Expr predicate) {
-  return predicate instanceof Expr.Quantified(Expr operand, String symbol, boolean all, Expr values) ? new Expr.Quantified(operand, "!" + symbol, all, values) : new Expr.Not(predicate);
-}
+  private static Expr negatePredicate(Expr predicate) {
+    return predicate
+            instanceof Expr.Quantified(Expr operand, String symbol, boolean all, Expr values)
+        ? new Expr.Quantified(operand, "!" + symbol, all, values)
+        : new Expr.Not(predicate);
+  }
 
-private static Expr createRangeTest(Expr operand, Expr lower, Expr upper) {
-  return new Expr.And(List.of(createOperator(">=", operand, lower), createOperator("<=", operand, upper)));
-}
+  private static Expr createRangeTest(Expr operand, Expr lower, Expr upper) {
+    return new Expr.And(
+        List.of(createOperator(">=", operand, lower), createOperator("<=", operand, upper)));
+  }
 
-private Expr parsePredicate(Expr operand) {
-if (tokens.accept("similar", "to")) {
-  Expr pattern = parseOperand();
-  return createOperator("~", operand, Expr.Call.of("similar_to_escape", pattern, tokens.accept("escape") ? parseOperand() : new Expr.StringLiteral("\\")));
-}
-if (tokens.accept("between")) {
-  boolean symmetric = !tokens.accept("asymmetric") && tokens.accept("symmetric");
-  Expr first = parseOperand();
-  tokens.expect("and");
-  Expr second = parseOperand();
-  Expr test = createRangeTest(operand, first, second);
-  return symmetric ? new Expr.Or(List.of(test, createRangeTest(operand, second, first))) : test;
-}
-if (tokens.accept("in")) {
+  private Expr parsePredicate(Expr operand) {
+    if (tokens.accept("similar", "to")) {
+      Expr pattern = parseOperand();
+      return createOperator(
+          "~",
+          operand,
+          Expr.Call.of(
+              "similar_to_escape",
+              pattern,
+              tokens.accept("escape") ? parseOperand() : new Expr.StringLiteral("\\")));
+    }
+    if (tokens.accept("between")) {
+      boolean symmetric = !tokens.accept("asymmetric") && tokens.accept("symmetric");
+      Expr first = parseOperand();
+      tokens.expect("and");
+      Expr second = parseOperand();
+      Expr test = createRangeTest(operand, first, second);
+      return symmetric ? new Expr.Or(List.of(test, createRangeTest(operand, second, first))) : test;
+    }
+    if (tokens.accept("in")) {
       return tokens.isAtParenthesizedQuery()
           ? new Expr.InSubquery(operand, queries.parseParenthesizedQuery())
           : new Expr.InList(operand, tokens.parseParenthesizedList(this::parseExpression));
@@ -270,7 +285,10 @@ if (tokens.accept("in")) {
     String symbol = tokens.accept("ilike") ? "~~*" : "~~";
     if (symbol.equals("~~")) {
       tokens.expect("like");
-    } if (isAtQuantifier()) { return parseRightOperand(symbol, operand, Precedence.PREDICATE); }
+    }
+    if (isAtQuantifier()) {
+      return parseRightOperand(symbol, operand, Precedence.PREDICATE);
+    }
     Expr pattern = parseOperand();
     if (tokens.accept("escape")) {
       pattern = Expr.Call.of("like_escape", pattern, parseOperand());

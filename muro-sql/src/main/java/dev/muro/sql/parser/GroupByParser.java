@@ -1,13 +1,13 @@
 package dev.muro.sql.parser;
 
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.HashSet;
 import dev.muro.sql.SqlErrors;
-import java.util.stream.Stream;
-import java.util.Set;
 import dev.muro.sql.ast.Expr;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Parses GROUP BY and expands ROLLUP, CUBE and GROUPING SETS into a list of sets. */
 final class GroupByParser {
@@ -16,11 +16,16 @@ final class GroupByParser {
   private final TokenStream tokens;
   private final ExpressionParser expressions;
 
-  GroupByParser(TokenStream tokens, ExpressionParser expressions) { this.tokens = tokens; this.expressions = expressions; }
+  GroupByParser(TokenStream tokens, ExpressionParser expressions) {
+    this.tokens = tokens;
+    this.expressions = expressions;
+  }
 
   /** Parses the clause if it is next, and otherwise returns no sets. */
   List<List<Expr>> parseGroupingSets() {
-    if (!tokens.accept("group", "by")) { return List.of(); }
+    if (!tokens.accept("group", "by")) {
+      return List.of();
+    }
     boolean distinct = !tokens.accept("all") && tokens.accept("distinct");
     List<List<Expr>> sets = multiplySets(tokens.parseList(this::parseElement));
     Set<Set<Expr>> seenSets = new HashSet<>();
@@ -32,21 +37,34 @@ final class GroupByParser {
       int previousDepth = tokens.increaseDepth();
       List<List<Expr>> sets = new ArrayList<>();
       tokens.expect("(");
-      do { sets.addAll(parseElement()); checkSetCount(sets.size()); } while (tokens.accept(","));
+      do {
+        sets.addAll(parseElement());
+        checkSetCount(sets.size());
+      } while (tokens.accept(","));
       tokens.expect(")");
       tokens.restoreDepth(previousDepth);
       return sets;
     }
-    if (!tokens.isAt("rollup", "(") && !tokens.isAt("cube", "(")) { return List.of(parseKeys()); }
+    if (!tokens.isAt("rollup", "(") && !tokens.isAt("cube", "(")) {
+      return List.of(parseKeys());
+    }
     boolean isCube = tokens.next().is("cube");
     List<List<Expr>> units = tokens.parseParenthesizedList(this::parseKeys);
-    if (isCube) { return multiplySets(units.stream().map(unit -> List.of(unit, List.<Expr>of())).toList()); }
+    if (isCube) {
+      return multiplySets(units.stream().map(unit -> List.of(unit, List.<Expr>of())).toList());
+    }
     checkSetCount(units.size() + 1L);
-    return IntStream.rangeClosed(0, units.size()).mapToObj(omitted -> units.stream().limit((long) units.size() - omitted).flatMap(List::stream).toList()).toList();
+    return IntStream.rangeClosed(0, units.size())
+        .mapToObj(
+            omitted ->
+                units.stream().limit((long) units.size() - omitted).flatMap(List::stream).toList())
+        .toList();
   }
 
   private List<Expr> parseKeys() {
-    if (tokens.accept("(", ")")) { return List.of(); }
+    if (tokens.accept("(", ")")) {
+      return List.of();
+    }
     Expr key = expressions.parseExpression();
     return key instanceof Expr.Row(List<Expr> fields) ? fields : List.of(key);
   }
@@ -56,13 +74,24 @@ final class GroupByParser {
     List<List<Expr>> product = List.of(List.of());
     for (List<List<Expr>> factor : factors) {
       checkSetCount((long) product.size() * factor.size());
-      product = product.stream().flatMap(left -> factor.stream().map(right -> Stream.concat(left.stream(), right.stream()).toList())).toList();
-      if (product.getFirst().size() > MAX_SET_COUNT) { throw SqlErrors.createTooComplex("GROUP BY has more than " + MAX_SET_COUNT + " keys"); }
+      product =
+          product.stream()
+              .flatMap(
+                  left ->
+                      factor.stream()
+                          .map(right -> Stream.concat(left.stream(), right.stream()).toList()))
+              .toList();
+      if (product.getFirst().size() > MAX_SET_COUNT) {
+        throw SqlErrors.createTooComplex("GROUP BY has more than " + MAX_SET_COUNT + " keys");
+      }
     }
     return product;
   }
 
   private static void checkSetCount(long setCount) {
-    if (setCount > MAX_SET_COUNT) { throw SqlErrors.createTooComplex("GROUP BY has more than " + MAX_SET_COUNT + " grouping sets"); }
+    if (setCount > MAX_SET_COUNT) {
+      throw SqlErrors.createTooComplex(
+          "GROUP BY has more than " + MAX_SET_COUNT + " grouping sets");
+    }
   }
 }

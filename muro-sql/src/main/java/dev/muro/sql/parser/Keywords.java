@@ -1,12 +1,10 @@
 package dev.muro.sql.parser;
 
 import dev.muro.types.Identifiers;
-
 import java.util.Set;
 
 /** The keyword classes that the grammar needs. */
 final class Keywords {
-  
 
   /** The first words of PostgreSQL's statements that Muro does not implement. */
   private static final Set<String> UNSUPPORTED_STATEMENTS =
@@ -29,8 +27,6 @@ final class Keywords {
 
   private Keywords() {}
 
-  
-
   static boolean isUnsupportedStatement(String word) {
     return UNSUPPORTED_STATEMENTS.contains(word);
   }
@@ -38,6 +34,4 @@ final class Keywords {
   static boolean isUnsupportedObject(String word) {
     return UNSUPPORTED_OBJECTS.contains(word);
   }
-
-  
 }

@@ -1,7 +1,5 @@
 package dev.muro.sql.parser;
 
-import java.util.Map;
-
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.FromItem;
@@ -11,6 +9,7 @@ import dev.muro.sql.ast.Query;
 import dev.muro.sql.ast.Query.SetOperator;
 import dev.muro.sql.ast.SelectItem;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,9 +42,12 @@ final class QueryParser {
 
   /** Parses a WITH clause if one is next. */
   List<Query.CommonTable> parseWith() {
-    if (!tokens.accept("with")) { return List.of(); }
-boolean recursive = tokens.accept("recursive");
-return tokens.parseList(() -> parseCommonTable(recursive)); }
+    if (!tokens.accept("with")) {
+      return List.of();
+    }
+    boolean recursive = tokens.accept("recursive");
+    return tokens.parseList(() -> parseCommonTable(recursive));
+  }
 
   private Query.CommonTable parseCommonTable(boolean recursive) {
     String name = tokens.parseIdentifier();
@@ -55,17 +57,16 @@ return tokens.parseList(() -> parseCommonTable(recursive)); }
       tokens.accept("not", "materialized");
     }
     Query query = parseParenthesizedQuery();
-tokens.rejectUnsupported("search");
-tokens.rejectUnsupported("cycle");
-return new Query.CommonTable(name, columns, query, recursive);
+    tokens.rejectUnsupported("search");
+    tokens.rejectUnsupported("cycle");
+    return new Query.CommonTable(name, columns, query, recursive);
   }
 
   /** Parses the query that follows the WITH clause {@code with}. */
   Query parseQuery(List<Query.CommonTable> with) {
     int previousDepth = tokens.increaseDepth();
     Query.Body body = parseUnion();
-    List<Query.OrderItem> orderBy =
-        expressions.parseOrderBy();
+    List<Query.OrderItem> orderBy = expressions.parseOrderBy();
     Expr limit = null;
     Expr offset = null;
     Query.Locking locking = null;
@@ -89,8 +90,6 @@ return new Query.CommonTable(name, columns, query, recursive);
         ? inner
         : query;
   }
-
-  
 
   private Expr parseFetchCount() {
     if (!tokens.accept("first")) {
@@ -162,11 +161,21 @@ return new Query.CommonTable(name, columns, query, recursive);
     if (tokens.accept("table")) {
       FromItem table = new FromItem.Table(tokens.parseQualifiedName(), null);
       return new Query.SelectBlock(
-          false, List.of(), List.of(new SelectItem.Star(null)), List.of(table), null, List.of(), null, Map.of());
+          false,
+          List.of(),
+          List.of(new SelectItem.Star(null)),
+          List.of(table),
+          null,
+          List.of(),
+          null,
+          Map.of());
     }
     tokens.expect("select");
-    List<Expr> distinctOn = tokens.accept("distinct", "on") ? tokens.parseParenthesizedList(expressions::parseExpression) : List.of();
-boolean distinct = distinctOn.isEmpty() && !tokens.accept("all") && tokens.accept("distinct");
+    List<Expr> distinctOn =
+        tokens.accept("distinct", "on")
+            ? tokens.parseParenthesizedList(expressions::parseExpression)
+            : List.of();
+    boolean distinct = distinctOn.isEmpty() && !tokens.accept("all") && tokens.accept("distinct");
     boolean hasNoItems =
         tokens.isAtStatementEnd() || Stream.of("from", "where", ")").anyMatch(tokens.peek()::is);
     List<SelectItem> items = hasNoItems && !distinct ? List.of() : parseSelectItems();
@@ -177,7 +186,16 @@ boolean distinct = distinctOn.isEmpty() && !tokens.accept("all") && tokens.accep
     Expr where = parseWhere();
     List<List<Expr>> groupingSets = new GroupByParser(tokens, expressions).parseGroupingSets();
     Expr having = tokens.accept("having") ? expressions.parseExpression() : null;
-    return new Query.SelectBlock(distinct, distinctOn, items, from, where, groupingSets, having, new WindowParser(tokens, expressions).parseDefinitions()); }
+    return new Query.SelectBlock(
+        distinct,
+        distinctOn,
+        items,
+        from,
+        where,
+        groupingSets,
+        having,
+        new WindowParser(tokens, expressions).parseDefinitions());
+  }
 
   @Nullable Expr parseWhere() {
     tokens.rejectUnsupported("where", "current", "of");

@@ -1,19 +1,20 @@
 package dev.muro.sql.plan;
 
-import dev.muro.types.window.WindowCall;
-import java.util.stream.Stream;
-
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.types.SqlType;
 import dev.muro.types.aggregate.AggregateCall;
 import dev.muro.types.expr.Expression;
+import dev.muro.types.window.WindowCall;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A tree of relational operators. An expression refers to its operator's input columns by index;
- * the input of a join's condition is the left row followed by the right row. The tree contains no subqueries, and every implicit cast is explicit. An outer reference is a parameter with a negative index, which an {@link Apply} or a {@link Recursion} above it binds.
+ * the input of a join's condition is the left row followed by the right row. The tree contains no
+ * subqueries, and every implicit cast is explicit. An outer reference is a parameter with a
+ * negative index, which an {@link Apply} or a {@link Recursion} above it binds.
  */
 public sealed interface LogicalPlan {
   /** Returns the types of the output columns. */
@@ -47,8 +48,8 @@ public sealed interface LogicalPlan {
   record Values(List<SqlType> outputTypes, List<List<Expression>> rows) implements LogicalPlan {}
 
   /**
-   * {@code generate_series} over int4, int8, numeric, timestamp or timestamptz. The arguments have no column
-   * references; {@code step} is an interval for the timestamp types.
+   * {@code generate_series} over int4, int8, numeric, timestamp or timestamptz. The arguments have
+   * no column references; {@code step} is an interval for the timestamp types.
    */
   record GenerateSeries(Expression start, Expression stop, Expression step) implements LogicalPlan {
     @Override
@@ -122,31 +123,64 @@ public sealed interface LogicalPlan {
   }
 
   /** Repeats each row for the elements of {@code arrays}, and appends those and their position. */
-record Unnest(LogicalPlan input, List<Expression> arrays, List<SqlType> elementTypes) implements LogicalPlan {
-  @Override public List<SqlType> outputTypes() { return Stream.of(input.outputTypes(), elementTypes, List.of(SqlType.INT8)).flatMap(List::stream).toList(); }
-}
+  record Unnest(LogicalPlan input, List<Expression> arrays, List<SqlType> elementTypes)
+      implements LogicalPlan {
+    @Override
+    public List<SqlType> outputTypes() {
+      return Stream.of(input.outputTypes(), elementTypes, List.of(SqlType.INT8))
+          .flatMap(List::stream)
+          .toList();
+    }
+  }
 
-/** Appends a column per call. The first {@code partitionKeyCount} keys partition the rows, and the rest order them. */
-record Window(LogicalPlan input, List<SortKey> keys, int partitionKeyCount, List<WindowCall> calls) implements LogicalPlan {
-  @Override public List<SqlType> outputTypes() { return Stream.concat(input.outputTypes().stream(), calls.stream().map(WindowCall::type)).toList(); }
-}
+  /**
+   * Appends a column per call. The first {@code partitionKeyCount} keys partition the rows, and the
+   * rest order them.
+   */
+  record Window(
+      LogicalPlan input, List<SortKey> keys, int partitionKeyCount, List<WindowCall> calls)
+      implements LogicalPlan {
+    @Override
+    public List<SqlType> outputTypes() {
+      return Stream.concat(input.outputTypes().stream(), calls.stream().map(WindowCall::type))
+          .toList();
+    }
+  }
 
-/**
- * Joins each input row with the rows of {@code subquery}, in which {@code parameterIndexes} have the values of {@code arguments}.
- *
- * @param type INNER, LEFT or SINGLE
- * @param guard the subquery is taken to be empty for a row for which this is not true
- */
-record Apply(JoinType type, LogicalPlan input, LogicalPlan subquery, List<Integer> parameterIndexes, List<Expression> arguments, Expression guard) implements LogicalPlan {
-  @Override public List<SqlType> outputTypes() { return Stream.concat(input.outputTypes().stream(), subquery.outputTypes().stream()).toList(); }
-}
+  /**
+   * Joins each input row with the rows of {@code subquery}, in which {@code parameterIndexes} have
+   * the values of {@code arguments}.
+   *
+   * @param type INNER, LEFT or SINGLE
+   * @param guard the subquery is taken to be empty for a row for which this is not true
+   */
+  record Apply(
+      JoinType type,
+      LogicalPlan input,
+      LogicalPlan subquery,
+      List<Integer> parameterIndexes,
+      List<Expression> arguments,
+      Expression guard)
+      implements LogicalPlan {
+    @Override
+    public List<SqlType> outputTypes() {
+      return Stream.concat(input.outputTypes().stream(), subquery.outputTypes().stream()).toList();
+    }
+  }
 
-/** The rows of {@code anchor} and of each round of {@code step}, whose parameter {@code parameterIndex} is a record of the previous round's rows. */
-record Recursion(LogicalPlan anchor, LogicalPlan step, int parameterIndex, boolean distinct) implements LogicalPlan {
-  @Override public List<SqlType> outputTypes() { return anchor.outputTypes(); }
-}
+  /**
+   * The rows of {@code anchor} and of each round of {@code step}, whose parameter {@code
+   * parameterIndex} is a record of the previous round's rows.
+   */
+  record Recursion(LogicalPlan anchor, LogicalPlan step, int parameterIndex, boolean distinct)
+      implements LogicalPlan {
+    @Override
+    public List<SqlType> outputTypes() {
+      return anchor.outputTypes();
+    }
+  }
 
-/** The rows of all inputs, which have the same output types. */
+  /** The rows of all inputs, which have the same output types. */
   record UnionAll(List<LogicalPlan> inputs) implements LogicalPlan {
     @Override
     public List<SqlType> outputTypes() {

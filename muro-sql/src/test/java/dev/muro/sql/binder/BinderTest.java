@@ -110,7 +110,6 @@ class BinderTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        
         "SELECT (SELECT max(team_id) FROM pairs) FROM teams",
         "WITH r AS (SELECT random()) SELECT * FROM r a, r b",
         "DELETE FROM pairs RETURNING (SELECT 1)",

@@ -43,7 +43,12 @@ record ReferenceExecutor(Map<String, List<Object[]>> tables) {
           execute(input).stream().filter(row -> isTrue(condition, row)).toList();
       case LogicalPlan.Project(var input, var expressions) ->
           execute(input).stream().map(row -> evaluateAll(expressions, row)).toList();
-      case LogicalPlan.Join join -> executeJoin(join); case LogicalPlan.Unnest _, LogicalPlan.Window _, LogicalPlan.Apply _, LogicalPlan.Recursion _ -> throw new UnsupportedOperationException(plan.toString());
+      case LogicalPlan.Join join -> executeJoin(join);
+      case LogicalPlan.Unnest _,
+          LogicalPlan.Window _,
+          LogicalPlan.Apply _,
+          LogicalPlan.Recursion _ ->
+          throw new UnsupportedOperationException(plan.toString());
       case LogicalPlan.Aggregate aggregate -> executeAggregate(aggregate);
       case LogicalPlan.Sort(var input, var keys) ->
           execute(input).stream()

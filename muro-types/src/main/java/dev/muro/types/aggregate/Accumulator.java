@@ -1,7 +1,6 @@
 package dev.muro.types.aggregate;
 
 import dev.muro.types.Values;
-
 import org.jspecify.annotations.Nullable;
 
 /** The state of one aggregate function for one group. Not thread-safe. */
@@ -19,9 +18,11 @@ public interface Accumulator {
   @Nullable Object getResult();
 
   /** Estimates the heap that the state retains, in constant time. */
-default long estimateHeapBytes() { return Values.estimateHeapBytes(getPartialState()); }
+  default long estimateHeapBytes() {
+    return Values.estimateHeapBytes(getPartialState());
+  }
 
-/** Merges {@code inputCount} inputs whose sum, minimum or maximum is {@code combinedValue}. */
+  /** Merges {@code inputCount} inputs whose sum, minimum or maximum is {@code combinedValue}. */
   default void mergeInputs(@Nullable Object combinedValue, long inputCount) {
     mergePartialState(combinedValue);
   }

@@ -20,12 +20,12 @@ public enum AggregateFunction {
   MAX,
   BOOL_AND,
   BOOL_OR,
-/** A record of all inputs. {@link AggregateBuilder} derives the list aggregates from it. */
-COLLECT,
-/** The sums of powers of the inputs, from which {@link AggregateBuilder} derives statistics. */
-MOMENTS;
+  /** A record of all inputs. {@link AggregateBuilder} derives the list aggregates from it. */
+  COLLECT,
+  /** The sums of powers of the inputs, from which {@link AggregateBuilder} derives statistics. */
+  MOMENTS;
 
-/** Returns the function with the lower-case {@code name}. */
+  /** Returns the function with the lower-case {@code name}. */
   public static Optional<AggregateFunction> findByName(String name) {
     for (AggregateFunction function : values()) {
       if (function.getName().equals(name) && function.compareTo(COLLECT) < 0) {
@@ -67,13 +67,16 @@ MOMENTS;
       case SUM -> new SumAccumulator(argumentType.kind());
       case AVG -> new AverageAccumulator(argumentType.kind());
       case MIN, BOOL_AND -> new ExtremumAccumulator(false);
-      case MAX, BOOL_OR -> new ExtremumAccumulator(true); case COLLECT -> new CollectAccumulator(); case MOMENTS -> new MomentsAccumulator();
+      case MAX, BOOL_OR -> new ExtremumAccumulator(true);
+      case COLLECT -> new CollectAccumulator();
+      case MOMENTS -> new MomentsAccumulator();
     };
   }
 
   private @Nullable TypeKind findResultKind(TypeKind argument) {
     return switch (this) {
-      case COUNT -> TypeKind.INT8; case COLLECT, MOMENTS -> TypeKind.RECORD;
+      case COUNT -> TypeKind.INT8;
+      case COLLECT, MOMENTS -> TypeKind.RECORD;
       case SUM, AVG ->
           switch (argument) {
             case INT2, INT4 -> this == SUM ? TypeKind.INT8 : TypeKind.NUMERIC;

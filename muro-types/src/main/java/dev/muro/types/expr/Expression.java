@@ -33,7 +33,10 @@ public sealed interface Expression {
     }
   }
 
-  /** A statement parameter. {@code index} is zero-based: {@code $1} has index 0. A negative index is a value that an enclosing operator binds, such as a column of an outer query. */
+  /**
+   * A statement parameter. {@code index} is zero-based: {@code $1} has index 0. A negative index is
+   * a value that an enclosing operator binds, such as a column of an outer query.
+   */
   record Parameter(int index, SqlType type) implements Expression {}
 
   /** Compares two operands whose values have the same Java class. */

@@ -81,8 +81,10 @@ public final class ExpressionBuilder {
    * start, length)}, {@code btrim(string, characters)} and {@code timezone(zone, source)}.
    */
   public Expression buildFunction(String name, List<Expression> arguments) {
-    if (name.startsWith(PlanFunctions.PREFIX)) { throw FunctionRegistry.createUndefinedFunctionError(name, getKinds(arguments)); }
-if (name.equals("coalesce") && !arguments.isEmpty()) {
+    if (name.startsWith(PlanFunctions.PREFIX)) {
+      throw FunctionRegistry.createUndefinedFunctionError(name, getKinds(arguments));
+    }
+    if (name.equals("coalesce") && !arguments.isEmpty()) {
       SqlType type = findCommonType("COALESCE", getTypes(arguments));
       return new Coalesce(coerceAll(arguments, type), type);
     }
@@ -232,12 +234,16 @@ if (name.equals("coalesce") && !arguments.isEmpty()) {
   }
 
   /** Returns a key for sorting or grouping, or fails with 42883 if its type has no order. */
-public Expression requireComparable(Expression key) {
-  if (!key.type().kind().isComparable()) { throw new MuroException(SqlState.UNDEFINED_FUNCTION, "could not identify an ordering operator for type " + key.type()); }
-  return resolveUnknown(key);
-}
+  public Expression requireComparable(Expression key) {
+    if (!key.type().kind().isComparable()) {
+      throw new MuroException(
+          SqlState.UNDEFINED_FUNCTION,
+          "could not identify an ordering operator for type " + key.type());
+    }
+    return resolveUnknown(key);
+  }
 
-/** Gives type text to an expression of type unknown, as a select list does. */
+  /** Gives type text to an expression of type unknown, as a select list does. */
   public Expression resolveUnknown(Expression expression) {
     return expression.type().kind() == TypeKind.UNKNOWN ? castToText(expression) : expression;
   }

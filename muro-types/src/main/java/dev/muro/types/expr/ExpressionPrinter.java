@@ -36,7 +36,8 @@ public final class ExpressionPrinter {
     return switch (expression) {
       case Expression.ColumnReference column -> columnNames.apply(column.index());
       case Expression.Constant constant -> printLiteral(constant.getValue());
-      case Expression.Parameter parameter -> parameter.index() < 0 ? "$outer" + -parameter.index() : "$" + (parameter.index() + 1);
+      case Expression.Parameter parameter ->
+          parameter.index() < 0 ? "$outer" + -parameter.index() : "$" + (parameter.index() + 1);
       case Expression.Comparison(var operator, var left, var right) ->
           printList(List.of(left, right), " " + operator.getSymbol() + " ");
       case Expression.Call call -> printCall(call);

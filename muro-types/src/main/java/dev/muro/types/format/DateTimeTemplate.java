@@ -1,29 +1,37 @@
 package dev.muro.types.format;
 
-import java.util.List;
-import java.time.ZonedDateTime;
-import java.util.Locale;
-import java.time.ZoneOffset;
-import java.time.temporal.IsoFields;
-import java.time.ZoneId;
-import java.util.Objects;
-import dev.muro.common.SqlState;
-import java.time.LocalDateTime;
-import java.time.format.DateTimeFormatter;
-import java.util.regex.Pattern;
 import dev.muro.common.MuroException;
-import java.time.Instant;
-import dev.muro.types.Interval;
-import java.time.temporal.JulianFields;
-import java.util.regex.Matcher;
-import java.util.ArrayList;
+import dev.muro.common.SqlState;
 import dev.muro.types.DateTimes;
+import dev.muro.types.Interval;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.IsoFields;
+import java.time.temporal.JulianFields;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** A template of {@code to_char}, {@code to_date} or {@code to_timestamp}. */
 public record DateTimeTemplate(List<Item> items) {
-  private static final String KEYWORDS = "A\\.M\\.|P\\.M\\.|AM|PM|AD|BC|CC|DAY|DDD|DD|DY|D|FF[1-6]|FX|HH24|HH12|HH|IDDD|ID|IW|IYYY|IYY|IY|I|J|MI"
-   + "|MM|MONTH|MON|MS|OF|Q|RM|SSSSS|SSSS|SS|TZH|TZM|TZ|US|WW|W|Y,YYY|YYYY|YYY|YY|Y";
-  private static final Pattern ITEM = Pattern.compile("\"((?:[^\"\\\\]|\\\\.)*+)\"?|(?:(FM|fm|TM|tm)*+(Month|Mon|Day|Dy|" + KEYWORDS + "|" + KEYWORDS.toLowerCase(Locale.ROOT) + ")(TH|th)?)|\\\\(\")|.", Pattern.DOTALL);
+  private static final String KEYWORDS =
+      "A\\.M\\.|P\\.M\\.|AM|PM|AD|BC|CC|DAY|DDD|DD|DY|D|FF[1-6]|FX|HH24|HH12|HH|IDDD|ID|IW|IYYY|IYY|IY|I|J|MI"
+          + "|MM|MONTH|MON|MS|OF|Q|RM|SSSSS|SSSS|SS|TZH|TZM|TZ|US|WW|W|Y,YYY|YYYY|YYY|YY|Y";
+  private static final Pattern ITEM =
+      Pattern.compile(
+          "\"((?:[^\"\\\\]|\\\\.)*+)\"?|(?:(FM|fm|TM|tm)*+(Month|Mon|Day|Dy|"
+              + KEYWORDS
+              + "|"
+              + KEYWORDS.toLowerCase(Locale.ROOT)
+              + ")(TH|th)?)|\\\\(\")|.",
+          Pattern.DOTALL);
   private static final int MAX_LENGTH = 4096;
   private static final int NAME_WIDTH = 9;
 
@@ -42,30 +50,51 @@ public record DateTimeTemplate(List<Item> items) {
     for (Matcher matcher = ITEM.matcher(template); matcher.find(); ) {
       String field = matcher.group(3);
       if (field == null) {
-        String literal = matcher.group(1) != null ? matcher.group(1).replaceAll("\\\\(.)", "$1") : Objects.toString(matcher.group(5), matcher.group());
+        String literal =
+            matcher.group(1) != null
+                ? matcher.group(1).replaceAll("\\\\(.)", "$1")
+                : Objects.toString(matcher.group(5), matcher.group());
         items.add(new Item(literal, "", true, ""));
       } else if (!field.equalsIgnoreCase("FX")) {
-        items.add(new Item(field, field.toUpperCase(Locale.ROOT), matcher.group(2) == null, Objects.toString(matcher.group(4), "")));
+        items.add(
+            new Item(
+                field,
+                field.toUpperCase(Locale.ROOT),
+                matcher.group(2) == null,
+                Objects.toString(matcher.group(4), "")));
       }
     }
     return new DateTimeTemplate(items);
   }
 
   static void checkLength(String template) {
-    if (template.length() > MAX_LENGTH) { throw new MuroException(SqlState.PROGRAM_LIMIT_EXCEEDED, "a template may have at most " + MAX_LENGTH + " characters"); }
+    if (template.length() > MAX_LENGTH) {
+      throw new MuroException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a template may have at most " + MAX_LENGTH + " characters");
+    }
   }
 
-  static MuroException createUnsupportedError(String keyword) { return new MuroException(SqlState.FEATURE_NOT_SUPPORTED, "template pattern " + keyword + " is not supported here"); }
+  static MuroException createUnsupportedError(String keyword) {
+    return new MuroException(
+        SqlState.FEATURE_NOT_SUPPORTED, "template pattern " + keyword + " is not supported here");
+  }
 
   /** Formats a timestamp, a timestamptz in {@code zone}, or an interval. */
   public String formatValue(Object value, ZoneId zone) {
     StringBuilder result = new StringBuilder();
     for (Item item : items) {
-      result.append(item.keyword().isEmpty() ? item.text() : switch (value) {
-        case Interval interval -> formatIntervalField(item, interval);
-        case Instant instant -> formatField(item, instant.atZone(zone));
-        default -> item.keyword().equals("TZ") ? "" : formatField(item, ((LocalDateTime) value).atZone(ZoneOffset.UTC));
-      });
+      result.append(
+          item.keyword().isEmpty()
+              ? item.text()
+              : switch (value) {
+                case Interval interval -> formatIntervalField(item, interval);
+                case Instant instant -> formatField(item, instant.atZone(zone));
+                default ->
+                    item.keyword().equals("TZ")
+                        ? ""
+                        : formatField(item, ((LocalDateTime) value).atZone(ZoneOffset.UTC));
+              });
     }
     return result.toString();
   }
@@ -100,10 +129,18 @@ public record DateTimeTemplate(List<Item> items) {
       case "WW" -> formatNumber(item, Math.ceilDiv(time.getDayOfYear(), 7), 2);
       case "IW" -> formatNumber(item, time.get(IsoFields.WEEK_OF_WEEK_BASED_YEAR), 2);
       case "J" -> formatNumber(item, time.getLong(JulianFields.JULIAN_DAY), 1);
-      case "TZ" -> applyCase(item, time.getZone().normalized().equals(ZoneOffset.UTC) ? "UTC" : DateTimeFormatter.ofPattern("zzz", Locale.ENGLISH).format(time));
+      case "TZ" ->
+          applyCase(
+              item,
+              time.getZone().normalized().equals(ZoneOffset.UTC)
+                  ? "UTC"
+                  : DateTimeFormatter.ofPattern("zzz", Locale.ENGLISH).format(time));
       case "TZH" -> offsetSign + formatNumber(item, offsetMinutes / 60, 2);
       case "TZM" -> formatNumber(item, offsetMinutes % 60, 2);
-      case "OF" -> offsetSign + formatNumber(item, offsetMinutes / 60, 2) + (offsetMinutes % 60 == 0 ? "" : ":" + offsetMinutes % 60);
+      case "OF" ->
+          offsetSign
+              + formatNumber(item, offsetMinutes / 60, 2)
+              + (offsetMinutes % 60 == 0 ? "" : ":" + offsetMinutes % 60);
       default -> formatTimeField(item, DateTimes.toMicros(time.toLocalTime()));
     };
   }
@@ -116,14 +153,23 @@ public record DateTimeTemplate(List<Item> items) {
       case "MI" -> formatNumber(item, micros / DateTimes.MICROS_PER_MINUTE % 60, 2);
       case "SS" -> formatNumber(item, micros / DateTimes.MICROS_PER_SECOND % 60, 2);
       case "SSSS", "SSSSS" -> formatNumber(item, micros / DateTimes.MICROS_PER_SECOND, 1);
-      case "MS", "US", "FF1", "FF2", "FF3", "FF4", "FF5", "FF6" -> (micros % DateTimes.MICROS_PER_SECOND < 0 ? "-" : "") + String.format(Locale.ROOT, "%06d", Math.abs(micros % DateTimes.MICROS_PER_SECOND)).substring(0, getFractionWidth(item.keyword()));
+      case "MS", "US", "FF1", "FF2", "FF3", "FF4", "FF5", "FF6" ->
+          (micros % DateTimes.MICROS_PER_SECOND < 0 ? "-" : "")
+              + String.format(Locale.ROOT, "%06d", Math.abs(micros % DateTimes.MICROS_PER_SECOND))
+                  .substring(0, getFractionWidth(item.keyword()));
       case "AM", "PM" -> applyCase(item, hour % 24 < 12 ? "AM" : "PM");
       case "A.M.", "P.M." -> applyCase(item, hour % 24 < 12 ? "A.M." : "P.M.");
       default -> throw createUnsupportedError(item.text());
     };
   }
 
-  static int getFractionWidth(String keyword) { return switch (keyword) { case "MS" -> 3; case "US" -> 6; default -> keyword.charAt(2) - '0'; }; }
+  static int getFractionWidth(String keyword) {
+    return switch (keyword) {
+      case "MS" -> 3;
+      case "US" -> 6;
+      default -> keyword.charAt(2) - '0';
+    };
+  }
 
   private static String formatYear(Item item, int year) {
     int width = item.keyword().length();
@@ -132,20 +178,34 @@ public record DateTimeTemplate(List<Item> items) {
 
   private static String formatNumber(Item item, long value, int width) {
     String digits = Long.toString(Math.abs(value));
-    String number = (value < 0 ? "-" : "") + "0".repeat(item.isPadded() ? Math.max(0, width - digits.length()) : 0) + digits;
-    if (item.ordinalSuffix().isEmpty()) { return number; }
+    String number =
+        (value < 0 ? "-" : "")
+            + "0".repeat(item.isPadded() ? Math.max(0, width - digits.length()) : 0)
+            + digits;
+    if (item.ordinalSuffix().isEmpty()) {
+      return number;
+    }
     int last = (int) Math.abs(value % 10);
-    String suffix = List.of("th", "st", "nd", "rd").get((last > 3 || Math.abs(value % 100) / 10 == 1) ? 0 : last);
+    String suffix =
+        List.of("th", "st", "nd", "rd")
+            .get((last > 3 || Math.abs(value % 100) / 10 == 1) ? 0 : last);
     return number + (item.ordinalSuffix().equals("TH") ? suffix.toUpperCase(Locale.ROOT) : suffix);
   }
 
   private static String formatName(Item item, String name, boolean isAbbreviated) {
-    return applyCase(item, isAbbreviated ? name.substring(0, 3) : name + " ".repeat(item.isPadded() ? NAME_WIDTH - name.length() : 0));
+    return applyCase(
+        item,
+        isAbbreviated
+            ? name.substring(0, 3)
+            : name + " ".repeat(item.isPadded() ? NAME_WIDTH - name.length() : 0));
   }
 
   /** Writes {@code upperCase} in the case of the item's keyword. */
   private static String applyCase(Item item, String upperCase) {
     int keptLength = Character.isUpperCase(item.text().charAt(0)) ? 1 : 0;
-    return item.text().equals(item.keyword()) ? upperCase : upperCase.substring(0, keptLength) + upperCase.substring(keptLength).toLowerCase(Locale.ROOT);
+    return item.text().equals(item.keyword())
+        ? upperCase
+        : upperCase.substring(0, keptLength)
+            + upperCase.substring(keptLength).toLowerCase(Locale.ROOT);
   }
 }

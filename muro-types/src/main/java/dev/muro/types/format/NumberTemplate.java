@@ -1,20 +1,22 @@
 package dev.muro.types.format;
 
-import java.util.List;
 import dev.muro.common.MuroException;
-import java.util.Locale;
-import dev.muro.types.EvaluationContext;
-import java.util.regex.Matcher;
-import java.math.BigDecimal;
-import java.util.regex.Pattern;
-import java.util.ArrayList;
 import dev.muro.common.SqlState;
+import dev.muro.types.EvaluationContext;
 import dev.muro.types.SqlType;
+import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** A numeric template of {@code to_char} or {@code to_number}. */
 public final class NumberTemplate {
-  private static final Pattern ITEM = Pattern.compile("\"[^\"]*\"?|FM|MI|PR|PL|SG|RN|TH|EEEE|.", Pattern.DOTALL | Pattern.CASE_INSENSITIVE);
+  private static final Pattern ITEM =
+      Pattern.compile(
+          "\"[^\"]*\"?|FM|MI|PR|PL|SG|RN|TH|EEEE|.", Pattern.DOTALL | Pattern.CASE_INSENSITIVE);
 
   /** Keywords in upper case, with D and G replaced; a literal starts with a double quote. */
   private final List<String> items = new ArrayList<>();
@@ -27,17 +29,26 @@ public final class NumberTemplate {
     DateTimeTemplate.checkLength(template);
     for (Matcher matcher = ITEM.matcher(template); matcher.find(); ) {
       String keyword = matcher.group().toUpperCase(Locale.ROOT);
-      items.add(switch (keyword) {
-        case "9", "0", ".", ",", "S", "L", "FM", "MI", "PR" -> keyword;
-        case "D" -> ".";
-        case "G" -> ",";
-        case "PL", "SG", "RN", "TH", "EEEE", "V", "B", "C" -> throw DateTimeTemplate.createUnsupportedError(keyword);
-        default -> '"' + matcher.group().replace("\"", "");
-      });
+      items.add(
+          switch (keyword) {
+            case "9", "0", ".", ",", "S", "L", "FM", "MI", "PR" -> keyword;
+            case "D" -> ".";
+            case "G" -> ",";
+            case "PL", "SG", "RN", "TH", "EEEE", "V", "B", "C" ->
+                throw DateTimeTemplate.createUnsupportedError(keyword);
+            default -> '"' + matcher.group().replace("\"", "");
+          });
     }
     isPadded = !items.removeIf("FM"::equals);
-    if (items.indexOf(".") != items.lastIndexOf(".")) { throw new MuroException(SqlState.SYNTAX_ERROR, "multiple decimal points"); }
-    integerCount = (int) items.stream().takeWhile(item -> !item.equals(".")).filter(NumberTemplate::isDigit).count();
+    if (items.indexOf(".") != items.lastIndexOf(".")) {
+      throw new MuroException(SqlState.SYNTAX_ERROR, "multiple decimal points");
+    }
+    integerCount =
+        (int)
+            items.stream()
+                .takeWhile(item -> !item.equals("."))
+                .filter(NumberTemplate::isDigit)
+                .count();
     fractionCount = (int) items.stream().filter(NumberTemplate::isDigit).count() - integerCount;
   }
 
@@ -56,16 +67,17 @@ public final class NumberTemplate {
         hasStarted = true;
         result.append(formatLeadingSign(isNegative, hasLeadingSign, blank));
       }
-      result.append(switch (item) {
-        case "9", "0" -> output.equals(" ") ? blank : output;
-        case "." -> (fractionCount == 0 && isPadded) ? "" : item;
-        case "," -> hasStarted ? item : blank;
-        case "L" -> " ";
-        case "S" -> hasLeadingSign ? "" : isNegative ? "-" : "+";
-        case "MI" -> isNegative ? "-" : blank;
-        case "PR" -> isNegative ? ">" : blank;
-        default -> item.substring(1);
-      });
+      result.append(
+          switch (item) {
+            case "9", "0" -> output.equals(" ") ? blank : output;
+            case "." -> (fractionCount == 0 && isPadded) ? "" : item;
+            case "," -> hasStarted ? item : blank;
+            case "L" -> " ";
+            case "S" -> hasLeadingSign ? "" : isNegative ? "-" : "+";
+            case "MI" -> isNegative ? "-" : blank;
+            case "PR" -> isNegative ? ">" : blank;
+            default -> item.substring(1);
+          });
     }
     return result.toString();
   }
@@ -77,18 +89,36 @@ public final class NumberTemplate {
     int remainingFractionCount = fractionCount;
     for (String item : items) {
       boolean isNumeric = isDigit(item) || item.equals(".");
-      while (isNumeric && digits.isEmpty() && position < text.length() && " +-<".indexOf(text.charAt(position)) >= 0) { position++; }
+      while (isNumeric
+          && digits.isEmpty()
+          && position < text.length()
+          && " +-<".indexOf(text.charAt(position)) >= 0) {
+        position++;
+      }
       char character = position < text.length() ? text.charAt(position) : ' ';
       boolean isData = character == '.' || (character >= '0' && character <= '9');
-      if (isNumeric && isData && (digits.indexOf(".") < 0 ? character != '.' || items.contains(".") : character != '.' && remainingFractionCount-- > 0)) { digits.append(character); }
+      if (isNumeric
+          && isData
+          && (digits.indexOf(".") < 0
+              ? character != '.' || items.contains(".")
+              : character != '.' && remainingFractionCount-- > 0)) {
+        digits.append(character);
+      }
       position += (isNumeric || !isData) ? 1 : 0;
     }
-    return TextFormat.parse(((text.contains("-") || text.contains("<")) ? "-" : "") + digits, SqlType.NUMERIC, EvaluationContext.EMPTY);
+    return TextFormat.parse(
+        ((text.contains("-") || text.contains("<")) ? "-" : "") + digits,
+        SqlType.NUMERIC,
+        EvaluationContext.EMPTY);
   }
 
   private String formatLeadingSign(boolean isNegative, boolean hasLeadingSign, String blank) {
-    if (hasLeadingSign) { return isNegative ? "-" : "+"; }
-    if (items.contains("S") || items.contains("MI")) { return ""; }
+    if (hasLeadingSign) {
+      return isNegative ? "-" : "+";
+    }
+    if (items.contains("S") || items.contains("MI")) {
+      return "";
+    }
     return !isNegative ? blank : items.contains("PR") ? "<" : "-";
   }
 
@@ -96,15 +126,28 @@ public final class NumberTemplate {
   private String formatDigits(BigDecimal magnitude) {
     int digitCount = integerCount + fractionCount;
     String significant = magnitude.unscaledValue().toString();
-    if (significant.length() > digitCount) { return "#".repeat(digitCount); }
+    if (significant.length() > digitCount) {
+      return "#".repeat(digitCount);
+    }
     char[] digits = ("0".repeat(digitCount - significant.length()) + significant).toCharArray();
     List<String> digitItems = items.stream().filter(NumberTemplate::isDigit).toList();
     int end = digitCount;
-    while (!isPadded && end > integerCount && digits[end - 1] == '0' && digitItems.get(end - 1).equals("9")) { digits[--end] = ' '; }
+    while (!isPadded
+        && end > integerCount
+        && digits[end - 1] == '0'
+        && digitItems.get(end - 1).equals("9")) {
+      digits[--end] = ' ';
+    }
     int suppressibleCount = end > integerCount ? integerCount : integerCount - 1;
-    for (int index = 0; index < suppressibleCount && digits[index] == '0' && digitItems.get(index).equals("9"); index++) { digits[index] = ' '; }
+    for (int index = 0;
+        index < suppressibleCount && digits[index] == '0' && digitItems.get(index).equals("9");
+        index++) {
+      digits[index] = ' ';
+    }
     return new String(digits);
   }
 
-  private static boolean isDigit(String item) { return item.equals("9") || item.equals("0"); }
+  private static boolean isDigit(String item) {
+    return item.equals("9") || item.equals("0");
+  }
 }

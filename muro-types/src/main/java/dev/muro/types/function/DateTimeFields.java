@@ -1,7 +1,5 @@
 package dev.muro.types.function;
 
-import java.time.LocalTime;
-
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.DateTimeField;
@@ -12,6 +10,7 @@ import java.time.DayOfWeek;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
@@ -62,10 +61,12 @@ final class DateTimeFields {
     return switch (source) {
       case Interval interval -> extractFromInterval(field, unit, interval);
       case LocalTime time -> {
-  if (!isTimeField(field) && field != DateTimeField.EPOCH) { throw createUnsupportedError(unit); }
-  yield extractFromInterval(field, unit, new Interval(0, 0, DateTimes.toMicros(time)));
-}
-case LocalDate date -> BigDecimal.valueOf(extractFromDate(field, unit, date));
+        if (!isTimeField(field) && field != DateTimeField.EPOCH) {
+          throw createUnsupportedError(unit);
+        }
+        yield extractFromInterval(field, unit, new Interval(0, 0, DateTimes.toMicros(time)));
+      }
+      case LocalDate date -> BigDecimal.valueOf(extractFromDate(field, unit, date));
       case LocalDateTime timestamp ->
           field == DateTimeField.EPOCH
               ? BigDecimal.valueOf(DateTimes.toEpochMicros(timestamp), MICROSECOND_SCALE)

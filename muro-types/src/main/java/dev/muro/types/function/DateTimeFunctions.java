@@ -1,13 +1,12 @@
 package dev.muro.types.function;
 
-import static dev.muro.types.TypeKind.TIME;
-
 import static dev.muro.types.TypeKind.DATE;
 import static dev.muro.types.TypeKind.FLOAT8;
 import static dev.muro.types.TypeKind.INT4;
 import static dev.muro.types.TypeKind.INTERVAL;
 import static dev.muro.types.TypeKind.NUMERIC;
 import static dev.muro.types.TypeKind.TEXT;
+import static dev.muro.types.TypeKind.TIME;
 import static dev.muro.types.TypeKind.TIMESTAMP;
 import static dev.muro.types.TypeKind.TIMESTAMPTZ;
 

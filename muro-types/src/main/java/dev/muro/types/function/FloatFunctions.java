@@ -42,14 +42,14 @@ final class FloatFunctions {
     registerUnary(functions, "log10", value -> Math.log10(checkLogarithmArgument(value)));
     registerUnary(functions, "sin", Math::sin);
     registerUnary(functions, "cos", Math::cos);
-registerUnary(functions, "tan", Math::tan);
-registerUnary(functions, "asin", value -> Math.asin(checkUnitRange(value)));
-registerUnary(functions, "acos", value -> Math.acos(checkUnitRange(value)));
-registerUnary(functions, "atan", Math::atan);
-registerBinary(functions, "atan2", Math::atan2);
-registerUnary(functions, "cbrt", Math::cbrt);
-registerUnary(functions, "degrees", value -> value / (Math.PI / 180));
-registerUnary(functions, "radians", value -> value * (Math.PI / 180));
+    registerUnary(functions, "tan", Math::tan);
+    registerUnary(functions, "asin", value -> Math.asin(checkUnitRange(value)));
+    registerUnary(functions, "acos", value -> Math.acos(checkUnitRange(value)));
+    registerUnary(functions, "atan", Math::atan);
+    registerBinary(functions, "atan2", Math::atan2);
+    registerUnary(functions, "cbrt", Math::cbrt);
+    registerUnary(functions, "degrees", value -> value / (Math.PI / 180));
+    registerUnary(functions, "radians", value -> value * (Math.PI / 180));
     functions.addImmutable("pi", List.of(), FLOAT8, (_, _) -> Math.PI);
     functions.addVolatile(
         "random", List.of(), FLOAT8, (_, _) -> ThreadLocalRandom.current().nextDouble());
@@ -143,8 +143,10 @@ registerUnary(functions, "radians", value -> value * (Math.PI / 180));
     return value;
   }
 
-private static double checkUnitRange(double value) {
-  if (Math.abs(value) > 1) { throw new MuroException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "input is out of range"); }
-  return value;
-}
+  private static double checkUnitRange(double value) {
+    if (Math.abs(value) > 1) {
+      throw new MuroException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "input is out of range");
+    }
+    return value;
+  }
 }

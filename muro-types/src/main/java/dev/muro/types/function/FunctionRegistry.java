@@ -16,9 +16,8 @@ import java.util.stream.IntStream;
 public final class FunctionRegistry {
   private static final List<FunctionDefinition> DEFINITIONS = createDefinitions();
   private static final Map<String, List<FunctionDefinition>> OVERLOADS_BY_NAME =
-      DEFINITIONS.stream()
-          
-          .collect(Collectors.groupingBy(FunctionDefinition::name));
+      DEFINITIONS.stream().collect(Collectors.groupingBy(FunctionDefinition::name));
+
   private static final Map<String, FunctionDefinition> DEFINITIONS_BY_SIGNATURE =
       DEFINITIONS.stream()
           .collect(Collectors.toMap(FunctionDefinition::getSignature, Function.identity()));
@@ -27,11 +26,11 @@ public final class FunctionRegistry {
   private static final Set<String> UNSUPPORTED_NAMES =
       Set.of(
           ("@@ @? array_dims array_fill array_positions bit_and bit_or bit_xor convert_from"
- + " convert_to current_time currval json_populate_record json_to_record"
- + " json_to_recordset jsonb_insert jsonb_path_exists jsonb_path_query"
- + " jsonb_populate_record jsonb_pretty jsonb_to_record jsonb_to_recordset lastval"
- + " nextval normalize pg_sleep regexp_instr row_to_json set_config setseed setval"
- + " to_tsquery to_tsvector xmlagg")
+                  + " convert_to current_time currval json_populate_record json_to_record"
+                  + " json_to_recordset jsonb_insert jsonb_path_exists jsonb_path_query"
+                  + " jsonb_populate_record jsonb_pretty jsonb_to_record jsonb_to_recordset lastval"
+                  + " nextval normalize pg_sleep regexp_instr row_to_json set_config setseed setval"
+                  + " to_tsquery to_tsvector xmlagg")
               .split(" ", -1));
 
   private FunctionRegistry() {}
@@ -51,20 +50,30 @@ public final class FunctionRegistry {
     if (candidates.size() == 1) {
       return candidates.getFirst();
     }
-    throw candidates.isEmpty() ? createUndefinedFunctionError(name, arguments) : new MuroException(SqlState.AMBIGUOUS_FUNCTION, describeCall(name, arguments) + " is not unique");
-}
+    throw candidates.isEmpty()
+        ? createUndefinedFunctionError(name, arguments)
+        : new MuroException(
+            SqlState.AMBIGUOUS_FUNCTION, describeCall(name, arguments) + " is not unique");
+  }
 
-/** Creates the error 42883, or 0A000 for a function that only PostgreSQL has. */
-public static MuroException createUndefinedFunctionError(String name, List<TypeKind> arguments) {
-  return createUndefinedError(name, "function", describeCall(name, arguments) + " does not exist");
-}
+  /** Creates the error 42883, or 0A000 for a function that only PostgreSQL has. */
+  public static MuroException createUndefinedFunctionError(String name, List<TypeKind> arguments) {
+    return createUndefinedError(
+        name, "function", describeCall(name, arguments) + " does not exist");
+  }
 
-/** Returns the overloads of {@code name}. */
-static List<FunctionDefinition> listOverloads(String name) { return OVERLOADS_BY_NAME.getOrDefault(name, List.of()); }
+  /** Returns the overloads of {@code name}. */
+  static List<FunctionDefinition> listOverloads(String name) {
+    return OVERLOADS_BY_NAME.getOrDefault(name, List.of());
+  }
 
-private static String describeCall(String name, List<TypeKind> arguments) {
-  return arguments.stream().map(TypeKind::getSqlName).collect(Collectors.joining(", ", "function " + name.replace(PlanFunctions.PREFIX, "") + "(", ")"));
-}
+  private static String describeCall(String name, List<TypeKind> arguments) {
+    return arguments.stream()
+        .map(TypeKind::getSqlName)
+        .collect(
+            Collectors.joining(
+                ", ", "function " + name.replace(PlanFunctions.PREFIX, "") + "(", ")"));
+  }
 
   /** Chooses the overload of a prefix or infix operator other than a comparison. */
   public static FunctionDefinition resolveOperator(String symbol, List<TypeKind> operands) {
@@ -170,7 +179,15 @@ private static String describeCall(String name, List<TypeKind> arguments) {
     SystemFunctions.register(functions);
     ArrayFunctions.register(functions);
     JsonFunctions.register(functions);
-    PlanFunctions.register(functions); CollectedFunctions.register(functions); StatisticsFunctions.register(functions); SetFunctions.register(functions); RegexFunctions.register(functions); TextConversionFunctions.register(functions); CalendarFunctions.register(functions); MathFunctions.register(functions); TemplateFunctions.register(functions);
+    PlanFunctions.register(functions);
+    CollectedFunctions.register(functions);
+    StatisticsFunctions.register(functions);
+    SetFunctions.register(functions);
+    RegexFunctions.register(functions);
+    TextConversionFunctions.register(functions);
+    CalendarFunctions.register(functions);
+    MathFunctions.register(functions);
+    TemplateFunctions.register(functions);
     return functions.getDefinitions();
   }
 }

@@ -1,24 +1,28 @@
 package dev.muro.types.function;
 
-import java.util.List;
-import dev.muro.types.EvaluationContext;
-import java.util.stream.LongStream;
-import dev.muro.types.TypeKind;
-import dev.muro.types.SqlType;
 import static dev.muro.types.TypeKind.FLOAT8;
-import dev.muro.types.Values;
-import java.math.BigInteger;
-import dev.muro.types.Numerics;
 import static dev.muro.types.TypeKind.INT4;
-import static dev.muro.types.TypeKind.NUMERIC;
-import java.math.BigDecimal;
 import static dev.muro.types.TypeKind.INT8;
-import dev.muro.common.MuroException;
-import java.math.MathContext;
-import dev.muro.common.SqlState;
-import java.math.RoundingMode;
+import static dev.muro.types.TypeKind.NUMERIC;
 
-/** Logarithms and exponentials of numeric at PostgreSQL's result scales, and other mathematical functions. */
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.types.EvaluationContext;
+import dev.muro.types.Numerics;
+import dev.muro.types.SqlType;
+import dev.muro.types.TypeKind;
+import dev.muro.types.Values;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/**
+ * Logarithms and exponentials of numeric at PostgreSQL's result scales, and other mathematical
+ * functions.
+ */
 final class MathFunctions {
   private static final int GUARD_DIGITS = 30;
   private static final int MAX_EXPONENT = 6000;
@@ -28,36 +32,90 @@ final class MathFunctions {
   private MathFunctions() {}
 
   static void register(FunctionList functions) {
-    functions.addUnary("exp", NUMERIC, NUMERIC, value -> roundExponential((BigDecimal) value, ((BigDecimal) value).scale()));
+    functions.addUnary(
+        "exp",
+        NUMERIC,
+        NUMERIC,
+        value -> roundExponential((BigDecimal) value, ((BigDecimal) value).scale()));
     functions.addUnary("ln", NUMERIC, NUMERIC, value -> roundLogarithm((BigDecimal) value));
-    for (String name : List.of("log", "log10")) { functions.addUnary(name, NUMERIC, NUMERIC, value -> computeLogarithm(BigDecimal.TEN, (BigDecimal) value)); }
-    functions.addBinary("log", NUMERIC, NUMERIC, NUMERIC, (base, value) -> computeLogarithm((BigDecimal) base, (BigDecimal) value));
-    functions.addUnary("min_scale", NUMERIC, INT4, value -> Math.max(0L, ((BigDecimal) value).stripTrailingZeros().scale()));
+    for (String name : List.of("log", "log10")) {
+      functions.addUnary(
+          name, NUMERIC, NUMERIC, value -> computeLogarithm(BigDecimal.TEN, (BigDecimal) value));
+    }
+    functions.addBinary(
+        "log",
+        NUMERIC,
+        NUMERIC,
+        NUMERIC,
+        (base, value) -> computeLogarithm((BigDecimal) base, (BigDecimal) value));
+    functions.addUnary(
+        "min_scale",
+        NUMERIC,
+        INT4,
+        value -> Math.max(0L, ((BigDecimal) value).stripTrailingZeros().scale()));
     functions.addUnary("factorial", INT8, NUMERIC, value -> computeFactorial((Long) value));
     for (TypeKind kind : List.of(INT4, INT8)) {
-      functions.addBinary("gcd", kind, kind, kind, (left, right) -> toInteger(toBig(left).gcd(toBig(right)), kind));
-      functions.addBinary("lcm", kind, kind, kind, (left, right) -> toInteger(toBig(left).multiply(toBig(right)).abs().divide(toBig(left).gcd(toBig(right)).max(BigInteger.ONE)), kind));
+      functions.addBinary(
+          "gcd", kind, kind, kind, (left, right) -> toInteger(toBig(left).gcd(toBig(right)), kind));
+      functions.addBinary(
+          "lcm",
+          kind,
+          kind,
+          kind,
+          (left, right) ->
+              toInteger(
+                  toBig(left)
+                      .multiply(toBig(right))
+                      .abs()
+                      .divide(toBig(left).gcd(toBig(right)).max(BigInteger.ONE)),
+                  kind));
     }
-    for (TypeKind kind : List.of(NUMERIC, FLOAT8)) { functions.addImmutable("width_bucket", List.of(kind, kind, kind, INT4), INT4, (values, _) -> findBucket(toDecimal(values[0]), toDecimal(values[1]), toDecimal(values[2]), (Long) values[3])); }
+    for (TypeKind kind : List.of(NUMERIC, FLOAT8)) {
+      functions.addImmutable(
+          "width_bucket",
+          List.of(kind, kind, kind, INT4),
+          INT4,
+          (values, _) ->
+              findBucket(
+                  toDecimal(values[0]),
+                  toDecimal(values[1]),
+                  toDecimal(values[2]),
+                  (Long) values[3]));
+    }
   }
 
   /** Returns {@code base} to the power of {@code exponent}, which is not an integer. */
   static BigDecimal computeFractionalPower(BigDecimal base, BigDecimal exponent) {
-    if (base.signum() < 0) { throw FloatFunctions.createPowerError("a negative number raised to a non-integer power yields a complex result"); }
-    if (base.signum() == 0) { return BigDecimal.ZERO.setScale(Numerics.MIN_SIGNIFICANT_DIGITS, RoundingMode.UNNECESSARY); }
+    if (base.signum() < 0) {
+      throw FloatFunctions.createPowerError(
+          "a negative number raised to a non-integer power yields a complex result");
+    }
+    if (base.signum() == 0) {
+      return BigDecimal.ZERO.setScale(Numerics.MIN_SIGNIFICANT_DIGITS, RoundingMode.UNNECESSARY);
+    }
     int minScale = Math.max(base.scale(), exponent.scale());
-    double weight = estimateWeight(computeNaturalLogarithm(base, MathContext.DECIMAL128).multiply(exponent));
-    MathContext precision = new MathContext(chooseScale((int) weight, minScale) + (int) Math.max(0, weight) + GUARD_DIGITS);
+    double weight =
+        estimateWeight(computeNaturalLogarithm(base, MathContext.DECIMAL128).multiply(exponent));
+    MathContext precision =
+        new MathContext(
+            chooseScale((int) weight, minScale) + (int) Math.max(0, weight) + GUARD_DIGITS);
     return roundExponential(computeNaturalLogarithm(base, precision).multiply(exponent), minScale);
   }
 
   /** Returns the decimal logarithm of e to the power of {@code exponent}. */
   private static double estimateWeight(BigDecimal exponent) {
-    if (exponent.doubleValue() >= MAX_EXPONENT) { throw Numerics.createOverflowError(); }
+    if (exponent.doubleValue() >= MAX_EXPONENT) {
+      throw Numerics.createOverflowError();
+    }
     return Math.max(exponent.doubleValue(), -MAX_EXPONENT) / Math.log(10);
   }
 
-  private static int chooseScale(int weight, int minScale) { return Math.clamp(Math.max(Numerics.MIN_SIGNIFICANT_DIGITS - weight, minScale), 0, Numerics.MAX_DISPLAY_SCALE); }
+  private static int chooseScale(int weight, int minScale) {
+    return Math.clamp(
+        Math.max(Numerics.MIN_SIGNIFICANT_DIGITS - weight, minScale),
+        0,
+        Numerics.MAX_DISPLAY_SCALE);
+  }
 
   private static BigDecimal roundExponential(BigDecimal exponent, int minScale) {
     int weight = (int) estimateWeight(exponent);
@@ -65,26 +123,32 @@ final class MathFunctions {
     MathContext precision = new MathContext(Math.max(0, scale + weight) + GUARD_DIGITS);
     BigDecimal reduced = exponent.max(BigDecimal.valueOf(-MAX_EXPONENT));
     int halvingCount = 0;
-    for (; reduced.abs().compareTo(SERIES_RADIUS) > 0; halvingCount++) { reduced = reduced.divide(BigDecimal.TWO, precision); }
+    for (; reduced.abs().compareTo(SERIES_RADIUS) > 0; halvingCount++) {
+      reduced = reduced.divide(BigDecimal.TWO, precision);
+    }
     BigDecimal sum = BigDecimal.ONE;
     BigDecimal term = BigDecimal.ONE;
     for (int index = 1; index <= precision.getPrecision() / 2; index++) {
       term = term.multiply(reduced).divide(BigDecimal.valueOf(index), precision);
       sum = sum.add(term, precision);
     }
-    for (; halvingCount > 0; halvingCount--) { sum = sum.multiply(sum, precision); }
+    for (; halvingCount > 0; halvingCount--) {
+      sum = sum.multiply(sum, precision);
+    }
     return sum.setScale(scale, RoundingMode.HALF_UP);
   }
 
   private static BigDecimal roundLogarithm(BigDecimal value) {
     int scale = chooseScale(estimateLogarithmWeight(value), value.scale());
-    return computeNaturalLogarithm(value, new MathContext(scale + GUARD_DIGITS)).setScale(scale, RoundingMode.HALF_UP);
+    return computeNaturalLogarithm(value, new MathContext(scale + GUARD_DIGITS))
+        .setScale(scale, RoundingMode.HALF_UP);
   }
 
   private static BigDecimal computeLogarithm(BigDecimal base, BigDecimal value) {
     int weight = estimateLogarithmWeight(value) - estimateLogarithmWeight(base);
     int scale = chooseScale(weight, Math.max(base.scale(), value.scale()));
-    MathContext precision = new MathContext(scale + Math.clamp(weight, 0, Numerics.MAX_DISPLAY_SCALE) + GUARD_DIGITS);
+    MathContext precision =
+        new MathContext(scale + Math.clamp(weight, 0, Numerics.MAX_DISPLAY_SCALE) + GUARD_DIGITS);
     BigDecimal divisor = computeNaturalLogarithm(base, precision);
     Numerics.checkDivisor(divisor);
     return computeNaturalLogarithm(value, precision).divide(divisor, scale, RoundingMode.HALF_UP);
@@ -92,8 +156,11 @@ final class MathFunctions {
 
   private static int estimateLogarithmWeight(BigDecimal value) {
     BigDecimal distance = value.subtract(BigDecimal.ONE).abs();
-    if (distance.compareTo(BigDecimal.ONE.movePointLeft(1)) <= 0) { return distance.signum() == 0 ? 0 : distance.precision() - distance.scale() - 1; }
-    return (int) Math.log10(Math.abs(computeNaturalLogarithm(value, MathContext.DECIMAL128).doubleValue()));
+    if (distance.compareTo(BigDecimal.ONE.movePointLeft(1)) <= 0) {
+      return distance.signum() == 0 ? 0 : distance.precision() - distance.scale() - 1;
+    }
+    return (int)
+        Math.log10(Math.abs(computeNaturalLogarithm(value, MathContext.DECIMAL128).doubleValue()));
   }
 
   /** Takes square roots until the value is near 1, and then sums the series of 2 artanh. */
@@ -101,8 +168,12 @@ final class MathFunctions {
     var _ = FloatFunctions.checkLogarithmArgument(value.signum());
     BigDecimal reduced = value;
     BigDecimal factor = BigDecimal.TWO;
-    while (reduced.subtract(BigDecimal.ONE).abs().compareTo(SERIES_RADIUS) > 0) { reduced = reduced.round(precision).sqrt(precision); factor = factor.add(factor); }
-    BigDecimal power = reduced.subtract(BigDecimal.ONE).divide(reduced.add(BigDecimal.ONE), precision);
+    while (reduced.subtract(BigDecimal.ONE).abs().compareTo(SERIES_RADIUS) > 0) {
+      reduced = reduced.round(precision).sqrt(precision);
+      factor = factor.add(factor);
+    }
+    BigDecimal power =
+        reduced.subtract(BigDecimal.ONE).divide(reduced.add(BigDecimal.ONE), precision);
     BigDecimal square = power.multiply(power, precision);
     BigDecimal sum = BigDecimal.ZERO;
     for (int index = 1; index <= precision.getPrecision() / 2; index += 2) {
@@ -113,19 +184,41 @@ final class MathFunctions {
   }
 
   private static BigDecimal computeFactorial(long value) {
-    if (value < 0 || value > MAX_FACTORIAL_ARGUMENT) { throw new MuroException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "factorial of " + value + " is out of range"); }
-    return LongStream.rangeClosed(1, value).mapToObj(BigDecimal::valueOf).reduce(BigDecimal.ONE, BigDecimal::multiply);
+    if (value < 0 || value > MAX_FACTORIAL_ARGUMENT) {
+      throw new MuroException(
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "factorial of " + value + " is out of range");
+    }
+    return LongStream.rangeClosed(1, value)
+        .mapToObj(BigDecimal::valueOf)
+        .reduce(BigDecimal.ONE, BigDecimal::multiply);
   }
 
   private static long findBucket(BigDecimal value, BigDecimal low, BigDecimal high, long count) {
-    if (count <= 0 || low.compareTo(high) == 0) { throw new MuroException(SqlState.INVALID_ARGUMENT_FOR_WIDTH_BUCKET_FUNCTION, "count must be greater than zero, and the bounds must differ"); }
-    BigDecimal index = value.subtract(low).multiply(BigDecimal.valueOf(count)).divide(high.subtract(low), 0, RoundingMode.FLOOR);
-    return Values.checkIntegerRange((long) Math.clamp(index.doubleValue(), -1.0, (double) count) + 1, INT4);
+    if (count <= 0 || low.compareTo(high) == 0) {
+      throw new MuroException(
+          SqlState.INVALID_ARGUMENT_FOR_WIDTH_BUCKET_FUNCTION,
+          "count must be greater than zero, and the bounds must differ");
+    }
+    BigDecimal index =
+        value
+            .subtract(low)
+            .multiply(BigDecimal.valueOf(count))
+            .divide(high.subtract(low), 0, RoundingMode.FLOOR);
+    return Values.checkIntegerRange(
+        (long) Math.clamp(index.doubleValue(), -1.0, (double) count) + 1, INT4);
   }
 
-  private static BigDecimal toDecimal(Object number) { return (BigDecimal) Casts.castValue(number, FLOAT8, SqlType.NUMERIC, false, EvaluationContext.EMPTY); }
+  private static BigDecimal toDecimal(Object number) {
+    return (BigDecimal)
+        Casts.castValue(number, FLOAT8, SqlType.NUMERIC, false, EvaluationContext.EMPTY);
+  }
 
-  private static BigInteger toBig(Object value) { return BigInteger.valueOf((Long) value); }
+  private static BigInteger toBig(Object value) {
+    return BigInteger.valueOf((Long) value);
+  }
 
-  private static Object toInteger(BigInteger value, TypeKind kind) { return Casts.castValue(new BigDecimal(value), NUMERIC, SqlType.of(kind), false, EvaluationContext.EMPTY); }
+  private static Object toInteger(BigInteger value, TypeKind kind) {
+    return Casts.castValue(
+        new BigDecimal(value), NUMERIC, SqlType.of(kind), false, EvaluationContext.EMPTY);
+  }
 }

@@ -3,8 +3,6 @@ package dev.muro.types.function;
 import static dev.muro.types.TypeKind.INT4;
 import static dev.muro.types.TypeKind.NUMERIC;
 
-import dev.muro.common.MuroException;
-import dev.muro.common.SqlState;
 import dev.muro.types.Numerics;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -43,7 +41,6 @@ final class NumericFunctions {
     registerRounding(functions, "round", RoundingMode.HALF_UP);
     registerRounding(functions, "trunc", RoundingMode.DOWN);
     functions.addUnary("scale", NUMERIC, INT4, value -> (long) ((BigDecimal) value).scale());
-    
   }
 
   private static void registerUnary(
@@ -86,21 +83,23 @@ final class NumericFunctions {
             Math.max(Numerics.MIN_SIGNIFICANT_DIGITS - resultWeight, value.scale()),
             Numerics.MAX_DISPLAY_SCALE);
     return computeSquareRoot(value, scale);
-}
+  }
 
-static BigDecimal computeSquareRoot(BigDecimal value, int scale) {
-// One digit beyond the scale, truncated, decides the rounding exactly.
+  static BigDecimal computeSquareRoot(BigDecimal value, int scale) {
+    // One digit beyond the scale, truncated, decides the rounding exactly.
     BigInteger root = value.movePointRight(2 * (scale + 1)).toBigInteger().sqrt();
     return new BigDecimal(root, scale + 1).setScale(scale, RoundingMode.HALF_UP);
   }
 
   private static BigDecimal computePower(BigDecimal base, BigDecimal exponent) {
-    
+
     if (base.signum() == 0 && exponent.signum() < 0) {
       throw FloatFunctions.createPowerError("zero raised to a negative power is undefined");
     }
-    if (exponent.remainder(BigDecimal.ONE).signum() != 0) { return MathFunctions.computeFractionalPower(base, exponent); }
-if (exponent.abs().doubleValue() * (base.precision() + base.scale()) > MAX_EXACT_POWER_DIGITS) {
+    if (exponent.remainder(BigDecimal.ONE).signum() != 0) {
+      return MathFunctions.computeFractionalPower(base, exponent);
+    }
+    if (exponent.abs().doubleValue() * (base.precision() + base.scale()) > MAX_EXACT_POWER_DIGITS) {
       throw Numerics.createOverflowError();
     }
     int scale =
@@ -111,6 +110,4 @@ if (exponent.abs().doubleValue() * (base.precision() + base.scale()) > MAX_EXACT
             ? BigDecimal.ONE.divide(power, scale, RoundingMode.HALF_UP)
             : power.setScale(scale, RoundingMode.HALF_UP));
   }
-
-  
 }

@@ -1,17 +1,12 @@
 package dev.muro.types.function;
 
-import dev.muro.types.EvaluationContext;
-
-import java.util.Objects;
-import java.util.function.Predicate;
-import java.util.Optional;
-
 import static dev.muro.types.TypeKind.ANY;
 import static dev.muro.types.TypeKind.BOOLEAN;
 import static dev.muro.types.TypeKind.INT4;
 import static dev.muro.types.TypeKind.RECORD;
 import static dev.muro.types.TypeKind.TEXT;
 
+import dev.muro.types.EvaluationContext;
 import dev.muro.types.SqlArray;
 import dev.muro.types.SqlType;
 import dev.muro.types.Values;
@@ -20,6 +15,9 @@ import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expression.Constant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,10 +25,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PlanFunctions {
   /** Starts the name of every such function. */
-public static final String PREFIX = "$";
+  public static final String PREFIX = "$";
 
   private static final String CONSTRUCTOR = "$array(any...)";
-  
+
   private static final String ANY_ELEMENT_MATCHES = "$any(any,text,record)";
   private static final Constant EQUAL = Constant.of("=", SqlType.TEXT);
 
@@ -47,18 +45,20 @@ public static final String PREFIX = "$";
     functions.addNullAware(
         "$any",
         List.of(ANY, TEXT, RECORD),
-        BOOLEAN, (values, context) ->
+        BOOLEAN,
+        (values, context) ->
             (values[1] instanceof String symbol && values[2] instanceof SqlArray array)
                 ? matchAnyElement(values[0], symbol, array, context)
                 : null);
   }
 
   /** Calls the function {@code name}, written without the prefix, which has one overload. */
-public static Expression call(String name, List<Expression> arguments, SqlType type) {
-  return new Expression.Call(FunctionRegistry.listOverloads(PREFIX + name).getFirst().getSignature(), arguments, type);
-}
+  public static Expression call(String name, List<Expression> arguments, SqlType type) {
+    return new Expression.Call(
+        FunctionRegistry.listOverloads(PREFIX + name).getFirst().getSignature(), arguments, type);
+  }
 
-/** Returns the array or record of {@code type} that has {@code elements}. */
+  /** Returns the array or record of {@code type} that has {@code elements}. */
   public static Expression construct(List<? extends Expression> elements, SqlType type) {
     return elements.isEmpty()
         ? Constant.of(SqlArray.EMPTY, type)
@@ -92,11 +92,14 @@ public static Expression call(String name, List<Expression> arguments, SqlType t
   }
 
   /** Returns {@code text symbol ANY (patterns)} for a pattern operator, which {@code !} negates. */
-public static Expression matchAnyPattern(Expression text, String symbol, Expression patterns) {
-  return new Expression.Call(ANY_ELEMENT_MATCHES, List.of(text, Constant.of(symbol, SqlType.TEXT), patterns), SqlType.BOOLEAN);
-}
+  public static Expression matchAnyPattern(Expression text, String symbol, Expression patterns) {
+    return new Expression.Call(
+        ANY_ELEMENT_MATCHES,
+        List.of(text, Constant.of(symbol, SqlType.TEXT), patterns),
+        SqlType.BOOLEAN);
+  }
 
-/** Returns whether {@code call} is {@code first argument = ANY (last argument)}. */
+  /** Returns whether {@code call} is {@code first argument = ANY (last argument)}. */
   public static boolean isArrayMembership(Expression.Call call) {
     return call.signature().equals(ANY_ELEMENT_MATCHES) && call.arguments().get(1).equals(EQUAL);
   }
@@ -106,14 +109,25 @@ public static Expression matchAnyPattern(Expression text, String symbol, Express
     if (value == null) {
       return array.size() == 0 ? Boolean.FALSE : null;
     }
-    boolean hasMatch = symbol.equals("=") ? array.contains(value) : array.getElements().stream().filter(Objects::nonNull).anyMatch(createPredicate(value, symbol, context));
+    boolean hasMatch =
+        symbol.equals("=")
+            ? array.contains(value)
+            : array.getElements().stream()
+                .filter(Objects::nonNull)
+                .anyMatch(createPredicate(value, symbol, context));
     return (hasMatch || !array.contains(null)) ? Boolean.valueOf(hasMatch) : null;
   }
 
-private static Predicate<Object> createPredicate(Object value, String symbol, EvaluationContext context) {
-  Optional<ComparisonOperator> comparison = ComparisonOperator.findBySymbol(symbol);
-  if (comparison.isPresent()) { return element -> comparison.get().acceptsOrder(Values.compare(value, element)); }
-  FunctionBody.Strict body = (FunctionBody.Strict) FunctionRegistry.getFunction(symbol.replace("!", "") + "(text,text)").body();
-  return pattern -> Objects.equals(body.apply(new Object[] {value, pattern}, context), !symbol.startsWith("!"));
-}
+  private static Predicate<Object> createPredicate(
+      Object value, String symbol, EvaluationContext context) {
+    Optional<ComparisonOperator> comparison = ComparisonOperator.findBySymbol(symbol);
+    if (comparison.isPresent()) {
+      return element -> comparison.get().acceptsOrder(Values.compare(value, element));
+    }
+    FunctionBody.Strict body =
+        (FunctionBody.Strict)
+            FunctionRegistry.getFunction(symbol.replace("!", "") + "(text,text)").body();
+    return pattern ->
+        Objects.equals(body.apply(new Object[] {value, pattern}, context), !symbol.startsWith("!"));
+  }
 }

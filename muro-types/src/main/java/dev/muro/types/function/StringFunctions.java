@@ -11,8 +11,6 @@ import dev.muro.common.SqlState;
 import dev.muro.types.TypeKind;
 import dev.muro.types.Values;
 import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.StringJoiner;
@@ -91,10 +89,20 @@ final class StringFunctions {
         "right",
         (text, count) ->
             slice(text, count < 0 ? -count : countCodePoints(text) - count, Long.MAX_VALUE));
-    for (List<TypeKind> parameters : List.of(List.of(TEXT, TEXT, INT4), List.of(TEXT, TEXT, INT4, INT4))) {
-  functions.addImmutable("overlay", parameters, TEXT, (values, _) -> overlayText((String) values[0], (String) values[1], (Long) values[2], values.length > 3 ? (Long) values[3] : countCodePoints((String) values[1])));
-}
-registerTrim(functions, "btrim", true, true);
+    for (List<TypeKind> parameters :
+        List.of(List.of(TEXT, TEXT, INT4), List.of(TEXT, TEXT, INT4, INT4))) {
+      functions.addImmutable(
+          "overlay",
+          parameters,
+          TEXT,
+          (values, _) ->
+              overlayText(
+                  (String) values[0],
+                  (String) values[1],
+                  (Long) values[2],
+                  values.length > 3 ? (Long) values[3] : countCodePoints((String) values[1])));
+    }
+    registerTrim(functions, "btrim", true, true);
     registerTrim(functions, "ltrim", true, false);
     registerTrim(functions, "rtrim", false, true);
     functions.addImmutable(
@@ -308,7 +316,9 @@ registerTrim(functions, "btrim", true, true);
     return HexFormat.of().formatHex(TextConversionFunctions.computeDigest("MD5", bytes));
   }
 
-private static String overlayText(String text, String replacement, long position, long length) {
-  return concatenate(getSubstring(text, 1, position - 1) + replacement, slice(text, position - 1 + length, Long.MAX_VALUE));
-}
+  private static String overlayText(String text, String replacement, long position, long length) {
+    return concatenate(
+        getSubstring(text, 1, position - 1) + replacement,
+        slice(text, position - 1 + length, Long.MAX_VALUE));
+  }
 }

@@ -1,21 +1,22 @@
 package dev.muro.types.function;
 
-import dev.muro.types.format.DateTimeTemplate;
-import static dev.muro.types.TypeKind.TIMESTAMPTZ;
-import java.util.List;
-import dev.muro.types.format.NumberTemplate;
+import static dev.muro.types.TypeKind.DATE;
+import static dev.muro.types.TypeKind.FLOAT8;
+import static dev.muro.types.TypeKind.INT4;
+import static dev.muro.types.TypeKind.INT8;
 import static dev.muro.types.TypeKind.INTERVAL;
 import static dev.muro.types.TypeKind.NUMERIC;
 import static dev.muro.types.TypeKind.TEXT;
 import static dev.muro.types.TypeKind.TIMESTAMP;
-import java.math.BigDecimal;
-import static dev.muro.types.TypeKind.DATE;
-import static dev.muro.types.TypeKind.INT8;
-import dev.muro.types.TypeKind;
-import static dev.muro.types.TypeKind.INT4;
+import static dev.muro.types.TypeKind.TIMESTAMPTZ;
+
 import dev.muro.types.SqlType;
-import static dev.muro.types.TypeKind.FLOAT8;
+import dev.muro.types.TypeKind;
 import dev.muro.types.format.DateTimeScanner;
+import dev.muro.types.format.DateTimeTemplate;
+import dev.muro.types.format.NumberTemplate;
+import java.math.BigDecimal;
+import java.util.List;
 
 /** The functions that format and parse values by a template, in the C locale. */
 final class TemplateFunctions {
@@ -23,13 +24,50 @@ final class TemplateFunctions {
 
   static void register(FunctionList functions) {
     for (TypeKind kind : List.of(TIMESTAMP, TIMESTAMPTZ, INTERVAL)) {
-      functions.addStable("to_char", List.of(kind, TEXT), TEXT, (values, context) -> values[1].equals("") ? null : DateTimeTemplate.parse((String) values[1]).formatValue(values[0], context.getTimeZone()));
+      functions.addStable(
+          "to_char",
+          List.of(kind, TEXT),
+          TEXT,
+          (values, context) ->
+              values[1].equals("")
+                  ? null
+                  : DateTimeTemplate.parse((String) values[1])
+                      .formatValue(values[0], context.getTimeZone()));
     }
     for (TypeKind kind : List.of(INT4, INT8, NUMERIC, FLOAT8)) {
-      functions.addImmutable("to_char", List.of(kind, TEXT), TEXT, (values, context) -> new NumberTemplate((String) values[1]).formatNumber((BigDecimal) Casts.castValue(values[0], kind, SqlType.NUMERIC, false, context)));
+      functions.addImmutable(
+          "to_char",
+          List.of(kind, TEXT),
+          TEXT,
+          (values, context) ->
+              new NumberTemplate((String) values[1])
+                  .formatNumber(
+                      (BigDecimal)
+                          Casts.castValue(values[0], kind, SqlType.NUMERIC, false, context)));
     }
-    functions.addImmutable("to_number", List.of(TEXT, TEXT), NUMERIC, (values, _) -> values[1].equals("") ? null : new NumberTemplate((String) values[1]).parseNumber((String) values[0]));
-    functions.addBinary("to_date", TEXT, TEXT, DATE, (text, template) -> new DateTimeScanner((String) text, DateTimeTemplate.parse((String) template)).toTimestamp().toLocalDate());
-    functions.addStable("to_timestamp", List.of(TEXT, TEXT), TIMESTAMPTZ, (values, context) -> new DateTimeScanner((String) values[0], DateTimeTemplate.parse((String) values[1])).toInstant(context.getTimeZone()));
+    functions.addImmutable(
+        "to_number",
+        List.of(TEXT, TEXT),
+        NUMERIC,
+        (values, _) ->
+            values[1].equals("")
+                ? null
+                : new NumberTemplate((String) values[1]).parseNumber((String) values[0]));
+    functions.addBinary(
+        "to_date",
+        TEXT,
+        TEXT,
+        DATE,
+        (text, template) ->
+            new DateTimeScanner((String) text, DateTimeTemplate.parse((String) template))
+                .toTimestamp()
+                .toLocalDate());
+    functions.addStable(
+        "to_timestamp",
+        List.of(TEXT, TEXT),
+        TIMESTAMPTZ,
+        (values, context) ->
+            new DateTimeScanner((String) values[0], DateTimeTemplate.parse((String) values[1]))
+                .toInstant(context.getTimeZone()));
   }
 }

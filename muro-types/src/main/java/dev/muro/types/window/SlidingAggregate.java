@@ -1,12 +1,14 @@
 package dev.muro.types.window;
 
-import org.jspecify.annotations.Nullable;
 import dev.muro.types.aggregate.Accumulator;
-import dev.muro.types.aggregate.AggregateFunction;
 import dev.muro.types.aggregate.AggregateCall;
+import dev.muro.types.aggregate.AggregateFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
- * An aggregate over a frame whose bounds only move forwards, in amortized constant time per row. The rows before {@code pivot} are held as the states of all their suffixes, and the rest in one accumulator, so no input is ever subtracted.
+ * An aggregate over a frame whose bounds only move forwards, in amortized constant time per row.
+ * The rows before {@code pivot} are held as the states of all their suffixes, and the rest in one
+ * accumulator, so no input is ever subtracted.
  */
 final class SlidingAggregate {
   /** Frames up to this size are summed in row order, which rounds floats as PostgreSQL does. */
@@ -32,11 +34,15 @@ final class SlidingAggregate {
 
   /** Returns the aggregate of the inputs in {@code [newStart, newEnd)}. */
   @Nullable Object moveFrame(int newStart, int newEnd) {
-    if (newStart == start && newEnd == end) { return result; }
+    if (newStart == start && newEnd == end) {
+      return result;
+    }
     if (newStart > pivot) {
       tail = call.createAccumulator();
       // The suffixes of a list would take quadratic memory.
-      boolean recomputes = newEnd - newStart <= MAX_RECOMPUTED_ROW_COUNT || call.function() == AggregateFunction.COLLECT;
+      boolean recomputes =
+          newEnd - newStart <= MAX_RECOMPUTED_ROW_COUNT
+              || call.function() == AggregateFunction.COLLECT;
       pivot = recomputes ? newStart : newEnd;
       end = pivot;
       Accumulator suffix = call.createAccumulator();
@@ -45,7 +51,9 @@ final class SlidingAggregate {
         suffixStates[index] = suffix.getPartialState();
       }
     }
-    for (start = newStart; end < newEnd; end++) { addInput(tail, end); }
+    for (start = newStart; end < newEnd; end++) {
+      addInput(tail, end);
+    }
     Accumulator total = tail;
     if (start < pivot) {
       total = call.createAccumulator();
@@ -57,6 +65,8 @@ final class SlidingAggregate {
   }
 
   private void addInput(Accumulator accumulator, int index) {
-    if (inputs[index] != null) { accumulator.add(inputs[index]); }
+    if (inputs[index] != null) {
+      accumulator.add(inputs[index]);
+    }
   }
 }

@@ -1,15 +1,15 @@
 package dev.muro.types.window;
 
-import java.util.Objects;
-import dev.muro.types.expr.Evaluator;
-import dev.muro.types.expr.Expression.Constant;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.aggregate.AggregateCall;
-import dev.muro.common.SqlState;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import dev.muro.types.expr.Evaluator;
+import dev.muro.types.expr.Expression.Constant;
 import dev.muro.types.expr.ExpressionCompiler;
-import dev.muro.common.MuroException;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The compiled form of a {@link WindowCall}. Thread-safe. */
 public final class WindowEvaluator {
@@ -25,13 +25,21 @@ public final class WindowEvaluator {
   public WindowEvaluator(WindowCall call, boolean descending) {
     this.call = call;
     AggregateCall aggregate = call.aggregate();
-    arguments = ExpressionCompiler.compileAll(aggregate == null ? call.arguments() : List.of(Objects.requireNonNullElse(aggregate.argument(), Constant.TRUE), Objects.requireNonNullElse(aggregate.filter(), Constant.TRUE)));
+    arguments =
+        ExpressionCompiler.compileAll(
+            aggregate == null
+                ? call.arguments()
+                : List.of(
+                    Objects.requireNonNullElse(aggregate.argument(), Constant.TRUE),
+                    Objects.requireNonNullElse(aggregate.filter(), Constant.TRUE)));
     startBound = new FrameBound(call.frame(), false, descending);
     endBound = new FrameBound(call.frame(), true, descending);
   }
 
   /** Starts the evaluation over {@code partition}. */
-  public Cursor openCursor(Partition partition, EvaluationContext context) { return new Cursor(partition, context); }
+  public Cursor openCursor(Partition partition, EvaluationContext context) {
+    return new Cursor(partition, context);
+  }
 
   /** Computes the call's value for each row of a partition in turn. */
   public final class Cursor {
@@ -42,7 +50,10 @@ public final class WindowEvaluator {
     private int frameStart;
     private int frameEnd;
 
-    private Cursor(Partition partition, EvaluationContext context) { this.partition = partition; this.context = context; }
+    private Cursor(Partition partition, EvaluationContext context) {
+      this.partition = partition;
+      this.context = context;
+    }
 
     /** Advances to the next row and returns its value. */
     public @Nullable Object computeNextValue() {
@@ -54,42 +65,71 @@ public final class WindowEvaluator {
         case ROW_NUMBER -> rowIndex + 1L;
         case RANK -> partition.getGroupStart(groupIndex) + 1L;
         case DENSE_RANK -> groupIndex + 1;
-        case PERCENT_RANK -> partition.getGroupStart(groupIndex) / Math.max(1.0, partition.size() - 1.0);
+        case PERCENT_RANK ->
+            partition.getGroupStart(groupIndex) / Math.max(1.0, partition.size() - 1.0);
         case CUME_DIST -> partition.getGroupStart(groupIndex + 1) / (double) partition.size();
-        case NTILE -> evaluateArgument(0, 0) instanceof Long bucketCount ? findBucket(bucketCount) : null;
-        case LAG, LEAD -> evaluateArgument(1, rowIndex) instanceof Long offset ? readNeighbor(call.function() == WindowFunction.LAG ? -offset : offset) : null;
+        case NTILE ->
+            evaluateArgument(0, 0) instanceof Long bucketCount ? findBucket(bucketCount) : null;
+        case LAG, LEAD ->
+            evaluateArgument(1, rowIndex) instanceof Long offset
+                ? readNeighbor(call.function() == WindowFunction.LAG ? -offset : offset)
+                : null;
         case FIRST_VALUE -> readFrameRow(frameStart);
         case LAST_VALUE -> readFrameRow(frameEnd - 1L);
-        case NTH_VALUE -> evaluateArgument(1, rowIndex) instanceof Long position ? readFrameRow(frameStart + requirePositive(position, SqlState.INVALID_ARGUMENT_FOR_NTH_VALUE) - 1) : null;
+        case NTH_VALUE ->
+            evaluateArgument(1, rowIndex) instanceof Long position
+                ? readFrameRow(
+                    frameStart
+                        + requirePositive(position, SqlState.INVALID_ARGUMENT_FOR_NTH_VALUE)
+                        - 1)
+                : null;
         case AGGREGATE -> getAggregate().moveFrame(frameStart, Math.max(frameStart, frameEnd));
       };
     }
 
-    private @Nullable Object evaluateArgument(int argumentIndex, long index) { return arguments[argumentIndex].evaluate(partition.getRow((int) index), context); }
+    private @Nullable Object evaluateArgument(int argumentIndex, long index) {
+      return arguments[argumentIndex].evaluate(partition.getRow((int) index), context);
+    }
 
     private @Nullable Object readNeighbor(long offset) {
       long index = rowIndex + offset;
-      return (index >= 0 && index < partition.size()) ? evaluateArgument(0, index) : evaluateArgument(2, rowIndex);
+      return (index >= 0 && index < partition.size())
+          ? evaluateArgument(0, index)
+          : evaluateArgument(2, rowIndex);
     }
 
-    private @Nullable Object readFrameRow(long index) { return (index >= frameStart && index < frameEnd) ? evaluateArgument(0, index) : null; }
+    private @Nullable Object readFrameRow(long index) {
+      return (index >= frameStart && index < frameEnd) ? evaluateArgument(0, index) : null;
+    }
 
     /** The first buckets take one row more than the others. */
     private Long findBucket(long bucketCount) {
-      long smallSize = partition.size() / requirePositive(bucketCount, SqlState.INVALID_ARGUMENT_FOR_NTILE);
+      long smallSize =
+          partition.size() / requirePositive(bucketCount, SqlState.INVALID_ARGUMENT_FOR_NTILE);
       long largeCount = partition.size() % bucketCount;
-      return 1 + (rowIndex < largeCount * (smallSize + 1) ? rowIndex / (smallSize + 1) : (rowIndex - largeCount) / smallSize);
+      return 1
+          + (rowIndex < largeCount * (smallSize + 1)
+              ? rowIndex / (smallSize + 1)
+              : (rowIndex - largeCount) / smallSize);
     }
 
     private long requirePositive(long value, SqlState state) {
-      if (value <= 0) { throw new MuroException(state, "argument of " + call.getName() + " must be greater than zero"); }
+      if (value <= 0) {
+        throw new MuroException(
+            state, "argument of " + call.getName() + " must be greater than zero");
+      }
       return value;
     }
 
     private SlidingAggregate getAggregate() {
       if (aggregate == null) {
         @Nullable Object[] inputs = new Object[partition.size()];
-        for (int index = 0; index < inputs.length; index++) { inputs[index] = arguments[1].isTrue(partition.getRow(index), context) ? evaluateArgument(0, index) : null; }
+        for (int index = 0; index < inputs.length; index++) {
+          inputs[index] =
+              arguments[1].isTrue(partition.getRow(index), context)
+                  ? evaluateArgument(0, index)
+                  : null;
+        }
         aggregate = new SlidingAggregate(Objects.requireNonNull(call.aggregate()), inputs);
       }
       return aggregate;

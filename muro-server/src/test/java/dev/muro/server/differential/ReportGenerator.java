@@ -1,0 +1,210 @@
+package dev.muro.server.differential;
+
+import java.util.List;
+
+/**
+ * Generates seeded queries with windows, grouping sets and subqueries over {@code live-schema.sql}.
+ */
+public final class ReportGenerator {
+  private final Choices choices;
+
+  public ReportGenerator(long seed) {
+    choices = new Choices(seed);
+  }
+
+  public String generateQuery() {
+    return switch (choices.nextInt(8)) {
+      case 0, 1 ->
+          "SELECT e.id, %s, %s FROM %s"
+              .formatted(generateWindowCall(), generateWindowCall(), generateSource());
+      case 2 -> generateGrouping();
+      case 3 ->
+          "SELECT DISTINCT ON (%1$s) %1$s, e.id FROM %2$s ORDER BY 1, %3$s, e.id"
+              .formatted(generateKey(), generateSource(), generateSortKey());
+      case 4 ->
+          "SELECT %s FROM %s %s ALL SELECT %s FROM %s"
+              .formatted(
+                  generateNumber(),
+                  generateSource(),
+                  choices.pickText("INTERSECT", "EXCEPT"),
+                  generateNumber(),
+                  generateSource());
+      case 5 ->
+          "SELECT o.id, s.x FROM owners o %s JOIN LATERAL (%s) s (x) ON %s"
+              .formatted(
+                  choices.pickText("LEFT", "INNER"),
+                  generateSubquery(),
+                  choices.pickText("true", "x > o.id", "o.boss < 3"));
+      case 6 -> "SELECT o.id, %s FROM owners o".formatted(generateSubqueryTest());
+      default ->
+          "SELECT o.id FROM owners o WHERE %s %s"
+              .formatted(
+                  generateSubqueryTest(),
+                  choices.pickText("", "AND o.id > 3", "OR " + generateSubqueryTest()));
+    };
+  }
+
+  private String generateSource() {
+    return choices.pickText(
+            "entries e", "entries e JOIN owners p ON p.id = e.owner AND p.city <> 'Rome'")
+        + " WHERE "
+        + generateFilter();
+  }
+
+  private String generateFilter() {
+    return choices.pickText(
+        "true",
+        "e.id < " + choices.nextInt(60),
+        "e.qty > 2",
+        "e.kind ~ 'e|x'",
+        "e.owner = ANY ({{{2,4,NULL,10} }})",
+        "e.day >= '2027-01-05'",
+        "e.id < 0");
+  }
+
+  private String generateKey() {
+    return choices.pickText(
+        "e.owner", "e.kind", "e.qty", "e.qty % 3", "date_trunc('week', e.at)", "e.amount > 0");
+  }
+
+  /** Returns an integer, so that equal values print alike whichever of them a server keeps. */
+  private String generateNumber() {
+    return choices.pickText("e.qty", "e.owner", "e.id % 7", "e.amount::int");
+  }
+
+  private String generateSortKey() {
+    return generateNumber() + generateDirection();
+  }
+
+  private String generateDirection() {
+    return choices.pickText("", " DESC") + choices.pickText("", " NULLS FIRST", " NULLS LAST");
+  }
+
+  private String generateAggregate() {
+    return choices.pickText("count", "sum", "avg", "min", "max", "variance", "stddev_pop")
+        + "("
+        + choices.pickText("e.amount", generateNumber())
+        + ")"
+        + (choices.nextBoolean(20) ? " FILTER (WHERE " + generateFilter() + ")" : "");
+  }
+
+  private String generateWindowCall() {
+    String partition = choices.nextBoolean(60) ? "PARTITION BY " + generateKey() : "";
+    String unit = choices.pickText("ROWS", "RANGE", "GROUPS");
+    // A function that tells peers apart needs a unique order.
+    if (unit.equals("ROWS")) {
+      String function =
+          choices.pickText(
+              generateAggregate(),
+              generateAggregate(),
+              "row_number()",
+              "ntile(7)",
+              "lag(e.amount, e.qty)",
+              "lead(e.kind, 2, 'none')",
+              "first_value(e.id)",
+              "last_value(e.id)",
+              "nth_value(e.id, 3)",
+              "string_agg(e.kind, ',')");
+      return "%s OVER (%s ORDER BY %s, e.id ROWS %s)"
+          .formatted(function, partition, generateSortKey(), generateBounds());
+    }
+    String function =
+        choices.nextBoolean(80)
+            ? generateAggregate()
+            : choices.pickText("rank()", "dense_rank()", "percent_rank()", "cume_dist()");
+    return "%s OVER (%s ORDER BY %s %s %s)"
+        .formatted(function, partition, generateSortKey(), unit, generateBounds());
+  }
+
+  private String generateBounds() {
+    int start = choices.nextInt(4);
+    int minEnd = Math.max(1, start);
+    return "BETWEEN "
+        + generateBound(start)
+        + " AND "
+        + generateBound(minEnd + choices.nextInt(5 - minEnd));
+  }
+
+  private String generateBound(int kindIndex) {
+    int offset = choices.nextInt(choices.nextBoolean(50) ? 4 : 40);
+    return List.of(
+            "UNBOUNDED PRECEDING",
+            offset + " PRECEDING",
+            "CURRENT ROW",
+            offset + " FOLLOWING",
+            "UNBOUNDED FOLLOWING")
+        .get(kindIndex);
+  }
+
+  private String generateGrouping() {
+    String sets =
+        choices.pickText(
+            "ROLLUP (%s, %s)",
+            "CUBE (%s, %s)", "GROUPING SETS (%s, (%s), ())", "%s, ROLLUP (%s)", "%s, %s");
+    String first = generateKey();
+    String second = generateKey();
+    String list =
+        choices.pickText(
+            "array_agg(e.id ORDER BY %s, e.id)",
+            "string_agg(e.kind, '/' ORDER BY %s, e.id)",
+            "percentile_disc(0.4) WITHIN GROUP (ORDER BY %s)");
+    return "SELECT %1$s, %2$s, grouping(%2$s, %1$s), %3$s, count(DISTINCT e.qty), %4$s FROM %5$s GROUP BY %6$s"
+        .formatted(
+            first,
+            second,
+            generateAggregate(),
+            list.formatted(generateSortKey()),
+            generateSource(),
+            sets.formatted(first, second));
+  }
+
+  private String generateSubqueryTest() {
+    String subquery = generateSubquery();
+    String operand = choices.pickText("o.id", "o.boss", "4");
+    return switch (choices.nextInt(4)) {
+      case 0 -> choices.pickText("", "NOT ") + "EXISTS (" + subquery + ")";
+      case 1 -> "%s < (SELECT sum(x) FROM (%s) s (x))".formatted(operand, subquery);
+      default ->
+          "%s %s %s (%s)"
+              .formatted(
+                  operand,
+                  choices.pickText("=", "<>", "<", "<=", ">", ">="),
+                  choices.pickText("ANY", "ALL"),
+                  subquery);
+    };
+  }
+
+  private String generateSubquery() {
+    String rows =
+        "FROM %s AND %s"
+            .formatted(
+                generateSource(),
+                choices.pickText(
+                    "e.owner = o.id",
+                    "e.owner = o.boss",
+                    "e.qty < o.id",
+                    "e.id = o.id * 9",
+                    "true"));
+    String value = generateNumber();
+    return switch (choices.nextInt(7)) {
+      case 0 ->
+          "SELECT %s %s ORDER BY %s, e.id LIMIT %s"
+              .formatted(value, rows, generateSortKey(), choices.pickText("0", "1", "3", "o.boss"));
+      case 1 ->
+          "SELECT %s %s %s SELECT o.boss"
+              .formatted(value, rows, choices.pickText("UNION", "EXCEPT ALL"));
+      case 2 -> "SELECT rank() OVER (ORDER BY %s) %s".formatted(value, rows);
+      case 3 ->
+          "SELECT count(%s) %s %s"
+              .formatted(
+                  value, rows, choices.pickText("", "GROUP BY e.kind", "GROUP BY ROLLUP (e.kind)"));
+      case 4 ->
+          "WITH RECURSIVE r (n) AS (SELECT %s %s UNION SELECT n / 2 FROM r WHERE n > o.boss) SELECT n FROM r"
+              .formatted(value, rows);
+      case 5 ->
+          "SELECT %s %s AND e.qty IN (SELECT q.id FROM owners q WHERE q.boss <> o.id ORDER BY q.id + e.owner LIMIT 5)"
+              .formatted(value, rows);
+      default -> "SELECT " + value + " " + rows;
+    };
+  }
+}
