@@ -120,6 +120,25 @@ class LockTableTest {
     assertThat(events).containsExactly("granted 1", "granted 2", "granted 4", "granted 3");
   }
 
+  /** The sorted index of key locks is dropped after about 1,000 keys without a span request. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2000})
+  void spanRequestSeesKeyLocksThatChangedSinceTheLastOne(int interveningKeyCount) {
+    Lock span = new Lock(new KeyRange(toBytes("a"), toBytes("c")), LockMode.SHARED);
+    table.releaseHolder(acquire(1, span));
+    for (int count = 0; count < interveningKeyCount; count++) {
+      table.releaseHolder(acquire(2, lockKey("a", true)));
+    }
+    LockHolder writer = acquire(3, lockKey("b", true));
+    events.clear();
+
+    acquire(4, span);
+    assertThat(events).isEmpty();
+
+    table.releaseHolder(writer);
+    assertThat(events).containsExactly("granted 4");
+  }
+
   private LockHolder acquire(int priority, Lock lock) {
     Contender contender = new Contender(new TransactionId(new NodeId(1), 0, priority), priority);
     LockHolder holder = table.openHolder(contender, 0);
