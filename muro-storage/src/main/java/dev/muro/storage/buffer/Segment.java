@@ -20,10 +20,12 @@ import org.jspecify.annotations.Nullable;
  * {@link #getEntryCount} has returned, and sees the entries below it, which are whole batches.
  */
 final class Segment {
-  /** Bounds the linear search of {@link #visitRange}, and the objects that survive a collection. */
+  /** Bounds the linear search of {@link #visitRange}. */
   static final int MAX_ENTRY_COUNT = 4096;
 
-  static final int MAX_BYTES = 1 << 20;
+  /** Below the size at which G1 allocates an array outside the young generation. */
+  static final int MAX_BYTES = 384 << 10;
+
   static final int NO_ENTRY = -1;
 
   private static final int SLOT_BITS = Integer.numberOfTrailingZeros(2 * MAX_ENTRY_COUNT);
@@ -33,8 +35,15 @@ final class Segment {
 
   private final List<Span> deletedRanges;
   private final long createdNanos;
-  private final byte[][] keys = new byte[MAX_ENTRY_COUNT][];
-  private final byte[] @Nullable [] values = new byte[MAX_ENTRY_COUNT][];
+
+  /** Each entry's key and then its value. One array costs a collection less than thousands. */
+  private final byte[] data = new byte[MAX_BYTES];
+
+  /** Where each entry starts in {@link #data}, which is where the preceding one ends. */
+  private final int[] keyOffsets = new int[MAX_ENTRY_COUNT + 1];
+
+  private final int[] valueOffsets = new int[MAX_ENTRY_COUNT];
+  private final boolean[] deletions = new boolean[MAX_ENTRY_COUNT];
   private final long[] keyPrefixes = new long[MAX_ENTRY_COUNT];
 
   /** The index of the preceding entry with the same key, or {@link #NO_ENTRY}. */
@@ -50,7 +59,6 @@ final class Segment {
   private final BitSet insertedEntries = new BitSet(MAX_ENTRY_COUNT);
 
   private volatile int entryCount;
-  private long sizeBytes;
 
   Segment(List<Span> deletedRanges, long createdNanos) {
     this.deletedRanges = List.copyOf(deletedRanges);
@@ -72,7 +80,7 @@ final class Segment {
   boolean canAppend(WriteBatch batch) {
     return batch.getDeletedRanges().isEmpty()
         && entryCount + batch.getPointWrites().size() <= MAX_ENTRY_COUNT
-        && sizeBytes + batch.getSizeBytes() <= MAX_BYTES;
+        && keyOffsets[entryCount] + batch.getSizeBytes() <= MAX_BYTES;
   }
 
   /** Appends the point writes of {@code batch}, and then publishes them all at once. */
@@ -84,8 +92,9 @@ final class Segment {
       int hash = key.hashCode() * HASH_MULTIPLIER;
       int slot = findSlot(key.unwrap(), hash);
       int previousIndex = (slots.getPlain(slot) & INDEX_MASK) - 1;
-      keys[index] = previousIndex == NO_ENTRY ? key.unwrap() : keys[previousIndex];
-      values[index] = value == null ? null : value.unwrap();
+      valueOffsets[index] = copyToData(key, keyOffsets[index]);
+      keyOffsets[index + 1] = copyToData(value == null ? Bytes.EMPTY : value, valueOffsets[index]);
+      deletions[index] = value == null;
       keyPrefixes[index] = computePrefix(key.unwrap());
       previousIndexes[index] = (short) previousIndex;
       if (previousIndex == NO_ENTRY ? batch.isInserted(key) : insertedEntries.get(previousIndex)) {
@@ -97,7 +106,6 @@ final class Segment {
       index++;
       slots.setRelease(slot, hash << SLOT_BITS | index);
     }
-    sizeBytes += batch.getSizeBytes();
     entryCount = index;
   }
 
@@ -113,13 +121,14 @@ final class Segment {
   }
 
   Bytes getKey(int index) {
-    return Bytes.wrap(keys[index]);
+    return Bytes.wrap(Arrays.copyOfRange(data, keyOffsets[index], valueOffsets[index]));
   }
 
   /** Returns null for a deletion. */
   @Nullable Bytes getValue(int index) {
-    byte[] value = values[index];
-    return value == null ? null : Bytes.wrap(value);
+    return deletions[index]
+        ? null
+        : Bytes.wrap(Arrays.copyOfRange(data, valueOffsets[index], keyOffsets[index + 1]));
   }
 
   /** Visits the newest entry below {@code limit} of each key in {@code range}, in no order. */
@@ -131,7 +140,8 @@ final class Segment {
       if (prefix >= firstPrefix
           && prefix <= lastPrefix
           && isNewest(index, limit)
-          && range.contains(getKey(index))) {
+          && compareKey(index, range.start().unwrap()) >= 0
+          && compareKey(index, range.end().unwrap()) < 0) {
         visitor.accept(index);
       }
     }
@@ -142,19 +152,38 @@ final class Segment {
     int limit = entryCount;
     List<Integer> indexes = new ArrayList<>(limit);
     for (int index = 0; index < limit; index++) {
-      if (isNewest(index, limit) && (values[index] != null || !insertedEntries.get(index))) {
+      if (isNewest(index, limit) && !(deletions[index] && insertedEntries.get(index))) {
         indexes.add(index);
       }
     }
-    indexes.sort((first, second) -> Arrays.compareUnsigned(keys[first], keys[second]));
+    indexes.sort(
+        (first, second) ->
+            Arrays.compareUnsigned(
+                data,
+                keyOffsets[first],
+                valueOffsets[first],
+                data,
+                keyOffsets[second],
+                valueOffsets[second]));
     deletedRanges.forEach(batch::deleteRange);
     for (int index : indexes) {
-      if (values[index] == null) {
+      if (deletions[index]) {
         batch.delete(getKey(index));
       } else {
         batch.put(getKey(index), Objects.requireNonNull(getValue(index)));
       }
     }
+  }
+
+  /** Returns the offset after the copy. */
+  private int copyToData(Bytes bytes, int offset) {
+    System.arraycopy(bytes.unwrap(), 0, data, offset, bytes.length());
+    return offset + bytes.length();
+  }
+
+  private int compareKey(int index, byte[] other) {
+    return Arrays.compareUnsigned(
+        data, keyOffsets[index], valueOffsets[index], other, 0, other.length);
   }
 
   private boolean isNewest(int index, int limit) {
@@ -168,7 +197,7 @@ final class Segment {
       int content = slots.getAcquire(slot);
       if (content == 0
           || ((content & ~INDEX_MASK) == hash << SLOT_BITS
-              && Arrays.equals(keys[(content & INDEX_MASK) - 1], key))) {
+              && compareKey((content & INDEX_MASK) - 1, key) == 0)) {
         return slot;
       }
     }

@@ -200,6 +200,11 @@ final class WriteBehindBufferTest {
         batch.put(key, value);
       }
     }
+    if (random.nextInt(100) == 0) {
+      // Outside the ranges that are compared, so that it only fills the segments.
+      batch.put(
+          Bytes.of(0xFF, 0xFF, 1), Bytes.wrap(new byte[random.nextInt(2 * Segment.MAX_BYTES)]));
+    }
     if (random.nextInt(700) == 0) {
       for (int index = 0; index <= Segment.MAX_ENTRY_COUNT; index++) {
         batch.delete(Bytes.of(9, index >> 8, index));
