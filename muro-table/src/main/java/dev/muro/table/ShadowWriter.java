@@ -132,7 +132,8 @@ final class ShadowWriter {
     TableDescriptor form = shadow.table();
     List<@Nullable Object[]> removed = new ArrayList<>(oldRows);
     List<@Nullable Object[]> added = new ArrayList<>(newRows);
-    if (shadow.isWritten() && table.hasGeneratedKey() && !form.hasGeneratedKey()) {
+    // Also while delete-only: a writer of the next phase may have stored another row at the key.
+    if (table.hasGeneratedKey() && !form.hasGeneratedKey()) {
       selectStoredRows(table, form, removed, added);
     }
     if (!form.layout().equals(table.layout()) || form.id() != table.id()) {
