@@ -1,6 +1,7 @@
 package dev.muro.catalog;
 
 import dev.muro.common.MuroException;
+import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.types.SqlType;
 import java.util.ArrayDeque;
@@ -10,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 
@@ -27,6 +29,7 @@ public final class Views {
     } else if (previous != null) {
       checkReplacement(catalog, previous, view);
     }
+    view.dependencies().forEach(name -> catalog.findTable(name).ifPresent(Views::checkStableNames));
     Map<String, ViewDescriptor> views = new LinkedHashMap<>(catalog.views());
     views.put(view.name(), view);
     return replaceViews(catalog, views);
@@ -56,9 +59,8 @@ public final class Views {
     String name = alteration.tableName();
     for (ViewDescriptor view : catalog.views().values()) {
       if (view.dependencies().contains(name)
-          && !(alteration.result().name().equals(name)
-              && describeColumns(alteration.result().columns())
-                  .equals(describeColumns(catalog.getTable(name).columns())))) {
+          && !hasSameNames(
+              catalog.getTable(name), alteration.result().name(), alteration.result().columns())) {
         throw new MuroException(
             SqlState.FEATURE_NOT_SUPPORTED,
             "changing the name or the columns of table %s, which view %s reads, is not supported"
@@ -67,10 +69,30 @@ public final class Views {
     }
   }
 
-  /** Returns the names of all tables and views that {@code view} reads, through other views too. */
-  public static Set<String> listDependencies(Catalog catalog, ViewDescriptor view) {
+  /** Returns the keys of all tables that {@code view} reads, through other views too. */
+  public static List<Span> listSpans(Catalog catalog, ViewDescriptor view) {
+    return listDependencies(catalog, view).stream()
+        .flatMap(name -> catalog.findTable(name).stream())
+        .flatMap(table -> table.listSpans().stream())
+        .toList();
+  }
+
+  /** Returns the views among {@code relationNames}, and all views that those read. */
+  public static List<ViewDescriptor> listViews(Catalog catalog, List<String> relationNames) {
+    return expandNames(catalog, relationNames).stream()
+        .map(catalog.views()::get)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  private static Set<String> listDependencies(Catalog catalog, ViewDescriptor view) {
+    return expandNames(catalog, view.dependencies());
+  }
+
+  /** Returns {@code relationNames} and the names of everything that the views among them read. */
+  private static Set<String> expandNames(Catalog catalog, List<String> relationNames) {
     Set<String> names = new LinkedHashSet<>();
-    Deque<String> pending = new ArrayDeque<>(view.dependencies());
+    Deque<String> pending = new ArrayDeque<>(relationNames);
     while (!pending.isEmpty()) {
       String name = pending.remove();
       ViewDescriptor inner = catalog.views().get(name);
@@ -79,6 +101,20 @@ public final class Views {
       }
     }
     return names;
+  }
+
+  /** Fails with 55006 if the end of a rewrite can change the name or columns of {@code table}. */
+  private static void checkStableNames(TableDescriptor table) {
+    Shadow shadow = table.shadow();
+    if (shadow != null && !hasSameNames(table, shadow.table().name(), shadow.table().columns())) {
+      throw new RewriteInProgressException(table.name(), shadow.rewriteId());
+    }
+  }
+
+  private static boolean hasSameNames(
+      TableDescriptor table, String name, List<ColumnDescriptor> columns) {
+    return table.name().equals(name)
+        && describeColumns(table.columns()).equals(describeColumns(columns));
   }
 
   private static void checkReplacement(

@@ -1,5 +1,7 @@
 package dev.muro.server.engine;
 
+import dev.muro.catalog.ViewDescriptor;
+import dev.muro.catalog.Views;
 import dev.muro.common.MuroException;
 import dev.muro.pgwire.engine.PreparedStatement;
 import dev.muro.pgwire.engine.ResultColumn;
@@ -26,6 +28,7 @@ final class CompiledStatement implements PreparedStatement {
   private final StoredCatalog schema;
   private final BoundStatement bound;
   private final Optional<List<ResultColumn>> resultColumns;
+  private final List<ViewDescriptor> views;
   private volatile @Nullable StatementPlan snapshotPlan;
   private volatile @Nullable StatementPlan lockingPlan;
   private volatile StatementRegistry.@Nullable Entry statistics;
@@ -47,6 +50,7 @@ final class CompiledStatement implements PreparedStatement {
             .map(column -> new ResultColumn(column.name(), column.type()))
             .toList();
     this.resultColumns = bound.returnsRows() ? Optional.of(columns) : Optional.empty();
+    this.views = Views.listViews(schema.catalog(), bound.relationNames());
   }
 
   @Override
@@ -128,6 +132,25 @@ final class CompiledStatement implements PreparedStatement {
       }
     }
     return plan;
+  }
+
+  /**
+   * Fails if a view has changed of which {@code plan} reads no table, since no fence reports that.
+   * Blocks on the system group if there is such a view.
+   */
+  void checkUnfencedViews(StatementPlan plan) {
+    if (views.isEmpty() || views.stream().allMatch(view -> readsTableOf(plan, view))) {
+      return;
+    }
+    services.catalogStore().refreshCache();
+    if (!services.catalogStore().getCache().getCatalog().views().values().containsAll(views)) {
+      throw new RetryTransactionException("a view changed during the transaction");
+    }
+  }
+
+  private boolean readsTableOf(StatementPlan plan, ViewDescriptor view) {
+    return Views.listSpans(schema.catalog(), view).stream()
+        .anyMatch(span -> plan.getReadSpans().stream().anyMatch(span::overlaps));
   }
 
   /** Counts an execution in {@code muro.statements}. */

@@ -42,6 +42,7 @@ final class ReadOnlyTransaction extends AbstractTransaction {
       statement = statement.rebind(registerTransaction());
       plan = statement.getPlan(false, context.getEvaluationContext());
     }
+    statement.checkUnfencedViews(plan);
     Runnable cancellationCheck = context.getCancellation()::throwIfCancelled;
     if (plan.getReadSpans().isEmpty()
         || (options.singleStatement() && options.maxStaleness().isZero())) {

@@ -11,6 +11,7 @@ import dev.muro.pgwire.engine.RetryTransactionException;
 import dev.muro.pgwire.engine.StatementContext;
 import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.pgwire.engine.TransactionOptions;
+import dev.muro.planner.StatementPlan;
 import dev.muro.server.schema.BulkLoad;
 import dev.muro.server.schema.SchemaChanger;
 import dev.muro.server.schema.SchemaTransaction;
@@ -62,13 +63,18 @@ final class ReadWriteTransaction extends AbstractTransaction {
       boolean deferChecks = options.mayDeferChecks() && !statement.isReadOnly();
       hasDeferredChecks |= deferChecks;
       long startedAtNanos = System.nanoTime();
+      StatementPlan plan = statement.getPlan(true, context.getEvaluationContext());
+      // A transaction with schema changes has locked the catalog, and may have views of its own.
+      if (schemaChanges == null) {
+        statement.checkUnfencedViews(plan);
+      }
       return createResult(
           statement,
           startedAtNanos,
           services
               .queries()
               .executeInTransaction(
-                  statement.getPlan(true, context.getEvaluationContext()),
+                  plan,
                   beginStatement(statement, context),
                   deferChecks,
                   context.getEvaluationContext(),

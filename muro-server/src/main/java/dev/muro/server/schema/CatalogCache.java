@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The newest catalog that this node has seen, kept on disk so that planning needs no other site,
  * even after a restart. Using an old one is safe: the groups that a schema change affects reject
- * its version. Thread-safe.
+ * its version, and a statement checks the views whose tables it does not read. Thread-safe.
  */
 public final class CatalogCache {
   private static final Logger LOG = LoggerFactory.getLogger(CatalogCache.class);

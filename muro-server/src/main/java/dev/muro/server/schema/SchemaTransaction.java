@@ -178,9 +178,7 @@ public final class SchemaTransaction {
     // A gateway that still has a view's old text learns of the change from the view's tables.
     for (ViewDescriptor view : before.views().values()) {
       if (!view.equals(after.views().get(view.name()))) {
-        Views.listDependencies(before, view)
-            .forEach(
-                name -> before.findTable(name).ifPresent(table -> spans.addAll(table.listSpans())));
+        spans.addAll(Views.listSpans(before, view));
       }
     }
     return List.copyOf(spans);

@@ -28,7 +28,8 @@ public final class Binder {
       List<SystemView> systemViews,
       List<SqlType> declaredTypes) {
     RelationResolver relations = new RelationResolver(catalog, systemViews);
-    BoundStatement bound = bindStatement(statement, new BindContext(relations, declaredTypes));
+    BindContext context = new BindContext(relations, declaredTypes);
+    BoundStatement bound = bindStatement(statement, context);
     List<SqlType> types = bound.parameterTypes();
     if (types.contains(SqlType.UNKNOWN)) {
       throw new MuroException(
@@ -36,9 +37,14 @@ public final class Binder {
           "could not determine data type of parameter $" + (types.indexOf(SqlType.UNKNOWN) + 1));
     }
     // A parameter may have been used before its type was inferred, as in "$1 IS NULL OR a = $1".
-    return types.equals(declaredTypes)
-        ? bound
-        : bindStatement(statement, new BindContext(relations, types));
+    if (!types.equals(declaredTypes)) {
+      bound = bindStatement(statement, new BindContext(relations, types));
+    }
+    return new BoundStatement(
+        bound.action(),
+        bound.parameterTypes(),
+        bound.resultColumns(),
+        List.copyOf(context.getNamedRelations()));
   }
 
   private static BoundStatement bindStatement(Statement statement, BindContext context) {

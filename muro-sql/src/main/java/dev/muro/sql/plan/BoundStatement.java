@@ -17,9 +17,19 @@ import java.util.List;
  *
  * @param parameterTypes the declared or inferred type of each parameter; never unknown
  * @param resultColumns the columns of the result set
+ * @param relationNames the tables and views that its own FROM clauses name
  */
 public record BoundStatement(
-    Action action, List<SqlType> parameterTypes, List<ResultColumn> resultColumns) {
+    Action action,
+    List<SqlType> parameterTypes,
+    List<ResultColumn> resultColumns,
+    List<String> relationNames) {
+
+  /** Creates a statement without {@code relationNames}. */
+  public BoundStatement(
+      Action action, List<SqlType> parameterTypes, List<ResultColumn> resultColumns) {
+    this(action, parameterTypes, resultColumns, List.of());
+  }
 
   /** Returns whether the statement has a result set, which may have no columns. */
   public boolean returnsRows() {
