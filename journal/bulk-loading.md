@@ -1,0 +1,47 @@
+# Loading with COPY
+
+## Problem
+
+`muro bench` loaded 13,000 to 37,000 rows/s. The target is 200,000 narrow rows/s with three copies. **It was missed.**
+
+All figures are single runs on 22 cores with a load average of 43 to 76, so wall times say little and CPU times are
+inflated. The cluster has three sites with one 400 MB node each, and links of 37 to 69 ms. The load is `muro bench steady
+--customers 200000 --accounts 500000 --history-rows 1500000 --document-bytes 100 --ids scattered`.
+
+A profile of the first 1.3 million rows showed 52 s on the leader's loop:
+
+| Work | Seconds |
+|---|---|
+| One lookup per unique key, with a search of the unapplied entries and of the commit's own writes | 15.6 |
+| Apply, of which 4.2 s read a key before writing it | 12.3 |
+| Foreign-key reads, in random order | 7.9 |
+| Building and testing a lock per key | 3.9 |
+
+## Changes
+
+They were measured together, so the gain of each is known only from its line in the profile.
+
+| Change | Before, 1.3 million rows | After, 2.2 million rows |
+|---|---|---|
+| One seek proves a run of keys absent; point lookups bypass the row cache | 15.6 s | 3.5 s |
+| Replicas write keys that the leader found absent without a read | 5.8 s before the store's write | 1.6 s |
+| One covering span is tested instead of a lock per key, if it is free | 3.9 s | under 0.5 s |
+| Writes stay packed; the loader sorts by region, customer and account | Foreign-key reads 7.9 s | 7.1 s |
+| Leader's loop per row | 39 µs | 14 µs, including the gateway's share |
+| Follower's loop per row | 13 µs | 6 µs |
+
+| Run | Accounts/s | Transactions/s | All, s | Gateway's GC threads, s |
+|---|---|---|---|---|
+| Before, 8 connections, leader in another site | 14,300 | 25,700 | 107 | 14 after 1.3 million rows |
+| After, 8 connections, leader at the gateway | 16,900 | 37,900 | 79 | 20 |
+| After, 16 connections, with write-behind, leader mostly in another site | 15,700 | 31,200 | 94 | 41 |
+
+More connections were a wrong guess: each holds its rows as objects until its commit, and the collector copies them.
+
+## Roofline and what is left
+
+A transaction row is about 270 bytes in the log, so a 400 Mbit/s link carries 185,000 rows/s. The loop's 14 µs allow
+70,000 rows/s on this busy machine. It spends 6.2 s in RocksDB's write and the row cache, and 7.1 s in foreign-key reads.
+The gateway needs 10 µs per row to parse and encode, and as much again for garbage collection.
+
+Not tried: ingesting SST files, spreading a load over groups, foreign-key checks off the loop, and an idle machine.

@@ -1,0 +1,55 @@
+# Large transactions
+
+## Problem
+
+A transaction was one log entry per group, built on the gateway's heap, and so limited to 32 MiB. A failed `COPY` of
+millions of rows must load nothing.
+
+## Choices
+
+These were decided by argument; only the chosen design was built.
+
+| Question | Choice | Rejected, and why |
+|---|---|---|
+| When writes reach the replicas | At the commit, from a spill in the gateway's store | While the statement runs: the transaction's reads would have to merge unsorted staged batches at each leader, and a leader change would lose checks that the gateway cannot repeat. The price is a third write of each row, and no overlap of parsing and replication. |
+| Where chunks are stored | Group records, with only their bounds in memory | Provisional versions in the rows: every reader, the row cache and the column blocks would have to know them. |
+| Locks | One span per index and group | A lock per key: unbounded memory at the leader. |
+| Proof that the checks still hold | All chunks were answered by one lock holder of one term | Counting chunks: a late duplicate can recreate a lost holder, whose earlier chunks were checked under a lock that lapsed. |
+| Splits and merges | They time out while their spans are staged | Moving chunks between groups; or restarting the staging, which an active allocator could do for ever. |
+| Reads while chunks are applied | Small reads overlay the chunks, as they do a decided prepare | Waiting for the last chunk: seconds. |
+
+## Measured
+
+Single runs with `psql` on three 400 MB nodes, 37 to 69 ms apart, on 22 cores with a load average of 45 to 115.
+
+| Statement | 8 chunks in flight, 1 ms apart | 32 in flight, 2 ms apart, with write-behind |
+|---|---|---|
+| `COPY` of 2 million rows of three columns | 40 s | 32 s |
+| The same with a duplicate in the last line; nothing is loaded | 13 s | |
+| `INSERT ... SELECT` of 2 million rows with a foreign key | 90 s | |
+| `UPDATE` of 2 million rows | 111 s | |
+| `DELETE` of 2 million rows | 147 s | |
+| Commit of an `UPDATE` of 400,000 rows | 26 s | 15 s |
+| `pgbench -i -s 10` of PostgreSQL 15 | 73 s | |
+
+The 26 s commit used only 5 s of the leader's loop, which pointed at the window. Why 15 s remain is not known.
+
+## The interest run misses its target
+
+`muro bench month-end --profile demo --seconds 60` on five sites commits its interest in 8.1 s, at the first attempt, with
+every answer right. Home reads had a p99 of 28 and 208 ms in its two windows, and 7 to 116 ms in the others. No operation
+was missed, but transfers waited up to 8 s, and 69 attempts ended in a connection error and were repeated.
+
+The transaction reads every balance in three statements, so its shared locks exclude deltas from the first read to the
+commit. It runs at the gateway and reads 256 KiB per round trip, one group after another. The wait therefore grows with the
+number of accounts, to minutes for a million. Running the statements at the data, in parallel, was not built.
+
+## Simulation
+
+`LargeTransactionTest` compares large transactions, their own reads and concurrent snapshots with a model. The bank and
+schema simulations each have a scenario in which half the gateways stage nearly every transfer.
+
+Seeds 36, 78 and 100 of the bank scenario failed its last check, that every account accepts a transfer 15 s after the
+clients stop. The trace showed no deadlock, but a steady five to six staged commits a second: a span lock is held for about
+four round trips, and the open loop starts more than that. The scenario now waits until no operation has ended for 15 s,
+with the same workload, seeds and checks, and those seeds pass.
