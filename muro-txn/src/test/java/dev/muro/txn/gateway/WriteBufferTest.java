@@ -3,6 +3,11 @@ package dev.muro.txn.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.ClusterTopology;
+import dev.muro.common.Disk;
+import dev.muro.simenv.Simulation;
+import dev.muro.storage.memory.MemoryStore;
+import dev.muro.txn.api.StagingLimits;
 import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.Write;
 import org.junit.jupiter.api.Test;
@@ -12,7 +17,10 @@ final class WriteBufferTest {
 
   @Test
   void absentWriteIsAnUncheckedInsertOnlyIfTheStoreLacksItsKey() {
-    WriteBuffer buffer = new WriteBuffer();
+    Disk disk =
+        new Simulation(1, ClusterTopology.createUniform(1, 1)).getNodes().getFirst().getDisk();
+    WriteBuffer buffer =
+        new WriteBuffer(new SpillArea(new MemoryStore(disk), disk, StagingLimits.DEFAULT));
     buffer.addAbsentWrite(Bytes.of(1), VALUE);
     buffer.addWrite(Bytes.of(2), null);
     buffer.addAbsentWrite(Bytes.of(2), VALUE);
