@@ -151,7 +151,8 @@ public final class AllocatorControl {
     return pollUntilPresent(
         () -> sendRequest(request),
         ACCEPT_TIMEOUT_NANOS,
-        "the allocator is unreachable, or another move of the group is running (see muro.moves)");
+        "the allocator or a group's leader is unreachable, or another move of the group is running"
+            + " (see muro.moves)");
   }
 
   /** The result is empty if the request must be repeated. */

@@ -241,7 +241,9 @@ final class GlobalAllocator {
 
   private CompletableFuture<ControlProtocol.Response> proposeLayout(@Nullable Double alpha) {
     ClusterState cluster = describeCluster().orElse(null);
-    if (cluster == null || cluster.groups().isEmpty()) {
+    // The proposal would silently omit a group whose leader has not reported its present state.
+    int groupCount = dependencies.directory().getLayout().getRoutes().size();
+    if (cluster == null || cluster.groups().isEmpty() || cluster.groups().size() < groupCount) {
       return CompletableFuture.completedFuture(new ControlProtocol.Retry());
     }
     ClusterState assumed =
