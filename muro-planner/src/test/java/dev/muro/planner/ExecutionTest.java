@@ -213,11 +213,25 @@ class ExecutionTest {
     assertThatThrownBy(() -> readToEnd(cursor)).hasMessageContaining("lost contact");
   }
 
-  private static void readToEnd(ResultCursor cursor) {
-    Object[] row = cursor.nextRow();
-    while (row != null) {
-      row = cursor.nextRow();
+  @Test
+  void losingANodeAfterTheFirstRowOfTheChosenPlanFailsOrReturnsAllRows() {
+    ResultCursor cursor = cluster.open(cluster.plan(LARGE_RESULT), () -> {});
+    assertThat(cursor.nextRow()).isNotNull();
+    cluster.network.losesResponse = (_, _) -> true;
+    try {
+      assertThat(1 + readToEnd(cursor)).isEqualTo(800_000);
+    } catch (MuroException e) {
+      assertThat(e).hasMessageContaining("lost contact");
     }
+  }
+
+  /** Returns the number of rows that were left. */
+  private static int readToEnd(ResultCursor cursor) {
+    int rowCount = 0;
+    while (cursor.nextRow() != null) {
+      rowCount++;
+    }
+    return rowCount;
   }
 
   private void checkFailure(String sql, SqlState expected) {
