@@ -13,6 +13,11 @@ public final class BytesReader {
     data = bytes.unwrap();
   }
 
+  /** Returns the array that is being read, which the caller must not change. */
+  public byte[] unwrap() {
+    return data;
+  }
+
   public byte readByte() {
     return data[position++];
   }

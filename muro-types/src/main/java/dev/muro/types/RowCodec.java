@@ -144,9 +144,30 @@ public final class RowCodec {
     }
   }
 
+  /** Reads a single value into {@code sink}. */
+  public static void transferValue(BytesReader reader, ValueSink sink) {
+    int tag = reader.readByte();
+    switch (tag) {
+      case INTEGER -> sink.appendInteger(reader.readSignedVarLong());
+      case SMALL_NUMERIC ->
+          sink.appendNumeric(reader.readSignedVarLong(), (int) reader.readSignedVarLong());
+      case DATE -> sink.appendDate(reader.readSignedVarLong());
+      case TIMESTAMP, TIMESTAMPTZ -> sink.appendTimestamp(reader.readLong(), tag == TIMESTAMPTZ);
+      case STRING -> {
+        int length = reader.readVarInt();
+        reader.skip(length);
+        sink.appendText(reader.unwrap(), reader.position() - length, length);
+      }
+      default -> sink.appendValue(readContent(reader, tag));
+    }
+  }
+
   /** Reads a single value. */
   public static @Nullable Object readValue(BytesReader reader) {
-    int tag = reader.readByte();
+    return readContent(reader, reader.readByte());
+  }
+
+  private static @Nullable Object readContent(BytesReader reader, int tag) {
     return switch (tag) {
       case NULL -> null;
       case FALSE, TRUE -> tag == TRUE;

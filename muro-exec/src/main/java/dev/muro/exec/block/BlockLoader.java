@@ -6,12 +6,15 @@ import dev.muro.common.BytesWriter;
 import dev.muro.common.Span;
 import dev.muro.exec.column.BatchCodec;
 import dev.muro.exec.column.ColumnBatch;
+import dev.muro.exec.column.VectorKind;
 import dev.muro.storage.mvcc.GetResult;
 import dev.muro.storage.mvcc.Mvcc;
+import dev.muro.storage.mvcc.VersionCursor;
 import dev.muro.types.RowCodec;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +27,8 @@ final class BlockLoader implements AutoCloseable {
 
   /** A patch is merged into the base when it has this fraction of a block's rows. */
   private static final int MAX_PATCH_DIVISOR = 32;
+
+  private static final Bytes EMPTY_ROW = RowCodec.encode(new Object[0]);
 
   private final ColumnStore store;
   private final BatchCodec codec = new BatchCodec();
@@ -57,24 +62,28 @@ final class BlockLoader implements AutoCloseable {
   ColumnBlock buildBlock(Span span, int[] columns, SourceView view) {
     ColumnBatch rows = reader.startBase(columns.length + 1);
     startReading(0);
-    Span remainder =
-        Mvcc.visitSpan(
-            view.store(),
-            span,
-            view.timestamp(),
-            (key, version) -> {
-              recordVersion(key, version, view);
-              if (version.value() != null) {
-                appendRow(rows, columns, key, version.value());
-              }
-              return rows.getRowCount() + newerKeys.size() < store.limits.blockRowCount()
-                  && rowBytes < MAX_BLOCK_BYTES;
-            });
+    Bytes end = span.end();
+    try (VersionCursor cursor = new VersionCursor(view.store(), span, view.timestamp())) {
+      while (cursor.next()) {
+        if (recordVersion(cursor.getNewestTimestamp(), view)) {
+          newerKeys.add(cursor.copyKey());
+        }
+        BytesReader values = cursor.openValue();
+        if (values != null) {
+          appendRow(rows, columns, cursor.openKey(), values);
+        }
+        if (rows.getRowCount() + newerKeys.size() >= store.limits.blockRowCount()
+            || rowBytes >= MAX_BLOCK_BYTES) {
+          end = cursor.copyKey().successor();
+          break;
+        }
+      }
+    }
     store.builtRowCount.addAndGet(rows.getRowCount());
     BlockFile file = store.index.makeRoom() ? store.writeFile(rows, codec, writer) : null;
     ColumnBlock block =
         new ColumnBlock(
-            remainder == null ? span : new Span(span.start(), remainder.start()),
+            new Span(span.start(), end),
             columns,
             file == null ? BlockFile.describeUnwritten(rows.getRowCount()) : file,
             maxTimestamp,
@@ -127,30 +136,32 @@ final class BlockLoader implements AutoCloseable {
     rowBytes = 0;
   }
 
-  private void recordVersion(Bytes key, GetResult version, SourceView view) {
-    if (version.newestTimestamp() > view.timestamp()) {
-      newerKeys.add(key);
-    } else {
-      maxTimestamp = Math.max(maxTimestamp, version.newestTimestamp());
-    }
+  /** Returns true if {@code newestTimestamp} is above the view's, so that its key stays changed. */
+  private boolean recordVersion(long newestTimestamp, SourceView view) {
+    boolean isNewer = newestTimestamp > view.timestamp();
+    maxTimestamp = isNewer ? maxTimestamp : Math.max(maxTimestamp, newestTimestamp);
+    return isNewer;
   }
 
-  /** Appends the {@code columns} of an encoded row, which are NULL if it is absent or too short. */
-  private void appendRow(ColumnBatch rows, int[] columns, Bytes key, @Nullable Bytes encodedRow) {
-    BytesReader values = new BytesReader(encodedRow == null ? Bytes.EMPTY : encodedRow);
-    int valueCount = encodedRow == null ? 0 : values.readVarInt();
+  /** Appends the {@code columns} of an encoded row, which are NULL if it is too short. */
+  private void appendRow(ColumnBatch rows, int[] columns, BytesReader key, BytesReader values) {
+    int valueCount = values.readVarInt();
     int nextColumn = 0;
     for (int index = 0; index < columns.length; index++) {
       for (; nextColumn < Math.min(columns[index], valueCount); nextColumn++) {
         RowCodec.skipValue(values);
       }
       int start = values.position();
-      rows.getColumn(index)
-          .appendValue(nextColumn++ < valueCount ? RowCodec.readValue(values) : null);
+      if (nextColumn++ < valueCount) {
+        RowCodec.transferValue(values, rows.getColumn(index));
+      } else {
+        rows.getColumn(index).appendNull();
+      }
       rowBytes += Math.max(Long.BYTES, values.position() - start);
     }
-    rows.getColumn(columns.length).appendValue(key);
-    rowBytes += key.length();
+    rows.getColumn(columns.length)
+        .appendSlice(VectorKind.BINARY, key.unwrap(), key.position(), key.remaining());
+    rowBytes += key.remaining();
     rows.setRowCount(rows.getRowCount() + 1);
   }
 
@@ -179,8 +190,11 @@ final class BlockLoader implements AutoCloseable {
       Bytes key = old != null ? old.key() : changedKeys.get(changedIndex);
       changedIndex += order >= 0 ? 1 : 0;
       GetResult version = Mvcc.get(view.store(), key, view.timestamp());
-      recordVersion(key, version, view);
-      appendRow(rows, block.columns, key, version.value());
+      if (recordVersion(version.newestTimestamp(), view)) {
+        newerKeys.add(key);
+      }
+      Bytes row = Objects.requireNonNullElse(version.value(), EMPTY_ROW);
+      appendRow(rows, block.columns, new BytesReader(key), new BytesReader(row));
       int position = old != null ? old.basePosition() : reader.findBaseRow(key);
       boolean replacesBaseRow =
           old != null ? old.replacesBaseRow() : reader.hasBaseKey(position, key);

@@ -3,6 +3,7 @@ package dev.muro.exec.block;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
 import dev.muro.common.Span;
+import dev.muro.common.ThreadClass;
 import dev.muro.exec.column.BatchCodec;
 import dev.muro.exec.column.ColumnBatch;
 import dev.muro.storage.Store;
@@ -89,7 +90,7 @@ public final class ColumnStore {
   public AutoCloseable startMaintenance() {
     ScheduledExecutorService thread =
         Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("column-blocks").daemon().factory());
+            ThreadClass.BACKGROUND.createFactory("column-blocks-"));
     thread.scheduleWithFixedDelay(
         () -> {
           try {

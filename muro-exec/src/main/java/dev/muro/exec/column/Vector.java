@@ -2,6 +2,7 @@ package dev.muro.exec.column;
 
 import dev.muro.common.Bytes;
 import dev.muro.types.DateTimes;
+import dev.muro.types.ValueSink;
 import dev.muro.types.Values;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * A growable, reusable column of SQL values. The values choose the {@link VectorKind}; one that
  * does not fit converts the vector to objects, so no value ever changes. Not thread-safe.
  */
-public final class Vector {
+public final class Vector implements ValueSink {
   /** Longer strings stay objects, so that repeating one in a join does not copy it. */
   public static final int MAX_SLICE_BYTES = 4096;
 
@@ -165,7 +166,36 @@ public final class Vector {
     };
   }
 
-  /** Appends {@code value}. */
+  @Override
+  public void appendInteger(long value) {
+    appendLong(VectorKind.INTEGER, 0, value);
+  }
+
+  @Override
+  public void appendNumeric(long unscaledValue, int valueScale) {
+    if (valueScale >= 0 && valueScale <= MAX_SCALE) {
+      appendLong(VectorKind.NUMERIC, valueScale, unscaledValue);
+    } else {
+      appendObject(BigDecimal.valueOf(unscaledValue, valueScale));
+    }
+  }
+
+  @Override
+  public void appendDate(long epochDay) {
+    appendLong(VectorKind.DATE, 0, epochDay);
+  }
+
+  @Override
+  public void appendTimestamp(long epochMicros, boolean hasTimeZone) {
+    appendLong(hasTimeZone ? VectorKind.TIMESTAMPTZ : VectorKind.TIMESTAMP, 0, epochMicros);
+  }
+
+  @Override
+  public void appendText(byte[] utf8, int offset, int length) {
+    appendSlice(VectorKind.TEXT, utf8, offset, length);
+  }
+
+  @Override
   public void appendValue(@Nullable Object value) {
     switch (value) {
       case null -> appendNull();

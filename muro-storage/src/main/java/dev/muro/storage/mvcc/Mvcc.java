@@ -9,7 +9,6 @@ import dev.muro.storage.StoreReader;
 import dev.muro.storage.WriteBatch;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiPredicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -72,30 +71,6 @@ public final class Mvcc {
       }
     }
     return new ScanResult(rows, null, newestTimestamp);
-  }
-
-  /**
-   * Passes each key of {@code span} in order to {@code visitor}, also those that are invisible at
-   * {@code timestamp}, until it returns false. Returns the part of the span that was not visited,
-   * or null.
-   */
-  public static @Nullable Span visitSpan(
-      StoreReader reader, Span span, long timestamp, BiPredicate<Bytes, GetResult> visitor) {
-    try (StoreIterator iterator =
-        reader.openIterator(VersionCodec.getNewestRange(span), Direction.FORWARD)) {
-      while (iterator.next()) {
-        Bytes key = VersionCodec.decodeNewestKey(iterator.getKey());
-        Bytes newest = iterator.getValue();
-        if (!visitor.test(
-            key,
-            new GetResult(
-                resolveValue(reader, key, newest, timestamp),
-                VersionCodec.decodeTimestamp(newest)))) {
-          return getRemainder(span, key, Direction.FORWARD);
-        }
-      }
-    }
-    return null;
   }
 
   /**
@@ -188,8 +163,7 @@ public final class Mvcc {
     }
   }
 
-  private static @Nullable Bytes resolveValue(
-      StoreReader reader, Bytes key, Bytes newest, long timestamp) {
+  static @Nullable Bytes resolveValue(StoreReader reader, Bytes key, Bytes newest, long timestamp) {
     if (VersionCodec.decodeTimestamp(newest) <= timestamp) {
       return VersionCodec.decodeValue(newest);
     }

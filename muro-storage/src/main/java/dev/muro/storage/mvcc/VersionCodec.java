@@ -1,6 +1,7 @@
 package dev.muro.storage.mvcc;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.BytesReader;
 import dev.muro.common.Span;
 import dev.muro.storage.StoreKeys;
 import java.lang.invoke.MethodHandles;
@@ -34,6 +35,20 @@ final class VersionCodec {
 
   static Bytes decodeNewestKey(Bytes storeKey) {
     return Bytes.wrap(Arrays.copyOfRange(storeKey.unwrap(), 1, storeKey.length()));
+  }
+
+  static BytesReader openNewestKey(Bytes storeKey) {
+    return openReader(storeKey, 1);
+  }
+
+  static @Nullable BytesReader openValue(Bytes version) {
+    return isTombstone(version) ? null : openReader(version, HEADER_LENGTH);
+  }
+
+  private static BytesReader openReader(Bytes bytes, int offset) {
+    BytesReader reader = new BytesReader(bytes);
+    reader.skip(offset);
+    return reader;
   }
 
   static Span getNewestRange(Span span) {
