@@ -23,8 +23,16 @@ public final class VectorHashes {
   public static long[] hashRows(ColumnBatch keys, long[] buffer) {
     int count = keys.getRowCount();
     long[] hashes = buffer.length < count ? new long[count] : buffer;
-    Arrays.fill(hashes, 0, count, 0);
-    for (int column = 0; column < keys.getWidth(); column++) {
+    boolean startsWithLongs = keys.getWidth() > 0 && hasPlainLongs(keys.getColumn(0));
+    if (startsWithLongs) {
+      long[] values = keys.getColumn(0).getLongs();
+      for (int index = 0; index < count; index++) {
+        hashes[index] = mixBits(values[index]);
+      }
+    } else {
+      Arrays.fill(hashes, 0, count, 0);
+    }
+    for (int column = startsWithLongs ? 1 : 0; column < keys.getWidth(); column++) {
       addColumn(keys.getColumn(column), count, hashes);
     }
     return hashes;
@@ -49,9 +57,15 @@ public final class VectorHashes {
     return (hash + tail) * MULTIPLIER;
   }
 
+  private static boolean hasPlainLongs(Vector vector) {
+    return vector.getKind().isOrderedByLong()
+        && vector.getScale() == 0
+        && vector.getNulls() == null;
+  }
+
   private static void addColumn(Vector vector, int count, long[] hashes) {
     long[] values = vector.getLongs();
-    if (vector.getKind().isOrderedByLong() && vector.getScale() == 0 && vector.getNulls() == null) {
+    if (hasPlainLongs(vector)) {
       for (int index = 0; index < count; index++) {
         hashes[index] = mixBits(hashes[index] + values[index]);
       }

@@ -97,7 +97,7 @@ final class HashJoinOperator implements ColumnOperator {
       long bytes = table.estimateHeapBytes();
       if (level == SpillPartitions.MAX_LEVEL
           || node.buildKeys().isEmpty()
-          || (level > 0 && table.getKeyCount() == 1)) {
+          || (level > 0 && !table.hasDistinctKeys())) {
         // Partitioning can't divide the rows of one key.
         memory.resize(bytes);
       } else if (!memory.tryResize(bytes)) {
@@ -105,6 +105,7 @@ final class HashJoinOperator implements ColumnOperator {
         return;
       }
     }
+    table.linkRows();
     pairs.resetBuildRows(table.getRows().getRowCount());
   }
 
@@ -171,6 +172,11 @@ final class HashJoinOperator implements ColumnOperator {
   }
 
   private void addCandidates() {
+    if (node.specification().kind() == JoinKind.INNER && !table.hasDuplicateKeys()) {
+      probeRow = probeBatch.getRowCount();
+      pairs.addOnlyCandidates(candidates, probeRow);
+      return;
+    }
     boolean isNullAware = node.specification().kind() == JoinKind.NULL_AWARE_ANTI && hasBuildRow;
     for (; probeRow < probeBatch.getRowCount(); probeRow++) {
       if (isNullAware && (hasNullBuildKey || JoinTable.containsNull(probeBatchKeys, probeRow))) {

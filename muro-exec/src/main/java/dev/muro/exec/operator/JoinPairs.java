@@ -102,6 +102,21 @@ final class JoinPairs {
     return true;
   }
 
+  /** Adds the only candidate of each probe row of an inner join, unless it is negative. */
+  void addOnlyCandidates(int[] candidates, int probeRowCount) {
+    if (probeRows.length < entryCount + probeRowCount) {
+      probeRows = Arrays.copyOf(probeRows, entryCount + probeRowCount + probeRowCount / 4);
+      buildRows = Arrays.copyOf(buildRows, probeRows.length);
+    }
+    int count = entryCount;
+    for (int row = 0; row < probeRowCount; row++) {
+      probeRows[count] = row;
+      buildRows[count] = candidates[row];
+      count += ~candidates[row] >>> 31;
+    }
+    entryCount = count;
+  }
+
   /** Records that {@code probeRow} has no further candidates. */
   void finishProbeRow(int probeRow) {
     if (tracksProbeRows) {

@@ -12,16 +12,32 @@ final class KeyTable {
 
   private final ColumnBatch keys;
 
-  /** Open addressing with linear probing, at most half full. An element is a key index plus 1. */
-  private int[] slots = new int[16];
+  /**
+   * Open addressing with linear probing, at most half full. An element has the key's hash above the
+   * bits of a slot number, then a bit that is set unless the slot is the key's first, then the key
+   * index plus 1. So one load identifies a hash that is in its first slot.
+   */
+  private long[] slots;
 
-  private long[] keyHashes = new long[8];
+  private long[] keyHashes;
   private long[] rowHashes = {};
+  private long[] rowSlots = {};
   private int[] rowKeyIndexes = {};
   private int[] pendingRows = {};
 
   KeyTable(int width) {
+    this(width, 0);
+  }
+
+  /** Creates a table that holds {@code keyCount} keys without growing. */
+  KeyTable(int width, int keyCount) {
     keys = new ColumnBatch(width);
+    keyHashes = new long[Math.max(8, keyCount + 1)];
+    slots = new long[computeSlotCount(keyHashes.length)];
+  }
+
+  private static int computeSlotCount(int keyCount) {
+    return Integer.highestOneBit(keyCount - 1) * 4;
   }
 
   /** Returns the keys in the order of their indexes. */
@@ -39,7 +55,7 @@ final class KeyTable {
   }
 
   long estimateHeapBytes() {
-    return keys.estimateHeapBytes() + 4L * slots.length + 8L * keyHashes.length;
+    return keys.estimateHeapBytes() + 8L * slots.length + 8L * keyHashes.length;
   }
 
   /**
@@ -51,6 +67,7 @@ final class KeyTable {
     rowHashes = VectorHashes.hashRows(input, rowHashes);
     if (rowKeyIndexes.length < count) {
       rowKeyIndexes = new int[count + count / 4];
+      rowSlots = new long[rowKeyIndexes.length];
       pendingRows = new int[rowKeyIndexes.length];
     }
     // The hash of one long is a bijection, so it identifies the key.
@@ -59,17 +76,19 @@ final class KeyTable {
             || (keys.getWidth() == 1
                 && isPlainLong(input.getColumn(0))
                 && (size() == 0 || isPlainLong(keys.getColumn(0))));
-    int pendingCount = probeFirstSlots(count, isHashExact);
+    int pendingCount = probeFirstSlots(count, isHashExact, addsKeys);
     for (int index = 0; index < pendingCount; index++) {
       int row = pendingRows[index];
       long hash = rowHashes[row];
       int mask = slots.length - 1;
       int slot = (int) hash & mask;
-      int keyIndex = slots[slot] - 1;
+      int keyIndex = getKeyIndex(slots[slot]);
       while (keyIndex != ABSENT
-          && (keyHashes[keyIndex] != hash || !(isHashExact || isEqual(input, row, keyIndex)))) {
+          && (((slots[slot] ^ hash) & ~(long) mask) != 0
+              || keyHashes[keyIndex] != hash
+              || !(isHashExact || isEqual(input, row, keyIndex)))) {
         slot = (slot + 1) & mask;
-        keyIndex = slots[slot] - 1;
+        keyIndex = getKeyIndex(slots[slot]);
       }
       rowKeyIndexes[row] = keyIndex == ABSENT && addsKeys ? addKey(input, row, slot) : keyIndex;
     }
@@ -80,20 +99,36 @@ final class KeyTable {
    * Resolves the rows whose key is in its first slot, lists the others in {@code pendingRows} and
    * returns their count. These loops have no branch on the data, so their cache misses overlap.
    */
-  private int probeFirstSlots(int count, boolean isHashExact) {
+  private int probeFirstSlots(int count, boolean isHashExact, boolean addsKeys) {
     int mask = slots.length - 1;
+    long indexMask = mask >>> 1;
     for (int row = 0; row < count; row++) {
-      rowKeyIndexes[row] = slots[(int) rowHashes[row] & mask] - 1;
+      rowSlots[row] = slots[(int) rowHashes[row] & mask];
     }
     int pendingCount = 0;
     int inexact = isHashExact ? 0 : 1;
+    int adding = addsKeys ? 1 : 0;
     for (int row = 0; row < count; row++) {
-      int keyIndex = rowKeyIndexes[row];
-      long difference = keyHashes[keyIndex & ~(keyIndex >> 31)] ^ rowHashes[row];
+      int keyIndex = (int) (rowSlots[row] & indexMask) - 1;
+      long difference = (rowSlots[row] & ~indexMask) ^ (rowHashes[row] & ~(long) mask);
+      int mismatch = (int) ((difference | -difference) >>> 63) | inexact;
+      int empty = keyIndex >>> 31;
+      rowKeyIndexes[row] = keyIndex;
       pendingRows[pendingCount] = row;
-      pendingCount += (int) ((difference | -difference) >>> 63) | (keyIndex >>> 31) | inexact;
+      pendingCount += (empty & adding) | (mismatch & ~empty);
     }
     return pendingCount;
+  }
+
+  private int getKeyIndex(long element) {
+    return ((int) element & (slots.length / 2 - 1)) - 1;
+  }
+
+  private void fillSlot(int slot, int keyIndex) {
+    long hash = keyHashes[keyIndex];
+    int mask = slots.length - 1;
+    int displacement = slot == ((int) hash & mask) ? 0 : slots.length / 2;
+    slots[slot] = (hash & ~(long) mask) | displacement | (keyIndex + 1);
   }
 
   private static boolean isPlainLong(Vector vector) {
@@ -115,7 +150,7 @@ final class KeyTable {
     int keyIndex = size();
     keys.appendFrom(input, row);
     keyHashes[keyIndex] = rowHashes[row];
-    slots[slot] = keyIndex + 1;
+    fillSlot(slot, keyIndex);
     if (size() == keyHashes.length) {
       growTable();
     }
@@ -124,14 +159,14 @@ final class KeyTable {
 
   private void growTable() {
     keyHashes = Arrays.copyOf(keyHashes, 2 * keyHashes.length);
-    slots = new int[2 * keyHashes.length];
+    slots = new long[computeSlotCount(keyHashes.length)];
     int mask = slots.length - 1;
     for (int keyIndex = 0; keyIndex < size(); keyIndex++) {
       int slot = (int) keyHashes[keyIndex] & mask;
       while (slots[slot] != 0) {
         slot = (slot + 1) & mask;
       }
-      slots[slot] = keyIndex + 1;
+      fillSlot(slot, keyIndex);
     }
   }
 }

@@ -11,6 +11,7 @@ import dev.muro.exec.plan.JoinSpecification;
 import dev.muro.exec.plan.PlanNode;
 import dev.muro.types.expr.ComparisonOperator;
 import dev.muro.types.expr.Expression;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,6 +20,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -76,6 +79,44 @@ class JoinOperatorsTest {
             .isEqualTo(expected);
       }
     }
+  }
+
+  @Test
+  void denseSparseAndMixedKeysMatchByValue() {
+    TaskContext context = new OperatorFixture(64 << 20, directory).context;
+    List<LongFunction<Object>> keyTypes =
+        List.of(
+            number -> number,
+            number -> number * 1_000_003,
+            number -> Long.MAX_VALUE - 5 + number,
+            number -> BigDecimal.valueOf(number),
+            number -> BigDecimal.valueOf(100 * number, 2));
+    JoinSpecification specification =
+        new JoinSpecification(JoinKind.INNER, 2, 2, Expression.Constant.TRUE, List.of(1, 3));
+    PlanNode.HashJoin join =
+        new PlanNode.HashJoin(
+            null, null, List.of(createColumn(0)), List.of(createColumn(0)), specification);
+    for (int[] types : new int[][] {{0, 0}, {1, 1}, {2, 2}, {3, 3}, {3, 4}, {4, 3}}) {
+      for (int buildStart : List.of(2, 6)) {
+        List<Object[]> probe = createKeyRows(-20, 30, keyTypes.get(types[0]));
+        List<Object[]> build = createKeyRows(buildStart, 9, keyTypes.get(types[1]));
+        assertThat(
+                readSortedRows(
+                    new HashJoinOperator(
+                        context, join, createInput(probe, 7), createInput(build, 2), 0)))
+            .as("key types %s", Arrays.toString(types))
+            .isEqualTo(
+                LongStream.range(buildStart, 9)
+                    .mapToObj(number -> List.of(number, number).toString())
+                    .toList());
+      }
+    }
+  }
+
+  private static List<Object[]> createKeyRows(long start, long end, LongFunction<Object> keyOf) {
+    return LongStream.range(start, end)
+        .mapToObj(number -> new Object[] {keyOf.apply(number), number})
+        .toList();
   }
 
   private List<Object[]> generateRows(int rowCount, int parentCount, boolean isChild) {
