@@ -12,12 +12,14 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -70,7 +72,15 @@ public final class SkewCommand implements Callable<Integer> {
       description = "Show this help.")
   boolean helpRequested;
 
-  private final Map<String, List<Duration>> timesByVariant = new LinkedHashMap<>();
+  /**
+   * One execution of a variant.
+   *
+   * @param maxCpuMillis the CPU time of the busiest node, which bounds the time on idle cores
+   */
+  private record Measurement(long millis, long maxCpuMillis, long totalCpuMillis) {}
+
+  private final Map<String, List<Measurement>> measurementsByVariant = new LinkedHashMap<>();
+  private List<ProcessHandle> nodeProcesses = List.of();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -82,6 +92,10 @@ public final class SkewCommand implements Callable<Integer> {
     }
     SkewTables tables = new SkewTables(cluster, paymentCount);
     ClusterFile.Node slowNode = cluster.listNodes().getLast();
+    nodeProcesses =
+        cluster.listNodes().stream()
+            .flatMap(node -> ProcessHandle.of(node.pid()).stream())
+            .toList();
     // An answer shows that the node's recorded process is still the node.
     try (Connection _ = cluster.connect(slowNode, SkewTables.STATEMENT_TIMEOUT);
         Connection connection =
@@ -122,7 +136,7 @@ public final class SkewCommand implements Callable<Integer> {
       throws SQLException, IOException {
     for (int round = -WARMUP_ROUND_COUNT; round < roundCount; round++) {
       if (round == 0) {
-        timesByVariant.clear();
+        measurementsByVariant.clear();
       }
       for (Variant variant : variants) {
         if (round < 0 && variant.hasSlowNode()) {
@@ -152,6 +166,7 @@ public final class SkewCommand implements Callable<Integer> {
             .formatted(variant.hasRemedy() ? "on" : "off"));
     List<String> rows = new ArrayList<>();
     try (NodeSlowdown _ = variant.hasSlowNode() ? startSlowdown(variant, slowNode) : null) {
+      long[] startCpuMillis = readCpuMillis();
       long startedAtNanos = System.nanoTime();
       try (ResultSet result = statement.executeQuery(sql)) {
         while (result.next()) {
@@ -162,44 +177,65 @@ public final class SkewCommand implements Callable<Integer> {
           rows.add(Audit.formatRow(values));
         }
       }
-      timesByVariant
+      long millis = Duration.ofNanos(System.nanoTime() - startedAtNanos).toMillis();
+      long[] endCpuMillis = readCpuMillis();
+      LongSummaryStatistics cpuMillis =
+          IntStream.range(0, endCpuMillis.length)
+              .mapToLong(node -> endCpuMillis[node] - startCpuMillis[node])
+              .summaryStatistics();
+      measurementsByVariant
           .computeIfAbsent(variant.name(), _ -> new ArrayList<>())
-          .add(Duration.ofNanos(System.nanoTime() - startedAtNanos));
+          .add(new Measurement(millis, cpuMillis.getMax(), cpuMillis.getSum()));
     }
     return rows;
   }
 
   private NodeSlowdown startSlowdown(Variant variant, ClusterFile.Node node) throws IOException {
-    long baselineMillis = getMedianMillis(requireNonNull(variant.baseline()));
+    long baselineMillis = computeMedian(requireNonNull(variant.baseline()), Measurement::millis);
     return new NodeSlowdown(
         node, Duration.ofMillis((long) (SLOWDOWN_START_SHARE * baselineMillis)));
+  }
+
+  private long[] readCpuMillis() {
+    return nodeProcesses.stream()
+        .mapToLong(process -> process.info().totalCpuDuration().orElse(Duration.ZERO).toMillis())
+        .toArray();
   }
 
   private String formatReport(List<Variant> variants) {
     StringBuilder report = new StringBuilder();
     for (Variant variant : variants) {
-      List<Duration> times = requireNonNull(timesByVariant.get(variant.name()));
-      long medianMillis = getMedianMillis(variant.name());
+      long[] millis = listSortedValues(variant.name(), Measurement::millis);
+      long medianMillis = computeMedian(variant.name(), Measurement::millis);
       report.append(
           String.format(
               Locale.ROOT,
-              "%-38s %6d ms (%d-%d)",
+              "%-38s %6d ms (%d-%d), CPU %d ms at the busiest node and %d ms in all",
               variant.name(),
               medianMillis,
-              Collections.min(times).toMillis(),
-              Collections.max(times).toMillis()));
+              millis[0],
+              millis[millis.length - 1],
+              computeMedian(variant.name(), Measurement::maxCpuMillis),
+              computeMedian(variant.name(), Measurement::totalCpuMillis)));
       String baseline = variant.baseline();
       if (baseline != null) {
-        double ratio = (double) medianMillis / getMedianMillis(baseline);
-        report.append(String.format(Locale.ROOT, "  %.2fx %s", ratio, baseline));
+        double ratio = (double) medianMillis / computeMedian(baseline, Measurement::millis);
+        report.append(String.format(Locale.ROOT, "; %.2fx the time of %s", ratio, baseline));
       }
       report.append('\n');
     }
     return report.toString();
   }
 
-  private long getMedianMillis(String variantName) {
-    List<Duration> times = requireNonNull(timesByVariant.get(variantName));
-    return times.stream().sorted().toList().get(times.size() / 2).toMillis();
+  private long computeMedian(String variantName, ToLongFunction<Measurement> field) {
+    long[] values = listSortedValues(variantName, field);
+    return values[values.length / 2];
+  }
+
+  private long[] listSortedValues(String variantName, ToLongFunction<Measurement> field) {
+    return requireNonNull(measurementsByVariant.get(variantName)).stream()
+        .mapToLong(field)
+        .sorted()
+        .toArray();
   }
 }
