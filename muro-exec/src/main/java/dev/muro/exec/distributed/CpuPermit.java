@@ -5,7 +5,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +26,7 @@ final class CpuPermit {
   private final @Nullable Semaphore permits;
 
   private final @Nullable CpuThrottle throttle;
-  private final LongConsumer workObserver;
+
   private final LongSupplier clock;
   private long acquiredAtNanos;
 
@@ -36,13 +35,7 @@ final class CpuPermit {
 
   private long resumedAtNanos;
 
-  /** Creates a permit that tells {@code workObserver} each time span for which it has computed. */
-  CpuPermit(
-      @Nullable Semaphore permits,
-      @Nullable CpuThrottle throttle,
-      LongConsumer workObserver,
-      LongSupplier clock) {
-    this.workObserver = workObserver;
+  CpuPermit(@Nullable Semaphore permits, @Nullable CpuThrottle throttle, LongSupplier clock) {
     this.clock = clock;
     this.permits = permits;
     this.throttle = throttle;
@@ -50,7 +43,7 @@ final class CpuPermit {
 
   /** Returns a permit for the root stage. */
   static CpuPermit createUnlimited() {
-    return new CpuPermit(null, null, _ -> {}, System::nanoTime);
+    return new CpuPermit(null, null, System::nanoTime);
   }
 
   void acquire() {
@@ -63,9 +56,7 @@ final class CpuPermit {
 
   void release() {
     if (permits != null) {
-      long workNanos = clock.getAsLong() - resumedAtNanos;
-      earlierWorkNanos += workNanos;
-      workObserver.accept(workNanos);
+      earlierWorkNanos += clock.getAsLong() - resumedAtNanos;
       permits.release();
     }
   }
@@ -87,7 +78,7 @@ final class CpuPermit {
     // A wait for the permit is not work: tasks would otherwise pause for each other's pauses.
     long workNanos = earlierWorkNanos + nowNanos - resumedAtNanos;
     if (throttle != null && workNanos > TIME_SLICE_NANOS) {
-      workObserver.accept(nowNanos - resumedAtNanos);
+
       // A longer time was mostly spent descheduled or in reads.
       LockSupport.parkNanos(
           throttle.computePauseNanos(Math.min(workNanos, 3 * TIME_SLICE_NANOS), nowNanos));

@@ -10,6 +10,12 @@ final class CpuThrottle {
   /** Above this share of the node's cores, requests queue noticeably. */
   private static final double TARGET_UTILIZATION = 0.65;
 
+  /**
+   * A query alone exceeds the target on one core, and also causes compilation and collection. So
+   * tasks pause only while other work uses this share of the cores.
+   */
+  private static final double MIN_OTHER_UTILIZATION = 0.3;
+
   /** Tasks always get a sixth of their time, so a query ends even on a saturated node. */
   private static final double MAX_PAUSE_RATIO = 5;
 
@@ -19,12 +25,17 @@ final class CpuThrottle {
   private static final long INTERVAL_NANOS = 100_000_000;
 
   private final LongSupplier cpuClock;
+  private final LongSupplier queryCpuClock;
   private final int coreCount;
   private long intervalStartNanos;
   private long intervalStartCpuNanos;
+  private long intervalStartQueryNanos;
   private double pauseRatio;
 
-  CpuThrottle(LongSupplier cpuClock, int coreCount, long nowNanos) {
+  /** {@code queryCpuClock} is the part of {@code cpuClock} that queries have used. */
+  CpuThrottle(LongSupplier cpuClock, LongSupplier queryCpuClock, int coreCount, long nowNanos) {
+    this.queryCpuClock = queryCpuClock;
+    this.intervalStartQueryNanos = queryCpuClock.getAsLong();
     this.cpuClock = cpuClock;
     this.coreCount = coreCount;
     this.intervalStartNanos = nowNanos;
@@ -36,13 +47,18 @@ final class CpuThrottle {
     long elapsedNanos = nowNanos - intervalStartNanos;
     if (elapsedNanos >= INTERVAL_NANOS) {
       long cpuNanos = cpuClock.getAsLong();
-      boolean isBusy =
-          cpuNanos - intervalStartCpuNanos > TARGET_UTILIZATION * coreCount * elapsedNanos;
+      long queryNanos = queryCpuClock.getAsLong();
+      double capacityNanos = (double) coreCount * elapsedNanos;
+      double utilization = (cpuNanos - intervalStartCpuNanos) / capacityNanos;
+      double otherUtilization =
+          utilization - (queryNanos - intervalStartQueryNanos) / capacityNanos;
+      boolean isBusy = utilization > TARGET_UTILIZATION && otherUtilization > MIN_OTHER_UTILIZATION;
       pauseRatio =
           Math.clamp(
               pauseRatio + (isBusy ? PAUSE_RATIO_STEP : -PAUSE_RATIO_STEP), 0, MAX_PAUSE_RATIO);
       intervalStartNanos = nowNanos;
       intervalStartCpuNanos = cpuNanos;
+      intervalStartQueryNanos = queryNanos;
     }
     return (long) (pauseRatio * workNanos);
   }

@@ -9,7 +9,6 @@ import dev.muro.exec.operator.ColumnOperator;
 import dev.muro.exec.operator.Operator;
 import dev.muro.exec.plan.Routing;
 import dev.muro.exec.schedule.Stage;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +17,12 @@ import org.jspecify.annotations.Nullable;
 final class ExchangeWriter {
   private final OperatorRun run;
   private final PageBuilder[] builders;
-  private final IntArrayList[] rowsByPartition;
+
+  /** The rows of the present batch. An additional last partition has the withheld rows. */
+  private final int[][] rowsByPartition;
+
+  private final int[] rowCounts;
+  private int[] partitions = {};
   private final @Nullable KeyHasher hasher;
   private final @Nullable HeavyKeyRouter heavyKeys;
 
@@ -35,8 +39,8 @@ final class ExchangeWriter {
                 codec,
                 channel.isBroadcast() || query.getSender().isInOtherSite(owners.get(partition)),
                 page -> run.sendPage(channel, partition, owners.get(partition), page)));
-    rowsByPartition = new IntArrayList[owners.size()];
-    Arrays.setAll(rowsByPartition, _ -> new IntArrayList());
+    rowsByPartition = new int[owners.size() + 1][0];
+    rowCounts = new int[rowsByPartition.length];
     hasher =
         stage.exchange().routing() instanceof Routing.Repartition(var keys) && owners.size() > 1
             ? new KeyHasher(keys, run.getEvaluation())
@@ -64,18 +68,30 @@ final class ExchangeWriter {
   }
 
   private void partitionRows(ColumnBatch batch, long[] hashes) {
-    boolean[] isWithheld = heavyKeys == null ? null : heavyKeys.withholdRows(batch, hashes);
-    for (int row = 0; row < batch.getRowCount(); row++) {
-      if (isWithheld == null || !isWithheld[row]) {
-        rowsByPartition[KeyHasher.computePartition(hashes[row], builders.length)].add(row);
+    int count = batch.getRowCount();
+    partitions = partitions.length < count ? new int[count + count / 4] : partitions;
+    for (int row = 0; row < count; row++) {
+      partitions[row] = KeyHasher.computePartition(hashes[row], builders.length);
+    }
+    if (heavyKeys != null) {
+      heavyKeys.markHeavyRows(batch, hashes, partitions);
+    }
+    Arrays.fill(rowCounts, 0);
+    for (int row = 0; row < count; row++) {
+      int partition = partitions[row];
+      int index = rowCounts[partition]++;
+      if (index == rowsByPartition[partition].length) {
+        rowsByPartition[partition] = Arrays.copyOf(rowsByPartition[partition], 2 * index + 64);
       }
+      rowsByPartition[partition][index] = row;
     }
     for (int partition = 0; partition < builders.length; partition++) {
-      IntArrayList rows = rowsByPartition[partition];
-      if (!rows.isEmpty()) {
-        builders[partition].appendRows(batch, rows.elements(), rows.size());
-        rows.clear();
+      if (rowCounts[partition] > 0) {
+        builders[partition].appendRows(batch, rowsByPartition[partition], rowCounts[partition]);
       }
+    }
+    if (heavyKeys != null && rowCounts[builders.length] > 0) {
+      heavyKeys.withholdRows(batch, rowsByPartition[builders.length], rowCounts[builders.length]);
     }
   }
 }

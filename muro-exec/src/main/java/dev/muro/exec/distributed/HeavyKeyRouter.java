@@ -5,6 +5,7 @@ import dev.muro.common.BytesWriter;
 import dev.muro.common.NodeId;
 import dev.muro.exec.column.ColumnBatch;
 import dev.muro.exec.exchange.BatchQueue;
+import dev.muro.exec.exchange.HeavyHashSet;
 import dev.muro.exec.exchange.HeavyKeySketch;
 import dev.muro.exec.exchange.Inbox;
 import dev.muro.exec.exchange.KeyHasher;
@@ -15,7 +16,6 @@ import dev.muro.exec.schedule.SplittableJoin;
 import dev.muro.exec.schedule.Stage;
 import dev.muro.exec.schedule.StageNodes;
 import dev.muro.types.RowCodec;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -62,12 +62,11 @@ final class HeavyKeyRouter {
   /** Null if no witness is needed. */
   private final int @Nullable [] conditionColumns;
 
-  private final LongSet heavyHashes = new LongOpenHashSet();
+  private final HeavyHashSet heavyHashes = new HeavyHashSet();
   private final LongSet newHashes = new LongOpenHashSet();
   private final Set<Bytes> witnesses = new HashSet<>();
   private final List<Inbox> buildInboxes = new ArrayList<>();
-  private final IntArrayList withheldRows = new IntArrayList();
-  private boolean[] isWithheld = {};
+
   private @Nullable BatchQueue replicaRows;
   private long witnessBytes;
   private long rowCount;
@@ -109,30 +108,32 @@ final class HeavyKeyRouter {
     return new HeavyKeyRouter(query, join, side, consumers.partitionOwners(), splitter, thread);
   }
 
-  /** Takes some rows of {@code batch}. Returns which, until the next call, or null for none. */
-  boolean @Nullable [] withholdRows(ColumnBatch batch, long[] hashes) {
+  /** Sets the element of {@code partitions} of each row to withhold to the number of partitions. */
+  void markHeavyRows(ColumnBatch batch, long[] hashes, int[] partitions) {
     int count = batch.getRowCount();
     sketch.addHashes(hashes, count, this::recordHeavyHash);
     rowCount += count;
     if (!newHashes.isEmpty() && rowCount >= nextRunRowCount) {
       adoptNewHashes();
     }
-    if (heavyHashes.isEmpty()) {
-      return null;
-    }
-    isWithheld = isWithheld.length < count ? new boolean[count] : isWithheld;
-    withheldRows.clear();
-    for (int row = 0; row < count; row++) {
-      isWithheld[row] = heavyHashes.contains(hashes[row]) && !needsSending(batch, row);
-      if (isWithheld[row]) {
-        withheldRows.add(row);
+    int withheldPartition = owners.size();
+    for (int row = 0; row < count && !heavyHashes.isEmpty(); row++) {
+      // Half of the rows can be heavy, so a branch on that would be mispredicted.
+      int heavyMask = heavyHashes.computeMask(hashes[row]);
+      if (conditionColumns == null
+          || heavyMask == 0
+          || !needsSending(conditionColumns, batch, row)) {
+        partitions[row] = (partitions[row] & ~heavyMask) | (withheldPartition & heavyMask);
       }
     }
-    query.getCounters().add(join.nodeId(), Counter.HEAVY_KEY_ROWS, withheldRows.size());
+  }
+
+  /** Takes the {@code count} marked {@code rows} of {@code batch}. */
+  void withholdRows(ColumnBatch batch, int[] rows, int count) {
+    query.getCounters().add(join.nodeId(), Counter.HEAVY_KEY_ROWS, count);
     if (replicaRows != null) {
-      replicaRows.addRows(batch, withheldRows.elements(), withheldRows.size(), thread);
+      replicaRows.addRows(batch, rows, count, thread);
     }
-    return isWithheld;
   }
 
   /** Ends the input of the present replica run, if there is one. */
@@ -144,7 +145,7 @@ final class HeavyKeyRouter {
 
   private void recordHeavyHash(long hash) {
     if (heavyHashes.size() + newHashes.size() < MAX_HEAVY_KEY_COUNT
-        && !heavyHashes.contains(hash)) {
+        && heavyHashes.computeMask(hash) == 0) {
       newHashes.add(hash);
     }
   }
@@ -167,17 +168,14 @@ final class HeavyKeyRouter {
           Math.min(ROW_GROWTH_BETWEEN_RUNS * rowCount, rowCount + MAX_ROWS_BETWEEN_RUNS);
     }
     query.getCounters().add(join.nodeId(), Counter.HEAVY_KEY_SPLITS, newHashes.size());
-    heavyHashes.addAll(newHashes);
+    newHashes.forEach(heavyHashes::add);
     newHashes.clear();
   }
 
   /** Returns whether the owner has no witness for {@code row}, which then becomes one. */
-  private boolean needsSending(ColumnBatch batch, int row) {
-    if (conditionColumns == null) {
-      return false;
-    }
+  private boolean needsSending(int[] columns, ColumnBatch batch, int row) {
     BytesWriter writer = new BytesWriter();
-    for (int column : conditionColumns) {
+    for (int column : columns) {
       RowCodec.writeValue(writer, batch.getColumn(column).getValue(row));
     }
     Bytes values = writer.toBytes();

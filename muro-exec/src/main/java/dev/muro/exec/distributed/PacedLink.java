@@ -3,7 +3,9 @@ package dev.muro.exec.distributed;
 import dev.muro.exec.exchange.LinkPacer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -15,11 +17,16 @@ final class PacedLink {
   private record Transmission(
       int byteCount, Supplier<@Nullable CompletableFuture<TaskResponse>> action) {}
 
+  private record Acknowledgement(long sendNanos, long receiveNanos, boolean wasDelayed) {}
+
   private final LinkPacer pacer;
   private final ScheduledExecutorService control;
 
   /** Bounded by the windows of the channels. */
   private final Deque<Transmission> queue = new ArrayDeque<>();
+
+  /** Of pages that were in flight. They matter only to the next page, so they wake no thread. */
+  private final Queue<Acknowledgement> acknowledgements = new ConcurrentLinkedQueue<>();
 
   PacedLink(int siteNodeCount, ScheduledExecutorService control) {
     this.pacer = new LinkPacer(siteNodeCount, System.nanoTime());
@@ -35,6 +42,11 @@ final class PacedLink {
   }
 
   private void sendDuePages(boolean wasDelayed) {
+    for (Acknowledgement next = acknowledgements.poll();
+        next != null;
+        next = acknowledgements.poll()) {
+      pacer.recordAcknowledgement(next.sendNanos(), next.receiveNanos(), next.wasDelayed());
+    }
     while (!queue.isEmpty()) {
       long nowNanos = System.nanoTime();
       long delayNanos = pacer.getDelayNanos(nowNanos);
@@ -54,7 +66,7 @@ final class PacedLink {
   private void recordResponse(TaskResponse response, long sendNanos, boolean wasDelayed) {
     long nowNanos = System.nanoTime();
     if (response instanceof TaskResponse.Accepted) {
-      control.execute(() -> pacer.recordAcknowledgement(sendNanos, nowNanos, wasDelayed));
+      acknowledgements.add(new Acknowledgement(sendNanos, nowNanos, wasDelayed));
     }
   }
 }

@@ -69,6 +69,7 @@ public final class TaskService implements AutoCloseable {
   private final ExecutionLimits limits;
   private final MemoryPool memoryPool;
   private final Semaphore cpuPermits;
+  private final QueryCpuClock queryClock = new QueryCpuClock();
   private final CpuThrottle throttle;
   private final LoadMeter loadMeter;
   private final ChunkCutter cutter;
@@ -94,8 +95,14 @@ public final class TaskService implements AutoCloseable {
     this.memoryPool = new MemoryPool(limits.memoryBytes(), node.storage().spillDirectory());
     this.cpuPermits = new Semaphore(limits.cpuPermits(), true);
     int coreCount = Runtime.getRuntime().availableProcessors();
-    this.throttle = new CpuThrottle(limits.cpuClock(), coreCount, System.nanoTime());
-    this.loadMeter = new LoadMeter(limits.cpuClock(), coreCount, System.nanoTime());
+
+    this.throttle =
+        new CpuThrottle(limits.cpuClock(), queryClock::readCpuNanos, coreCount, System.nanoTime());
+    this.loadMeter =
+        new LoadMeter(
+            () -> limits.cpuClock().getAsLong() - queryClock.readCpuNanos(),
+            coreCount,
+            System.nanoTime());
     this.cutter = new ChunkCutter(sampler);
     this.taskThreads =
         new ThreadPoolExecutor(
@@ -104,18 +111,23 @@ public final class TaskService implements AutoCloseable {
             30,
             TimeUnit.SECONDS,
             new SynchronousQueue<>(),
-            ThreadClass.BACKGROUND.createFactory("query-task-"));
+            queryClock.wrapFactory(ThreadClass.BACKGROUND.createFactory("query-task-")));
     this.control =
         new ScheduledThreadPoolExecutor(
             1,
-            Thread.ofPlatform().daemon().name("query-control").factory(),
+            queryClock.wrapFactory(Thread.ofPlatform().daemon().name("query-control").factory()),
             new ThreadPoolExecutor.DiscardPolicy());
   }
 
   /** Creates the service and starts answering other nodes. */
   public static TaskService start(NodeServices node, SpanSampler sampler, ExecutionLimits limits) {
     TaskService service = new TaskService(node, sampler, limits);
-    node.transport().serve(service::receiveRequest);
+    node.transport()
+        .serve(
+            request -> {
+              service.queryClock.recordMessage();
+              return service.receiveRequest(request);
+            });
     var _ =
         service.control.scheduleWithFixedDelay(
             service::runMaintenance,
@@ -169,7 +181,7 @@ public final class TaskService implements AutoCloseable {
   }
 
   CpuPermit createCpuPermit() {
-    return new CpuPermit(cpuPermits, throttle, loadMeter::recordTaskTime, System::nanoTime);
+    return new CpuPermit(cpuPermits, throttle, System::nanoTime);
   }
 
   /** Runs {@code task} on a thread of its own, or fails with 53000. */
@@ -208,6 +220,7 @@ public final class TaskService implements AutoCloseable {
     if (destination.equals(node.nodeId())) {
       return receiveRequest(request);
     }
+    queryClock.recordMessage();
     return node.transport()
         .send(destination, request)
         .handle(

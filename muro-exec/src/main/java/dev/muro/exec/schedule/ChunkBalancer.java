@@ -25,8 +25,16 @@ import org.jspecify.annotations.Nullable;
  * chunk, or is lost and its output discarded. Not thread-safe.
  */
 public final class ChunkBalancer {
-  /** A move takes a round trip to each node and starts new operators, so it must gain this much. */
+  /**
+   * A report is about this old, so its node is further than it says. A move must gain this much.
+   */
   private static final double MOVE_SECONDS = 0.08;
+
+  /**
+   * No new owner begins sooner: the revocation takes a wide-area round trip, the assignment half of
+   * one, and the read protocol at a follower another.
+   */
+  private static final double HANDOVER_SECONDS = 0.2;
 
   /** A node keeps its chunks unless it would end this much later than another. Rates are noisy. */
   private static final double TOLERATED_IMBALANCE = 1.2;
@@ -153,7 +161,7 @@ public final class ChunkBalancer {
       double imbalance = revocations.containsKey(entry.owner) ? 1 : TOLERATED_IMBALANCE;
       boolean isFaster =
           hasRates
-              && imbalance * estimateEndSeconds(target, entry)
+              && imbalance * Math.max(HANDOVER_SECONDS, estimateEndSeconds(target, entry))
                       + MOVE_SECONDS
                       + getWorker(target).setupSeconds
                   < owner.remainingSeconds;

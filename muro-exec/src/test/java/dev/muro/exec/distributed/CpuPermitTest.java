@@ -12,8 +12,8 @@ class CpuPermitTest {
     AtomicLong clock = new AtomicLong();
     // The throttle reads its CPU clock when it is created, and when it computes a pause.
     AtomicLong cpuClockReadCount = new AtomicLong();
-    CpuThrottle throttle = new CpuThrottle(cpuClockReadCount::incrementAndGet, 2, 0);
-    CpuPermit permit = new CpuPermit(new Semaphore(1), throttle, _ -> {}, clock::get);
+    CpuThrottle throttle = new CpuThrottle(cpuClockReadCount::incrementAndGet, () -> 0, 2, 0);
+    CpuPermit permit = new CpuPermit(new Semaphore(1), throttle, clock::get);
     permit.acquire();
 
     clock.addAndGet(6_000_000);

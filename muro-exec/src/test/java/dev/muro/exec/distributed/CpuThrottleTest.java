@@ -10,21 +10,29 @@ class CpuThrottleTest {
 
   private long nowNanos;
   private long cpuNanos;
-  private final CpuThrottle throttle = new CpuThrottle(() -> cpuNanos, 2, nowNanos);
+  private long queryNanos;
+  private final CpuThrottle throttle =
+      new CpuThrottle(() -> cpuNanos, () -> queryNanos, 2, nowNanos);
 
   @Test
   void pausesOnlyWhileTheNodeIsBusy() {
-    assertThat(runForOneSecond(1.0)).isZero();
-    assertThat(runForOneSecond(1.9)).isEqualTo(5 * WORK_NANOS);
-    assertThat(runForOneSecond(0.5)).isZero();
+    assertThat(runForOneSecond(1.0, 0)).isZero();
+    assertThat(runForOneSecond(1.9, 1.0)).isEqualTo(5 * WORK_NANOS);
+    assertThat(runForOneSecond(0.5, 0.5)).isZero();
+  }
+
+  @Test
+  void queryThatSaturatesAnIdleNodeDoesNotPause() {
+    assertThat(runForOneSecond(2.0, 1.7)).isZero();
   }
 
   /** Returns the last pause. */
-  private long runForOneSecond(double busyCoreCount) {
+  private long runForOneSecond(double busyCoreCount, double queryCoreCount) {
     long pauseNanos = 0;
     for (int interval = 0; interval < 10; interval++) {
       nowNanos += INTERVAL_NANOS;
       cpuNanos += (long) (busyCoreCount * INTERVAL_NANOS);
+      queryNanos += (long) (queryCoreCount * INTERVAL_NANOS);
       pauseNanos = throttle.computePauseNanos(WORK_NANOS, nowNanos);
     }
     return pauseNanos;
