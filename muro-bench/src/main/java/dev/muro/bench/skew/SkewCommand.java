@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -94,7 +95,7 @@ public final class SkewCommand implements Callable<Integer> {
     ClusterFile.Node slowNode = cluster.listNodes().getLast();
     nodeProcesses =
         cluster.listNodes().stream()
-            .flatMap(node -> ProcessHandle.of(node.pid()).stream())
+            .flatMap(node -> Optional.ofNullable(node.pid()).flatMap(ProcessHandle::of).stream())
             .toList();
     // An answer shows that the node's recorded process is still the node.
     try (Connection _ = cluster.connect(slowNode, SkewTables.STATEMENT_TIMEOUT);
