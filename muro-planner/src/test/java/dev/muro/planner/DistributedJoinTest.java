@@ -23,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -105,6 +106,18 @@ class DistributedJoinTest {
     forceHelpers(dividedSides, false);
     assertThat(cluster.explain("ANALYZE SELECT sum(l.id + r.id) FROM l JOIN r USING (k)"))
         .contains("partition_helpers=");
+  }
+
+  @Test
+  void aJoinRestartsWithoutAnOwnerThatIsFarSlowerThanTheOthers() {
+    JoinFixture.Query query = new JoinFixture.Query(JoinFixture.Kind.INNER, false);
+    slowVictimUntilRestart();
+    checkRows(query);
+    slowVictimUntilRestart();
+    String plan = cluster.explain("ANALYZE " + query.toSql());
+    assertThat(plan)
+        .contains("Restarts: 1")
+        .doesNotContain(cluster.topology.getNode(victim).name());
   }
 
   @Test
@@ -288,6 +301,38 @@ class DistributedJoinTest {
               return CompletableFuture.completedFuture(replaceBacklogs(report, backlogs));
             }
             default -> {}
+          }
+          return TaskNetwork.deliverNow(message);
+        };
+  }
+
+  /**
+   * Reports equal partitions, of which only the victim's is unread, and holds the first attempt's
+   * end back.
+   */
+  private void slowVictimUntilRestart() {
+    CompletableFuture<Void> restart = new CompletableFuture<>();
+    AtomicReference<Object> firstQueryId = new AtomicReference<>();
+    cluster.network.interceptor =
+        message -> {
+          TaskRequest request = message.request();
+          if (request instanceof TaskRequest.Start) {
+            firstQueryId.compareAndSet(null, request.queryId());
+          }
+          if (request.queryId().equals(firstQueryId.get())) {
+            switch (request) {
+              case TaskRequest.Finish _ -> restart.complete(null);
+              case TaskRequest.End _ -> {
+                return restart.thenApply(_ -> request);
+              }
+              case TaskRequest.Report report -> {
+                Inbox.Backlog probe =
+                    new Inbox.Backlog(1 << 24, report.sender().equals(victim) ? (1 << 24) - 1 : 0);
+                return CompletableFuture.completedFuture(
+                    replaceBacklogs(report, List.of(probe, new Inbox.Backlog(1, 0))));
+              }
+              default -> {}
+            }
           }
           return TaskNetwork.deliverNow(message);
         };

@@ -44,7 +44,7 @@ public final class DistributedExecution implements Operator, AutoCloseable {
   private final KvSnapshot snapshot;
   private final CopySource copies;
   private final Runnable cancellationCheck;
-  private final Set<NodeId> lostNodes = new HashSet<>();
+  private final Set<NodeId> excludedNodes = new HashSet<>();
   private final MemoryAccount memory;
   private final CompletableFuture<ExecutionActuals> actuals = new CompletableFuture<>();
 
@@ -53,6 +53,7 @@ public final class DistributedExecution implements Operator, AutoCloseable {
   private @Nullable Operator rootOperator;
   private int lostAttemptCount;
   private int moveRestartCount;
+  private int slowRestartCount;
   private boolean isClosed;
 
   /** Prepares an execution; {@code snapshot} must be fixed, and stay open until it is closed. */
@@ -91,7 +92,10 @@ public final class DistributedExecution implements Operator, AutoCloseable {
           throw e;
         }
         lostAttemptCount++;
-        lostNodes.add(e.getNode());
+        excludedNodes.add(e.getNode());
+      } catch (SlowNodeException e) {
+        slowRestartCount++;
+        excludedNodes.add(e.getNode());
       } catch (DataMovedException _) {
         moveRestartCount++;
       }
@@ -123,7 +127,7 @@ public final class DistributedExecution implements Operator, AutoCloseable {
     rootOperator = null;
     memory.close();
     PlanCounters total = new PlanCounters(definition.plan());
-    int restartCount = lostAttemptCount + moveRestartCount;
+    int restartCount = lostAttemptCount + moveRestartCount + slowRestartCount;
     if (finished == null) {
       return CompletableFuture.completedFuture(new ExecutionActuals(total, Map.of(), restartCount));
     }
@@ -151,14 +155,18 @@ public final class DistributedExecution implements Operator, AutoCloseable {
     // Only the gateway can read a stale snapshot: other nodes may lack a copy that is old enough.
     boolean isLocal = snapshot.isStale() || lostAttemptCount == MAX_LOST_NODES;
     boolean mayRestart = moveRestartCount < MAX_MOVE_RESTARTS;
+    // If the slowness moves from node to node, further attempts would only add to it.
+    boolean mayAvoidNode = mayRestart && slowRestartCount == 0;
     AtomicReference<Phase> attemptPhase = new AtomicReference<>(Phase.RESTARTABLE);
     phase = attemptPhase;
     attempt =
         service.startAttempt(
             definition,
             snapshot,
-            service.createSchedulingContext(copies, lostNodes, isLocal),
-            () -> mayRestart && attemptPhase.compareAndSet(Phase.RESTARTABLE, Phase.RESTARTING));
+            service.createSchedulingContext(copies, excludedNodes, isLocal),
+            cause ->
+                (cause instanceof SlowNodeException ? mayAvoidNode : mayRestart)
+                    && attemptPhase.compareAndSet(Phase.RESTARTABLE, Phase.RESTARTING));
     LocalQuery query = attempt.query();
     TaskThread thread =
         TaskThread.createUnlimited(

@@ -3,12 +3,15 @@ package dev.muro.exec.distributed;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
 import dev.muro.exec.schedule.Chunk;
 import dev.muro.exec.schedule.ChunkAssignment;
 import dev.muro.exec.schedule.ChunkBalancer;
+import dev.muro.exec.schedule.JoinSide;
 import dev.muro.exec.schedule.Schedule;
 import dev.muro.exec.schedule.SchedulingContext;
+import dev.muro.exec.schedule.SplittableJoin;
 import dev.muro.exec.schedule.Stage;
 import dev.muro.types.QuerySettings;
 import java.util.ArrayList;
@@ -18,8 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * The gateway's control of one attempt: starts the nodes, moves work between them, and decides
@@ -35,20 +38,21 @@ final class QueryCoordinator {
   private final LocalQuery query;
   private final QueryGraph graph;
   private final SchedulingContext context;
-  private final BooleanSupplier restartPermission;
+  private final Predicate<MuroException> restartPermission;
   private final Map<Integer, StageTracker> stages = new TreeMap<>();
   private final Map<Integer, Set<NodeId>> incompleteReceiversByChannel = new HashMap<>();
+  private final long startedAtNanos = System.nanoTime();
   private final Set<NodeId> lostNodes = new HashSet<>();
 
   /** Has the nodes that have started the query and have no probe in flight. */
   private final Map<NodeId, Long> heardAtNanosByNode = new HashMap<>();
 
-  /** {@code restartPermission} commits the session to a new attempt if it returns true. */
+  /** {@code restartPermission} commits the session to a new attempt if it accepts the cause. */
   QueryCoordinator(
       LocalQuery query,
       Schedule schedule,
       SchedulingContext context,
-      BooleanSupplier restartPermission) {
+      Predicate<MuroException> restartPermission) {
     this.query = query;
     this.graph = query.getGraph();
     this.context = context;
@@ -135,6 +139,9 @@ final class QueryCoordinator {
     }
     stages.forEach(
         (stageId, stage) -> {
+          if (query.hasEnded() || tryAvoidSlowOwner(stageId, nowNanos)) {
+            return;
+          }
           stage.splitPartitions();
           ChunkBalancer chunks = stage.findUnfinishedChunks();
           if (chunks != null
@@ -145,9 +152,33 @@ final class QueryCoordinator {
         });
   }
 
+  private boolean tryRestart(MuroException cause) {
+    boolean isPermitted = restartPermission.test(cause);
+    if (isPermitted) {
+      query.fail(cause);
+    }
+    return isPermitted;
+  }
+
+  private boolean tryAvoidSlowOwner(int stageId, long nowNanos) {
+    SplittableJoin join = graph.findJoin(stageId);
+    if (join == null || !graph.isEnabled(QuerySettings.WORK_REASSIGNMENT)) {
+      return false;
+    }
+    ChunkBalancer probeChunks = getStage(join.getExchangeId(JoinSide.PROBE)).findUnfinishedChunks();
+    NodeId owner =
+        getStage(stageId)
+            .findOwnerToAvoid(
+                probeChunks == null ? 1 : probeChunks.computeStartedShare(),
+                (nowNanos - startedAtNanos) / 1e9);
+    return owner != null
+        && !owner.equals(query.getSelf())
+        && tryRestart(new SlowNodeException(owner));
+  }
+
   private void moveChunks(int stageId, ChunkBalancer chunks) {
-    if (chunks.computeStrandedShare() > MAX_STRANDED_SHARE && restartPermission.getAsBoolean()) {
-      query.fail(new DataMovedException());
+    if (chunks.computeStrandedShare() > MAX_STRANDED_SHARE
+        && tryRestart(new DataMovedException())) {
       return;
     }
     chunks

@@ -104,6 +104,13 @@ final class StageTracker {
     }
   }
 
+  /** See {@link PartitionBalancer#findOwnerToAvoid}. */
+  @Nullable NodeId findOwnerToAvoid(double sentProbeShare, double elapsedSeconds) {
+    return partitions == null || unfinishedUnits.isEmpty()
+        ? null
+        : partitions.findOwnerToAvoid(sentProbeShare, elapsedSeconds);
+  }
+
   /** Starts helpers for the partitions whose owners are behind. */
   void splitPartitions() {
     if (partitions == null || unfinishedUnits.isEmpty()) {

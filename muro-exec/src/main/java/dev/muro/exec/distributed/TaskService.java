@@ -34,7 +34,7 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -242,7 +242,7 @@ public final class TaskService implements AutoCloseable {
       QueryDefinition definition,
       KvSnapshot snapshot,
       SchedulingContext context,
-      BooleanSupplier restartPermission) {
+      Predicate<MuroException> restartPermission) {
     Schedule schedule = Schedule.create(definition.plan(), context);
     QuerySpecification specification =
         new QuerySpecification(

@@ -40,7 +40,10 @@ public final class ChunkBalancer {
   private static final double TOLERATED_IMBALANCE = 1.2;
 
   /** A node counts as having the median rate unless its own is this many times lower. */
-  private static final double SLOW_NODE_RATIO = 2;
+  private static final double SLOW_NODE_RATIO = 3;
+
+  /** That must show in this many successive rounds, since other stages share the cores. */
+  private static final int MIN_SLOW_ROUND_COUNT = 3;
 
   /** A node that has begun this many chunks has a rate, however soon it did so. */
   private static final int MIN_FAST_CHUNK_COUNT = 3;
@@ -72,6 +75,7 @@ public final class ChunkBalancer {
     final RateEstimator rate = new RateEstimator();
     long startedBytes;
     double setupSeconds;
+    int slowRoundCount;
     boolean isSlow;
     double bytesPerSecond;
     double remainingSeconds;
@@ -142,6 +146,12 @@ public final class ChunkBalancer {
       }
     }
     return totalBytes < 2 * ChunkCutter.MIN_CHUNK_BYTES ? 0 : (double) strandedBytes / totalBytes;
+  }
+
+  /** Returns the share of the stage's bytes that its nodes have begun to read. */
+  public double computeStartedShare() {
+    return (double) workers.values().stream().mapToLong(worker -> worker.startedBytes).sum()
+        / totalBytes;
   }
 
   /** Returns the chunks to revoke from each node, for {@link #completeRevocation}. */
@@ -263,7 +273,9 @@ public final class ChunkBalancer {
         worker.bytesPerSecond =
             medianRate * (medianSetupSeconds + MOVE_SECONDS) / (worker.setupSeconds + MOVE_SECONDS);
       }
-      worker.isSlow = worker.bytesPerSecond < medianRate / SLOW_NODE_RATIO;
+      boolean hasLowRate = worker.bytesPerSecond < medianRate / SLOW_NODE_RATIO;
+      worker.slowRoundCount = hasLowRate ? worker.slowRoundCount + 1 : 0;
+      worker.isSlow = worker.slowRoundCount >= MIN_SLOW_ROUND_COUNT;
       if (!worker.isSlow) {
         worker.bytesPerSecond = Double.isNaN(medianRate) ? 1 : medianRate;
       }

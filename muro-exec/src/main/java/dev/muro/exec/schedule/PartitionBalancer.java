@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,18 @@ public final class PartitionBalancer {
 
   /** Each helper receives all rows of the undivided side. */
   private static final int MAX_HELPERS_PER_PARTITION = 8;
+
+  /**
+   * Helpers get their pages through the owner, so they shorten a slow owner's time by only this
+   * factor.
+   */
+  private static final double HELPER_SPEEDUP = 1.5;
+
+  /** A slow owner passes fewer rows on to helpers faster than a new attempt starts. */
+  private static final double MIN_RESTART_ROW_COUNT = 100_000;
+
+  /** The first chunks of a scan say too little about its output. */
+  private static final double MIN_SENT_SHARE = 0.05;
 
   /** A node that starts to read the {@code dividedSide} of the partition of {@code owner}. */
   public record Split(NodeId owner, NodeId helper, JoinSide dividedSide) {}
@@ -148,21 +161,54 @@ public final class PartitionBalancer {
     return splits;
   }
 
+  /**
+   * Returns an owner that is so slow that a new attempt without it would end sooner, or null.
+   *
+   * @param sentProbeShare the share of the probe side that its producers have read
+   */
+  public @Nullable NodeId findOwnerToAvoid(double sentProbeShare, double elapsedSeconds) {
+    for (Map.Entry<NodeId, Partition> entry : partitions.entrySet()) {
+      Partition partition = entry.getValue();
+      // A heavy partition would be as heavy on any other node.
+      if (partition.laggingCount < MIN_LAGGING_COUNT || isHeavy(partition)) {
+        continue;
+      }
+      long probeRowCount = partition.receivedRowCount - partition.buildRowCount;
+      double remainingRowCount =
+          partition.unreadRowCount
+              + probeRowCount * (1 / Math.clamp(sentProbeShare, MIN_SENT_SHARE, 1) - 1);
+      double attemptSeconds = elapsedSeconds + remainingRowCount / computeMedianRate(partition);
+      if (remainingRowCount >= MIN_RESTART_ROW_COUNT
+          && remainingRowCount / partition.estimateRate() > HELPER_SPEEDUP * attemptSeconds) {
+        return entry.getKey();
+      }
+    }
+    return null;
+  }
+
   /** A backlog alone may come from another stage's use of the core, and then passes by itself. */
   private boolean isSlowOrHeavy(Partition partition) {
-    List<Partition> others =
-        partitions.values().stream().filter(other -> !other.equals(partition)).toList();
-    double medianRate =
-        RateEstimator.findMedian(
-            others.stream()
-                .map(other -> partition.isProbing ? other.estimateRate() : other.buildRate)
-                .toList());
-    double medianRowCount =
-        RateEstimator.findMedian(
-            others.stream().map(other -> (double) other.receivedRowCount).toList());
+    double medianRate = computeMedianRate(partition);
     return Double.isNaN(medianRate)
         || partition.estimateRate() < medianRate / SLOW_OWNER_RATIO
-        || partition.receivedRowCount > MIN_BACKLOG_RATIO * medianRowCount;
+        || isHeavy(partition);
+  }
+
+  private boolean isHeavy(Partition partition) {
+    return partition.receivedRowCount
+        > MIN_BACKLOG_RATIO
+            * computeMedianOfOthers(partition, other -> (double) other.receivedRowCount);
+  }
+
+  /** Returns the rate of the other owners in the phase that {@code partition} is in, or NaN. */
+  private double computeMedianRate(Partition partition) {
+    return computeMedianOfOthers(
+        partition, other -> partition.isProbing ? other.estimateRate() : other.buildRate);
+  }
+
+  private double computeMedianOfOthers(Partition partition, Function<Partition, Double> field) {
+    return RateEstimator.findMedian(
+        partitions.values().stream().filter(other -> !other.equals(partition)).map(field).toList());
   }
 
   /** Divides the build side if it is the heavy one, and otherwise the probe side. */
