@@ -44,7 +44,7 @@ final class BlockIndex {
   private final BlockLimits limits;
   private final NavigableMap<Bytes, ColumnBlock> blocks = new TreeMap<>();
 
-  /** The sequence of each key's last change. */
+  /** For each key, a sequence from after its last change. */
   private final NavigableMap<Bytes, Long> changes = new TreeMap<>();
 
   /** By tracked key space. */
@@ -191,7 +191,8 @@ final class BlockIndex {
 
   private void applyChanges() {
     ChangeLog.Changes taken = log.takeChanges();
-    taken.keys().forEach(change -> addChange(change.key(), change.sequence()));
+    long sequence = log.takeSequence();
+    taken.keys().forEach(key -> addChange(key, sequence));
     taken.invalidSpans().forEach(this::invalidateSpan);
     if (heapBytes > limits.heapBytes()) {
       // Writes outpace the refresh, as in a bulk load. Building anew is cheaper than patching.

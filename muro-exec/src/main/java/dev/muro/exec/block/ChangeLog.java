@@ -8,17 +8,20 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes the store's changes from the node loop to the {@link BlockIndex}, and orders them with the
- * opening of views. A writer only appends to a list. Thread-safe.
+ * opening of views. It has no lock, because a preempted reader would stall the node loop with it.
  */
 final class ChangeLog implements StoreListener {
-  /** A write of {@code key} that every view requested after {@code sequence} contains. */
-  record KeyChange(Bytes key, long sequence) {}
-
   /** Changes in any order. No block that overlaps {@code invalidSpans} is valid. */
-  record Changes(List<KeyChange> keys, List<Span> invalidSpans) {}
+  record Changes(List<Bytes> keys, List<Span> invalidSpans) {}
+
+  /** The top of an immutable stack of {@code stackBytes}. It has either a key or a span. */
+  private record Entry(
+      @Nullable Bytes key, @Nullable Span span, @Nullable Entry next, long stackBytes) {}
 
   private static final long MAX_QUEUED_BYTES = 8 << 20;
   private static final int ENTRY_BYTES = 64;
@@ -28,8 +31,7 @@ final class ChangeLog implements StoreListener {
   /** Sorted. Writes to other key spaces cost one binary search. */
   private volatile int[] trackedKeySpaces = {};
 
-  private Changes changes = new Changes(new ArrayList<>(), new ArrayList<>());
-  private long queuedBytes;
+  private final AtomicReference<@Nullable Entry> top = new AtomicReference<>();
 
   long takeSequence() {
     return sequence.incrementAndGet();
@@ -48,32 +50,35 @@ final class ChangeLog implements StoreListener {
   public void recordWrite(Bytes key) {
     if (key.length() >= StorageKeys.KEY_SPACE_BYTES
         && Arrays.binarySearch(trackedKeySpaces, StorageKeys.getKeySpaceId(key)) >= 0) {
-      synchronized (this) {
-        changes.keys().add(new KeyChange(key, takeSequence()));
-        limitQueue(key.length());
-      }
+      pushEntry(key, null, key.length());
     }
   }
 
   @Override
-  public synchronized void recordReplacement(Span span) {
-    changes.invalidSpans().add(span);
-    limitQueue(span.start().length() + span.end().length());
+  public void recordReplacement(Span span) {
+    pushEntry(null, span, span.start().length() + span.end().length());
   }
 
-  /** Removes and returns the queued changes. */
-  synchronized Changes takeChanges() {
-    Changes taken = changes;
-    changes = new Changes(new ArrayList<>(), new ArrayList<>());
-    queuedBytes = 0;
+  /** Removes and returns the queued changes. Every view that is requested later contains them. */
+  Changes takeChanges() {
+    Changes taken = new Changes(new ArrayList<>(), new ArrayList<>());
+    for (Entry entry = top.getAndSet(null); entry != null; entry = entry.next()) {
+      if (entry.key() != null) {
+        taken.keys().add(entry.key());
+      } else if (entry.span() != null) {
+        taken.invalidSpans().add(entry.span());
+      }
+    }
     return taken;
   }
 
-  private void limitQueue(int keyBytes) {
-    queuedBytes += ENTRY_BYTES + keyBytes;
-    if (queuedBytes > MAX_QUEUED_BYTES) {
-      takeChanges();
-      changes.invalidSpans().add(Span.ALL);
-    }
+  private void pushEntry(@Nullable Bytes key, @Nullable Span span, int keyBytes) {
+    top.updateAndGet(
+        next -> {
+          long stackBytes = (next == null ? 0 : next.stackBytes()) + ENTRY_BYTES + keyBytes;
+          return stackBytes > MAX_QUEUED_BYTES
+              ? new Entry(null, Span.ALL, null, ENTRY_BYTES)
+              : new Entry(key, span, next, stackBytes);
+        });
   }
 }
