@@ -2,6 +2,7 @@ package dev.muro.exec.distributed;
 
 import dev.muro.common.NodeId;
 import dev.muro.exec.exchange.BatchQueue;
+import dev.muro.exec.exchange.HeavyHashSet;
 import dev.muro.exec.exchange.Inbox;
 import dev.muro.exec.exchange.KeyHasher;
 import dev.muro.exec.exchange.Page;
@@ -16,8 +17,6 @@ import dev.muro.exec.schedule.SplittableJoin;
 import dev.muro.exec.schedule.Stage;
 import dev.muro.types.EvaluationContext;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -149,7 +148,8 @@ final class JoinSplitter {
   /** Sends the build rows that a replica run needs. */
   void copyBuildRows(TaskRequest.CopyBuildRows request) {
     Channel channel = createChannel(request.channelId(), JoinSide.BUILD, request.helper());
-    LongSet hashes = new LongOpenHashSet(request.hashes());
+    HeavyHashSet hashes = new HeavyHashSet();
+    request.hashes().forEach(hashes::add);
     query.startTransfer(
         thread -> query.getSender().sendChannel(channel, selectBuildRows(hashes, thread), thread));
   }
@@ -237,7 +237,7 @@ final class JoinSplitter {
   }
 
   /** Returns the build rows whose key hash is among {@code hashes}. */
-  private PageSource selectBuildRows(LongSet hashes, TaskThread thread) {
+  private PageSource selectBuildRows(HeavyHashSet hashes, TaskThread thread) {
     KeyHasher hasher =
         new KeyHasher(
             join.getPartitionKeys(JoinSide.BUILD),
@@ -260,7 +260,7 @@ final class JoinSplitter {
                 () -> Arrays.copyOf(hasher.computeHashes(codec.decodePage(page)), page.rowCount()));
         IntArrayList rows = new IntArrayList();
         for (int row = 0; row < page.rowCount(); row++) {
-          if (hashes.contains(pageHashes[row])) {
+          if (hashes.computeMask(pageHashes[row]) != 0) {
             rows.add(row);
           }
         }

@@ -101,7 +101,7 @@ final class KeyTable {
    */
   private int probeFirstSlots(int count, boolean isHashExact, boolean addsKeys) {
     int mask = slots.length - 1;
-    long indexMask = mask >>> 1;
+    long indexMask = slots.length / 2 - 1L;
     for (int row = 0; row < count; row++) {
       rowSlots[row] = slots[(int) rowHashes[row] & mask];
     }

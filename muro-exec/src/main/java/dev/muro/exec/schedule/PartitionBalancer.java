@@ -32,6 +32,12 @@ public final class PartitionBalancer {
   /** A lag must show in this many successive rounds, so that one pause starts no helper. */
   private static final int MIN_LAGGING_COUNT = 3;
 
+  /** A slow owner often recovers, so its lag must last longer before the query restarts. */
+  private static final int MIN_RESTART_LAGGING_COUNT = 7;
+
+  /** Helpers gain little for a slow owner, so a restart comes first. */
+  private static final int MIN_SLOW_HELPER_LAGGING_COUNT = 10;
+
   /** Each helper receives all rows of the undivided side. */
   private static final int MAX_HELPERS_PER_PARTITION = 8;
 
@@ -133,8 +139,9 @@ public final class PartitionBalancer {
           double seconds = requireNonNull(backlogs.get(owner));
           boolean isLagging = seconds > thresholdSeconds && isSlowOrHeavy(partition);
           partition.laggingCount = isLagging ? partition.laggingCount + 1 : 0;
-          JoinSide side =
-              partition.laggingCount >= MIN_LAGGING_COUNT ? chooseSide(partition) : null;
+          int minLaggingCount =
+              isLagging && isHeavy(partition) ? MIN_LAGGING_COUNT : MIN_SLOW_HELPER_LAGGING_COUNT;
+          JoinSide side = partition.laggingCount >= minLaggingCount ? chooseSide(partition) : null;
           if (side == null) {
             return;
           }
@@ -170,7 +177,7 @@ public final class PartitionBalancer {
     for (Map.Entry<NodeId, Partition> entry : partitions.entrySet()) {
       Partition partition = entry.getValue();
       // A heavy partition would be as heavy on any other node.
-      if (partition.laggingCount < MIN_LAGGING_COUNT || isHeavy(partition)) {
+      if (partition.laggingCount < MIN_RESTART_LAGGING_COUNT || isHeavy(partition)) {
         continue;
       }
       long probeRowCount = partition.receivedRowCount - partition.buildRowCount;
