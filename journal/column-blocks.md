@@ -69,3 +69,26 @@ alternated with the old version.
 - `ColumnBlockTest` hung in three of its first five runs, with a request unread in the server's socket and its session
   parked. The blocks were not involved: a session carrier that its standby had replaced could change a socket's interest
   without waking the new carrier. With that closed, four of four runs passed.
+
+## The hash join and the block builder, second round
+
+A profile of the hash join put 46% of its time into the probes of the slot and hash arrays, 27% into clearing the hash
+buffer (probably stalls that the profiler attributes there) and 7% into gathering. `OperatorBenchmark` with 4 million rows,
+milliseconds of CPU time, one run of each version at a load average of 80 to 100. DuckDB's column shows the noise.
+
+| Version | Hash join | DuckDB | 500,000 groups | DuckDB | First scan | Its allocation |
+|---|---|---|---|---|---|---|
+| Before | 432 | 50 | 288 | 194 | 3,292 | 1,509 MB |
+| Direct index for dense keys; no clearing; typed decoding | 100 | 40 | 223 | 198 | 2,503 | 785 MB |
+| Also the hash in the slot | 193 | 73 | 230 | 336 | 2,752 | 785 MB |
+
+The last change does not affect the benchmark's join, whose keys are dense, and its gain for the aggregation is within the
+noise. A join on sparse keys was not measured by itself. The join is still 2.5 times DuckDB's: it copies the build side
+into growing vectors (50 MB), and gathers 8-byte values. What the builder still allocates is mostly RocksDB's two arrays a
+row; removing them needs an iterator that fills a buffer, through every layer of the store.
+
+The queue of written keys had a monitor, which the node loop shared with background threads. A reader that was preempted
+inside it would have stalled the loop, so it is now a lock-free stack. Its sequence numbers were the reason for the lock.
+The reader now assigns them when it drains the stack, which is later than the write and therefore safe.
+
+`LocalViewTest` covers the wait for unapplied outcomes. Without that wait its leader case reads the old balance.

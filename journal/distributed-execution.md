@@ -26,6 +26,8 @@ These alternatives were rejected by reasoning, and not built.
 
 ## Measurements
 
+[skew-splitting.md](skew-splitting.md) continues these on 16 nodes.
+
 `muro skew` on 5 sites × 1 node with the emulator's standard links, on a shared 32-core machine with a load average of
 about 30, so differences under 25% are noise. 5 million payments; milliseconds, median and range of three runs.
 
