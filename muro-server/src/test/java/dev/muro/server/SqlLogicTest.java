@@ -49,7 +49,7 @@ class SqlLogicTest {
                   .sorted()
                   .toList());
       Collections.shuffle(names, new Random(Long.getLong("muro.seed", 1)));
-      // The five hand-written files have the correlated subqueries, so every sample includes them.
+      // The five select files have the correlated subqueries, so every sample includes them.
       names.sort(Comparator.comparing(name -> !name.startsWith("test/select")));
       Queue<String> pending = new ConcurrentLinkedQueue<>(names);
       List<Future<Void>> results = new ArrayList<>();

@@ -60,3 +60,23 @@ SELECT percentile_cont(2) WITHIN GROUP (ORDER BY id) FROM entries
 SELECT array_agg(DISTINCT id ORDER BY qty) FROM entries
 SELECT string_agg(id, ',') FROM entries
 UPDATE owners o SET boss = (SELECT owner FROM entries WHERE qty = o.id ORDER BY id LIMIT 1) WHERE id > 100 OR boss = 4 RETURNING id, boss
+CREATE VIEW latest AS SELECT DISTINCT ON (owner) owner, id, sum(amount) OVER (PARTITION BY owner) total FROM entries ORDER BY owner, at DESC
+SELECT name, l.* FROM owners o JOIN latest l ON l.owner = o.id WHERE l.id > 145
+SELECT a.owner FROM latest a WHERE EXISTS (SELECT FROM latest b WHERE b.total > a.total + 10)
+SELECT id, (SELECT count(*) FROM entries e WHERE e.owner < o.id AND e.qty = (SELECT qty FROM entries WHERE owner = o.id AND id > e.id ORDER BY id LIMIT 1)) FROM owners o
+SELECT kind, (SELECT count(*) FROM owners WHERE kind IS NULL), lag(count(*)) OVER (ORDER BY grouping(kind), kind) FROM entries GROUP BY ROLLUP (kind)
+SELECT id, row_number() OVER (ORDER BY id), unnest(tags), 1 IN (SELECT boss FROM owners WHERE id = o.id + 1) FROM owners o ORDER BY id LIMIT 9 /* ordered */
+SELECT DISTINCT count(*) OVER (PARTITION BY kind) FROM entries ORDER BY count(*) OVER (PARTITION BY kind) /* ordered */
+SELECT id, max((SELECT name FROM owners WHERE id = owner)) OVER (ORDER BY id ROWS 1 PRECEDING), row_number() OVER (ORDER BY id) IN (SELECT boss FROM owners) FROM entries WHERE id < 9
+SELECT o.id, s.* FROM owners o LEFT JOIN LATERAL (SELECT o.id AS copy, 1 AS one WHERE o.boss > 3) s ON true WHERE s.one IS NULL OR o.id = 9
+SELECT * FROM owners o, LATERAL (WITH c AS (SELECT o.id * 2 AS x) SELECT a.x + b.x FROM c a, c b) s WHERE o.id < 3
+WITH c AS (SELECT o.id, e.id AS entry FROM owners o, LATERAL (SELECT id FROM entries WHERE owner = o.id ORDER BY id LIMIT 1) e) SELECT a.id, (SELECT entry FROM c WHERE id > a.id ORDER BY id LIMIT 1) FROM c a
+SELECT id, (SELECT (SELECT x FROM (VALUES (o.id + p.id)) v (x)) FROM owners p WHERE p.id = o.boss) FROM owners o
+SELECT id, (SELECT count(*) + (SELECT o.id FROM owners LIMIT 1) FROM entries WHERE owner = o.id) FROM owners o
+SELECT 1 AS one, count(*) FROM entries GROUP BY ROLLUP (1)
+SELECT o.id, p.id FROM owners o FULL JOIN owners p ON o.id = p.id + 6 AND p.id IN (SELECT qty FROM entries WHERE id < 5)
+INSERT INTO owners (id, name, tags) SELECT 20 + n, t, ARRAY[t] FROM unnest(ARRAY['p', 'q']) WITH ORDINALITY u (t, n) RETURNING id, tags
+DELETE FROM owners o USING unnest(ARRAY[21, 22]) n WHERE o.id = n
+BEGIN; SELECT o.id, e.id FROM owners o, LATERAL (SELECT id FROM entries WHERE owner = o.id ORDER BY id LIMIT 1 FOR UPDATE) e; COMMIT
+SELECT sum(n) FROM (SELECT sum(i) OVER (ORDER BY i ROWS 20000 PRECEDING) n FROM generate_series(1, 50000) i) s
+WITH RECURSIVE r (n) AS (VALUES (1) UNION ALL SELECT n + 1 FROM r WHERE n < 5000) SELECT sum(n) FROM r

@@ -33,3 +33,18 @@ SELECT x FROM jsonb_array_elements('[1, null, true, [], [0], "a", {}, {"a": 1}, 
 SELECT id, key, value FROM owners, jsonb_each(doc) WHERE id < 3
 SELECT * FROM json_each_text('{"a": "x", "b": null}') WITH ORDINALITY
 SELECT jsonb_object_keys(doc), jsonb_array_elements_text(doc -> 'list') FROM owners WHERE id = 2
+CREATE TABLE kinds (r real PRIMARY KEY, t time(0) UNIQUE, o oid, n name, c "char", j json, a numeric(4,1)[], s varchar(5) CHECK ((s)::text = ANY ((ARRAY['a'::character varying, 'b'::character varying])::text[])))
+INSERT INTO kinds VALUES (0.1, '10:00:00.6', 7, 'x', 'r', '{"a":  1}', ARRAY[1.26, 2], 'a'), ('NaN', '09:00', 4000000000, 'y', 'v', '[]', '{}', 'b'), (-0.0, NULL, NULL, NULL, NULL, NULL, NULL, NULL)
+COPY kinds (r, a, j) FROM STDIN <<< 5<TAB>{1,NULL}<TAB>{"b": [1]}<LF>
+ANALYZE
+SELECT * FROM kinds ORDER BY r DESC /* ordered */
+SELECT r, t FROM kinds WHERE r = '0.1' OR t < '09:30' OR o > 8 OR c IN ('r', 'p') OR n LIKE 'x%'
+SELECT t FROM kinds WHERE t >= '09:00:01'
+SELECT a.r FROM kinds a JOIN kinds b ON a.a = b.a AND a.r = b.r::float8 AND a.o = b.o::int8
+SELECT DISTINCT j FROM kinds
+SELECT j FROM kinds UNION SELECT j FROM kinds
+SELECT count(DISTINCT j) FROM kinds
+UPDATE kinds SET a = a || 3.33, r = r + 1 WHERE r < 1 RETURNING a, r
+SELECT tags, doc -> 'n', count(*), sum(rate) FROM owners WHERE rate > 0.5 AND opens < '12:00' GROUP BY 1, 2
+SELECT tags || ARRAY['x']::varchar[], ARRAY[id] || 1.5, coalesce(tags, '{}'), CASE WHEN id > 1 THEN ARRAY[id] ELSE ARRAY[2.5] END, ARRAY[id] = ARRAY[1], rate * 2, rate IN (0.25, 0.5), greatest(rate, 1), round(rate) FROM owners WHERE id < 3
+SELECT 0.1::real IN (0.1, 0.2), 0.1::real = ANY ('{0.1}'::numeric[]), 'a'::char(3) = ANY ('{a}'), current_schema(), current_schema() || 'x', 'a'::"char"::text

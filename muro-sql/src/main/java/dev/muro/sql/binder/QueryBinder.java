@@ -207,6 +207,9 @@ final class QueryBinder {
   QueryBlock combineBlocks(
       Query.SetOperation operation, QueryBlock left, QueryBlock right, int firstColumnId) {
     List<Relation> inputs = planTerms(operation, left, right);
+    if (!operation.all() || operation.operator() != Query.SetOperator.UNION) {
+      inputs.getFirst().columns().forEach(builder::requireComparable);
+    }
     Relation result;
     if (operation.operator() == Query.SetOperator.UNION) {
       result = Relation.unionAll(inputs, context.createColumnsFor(inputs.getFirst().columns()));

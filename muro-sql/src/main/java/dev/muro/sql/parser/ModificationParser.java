@@ -56,6 +56,9 @@ final class ModificationParser {
   private List<Statement.Assignment> parseAssignments() {
     if (!tokens.isAt("(")) {
       String column = tokens.parseIdentifier();
+      if (tokens.isAt("[")) {
+        throw SqlErrors.createUnsupported("assignment to a subscript");
+      }
       tokens.expect("=");
       return List.of(
           new Statement.Assignment(column, queries.getExpressionParser().parseExpression()));

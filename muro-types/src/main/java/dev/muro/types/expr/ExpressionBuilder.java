@@ -135,11 +135,13 @@ public final class ExpressionBuilder {
   public Expression buildInList(Expression operand, List<Expression> elements) {
     SqlType widest = operand.type();
     for (Expression element : elements) {
-      // Among character types PostgreSQL keeps the first, unlike in a single comparison.
-      boolean keepsType =
-          widest.kind().isCharacter()
-              && element.type().kind().isCharacter()
-              && Expressions.isRowIndependent(element);
+      // Unlike in a single comparison, PostgreSQL keeps the first character type, and keeps real.
+      TypeKind kind = element.type().kind();
+      boolean isSameCategory =
+          widest.kind() == TypeKind.FLOAT4
+              ? kind.isNumber() && !kind.isFloat()
+              : widest.kind().isCharacter() && kind.isCharacter();
+      boolean keepsType = isSameCategory && Expressions.isRowIndependent(element);
       if (element.type().kind() != TypeKind.UNKNOWN && !keepsType) {
         widest = findComparisonType(ComparisonOperator.EQUAL, widest, element.type());
       }
@@ -196,7 +198,10 @@ public final class ExpressionBuilder {
       List<Expression> arguments,
       boolean distinct,
       @Nullable Expression filter) {
-    List<Expression> typedArguments = arguments.stream().map(this::resolveUnknown).toList();
+    List<Expression> typedArguments =
+        arguments.stream()
+            .map(argument -> distinct ? requireComparable(argument) : resolveUnknown(argument))
+            .toList();
     return new AggregateCall(
         function,
         typedArguments.isEmpty() ? null : typedArguments.getFirst(),
