@@ -92,3 +92,16 @@ inside it would have stalled the loop, so it is now a lock-free stack. Its seque
 The reader now assigns them when it drains the stack, which is later than the write and therefore safe.
 
 `LocalViewTest` covers the wait for unapplied outcomes. Without that wait its leader case reads the old balance.
+
+At 40 million rows the hash join now ends: 1,873 ms (1,318 to 2,269) with 5 million build rows. Why it did not before was not established.
+
+## Against PostgreSQL
+
+The first `muro compare audits` on the `small` profile is in docs/benchmark.md. Muro was 0.9 to 5.7 times PostgreSQL's time, far
+from a fifth of it. PostgreSQL's primary has all rows at the head office. Muro needs a round trip for the snapshot and at least one
+for the tasks, and its trial balance, which computes little, took 92 ms. A fifth of PostgreSQL's slowest audit is 89 ms, so no
+operator can reach the target on this profile. The worst gap, the high-risk audit, reads few rows in dependent stages, each a wide-area trip.
+
+Nothing was changed for this comparison, and a larger profile, where computation would dominate, was not run. In a profile of three nodes, block
+scans took 55% of the tasks' time: 32% decoded columns, 18% being the keys that place a chunk's bounds in a block, which path joins need anyway.
+Key filters did not show among the large entries, so they still apply above the scan.
