@@ -25,3 +25,18 @@ made on that ground and on correctness; the alternatives were not built, and non
   attach cancellation, dropped the bound parameters.
 - `real IN (0.1, 0.2)` compares as `real` in PostgreSQL, although `real = 0.1` compares as `double precision`.
 - `UNION` and `count(DISTINCT)` accepted `json`, which has no equality.
+
+## sqllogictest
+
+`SqlLogicTest` with seed 1 took 201,116 queries from 207 files, on single nodes against PostgreSQL 15.
+
+| Outcome | Queries |
+|---|---|
+| Same column names, types and rows | 200,760 |
+| Failed in PostgreSQL | 346 |
+| Failed only in Muro | 9 |
+| Another answer | 1 |
+
+The other answer had the right row and the wrong type: `nullif(real, integer)` was `double precision`. That is fixed and
+is a case of `LivePostgresTest`; the sample was not run again afterwards. All nine failures are an overflow or a division
+by zero in a condition that PostgreSQL removes while planning, because a comparison with the constant NULL cannot be true.

@@ -48,3 +48,4 @@ UPDATE kinds SET a = a || 3.33, r = r + 1 WHERE r < 1 RETURNING a, r
 SELECT tags, doc -> 'n', count(*), sum(rate) FROM owners WHERE rate > 0.5 AND opens < '12:00' GROUP BY 1, 2
 SELECT tags || ARRAY['x']::varchar[], ARRAY[id] || 1.5, coalesce(tags, '{}'), CASE WHEN id > 1 THEN ARRAY[id] ELSE ARRAY[2.5] END, ARRAY[id] = ARRAY[1], rate * 2, rate IN (0.25, 0.5), greatest(rate, 1), round(rate) FROM owners WHERE id < 3
 SELECT 0.1::real IN (0.1, 0.2), 0.1::real = ANY ('{0.1}'::numeric[]), 'a'::char(3) = ANY ('{a}'), current_schema(), current_schema() || 'x', 'a'::"char"::text
+SELECT nullif(0.1::real, 1), nullif(0.5::real, 0.5), nullif(1, 0.1::real), coalesce(0.1::real, 1)

@@ -92,10 +92,13 @@ public final class ExpressionBuilder {
       Comparison isEqual =
           (Comparison)
               buildComparison(ComparisonOperator.EQUAL, arguments.get(0), arguments.get(1));
-      Expression value =
-          isEqual.left().type().kind() == TypeKind.VARCHAR
-              ? cast(isEqual.left(), SqlType.TEXT)
+      // PostgreSQL compares a real with a wider number directly, so the result stays a real.
+      Expression first =
+          arguments.getFirst().type().kind() == TypeKind.FLOAT4
+              ? arguments.getFirst()
               : isEqual.left();
+      Expression value =
+          first.type().kind() == TypeKind.VARCHAR ? cast(first, SqlType.TEXT) : first;
       return new Case(
           List.of(isEqual), List.of(Constant.of(null, value.type())), value, value.type());
     }
