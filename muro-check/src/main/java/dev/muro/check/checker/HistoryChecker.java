@@ -22,6 +22,7 @@ public final class HistoryChecker {
       TransferChecker.checkFinalState(history, state, findings);
       InsertChecker.checkBookings(history, state, findings);
       InsertChecker.checkClaims(history, state, findings);
+      BatchChecker.check(history, state, findings);
       for (String mismatch : state.indexMismatches()) {
         findings.add(Anomaly.INDEX_MISMATCH, "%s", mismatch);
       }

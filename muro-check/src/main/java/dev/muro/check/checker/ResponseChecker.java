@@ -24,6 +24,9 @@ final class ResponseChecker {
   /** A site knows that it is cut off after this time, when its leases have expired. */
   private static final long DETECTION_MICROS = 2_000_000;
 
+  /** The allocator or a rewrite has removed the group, is moving it, or has made the move fail. */
+  private static final List<String> MOVE_CONFLICTS = List.of("42704", "55006", "55000");
+
   private ResponseChecker() {}
 
   static void check(History history, Findings findings) {
@@ -78,7 +81,9 @@ final class ResponseChecker {
           case OUTCOME_UNKNOWN -> failure.commitSent();
           case DUPLICATE_KEY -> operation instanceof Operation.Claim;
           case CHECK_VIOLATION -> operation instanceof Operation.Transfer;
-          case UNEXPECTED -> false;
+          case UNEXPECTED ->
+              operation instanceof Operation.GroupMove
+                  && MOVE_CONFLICTS.contains(failure.sqlState());
         };
     if (call.hasFailedWith(Failure.WRONG_ROW_COUNT)) {
       findings.add(Anomaly.WRONG_ROW_COUNT, "%s", call);

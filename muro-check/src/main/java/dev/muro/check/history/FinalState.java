@@ -6,6 +6,7 @@ import java.util.Map;
 /**
  * All rows, read after the last fault ended and the clients stopped.
  *
+ * @param batchRowCounts the number of rows of each large insert, by its call's id
  * @param indexMismatches descriptions of keys whose rows differ between an index and its table
  */
 public record FinalState(
@@ -14,6 +15,7 @@ public record FinalState(
     List<EntryRow> entries,
     List<BookingRow> bookings,
     List<ClaimRow> claims,
+    Map<Long, Integer> batchRowCounts,
     List<String> indexMismatches) {
 
   /** One side of a transfer. */

@@ -3,6 +3,7 @@ package dev.muro.check.history;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A call with its arguments and results. */
@@ -93,7 +94,36 @@ public sealed interface Operation {
     }
   }
 
-  /** Drops or builds the index that bookings count through. */
+  /** Inserts {@code rowCount} rows in one statement. */
+  record BatchInsert(Call call, int rowCount) implements Operation {
+    @Override
+    public boolean hasWrites() {
+      return true;
+    }
+  }
+
+  /** A default read of the number of rows of each {@link BatchInsert}, by its call's id. */
+  record BatchAudit(Call call, Map<Long, Integer> rowCounts) implements Operation {
+    @Override
+    public boolean hasWrites() {
+      return false;
+    }
+
+    @Override
+    public List<@Nullable Long> listStaleMarks() {
+      return call.wasAcknowledged() ? Collections.singletonList(null) : List.of();
+    }
+  }
+
+  /** Splits or merges the replica groups of a table. It writes no row. */
+  record GroupMove(Call call, String table) implements Operation {
+    @Override
+    public boolean hasWrites() {
+      return false;
+    }
+  }
+
+  /** Drops or builds the index that bookings count through, or changes a table's layout. */
   record SchemaChange(Call call, String sql) implements Operation {
     @Override
     public boolean hasWrites() {

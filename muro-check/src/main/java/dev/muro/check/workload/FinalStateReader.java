@@ -40,10 +40,13 @@ public final class FinalStateReader {
 
   private FinalState readTables() throws SQLException {
     Map<Long, List<Long>> lists =
-        readMap("muro_check_lists", row -> ListWorkload.parseElements(row.getString(2)));
+        readMap(
+            "SELECT * FROM muro_check_lists", row -> ListWorkload.parseElements(row.getString(2)));
     lists.putAll(
-        readMap("muro_check_shared_lists", row -> ListWorkload.parseElements(row.getString(2))));
-    Map<Long, Long> balances = readMap("muro_check_accounts", row -> row.getLong(2));
+        readMap(
+            "SELECT * FROM muro_check_shared_lists",
+            row -> ListWorkload.parseElements(row.getString(2))));
+    Map<Long, Long> balances = readMap("SELECT * FROM muro_check_accounts", row -> row.getLong(2));
     List<EntryRow> entries =
         select(
             "SELECT account_id, call_id, amount FROM muro_check_entries",
@@ -61,18 +64,17 @@ public final class FinalStateReader {
             row -> new ClaimRow(row.getLong(1), row.getString(2)));
     compareIndex("muro_check_bookings", "slot", bookings, BookingRow::slot, BookingRow::callId);
     compareIndex("muro_check_claims", "name", claims, ClaimRow::name, ClaimRow::callId);
-    return new FinalState(lists, balances, entries, bookings, claims, mismatches);
+    Map<Long, Integer> batchRowCounts =
+        readMap(BatchWorkload.COUNT_ROWS_BY_CALL, row -> row.getInt(2));
+    return new FinalState(lists, balances, entries, bookings, claims, batchRowCounts, mismatches);
   }
 
-  private <T> Map<Long, T> readMap(String table, RowMapper<T> mapper) throws SQLException {
+  private <T> Map<Long, T> readMap(String sql, RowMapper<T> mapper) throws SQLException {
     Map<Long, T> values = new TreeMap<>();
     for (Map.Entry<Long, T> entry :
-        select(
-            "SELECT * FROM " + table,
-            List.of(),
-            row -> Map.entry(row.getLong(1), mapper.map(row)))) {
+        select(sql, List.of(), row -> Map.entry(row.getLong(1), mapper.map(row)))) {
       if (values.put(entry.getKey(), entry.getValue()) != null) {
-        mismatches.add("%s has two rows with primary key %d".formatted(table, entry.getKey()));
+        mismatches.add("%s has two rows with key %d".formatted(sql, entry.getKey()));
       }
     }
     return values;

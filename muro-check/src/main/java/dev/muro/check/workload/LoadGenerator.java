@@ -34,6 +34,8 @@ public final class LoadGenerator {
   private static final Duration AUDITOR_THINK_TIME = Duration.ofMillis(500);
   private static final Duration SHARED_READER_THINK_TIME = Duration.ofMillis(10);
   private static final Duration RARE_WRITER_THINK_TIME = Duration.ofSeconds(3);
+  private static final Duration BATCH_AUDITOR_THINK_TIME = Duration.ofSeconds(2);
+  private static final Duration MOVER_THINK_TIME = Duration.ofSeconds(6);
   private static final Duration FAILURE_BACKOFF = Duration.ofMillis(50);
 
   /** The short bound expires during a partition; the long one does not. */
@@ -159,6 +161,35 @@ public final class LoadGenerator {
       startClient(
           "schema-changer-", siteIndex, 0, RARE_WRITER_THINK_TIME, InsertWorkload::runSchemaChange);
     }
+    if (siteIndex == regionCount - 1) {
+      startClient(
+          "rewriter-",
+          siteIndex,
+          1,
+          RARE_WRITER_THINK_TIME,
+          LayoutWorkload.SOCKET_TIMEOUT,
+          (session, callId, random) ->
+              LayoutWorkload.runRewrite(session, callId, regionCount, random));
+    }
+    if (siteIndex == 0) {
+      startClient(
+          "mover-",
+          siteIndex,
+          1,
+          MOVER_THINK_TIME,
+          LayoutWorkload.SOCKET_TIMEOUT,
+          (session, callId, random) ->
+              LayoutWorkload.runGroupMove(session, callId, regionCount, random));
+    }
+    if (siteIndex == regionCount / 2) {
+      startClient("batch-writer-", siteIndex, 1, RARE_WRITER_THINK_TIME, BatchWorkload::runInsert);
+    }
+    startClient(
+        "batch-auditor-",
+        siteIndex,
+        1,
+        BATCH_AUDITOR_THINK_TIME,
+        (session, callId, _) -> BatchWorkload.runAudit(session, callId));
     startClient(
         "auditor-",
         siteIndex,
@@ -198,6 +229,16 @@ public final class LoadGenerator {
 
   private void startClient(
       String prefix, int siteIndex, int index, Duration thinkTime, Behavior behavior) {
+    startClient(prefix, siteIndex, index, thinkTime, Session.DEFAULT_SOCKET_TIMEOUT, behavior);
+  }
+
+  private void startClient(
+      String prefix,
+      int siteIndex,
+      int index,
+      Duration thinkTime,
+      Duration socketTimeout,
+      Behavior behavior) {
     ClusterFile.Site site = cluster.sites().get(siteIndex);
     ClusterFile.Node node = site.nodes().get(index % site.nodes().size());
     String name = prefix + site.name() + "-" + index;
@@ -206,7 +247,8 @@ public final class LoadGenerator {
     FutureTask<Void> client =
         new FutureTask<>(
             () -> {
-              try (Session session = new Session(cluster, site.name(), node, name, clock)) {
+              try (Session session =
+                  new Session(cluster, site.name(), node, name, clock, socketTimeout)) {
                 while (!stopRequested) {
                   Operation operation =
                       behavior.runOperation(session, lastCallId.incrementAndGet(), random);

@@ -28,6 +28,16 @@ public final class Schema {
           "DROP TABLE IF EXISTS muro_check_bookings",
           "DROP TABLE IF EXISTS muro_check_claims",
           "DROP TABLE IF EXISTS muro_check_shared_lists",
+          "DROP TABLE IF EXISTS muro_check_batch_rows",
+          """
+          CREATE TABLE muro_check_batch_rows (
+            id bigint PRIMARY KEY, call_id bigint NOT NULL, payload text NOT NULL)
+          """,
+          "DROP TABLE IF EXISTS muro_check_staged_rows",
+          """
+          CREATE TABLE muro_check_staged_rows (
+            id bigint PRIMARY KEY, call_id bigint NOT NULL, payload text NOT NULL)
+          """,
           "CREATE TABLE muro_check_shared_lists (id bigint PRIMARY KEY, elements text NOT NULL)",
           "INSERT INTO muro_check_shared_lists VALUES (" + SHARED_LIST_KEY + ", '')",
           "CREATE TABLE muro_check_lists (id bigint PRIMARY KEY, elements text NOT NULL)",

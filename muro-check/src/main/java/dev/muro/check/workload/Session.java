@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** One client's connection to one node. It never retries and never fails over. */
 final class Session implements AutoCloseable {
   /** Longer than every injected pause, so that a resumed node's answers are seen. */
-  private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(20);
+  static final Duration DEFAULT_SOCKET_TIMEOUT = Duration.ofSeconds(20);
 
   private static final String STALE_READ_SQLSTATE = "01M01";
   private static final String STALE_READ_PREFIX = "stale read as of ";
@@ -53,17 +53,25 @@ final class Session implements AutoCloseable {
   private final String site;
   private final String client;
   private final RunClock clock;
+  private final Duration socketTimeout;
   private @Nullable Connection connection;
   private long connectionStalenessMicros;
   private long statementStartMicros;
   private boolean commitSent;
 
-  Session(ClusterFile cluster, String site, ClusterFile.Node node, String client, RunClock clock) {
+  Session(
+      ClusterFile cluster,
+      String site,
+      ClusterFile.Node node,
+      String client,
+      RunClock clock,
+      Duration socketTimeout) {
     this.cluster = cluster;
     this.site = site;
     this.node = node;
     this.client = client;
     this.clock = clock;
+    this.socketTimeout = socketTimeout;
   }
 
   static void requireRowCount(long expected, long actual) throws SQLException {
@@ -80,7 +88,7 @@ final class Session implements AutoCloseable {
     commitSent = false;
     try {
       if (connection == null) {
-        connection = cluster.connect(node, SOCKET_TIMEOUT);
+        connection = cluster.connect(node, socketTimeout);
         connectionStalenessMicros = 0;
       }
       if (maxStalenessMicros != connectionStalenessMicros) {

@@ -25,6 +25,7 @@ final class HistoryBuilder {
           new ArrayList<>(),
           new ArrayList<>(),
           new ArrayList<>(),
+          new HashMap<>(),
           new ArrayList<>());
   private long lastCallId;
 
