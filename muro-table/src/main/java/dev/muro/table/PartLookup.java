@@ -4,6 +4,8 @@ import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
 import dev.muro.types.KeyCodec;
@@ -24,6 +26,7 @@ final class PartLookup implements PartReader {
   private final TableDescriptor table;
   private final Bytes suffix;
   private int slice;
+  private boolean hasKeyEntry;
   private boolean done;
 
   /** Creates the lookup of {@code suffix}, whose row is in {@code slice} if it exists. */
@@ -67,7 +70,8 @@ final class PartLookup implements PartReader {
     Bytes first = results.next().getValue();
     if (slice == UNKNOWN_SLICE) {
       slice = first == null ? UNKNOWN_SLICE : table.layout().findSlice(RowCodec.decode(first));
-      done = first == null;
+      hasKeyEntry = first != null;
+      done = !hasKeyEntry;
       return;
     }
     done = true;
@@ -80,6 +84,11 @@ final class PartLookup implements PartReader {
     }
     if (row != null) {
       sink.accept(row);
+    } else if (hasKeyEntry) {
+      // Only a transaction that has lost its locks can see a key without its row.
+      throw new MuroException(
+          SqlState.SERIALIZATION_FAILURE,
+          "a row of " + table.name() + " changed its slice concurrently");
     }
   }
 
