@@ -53,6 +53,33 @@ class TableLayoutTest extends ClusterTestBase {
   }
 
   @Test
+  void rewriteDoesNotWaitForAQueryOfAnotherTable() throws SQLException {
+    executeSql(
+        "CREATE TABLE scanned (id int PRIMARY KEY)",
+        "INSERT INTO scanned SELECT n FROM generate_series(1, 5000) n",
+        "CREATE TABLE indexed (id int PRIMARY KEY, code int)");
+    try (ExecutorService executor = Executors.newSingleThreadExecutor();
+        Connection auditor = cluster.connect(1);
+        Connection operator = cluster.connect(2)) {
+      String endlessQuery = "SELECT sum((a.id + b.id) % c.id) FROM scanned a, scanned b, scanned c";
+      Future<?> query = executor.submit(() -> TestCluster.executeSql(auditor, endlessQuery));
+      try {
+        // Each phase of each rewrite would wait for the query.
+        TestCluster.executeSql(
+            operator,
+            "SET statement_timeout = '60s'",
+            "CREATE INDEX indexed_code ON indexed (code)",
+            "DROP INDEX indexed_code");
+        assertThat(query).isNotDone();
+      } finally {
+        while (!query.isDone()) {
+          auditor.unwrap(PGConnection.class).cancelQuery();
+        }
+      }
+    }
+  }
+
+  @Test
   void schemaChangeSparesTransactionsOnOtherTablesOfItsGroup() throws SQLException {
     executeSql("CREATE TABLE kept (id int PRIMARY KEY)", "CREATE TABLE emptied (id int)");
     try (Connection teller = cluster.connect(0)) {

@@ -16,6 +16,7 @@ import dev.muro.server.schema.StoredCatalog;
 import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.txn.api.StaleSchemaException;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What all transactions share: one catalog version, and the errors that clients get. */
@@ -57,6 +58,11 @@ abstract sealed class AbstractTransaction implements EngineTransaction
     }
     schema = registration.getSchema();
     return schema;
+  }
+
+  /** Keeps only the rewrites of {@code spans} waiting for this registered transaction. */
+  final void restrictRegistration(List<Span> spans) {
+    Objects.requireNonNull(registration, "registration").restrictToSpans(spans);
   }
 
   final void unregisterTransaction() {

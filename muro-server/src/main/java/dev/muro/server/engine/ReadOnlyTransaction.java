@@ -41,6 +41,7 @@ final class ReadOnlyTransaction extends AbstractTransaction {
     if (options.singleStatement() && plan.needsFixedSnapshot()) {
       statement = statement.rebind(registerTransaction());
       plan = statement.getPlan(false, context.getEvaluationContext());
+      restrictRegistration(plan.getReadSpans());
     }
     statement.checkUnfencedViews(plan);
     Runnable cancellationCheck = context.getCancellation()::throwIfCancelled;

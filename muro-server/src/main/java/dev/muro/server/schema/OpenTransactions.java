@@ -1,5 +1,7 @@
 package dev.muro.server.schema;
 
+import dev.muro.common.Span;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -12,6 +14,7 @@ public final class OpenTransactions {
   public final class Registration {
     private final boolean readOnly;
     private volatile StoredCatalog schema;
+    private volatile List<Span> usedSpans = List.of(Span.USER);
 
     private Registration(StoredCatalog schema, boolean readOnly) {
       this.schema = schema;
@@ -21,6 +24,11 @@ public final class OpenTransactions {
     /** Returns the catalog that the transaction must use. */
     public StoredCatalog getSchema() {
       return schema;
+    }
+
+    /** Declares that the transaction uses only {@code spans}; other tables' rewrites ignore it. */
+    public void restrictToSpans(List<Span> spans) {
+      usedSpans = spans;
     }
 
     /** Idempotent. */
@@ -50,13 +58,19 @@ public final class OpenTransactions {
     return registration;
   }
 
-  /** Counts the transactions with a version in [{@code startVersion}, {@code endVersion}). */
-  Counts countTransactions(long startVersion, long endVersion) {
+  /**
+   * Counts the transactions that may use {@code spans}, with a version in [{@code startVersion},
+   * {@code endVersion}).
+   */
+  Counts countTransactions(long startVersion, long endVersion, List<Span> spans) {
     int readWriteCount = 0;
     int readOnlyCount = 0;
     for (Registration registration : registrations) {
       long version = registration.schema.catalog().version();
-      if (version >= startVersion && version < endVersion) {
+      if (version >= startVersion
+          && version < endVersion
+          && registration.usedSpans.stream()
+              .anyMatch(used -> spans.stream().anyMatch(used::overlaps))) {
         readWriteCount += registration.readOnly ? 0 : 1;
         readOnlyCount += registration.readOnly ? 1 : 0;
       }

@@ -6,6 +6,7 @@ import dev.muro.catalog.RewriteJob.Phase;
 import dev.muro.catalog.Rewrites;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
+import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.server.schema.CatalogStore.Change;
 import dev.muro.server.schema.RewriteProtocol.CountTransactions;
@@ -63,7 +64,7 @@ final class RewriteDriver {
       RewriteJob job = stored.findRewrite(rewriteId);
       if (job == null || job.isFinished()) {
         // So that no reachable node enforces a dropped constraint once the statement has returned.
-        countTransactions(0, stored.catalog().version());
+        countTransactions(0, stored.catalog().version(), List.of());
         return;
       }
       try {
@@ -79,9 +80,9 @@ final class RewriteDriver {
 
   private void runPhase(Catalog catalog, RewriteJob job) {
     if (job.phase() != Phase.PLACING && fencedVersion < job.phaseVersion()) {
-      drainTransactions(job.phaseVersion());
-      Futures.await(
-          context.client().fence(Rewrites.listUsedSpans(catalog, rewriteId), job.phaseVersion()));
+      List<Span> spans = Rewrites.listUsedSpans(catalog, rewriteId);
+      drainTransactions(job.phaseVersion(), spans);
+      Futures.await(context.client().fence(spans, job.phaseVersion()));
       fencedVersion = job.phaseVersion();
     }
     PassCoordinator.Result result =
@@ -119,10 +120,10 @@ final class RewriteDriver {
         job.addCopiedBytes(result.writtenBytes()));
   }
 
-  private void drainTransactions(long version) {
+  private void drainTransactions(long version, List<Span> spans) {
     long startNanos = context.getNowNanos();
     while (true) {
-      List<OpenTransactions.Counts> counts = countTransactions(fencedVersion, version);
+      List<OpenTransactions.Counts> counts = countTransactions(fencedVersion, version, spans);
       Duration elapsed = Duration.ofNanos(context.getNowNanos() - startNanos);
       boolean awaitsWriters =
           elapsed.compareTo(READ_WRITE_DRAIN_TIMEOUT) < 0
@@ -139,8 +140,9 @@ final class RewriteDriver {
   }
 
   /** A node that does not answer counts as idle: the fence makes that safe. */
-  private List<OpenTransactions.Counts> countTransactions(long startVersion, long endVersion) {
-    CountTransactions request = new CountTransactions(startVersion, endVersion);
+  private List<OpenTransactions.Counts> countTransactions(
+      long startVersion, long endVersion, List<Span> spans) {
+    CountTransactions request = new CountTransactions(startVersion, endVersion, spans);
     return Futures.await(
         Futures.collectAll(
             context.listReachableNodes().stream()

@@ -3,6 +3,7 @@ package dev.muro.server.schema;
 import dev.muro.catalog.RewriteJob;
 import dev.muro.common.Span;
 import dev.muro.table.TableBackfill;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The messages between the node that drives a rewrite and the others. */
@@ -15,9 +16,10 @@ final class RewriteProtocol {
 
   /**
    * The receiver fetches {@code endVersion}, and counts its transactions from {@code startVersion}
-   * up to it.
+   * up to it that may use {@code spans}.
    */
-  record CountTransactions(long startVersion, long endVersion) implements Request {}
+  record CountTransactions(long startVersion, long endVersion, List<Span> spans)
+      implements Request {}
 
   record TransactionCounts(OpenTransactions.Counts counts) implements Response {}
 
