@@ -57,6 +57,23 @@ calls fall into step only by chance, so the test undoes each transfer itself.
 
 The fix for 3 has a price: while every node is reachable, a wait behind a prepare has no timeout, like a lock wait.
 
+## Sweeps with deltas, merges, per-span fences and rewrites together
+
+Runs are scenarios times seeds. None failed. Before them, 470 schema seeds, over 1,100 bank runs, 270 replica seeds and 150
+Raft seeds had passed with merges and cancellations.
+
+| Commit | First seed | Schema runs | Bank runs | Replica runs |
+|---|---|---|---|---|
+| 2d28cf8 | 3,000,000 | 226 | 148 | 457 |
+| c6244a0 with the [review's fixes](transaction-review.md) | 3,100,000 | 91 | 58 | 175 |
+| 36e3280 | 3,200,000 | 52 | 33 | 120 |
+| 3f30279 without b8dc899; the first with staged commits | 3,300,000 | 90 | 105 | |
+| 5a7757c | 3,400,000 | 257 | 235 | |
+
+The simulator has no RocksDB, so `muro check` covered the row cache and the write-behind buffer, on the fourth build, with five
+sites and `--workers 4`. It passed with 110,429 calls under nine kinds of fault (`--seed 41 --seconds 170`), and with 42,372
+calls under three kills of all nodes (`--seed 42 --seconds 70 --faults kill-all`).
+
 ## Power loss
 
 Four runs on separate machines lost nothing; docs/simulation.md has the figures. In the third, the machines were
