@@ -33,3 +33,20 @@ I expected CPU per statement to be mostly parsing and encoding. At 3,000/s it is
 | 32 clients, thousand statements/s | 115; 126; 120 | 60; 64; 94 | 87; 94; 93 |
 
 Each saves 15 to 30% at 3,000/s and loses a quarter or more when saturated, and platform threads need a native stack for each connection. Neither was adopted. Measure again with the real engine, whose hand-off to the node loop adds wake-ups of its own.
+
+## One thread polls and carries
+
+With the real engine the JDK's poller, its scheduler and the node loop made about twelve system calls and three wake-ups
+for a request. `SessionLoop` replaces the blocking sockets: one platform thread polls and then runs the ready sessions'
+virtual threads itself. That needs the JDK's private scheduler constructor, hence `--add-opens`. The gain is in
+[teller-path.md](teller-path.md).
+
+Running sessions on the node loop would save two more wake-ups. It was not built: a saturated node needs 75 µs of each
+thread per operation, which one thread cannot give, and a slow statement would cost the node its leases.
+
+It hung in three ways before it worked:
+
+- A session called `Selector.wakeup` and queued for its monitor. The carrier queued behind it, and the session needed
+  that carrier to run. Now only platform threads touch the selector.
+- A carrier that the standby had replaced changed a socket's interest without waking its successor.
+- A queued change of interest from a wait that had timed out could replace a later one. This one was found by reading.
