@@ -50,6 +50,13 @@ class SessionTest extends ClusterTestBase {
   }
 
   @Test
+  void refusesARegularExpressionMatchThatIsNotTheLongest() throws SQLException {
+    assertThat(executeSql("SELECT regexp_replace('ab a', 'ab|a', 'x', 'g')"))
+        .containsExactly("x x");
+    assertSqlState("0A000", "SELECT substring('ab' from 'a|ab')");
+  }
+
+  @Test
   void boundsMemoryOfComputedStrings() throws SQLException {
     String source =
         " FROM (SELECT repeat('x', 2000000) || g AS s FROM generate_series(1, 1024) g) wide";

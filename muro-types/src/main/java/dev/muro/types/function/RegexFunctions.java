@@ -18,12 +18,16 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The operators and functions of regular expressions. */
 final class RegexFunctions {
+  private static final Pattern LAZY_QUANTIFIER = Pattern.compile("(?<!\\\\)[*+?}]\\?");
+
   private RegexFunctions() {}
 
   static void register(FunctionList functions) {
@@ -34,7 +38,7 @@ final class RegexFunctions {
             List.of(kind, TEXT),
             BOOLEAN,
             (values, context) ->
-                findNext(createMatcher(values, symbol.equals("~") ? "" : "i", context)));
+                findAny(createMatcher(values, symbol.equals("~") ? "" : "i", context)));
       }
     }
     functions.addBinary(
@@ -51,7 +55,7 @@ final class RegexFunctions {
           Matcher matcher = createMatcher(values, "", context);
           return findNext(matcher) ? matcher.group(Math.min(1, matcher.groupCount())) : null;
         });
-    registerMatching(functions, "regexp_like", 2, BOOLEAN, (matcher, _) -> findNext(matcher));
+    registerMatching(functions, "regexp_like", 2, BOOLEAN, (matcher, _) -> findAny(matcher));
     registerMatching(
         functions,
         "regexp_match",
@@ -129,9 +133,40 @@ final class RegexFunctions {
         .matcher(new CancellableText(values[0].toString(), context));
   }
 
+  private static boolean findAny(Matcher matcher) {
+    return runMatcher(matcher::find);
+  }
+
+  /**
+   * Finds the next match. PostgreSQL takes the longest one at a position, and the JDK the first
+   * that its backtracking reaches, so this fails where they differ.
+   */
+  @SuppressWarnings("JdkObsolete") // Only hitEnd tells whether more input could match.
   private static boolean findNext(Matcher matcher) {
+    if (!findAny(matcher)) {
+      return false;
+    }
+    if (LAZY_QUANTIFIER.matcher(matcher.pattern().pattern()).find()) {
+      return true;
+    }
+    int start = matcher.start();
+    int textLength = matcher.regionEnd();
+    matcher.useTransparentBounds(true).useAnchoringBounds(false);
+    boolean mayBeLonger = true;
+    for (int end = matcher.end() + 1; end <= textLength && mayBeLonger; end++) {
+      if (runMatcher(matcher.region(start, end)::matches)) {
+        throw new MuroException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "a regular expression whose first match is not its longest is not supported; put longer alternatives first");
+      }
+      mayBeLonger = matcher.hitEnd();
+    }
+    return runMatcher(() -> matcher.find(start));
+  }
+
+  private static boolean runMatcher(BooleanSupplier operation) {
     try {
-      return matcher.find();
+      return operation.getAsBoolean();
     } catch (StackOverflowError _) {
       // The JDK's matcher recurses once per repetition of a group.
       throw RegexPatterns.createError("it is too complex for a string of this length");
