@@ -161,7 +161,9 @@ final class SkewTables {
       throws SQLException {
     List<ClusterFile.Node> nodes = cluster.listNodes();
     // This step leads to other sites, and links every node to every other through shared groups.
-    int step = cluster.sites().getFirst().nodes().size() * 2 - 1;
+    // With fewer than five sites, two such steps could return to the first site.
+    int siteNodeCount = cluster.sites().getFirst().nodes().size();
+    int step = cluster.sites().size() < 5 ? siteNodeCount : siteNodeCount * 2 - 1;
     List<String> copies =
         IntStream.range(0, COPY_COUNT)
             .mapToObj(copy -> nodes.get((leaderIndex + copy * step) % nodes.size()).name())
