@@ -53,15 +53,22 @@ final class MoveProcedures {
   private final AllocatorControl control;
   private final Supplier<Catalog> catalog;
 
+  /**
+   * Fails with 57P03 at a cut-off site, where the request would otherwise wait for the allocator.
+   */
+  private final Runnable majorityCheck;
+
   MoveProcedures(
       ClusterTopology topology,
       GroupDirectory directory,
       AllocatorControl control,
-      Supplier<Catalog> catalog) {
+      Supplier<Catalog> catalog,
+      Runnable majorityCheck) {
     this.topology = topology;
     this.directory = directory;
     this.control = control;
     this.catalog = catalog;
+    this.majorityCheck = majorityCheck;
   }
 
   List<ProcedureDefinition> defineProcedures() {
@@ -201,6 +208,7 @@ final class MoveProcedures {
   }
 
   private void runMove(GroupId groupId, Decision.Kind kind, Action action, Arguments arguments) {
+    majorityCheck.run();
     Decision decision = new Decision(groupId, kind, action, REASON, 0);
     MoveRecord move =
         arguments.await(control.awaitMove(arguments.await(control.startMove(decision))));

@@ -36,7 +36,9 @@ public final class SystemProcedures {
     Stream.of(
             new PolicyProcedures(topology, control, catalog).defineProcedures(),
             new DryRunProcedures(topology, control, catalog).defineProcedures(),
-            new MoveProcedures(topology, directory, control, catalog).defineProcedures())
+            new MoveProcedures(
+                    topology, directory, control, catalog, catalogStore::checkSystemGroupWritable)
+                .defineProcedures())
         .flatMap(List::stream)
         .forEach(definition -> definitions.put(definition.toSystemProcedure(), definition));
   }

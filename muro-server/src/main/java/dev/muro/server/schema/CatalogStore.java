@@ -211,6 +211,11 @@ public final class CatalogStore {
         : error;
   }
 
+  /** Fails with 57P03 unless the system group can commit. */
+  public void checkSystemGroupWritable() {
+    checkWritable(List.of(Span.ofKey(SystemKeys.CATALOG)));
+  }
+
   /** Fails with 57P03 unless every group of {@code spans} can commit. */
   void checkWritable(List<Span> spans) {
     Futures.await(client.checkWritable(spans, client.begin(KvClient.ANY_SCHEMA_VERSION, null)));

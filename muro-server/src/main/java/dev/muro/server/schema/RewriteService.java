@@ -212,16 +212,20 @@ public final class RewriteService implements LayoutRewriter {
 
   /**
    * Blocks until a job that is in the way of a client's schema change has ended. An automatic one
-   * is cancelled.
+   * is cancelled. Fails with 57P03 if a lost majority stalls the job.
    */
   public void awaitConflictingJob(long rewriteId, Cancellation cancellation) {
     for (int poll = 0; ; poll++) {
       if (poll % POLLS_PER_REFRESH == 0) {
         store.refreshCache();
       }
-      RewriteJob job = store.getCache().getCurrent().findRewrite(rewriteId);
+      StoredCatalog stored = store.getCache().getCurrent();
+      RewriteJob job = stored.findRewrite(rewriteId);
       if (job == null || job.isFinished()) {
         return;
+      }
+      if (poll % POLLS_PER_REFRESH == 0) {
+        store.checkWritable(Rewrites.listUsedSpans(stored.catalog(), rewriteId));
       }
       if (poll == 0 && job.isAutomatic()) {
         cancelJob(rewriteId, "a schema change needed its table");

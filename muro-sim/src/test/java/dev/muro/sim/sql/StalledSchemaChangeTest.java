@@ -41,6 +41,28 @@ class StalledSchemaChangeTest {
             e -> assertThat(e.getSqlState()).isEqualTo(SqlState.CANNOT_CONNECT_NOW));
   }
 
+  @Test
+  void changeIsRefusedWhileAStalledRewriteHoldsItsTable() {
+    cluster.await(submitStatement("CREATE TABLE items (id int PRIMARY KEY, amount int)"));
+    cluster.await(submitStatement("INSERT INTO items VALUES (1, 0), (100, 0)"));
+    moveUpperRows(Stream.of(0, 3, 4).map(this::getFirstNodeId).toList());
+    cluster.getSimulation().runFor(Duration.ofSeconds(3));
+    var _ = submitStatement("CREATE INDEX ON items (amount)");
+    while (!cluster.getFirstNode().getCatalog().getTable("items").isBeingRewritten()) {
+      cluster.getSimulation().runFor(Duration.ofMillis(5));
+    }
+    cluster.getSimulation().getNetwork().partition(List.of(getFirstNodeId(3), getFirstNodeId(4)));
+
+    var change = submitStatement("CREATE INDEX ON items (amount, id)");
+    cluster.getSimulation().runFor(Duration.ofSeconds(5));
+
+    assertThat(change).isDone();
+    assertThatThrownBy(() -> cluster.await(change))
+        .isInstanceOfSatisfying(
+            MuroException.class,
+            e -> assertThat(e.getSqlState()).isEqualTo(SqlState.CANNOT_CONNECT_NOW));
+  }
+
   private void moveUpperRows(List<NodeId> voters) {
     SqlNode node = cluster.getFirstNode();
     Span span =
