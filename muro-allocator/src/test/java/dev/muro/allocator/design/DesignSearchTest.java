@@ -69,7 +69,6 @@ class DesignSearchTest {
   private int documentBytes = 3_000;
   private double deviceCount = 100_000;
   private double eventCount = 100_000;
-  private double roundSeconds = 10;
   private boolean usesDepots;
   private KeyAccess.Kind sampledKind = KeyAccess.Kind.SNAPSHOT_READ;
   private List<ClusteringSearch.SampledRow> readRows = List.of();
@@ -123,13 +122,12 @@ class DesignSearchTest {
   @Test
   void frequentQueryOfRecentRowsGetsASliceAtItsBound() {
     documentBytes = 100;
-    eventCount = 50_000_000;
-    roundSeconds = 120;
+    eventCount = 2_000_000;
     addStatement(
         "SELECT sum(length(payload)) FROM events WHERE at >= '2026-12-01 00:00:00+00'", true, 10);
     Bytes bound = KeyCodec.encode(Instant.parse("2026-12-01T00:00:00Z"));
-    assertThat(runRounds(120))
-        .containsOnly(new LayoutChange.Fragment("events", List.of(), 2, List.of(bound)));
+    assertThat(runRounds(200))
+        .containsExactly(new LayoutChange.Fragment("events", List.of(), 2, List.of(bound)));
   }
 
   @Test
@@ -219,7 +217,7 @@ class DesignSearchTest {
       DesignSearch.Result result =
           search.decide(
               new DesignSearch.Input(
-                  cluster, environment, sampleReads(), statements, readRows, roundSeconds * round));
+                  cluster, environment, sampleReads(), statements, readRows, 10.0 * round));
       result
           .rewrite()
           .ifPresent(decision -> changes.add(((Action.Rewrite) decision.action()).change()));
