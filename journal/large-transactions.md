@@ -51,5 +51,9 @@ schema simulations each have a scenario in which half the gateways stage nearly 
 
 Seeds 36, 78 and 100 of the bank scenario failed its last check, that every account accepts a transfer 15 s after the
 clients stop. The trace showed no deadlock, but a steady five to six staged commits a second: a span lock is held for about
-four round trips, and the open loop starts more than that. The scenario now waits until no operation has ended for 15 s,
-with the same workload, seeds and checks, and those seeds pass.
+four round trips, and the open loop starts more than that. The first replacement waited until no operation had ended for
+15 s, with the same workload, seeds and checks, and those seeds passed.
+
+That wait would also have ended with an operation still pending, and would have accepted a stall of up to 30 s. Counted
+each second on seeds 1 to 6, 36, 78 and 100, the backlog started at 125 to 663 operations and reached zero after 14 to
+88 s, and never stood still for two seconds in a row. The scenario now requires it to shrink every 5 s and to reach zero.

@@ -10,7 +10,6 @@ import dev.muro.txn.api.StagingLimits;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -27,6 +26,8 @@ class BankSimulationTest {
   private static final Logger LOG = LoggerFactory.getLogger(BankSimulationTest.class);
   private static final Duration RUN_TIME = Duration.ofSeconds(30);
   private static final Duration SETTLING_TIME = Duration.ofSeconds(15);
+  private static final Duration MAX_STALL_TIME = Duration.ofSeconds(5);
+  private static final Duration MAX_BACKLOG_TIME = Duration.ofSeconds(180);
 
   static LongStream listSeeds() {
     long first = Long.getLong("muro.sim.firstSeed", 1);
@@ -87,14 +88,20 @@ class BankSimulationTest {
 
   /**
    * Staged commits on one span run one at a time, and the open loop starts them faster than that.
+   * The backlog must shrink steadily and to zero, so that a stall or a starved operation fails.
    */
   private static void awaitBacklog(BankFixture fixture) {
-    Map<String, Integer> resultCounts = Map.of();
-    for (int round = 0; !resultCounts.equals(fixture.bank.getResultCounts()); round++) {
-      assertThat(round).as("settling rounds in which an operation ended").isLessThan(20);
-      resultCounts = Map.copyOf(fixture.bank.getResultCounts());
-      fixture.cluster.runFor(SETTLING_TIME);
+    long deadlineNanos = fixture.cluster.getNowNanos() + MAX_BACKLOG_TIME.toNanos();
+    for (long count = fixture.bank.countPendingOperations();
+        count > 0;
+        count = fixture.bank.countPendingOperations()) {
+      assertThat(fixture.cluster.getNowNanos()).isLessThan(deadlineNanos);
+      fixture.cluster.runFor(MAX_STALL_TIME);
+      assertThat(fixture.bank.countPendingOperations())
+          .as("pending operations after another %s", MAX_STALL_TIME)
+          .isLessThan(count);
     }
+    fixture.cluster.runFor(SETTLING_TIME);
   }
 
   private static List<Fault> listFaultsWithoutDiskLoss() {

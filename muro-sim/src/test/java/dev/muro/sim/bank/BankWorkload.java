@@ -59,6 +59,9 @@ public final class BankWorkload {
   /** The number of operations by kind and result, such as "transfer ok" or "audit 57P03". */
   private final Map<String, Integer> resultCounts = new TreeMap<>();
 
+  /** The gateway of each unfinished operation. A restarted node has another client. */
+  private final List<KvClient> pendingClients = new ArrayList<>();
+
   private long lastTransferId;
   private boolean running;
 
@@ -79,6 +82,13 @@ public final class BankWorkload {
 
   public Map<String, Integer> getResultCounts() {
     return resultCounts;
+  }
+
+  /** Counts the unfinished operations, except audits and those whose gateway has crashed. */
+  public long countPendingOperations() {
+    List<KvClient> liveClients =
+        cluster.getNodeIds().stream().filter(cluster::isRunning).map(cluster::getClient).toList();
+    return pendingClients.stream().filter(liveClients::contains).count();
   }
 
   public void start() {
@@ -178,24 +188,32 @@ public final class BankWorkload {
 
   private void startOperation(KvClient client) {
     if (random.nextInt(4) == 0) {
-      countResult("hot transfer", retryTransfer(client, createHotTransfer(), null, 2));
+      trackOperation(client, "hot transfer", retryTransfer(client, createHotTransfer(), null, 2));
     }
     int draw = random.nextInt(100);
     if (draw < 18) {
-      countResult("transfer", retryTransfer(client, createTransfer(), null, 2));
+      trackOperation(client, "transfer", retryTransfer(client, createTransfer(), null, 2));
     } else if (draw < 80) {
-      countResult("read", readAdaptively(client, List.of(List.of(random.nextInt(ACCOUNT_COUNT)))));
+      trackOperation(
+          client, "read", readAdaptively(client, List.of(List.of(random.nextInt(ACCOUNT_COUNT)))));
     } else if (draw < 88) {
-      countResult("adaptive sum", sumAdaptively(client));
+      trackOperation(client, "adaptive sum", sumAdaptively(client));
     } else if (draw < 89) {
-      countResult("locked sum", sumUnderLocks(client));
+      trackOperation(client, "locked sum", sumUnderLocks(client));
     } else if (draw < 92) {
-      countResult("locked read", readUnderLocks(client));
+      trackOperation(client, "locked read", readUnderLocks(client));
     } else if (draw < 96) {
-      countResult("stale sum", sumStale(client));
+      trackOperation(client, "stale sum", sumStale(client));
     } else {
+      // An audit is not tracked, because it never ends if its worker crashes.
       countResult("audit", runAudit(client));
     }
+  }
+
+  private void trackOperation(KvClient client, String kind, CompletableFuture<?> operation) {
+    pendingClients.add(client);
+    operation.whenComplete((_, _) -> pendingClients.remove(client));
+    countResult(kind, operation);
   }
 
   private void countResult(String kind, CompletableFuture<?> operation) {
