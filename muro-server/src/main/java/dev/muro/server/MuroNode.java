@@ -43,6 +43,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -155,7 +156,7 @@ public final class MuroNode implements AutoCloseable {
                         columns.getObservedStore(),
                         catalog,
                         this::measureResources,
-                        background,
+                        this::executeUnlessClosed,
                         RewriteService.DEFAULT_BATCH_ROWS,
                         StagingLimits.DEFAULT),
                 loop));
@@ -193,7 +194,7 @@ public final class MuroNode implements AutoCloseable {
             environment,
             topology,
             transport,
-            background,
+            this::executeUnlessClosed,
             data,
             new SqlServices.Resources(
                 ExecutionLimits.createDefault(),
@@ -206,6 +207,15 @@ public final class MuroNode implements AutoCloseable {
     register(columns.startMaintenance());
     services.refreshTasks().forEach(this::scheduleRefresh);
     return new SqlEngine(services.engine());
+  }
+
+  /** The loop outlives {@code background}, and an exception on the loop halts the process. */
+  private void executeUnlessClosed(Runnable task) {
+    try {
+      background.execute(task);
+    } catch (RejectedExecutionException _) {
+      LOG.debug("node {} drops a task because it is closing", config.name());
+    }
   }
 
   private NodeResources measureResources() {
