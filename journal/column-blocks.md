@@ -97,7 +97,7 @@ At 40 million rows the hash join now ends: 1,873 ms (1,318 to 2,269) with 5 mill
 
 ## Against PostgreSQL
 
-The first `muro compare audits` on the `small` profile is in docs/benchmark.md. Muro was 0.9 to 5.7 times PostgreSQL's time, far
+The first `muro compare audits` on the `small` profile ran on a busy machine (its table is in commit 7bb39de). Muro was 0.9 to 5.7 times PostgreSQL's time, far
 from a fifth of it. PostgreSQL's primary has all rows at the head office. Muro needs a round trip for the snapshot and at least one
 for the tasks, and its trial balance, which computes little, took 92 ms. A fifth of PostgreSQL's slowest audit is 89 ms, so no
 operator can reach the target on this profile. The worst gap, the high-risk audit, reads few rows in dependent stages, each a wide-area trip.
