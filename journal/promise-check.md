@@ -138,3 +138,77 @@ After both fixes, each run once, by their author, at load averages of 48 to 73 o
 | 3 × 2 | 10 | 10 | 74,321 | 2,507 | 3.64 s | Passed |
 | 5 × 1 | 9 | 8 | 123,476 | 5,422 | 3.70 s | Passed |
 | 5 × 1 | 21 | 7, only `partition-pair` and `old-majority` | 87,387 | 6,675 | 4.89 s | Passed |
+
+## Independent check after 5040d9b
+
+By a model that wrote none of the system except the fixes below.
+
+| New since 5040d9b | On real processes before | Added |
+|---|---|---|
+| Deltas, escrow, row cache, write-behind | Every transfer | Power loss again |
+| Merges | None: the 4 runs at 5792a6c had 177 moves and no merge | Forced splits and merges |
+| Column groups, slices, paths, rewrites | Only an index build | Random `ALTER TABLE ... SET` on five tables |
+| Column blocks | Tables of about two blocks | Counts over tens of thousands of interleaved rows |
+| Packed and staged commits | None | Inserts of up to 3,000 rows, and of 8.8 MB |
+
+Still unchecked there: wrong wall clocks, one-way partitions, large updates and deletes, `COPY`, `ADD COLUMN`, added
+constraints, views, cancelled moves, and stale reads of the large inserts.
+
+Each run had an 8-core virtual machine to itself. Their speeds differed, and several were saturated.
+
+```sh
+bin/muro cluster start --dir D --sites 5 --nodes-per-site 1    # or 3 and 2
+bin/muro check --dir D --seed S --seconds N --history D/history.json
+```
+
+| Build | Seconds | Seed | Cluster | Calls | Result |
+|---|---|---|---|---|---|
+| 5792a6c, old workload | 180 | 31, 33 | 5 × 1 | 127,741; 121,955 | Passed |
+| | | 32, 34 | 3 × 2 | 93,279; 75,530 | Passed |
+| f49e16c, new workload without staged inserts | 220 | 41 | 5 × 1 | 164,758 | Passed |
+| | | 42 | 3 × 2 | 107,814 | Passed |
+| | | 43 | 5 × 1 | 156,306 | 2 `CONNECTION_LOST`; finding 11 |
+| | | 44 | 3 × 2 | 73,691 | 1 `WRONG_ROW_COUNT`, 3 `CONNECTION_LOST`, `NO_RECOVERY`; 10, 11 |
+| 7b0e5ac with fixes 10 and 11 | 200 | 41 | 5 × 1 | 134,234 | Passed |
+| | | 42 | 3 × 2 | 46,157 | `NODE_EXITED`: a restart found its port in use. The base port was in the machine's ephemeral range; later runs used 6000. |
+| | | 43 | 5 × 1 | 85,612 | 14 `CONNECTION_LOST`, 3 `LATE_REFUSAL`, `NO_RECOVERY`; 14, 15 |
+| | | 44 | 3 × 2 | 86,548 | Passed |
+| 0e96e30 before its last rebase | 200 | 42 | 3 × 2 | 79,443 | Passed |
+| | | 43 | 5 × 1 | 150,438 | 1 `CONNECTION_LOST`; 14 |
+| | | 45 | 5 × 1 | 113,944 | 1 `CONNECTION_LOST`; 12 |
+| | | 46 | 3 × 2 | 105,057 | 2 `LATE_REFUSAL`; 13 |
+| 393c721 | 200 | 43, 45 | 5 × 1 | 131,514; 113,927 | Passed. Nothing had fixed 14, so seed 43 passed by timing. |
+| | | 47 | 3 × 2 | 81,119 | Passed |
+| | | 46 | 3 × 2 | 87,937 | 1 `LATE_REFUSAL`; 13 |
+| 37bae9a, the final check | 340 | 61 | 5 × 1 | 182,747 | 1 `LATE_REFUSAL`, 14 `CONNECTION_LOST`, `NO_RECOVERY`; 13, 14 |
+| | | 62 | 3 × 2 | 140,893 | 5 `LATE_REFUSAL`, 1 `CONNECTION_LOST`; 16, 14 |
+| | | 63 | 5 × 1 | 235,231 | 1 `LATE_REFUSAL`; 13 |
+| | | 64 | 3 × 2 | 150,009 | 2 `LATE_REFUSAL`, 3 `CONNECTION_LOST`, `NO_RECOVERY` behind a rewrite of 59 s; 13, 14 |
+
+**All four final runs failed.** They had 39 faults, of all ten kinds, and 89 merges. Every report concerns time: none
+is a lost update, a wrong total or another wrong answer. Reports were assigned to 13 and 14 by their client.
+
+10. **`UPDATE` reported 0 rows for an existing account.** The table was sliced by balance. The lookup read the slice
+    from the key-only fragment and then found no row there. The inferred cause is a lost lock, after which another
+    transfer moved the row. The lookup now fails with 40001 (`PartLookupTest`).
+11. **`DROP INDEX` took over 20 s beside audits of another table**, since each phase waited for every long query. A single
+    query now delays only the rewrites of its tables (`TableLayoutTest`).
+12. **A schema change behind a stalled rewrite waited for the end of the partition** instead of failing with 57P03
+    (`StalledSchemaChangeTest`). The tests of 10 to 12 were each run without their fix, and failed.
+13. **Open: `muro.fragments` takes 21 s at a cut-off site**, as it waits for the sizes of unreachable groups. Wrong
+    guess: that the `CALL` after that query was what waited. A forced move now checks the system group first and is
+    refused in 0.1 to 0.7 s, which has no test; seed 46 failed again, and `psql` then showed the view.
+14. **Open: slow statements exceed the clients' 20 s socket timeout.** An index change queues behind a rewrite of its
+    table, and each takes 5 to 50 s under this load. A scan of two column groups uses no blocks: 50,000 rows took 0.6 to
+    1.2 s on an idle cluster, and the audit up to 20 s or more on a saturated one, where queries are throttled.
+15. **Open: the checker counts the 5 s for 57P03 from a statement's start.** Audits that had run for over 3 s when the
+    fault began were reported, although docs/guarantees.md counts from the stall for them.
+16. **Open: five ordinary statements got 57P03 after 5.9 to 8.1 s**, all within 40 ms. After `old-majority`, four groups
+    had no leader for up to 8 s while a node waited for their snapshots, which first overlapped its older copy of another
+    group. Why the refusals were late was not established.
+
+No limit of an existing client was changed. The two new clients that rewrite and move have a 60 s timeout, and a forced
+move may fail with 42704, 55000 or 55006. No second reader has checked these additions.
+
+Power loss was repeated at f49e16c (seed 51, and the benchmark) and at 37bae9a (seed 65), with the write-behind store.
+Nothing was lost; docs/simulation.md has the counts.
