@@ -102,6 +102,7 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
     refreshTasks.put("hints", () -> hints.retainIndexes(catalog.getCatalog()));
     return new SqlServices(
         new EngineServices(
+            environment.clock(),
             data.client(),
             groups,
             catalogStore,

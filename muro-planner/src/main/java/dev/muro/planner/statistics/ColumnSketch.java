@@ -13,7 +13,6 @@ import org.apache.datasketches.frequencies.FrequentLongsSketch;
 import org.apache.datasketches.hll.HllSketch;
 import org.apache.datasketches.hll.HllUnion;
 import org.apache.datasketches.hll.TgtHllType;
-import org.apache.datasketches.tdigest.TDigestDouble;
 import org.jspecify.annotations.Nullable;
 
 /** Mergeable sketches of the values of one column. */
@@ -37,8 +36,7 @@ final class ColumnSketch {
 
   private final FrequentLongsSketch frequentValues = new FrequentLongsSketch(FREQUENT_MAP_SIZE);
 
-  /** Not a KLL sketch, whose unseeded compactions would make a simulation irreproducible. */
-  private final TDigestDouble positions = new TDigestDouble();
+  private final QuantileSketch positions = new QuantileSketch();
 
   private long nullCount;
   private long byteCount;
@@ -48,7 +46,7 @@ final class ColumnSketch {
       List<Bytes> levels,
       Bytes alternateBlocks,
       Bytes frequentValues,
-      Bytes positions,
+      QuantileSketch.Encoded positions,
       long nullCount,
       long byteCount) {}
 
@@ -76,7 +74,7 @@ final class ColumnSketch {
     frequentValues.update(hash);
     double position = ColumnStatistics.toPosition(value);
     if (Double.isFinite(position)) {
-      positions.update(position);
+      positions.addValue(position);
     }
   }
 
@@ -85,7 +83,7 @@ final class ColumnSketch {
         levels.stream().map(ColumnSketch::encodeUnion).toList(),
         encodeUnion(alternateBlocks),
         Bytes.wrap(frequentValues.toByteArray()),
-        Bytes.wrap(positions.toByteArray()),
+        positions.encode(),
         nullCount,
         byteCount);
   }
@@ -97,7 +95,7 @@ final class ColumnSketch {
     alternateBlocks.update(HllSketch.heapify(other.alternateBlocks().unwrap()));
     frequentValues.merge(
         FrequentLongsSketch.getInstance(MemorySegment.ofArray(other.frequentValues().unwrap())));
-    positions.merge(TDigestDouble.heapify(MemorySegment.ofArray(other.positions().unwrap())));
+    positions.merge(other.positions());
     nullCount += other.nullCount();
     byteCount += other.byteCount();
   }
@@ -133,19 +131,11 @@ final class ColumnSketch {
         .limit(MAX_HEAVY_KEY_COUNT)
         .forEach(row -> heavyKeys.put(row.getItem(), row.getEstimate() / readCount));
     return new ColumnStatistics(
-        nullCount / readCount, byteCount / readCount, counts, computeHistogram(), heavyKeys);
-  }
-
-  private List<Double> computeHistogram() {
-    if (positions.isEmpty()) {
-      return List.of();
-    }
-    List<Double> bounds = new ArrayList<>(List.of(positions.getMinValue()));
-    for (int bucket = 1; bucket < BUCKET_COUNT; bucket++) {
-      bounds.add(positions.getQuantile((double) bucket / BUCKET_COUNT));
-    }
-    bounds.add(positions.getMaxValue());
-    return bounds;
+        nullCount / readCount,
+        byteCount / readCount,
+        counts,
+        positions.computeBounds(BUCKET_COUNT),
+        heavyKeys);
   }
 
   private static Bytes encodeUnion(HllUnion union) {

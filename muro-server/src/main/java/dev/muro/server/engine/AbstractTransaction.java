@@ -107,7 +107,7 @@ abstract sealed class AbstractTransaction implements EngineTransaction
         if (!isRecorded) {
           isRecorded = true;
           statement.recordExecution(
-              System.nanoTime() - startedAtNanos,
+              services.clock().getMonotonicNanos() - startedAtNanos,
               Math.max(rowCount, cursor.getAffectedRowCount()),
               cursor.getWideAreaBytes());
         }

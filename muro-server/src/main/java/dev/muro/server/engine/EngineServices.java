@@ -1,5 +1,6 @@
 package dev.muro.server.engine;
 
+import dev.muro.common.Clock;
 import dev.muro.planner.QueryEngine;
 import dev.muro.planner.statistics.StatisticsService;
 import dev.muro.planner.workload.StatementRegistry;
@@ -15,6 +16,7 @@ import java.util.List;
 
 /** The parts of a node that statements use. */
 public record EngineServices(
+    Clock clock,
     KvClient client,
     GroupDirectory directory,
     CatalogStore catalogStore,

@@ -30,7 +30,8 @@ final class ReadOnlyTransaction extends AbstractTransaction {
   public StatementResult execute(PreparedStatement prepared, StatementContext context) {
     try {
       CompiledStatement statement = pinSchema(prepared);
-      return createResult(statement, System.nanoTime(), openCursor(statement, context));
+      return createResult(
+          statement, services.clock().getMonotonicNanos(), openCursor(statement, context));
     } catch (MuroException e) {
       throw translateError(e);
     }

@@ -62,7 +62,7 @@ final class ReadWriteTransaction extends AbstractTransaction {
       }
       boolean deferChecks = options.mayDeferChecks() && !statement.isReadOnly();
       hasDeferredChecks |= deferChecks;
-      long startedAtNanos = System.nanoTime();
+      long startedAtNanos = services.clock().getMonotonicNanos();
       StatementPlan plan = statement.getPlan(true, context.getEvaluationContext());
       // A transaction with schema changes has locked the catalog, and may have views of its own.
       if (schemaChanges == null) {
