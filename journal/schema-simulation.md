@@ -86,3 +86,10 @@ Open: after a loss of all nodes, the hot site did not regain its throughput with
 examined, a group that the hot site used was led from another site, and the allocator counted 91% of its requests
 there. The likely cause is that samples count completed requests, and distant clients with a bounded pool complete few.
 That was not verified.
+
+## Randomness in libraries
+
+`sameSeedGivesSameTrace` failed with equal results and different traces. Printing every message of both runs showed nine
+that differed, all in a histogram. DataSketches' KLL sketch compacts at random, and its t-digest, which replaced it,
+sorts with a random pivot, so tied centroids merged in another order. `QuantileSketch` is deterministic. My first guess was
+the real clock in the statement statistics; that was a leak too, but not this one.
