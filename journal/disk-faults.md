@@ -48,3 +48,18 @@ No acknowledged row was lost and no refused row appeared. The first five rows ha
 | One node down, another restarted, `muro recover --force` | Three groups listed; writes resumed within 4 s |
 | A flipped bit in a segment | Found at the start; all replicas back 12 s later |
 | `ENOSPC` from the sync of a table (`LD_PRELOAD`) | One restart, data kept |
+
+## A failed sync, and a restart without a reboot
+
+A start used to sync the last segment and then count its records as durable. After a failed sync, Linux marks the unwritten
+pages clean, so that sync succeeded and wrote nothing. With this behavior in `SimulatedDisk`, a later power loss damaged the
+log for 10 of 12 positions of the failure.
+
+| Option | Verdict |
+|---|---|
+| Read the tail with `O_DIRECT`, or drop its pages first | Needs native calls, and `posix_fadvise` is only advice. |
+| Replay, then write the valid records again | A page that is evicted between the two steps changes the content. |
+| Write the whole last segment again, sync, then replay | Chosen. It costs one write of 16 MiB per start. |
+
+The other files are safe: a staged snapshot part and the catalog cache get their names only after a successful sync, and
+RocksDB writes a new manifest when it opens. `FileDisk` now also syncs its directory at the start.

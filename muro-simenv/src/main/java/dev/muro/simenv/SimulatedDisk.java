@@ -33,6 +33,7 @@ public final class SimulatedDisk implements Disk {
   private boolean powerLost;
   private DiskSpace reportedSpace = DiskSpace.AVAILABLE;
   private boolean full;
+  private int syncCountUntilFailure;
 
   SimulatedDisk(RandomGenerator random) {
     this.random = random;
@@ -78,6 +79,14 @@ public final class SimulatedDisk implements Disk {
   /** While {@code full}, a write stores half of its bytes and throws {@link DiskFullException}. */
   public void setFull(boolean full) {
     this.full = full;
+  }
+
+  /**
+   * Makes the sync after the next {@code successCount} fail. As on Linux, its writes stay readable,
+   * and no later sync makes them durable.
+   */
+  public void failSyncAfter(int successCount) {
+    syncCountUntilFailure = successCount + 1;
   }
 
   public Snapshot takeSnapshot() {
@@ -195,6 +204,10 @@ public final class SimulatedDisk implements Disk {
     public void sync() throws IOException {
       powerLost |= powerFailing && random.nextInt(4) > 0;
       checkPower();
+      if (syncCountUntilFailure > 0 && --syncCountUntilFailure == 0) {
+        unsyncedChanges.clear();
+        throw new IOException("the simulated sync failed");
+      }
       unsyncedChanges.forEach(durable::applyChange);
       unsyncedChanges.clear();
     }

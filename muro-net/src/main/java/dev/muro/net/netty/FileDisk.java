@@ -29,6 +29,8 @@ public final class FileDisk implements Disk {
   public FileDisk(Path directory) throws IOException {
     this.directory = directory.toAbsolutePath();
     createDirectory(this.directory);
+    // The previous process may have ended between a rename and its sync.
+    syncDirectory(this.directory);
     fileSystem = Files.getFileStore(this.directory);
   }
 

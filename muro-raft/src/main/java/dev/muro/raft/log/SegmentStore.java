@@ -67,6 +67,9 @@ final class SegmentStore {
     int nextNumber = 1;
     for (int number : numbers) {
       DiskFile file = disk.open(formatName(SEGMENT_PREFIX, number));
+      if (number == numbers.last()) {
+        rewriteAndSync(file);
+      }
       Segment segment = Segment.readHeader(file, number);
       if (segment == null && number == numbers.last()) {
         // A crash interrupted the creation of this segment, which is now repeated.
@@ -86,11 +89,24 @@ final class SegmentStore {
       lengthBytes = replaySegment(segment, replay);
       nextNumber = number + 1;
     }
-    if (!segments.isEmpty()) {
-      // A killed process leaves unsynced records in the page cache, and they now count as durable.
-      getLastSegment().file().sync();
-    }
     startSegment(nextNumber);
+  }
+
+  /**
+   * Makes the readable content of {@code file} durable. A sync alone would not: after a failed one,
+   * Linux keeps the unwritten pages in its cache and marks them clean. This precedes the replay,
+   * since such a page can be evicted at any time. Every earlier segment was synced before the next
+   * was created.
+   */
+  private void rewriteAndSync(DiskFile file) throws IOException {
+    long sizeBytes = file.size();
+    for (long offset = 0; offset < sizeBytes; offset += writeBuffer.capacity()) {
+      file.read(
+          offset, writeBuffer.limit((int) Math.min(writeBuffer.capacity(), sizeBytes - offset)));
+      file.write(offset, writeBuffer.flip());
+      writeBuffer.clear();
+    }
+    file.sync();
   }
 
   private static int replaySegment(Segment segment, BiConsumer<LogRecord, RecordLocation> replay)

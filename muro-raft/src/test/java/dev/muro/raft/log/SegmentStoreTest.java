@@ -1,0 +1,67 @@
+package dev.muro.raft.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.muro.common.Bytes;
+import dev.muro.common.ClusterTopology;
+import dev.muro.common.GroupId;
+import dev.muro.common.NodeId;
+import dev.muro.simenv.SimulatedDisk;
+import dev.muro.simenv.Simulation;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+final class SegmentStoreTest {
+  private static final int SEGMENT_BYTES = 1024;
+
+  private final SimulatedDisk disk =
+      new Simulation(1, ClusterTopology.createUniform(1, 1)).getNode(new NodeId(1)).getDisk();
+
+  /** The records that the open store has replayed or reported as durable. */
+  private final List<LogRecord> durableRecords = new ArrayList<>();
+
+  private int openCount;
+
+  static IntStream listSuccessCounts() {
+    return IntStream.range(0, 12);
+  }
+
+  /** The failing sync is that of a record, of the end of a segment, or of a segment's header. */
+  @ParameterizedTest
+  @MethodSource("listSuccessCounts")
+  void recordsReplayedAfterAFailedSyncSurviveAPowerLoss(int successCount) throws IOException {
+    SegmentStore failing = openStore();
+    disk.failSyncAfter(successCount);
+    assertThatThrownBy(() -> appendRecords(failing, 20)).hasMessageContaining("sync failed");
+
+    appendRecords(openStore(), 2);
+    List<LogRecord> expected = List.copyOf(durableRecords);
+    disk.restoreSnapshot(disk.takeSnapshot());
+    openStore();
+
+    assertThat(durableRecords).isEqualTo(expected);
+  }
+
+  private SegmentStore openStore() throws IOException {
+    durableRecords.clear();
+    SegmentStore store = new SegmentStore(disk, SEGMENT_BYTES, ++openCount);
+    store.open((record, _) -> durableRecords.add(record));
+    return store;
+  }
+
+  private void appendRecords(SegmentStore store, int count) throws IOException {
+    for (int i = 0; i < count; i++) {
+      Payload payload = new Payload.Command(Bytes.ofUtf8("x".repeat(300)));
+      LogRecord record =
+          new LogRecord.EntryRecord(
+              new GroupId(1), new Entry(durableRecords.size() + 1, 1, payload), 0);
+      assertThat(store.appendAndSync(List.of(record))).hasSize(1);
+      durableRecords.add(record);
+    }
+  }
+}
