@@ -28,3 +28,20 @@ The catalog is one key, so the ordinary commit makes it atomic with the rows. Th
 `pgbench -i` (100,000 accounts) took 20.7 s on three emulated sites that shared three busy cores: 6.3 s for the load and
 13.6 s for `ADD PRIMARY KEY`, which rewrites the table in one transaction. That bounds it by the 32 MiB write limit. The
 [online rewrite](online-rewrite.md) later lifted the bound.
+
+## Open readers
+
+A reader summed `pending`, another transaction copied its row to `archive` and truncated it, and the reader then summed
+`archive`: it saw the same 100 twice and committed. A second read by one lock holder counted as proof that the first was
+still valid, but a schema change replaces rows without locking them.
+
+| Option | Verdict |
+|---|---|
+| A fence releases the lock holders of older versions | Needs an exemption for the change's own holder, which could not validate more than 8 MiB again. |
+| The change locks its tables exclusively | One more round, and the locks can be lost. |
+| A fence raises the generation in the stamps of locked reads, as a split does | Chosen. The reader validates again and meets the fence; readers of other tables pass without a scan. |
+
+Going through the other changes found a second hole. A view that reads no table has no keys to fence, and was checked only
+when its statement began. A locking transaction now reads the catalog's version like a row, and a snapshot chooses its
+timestamp before the check. Snapshots of tables were already right: the fence's answer carries the leader's clock, so the
+change commits above every earlier read.

@@ -134,14 +134,13 @@ final class CompiledStatement implements PreparedStatement {
     return plan;
   }
 
-  /**
-   * Fails if a view has changed of which {@code plan} reads no table, since no fence reports that.
-   * Blocks on the system group if there is such a view.
-   */
-  void checkUnfencedViews(StatementPlan plan) {
-    if (views.isEmpty() || views.stream().allMatch(view -> readsTableOf(plan, view))) {
-      return;
-    }
+  /** Returns whether {@code plan} reads no table of a view, whose change no fence then reports. */
+  boolean hasUnfencedViews(StatementPlan plan) {
+    return !views.isEmpty() && !views.stream().allMatch(view -> readsTableOf(plan, view));
+  }
+
+  /** Fails if one of the statement's views has changed. Blocks on the system group. */
+  void checkViewsAreCurrent() {
     services.catalogStore().refreshCache();
     if (!services.catalogStore().getCache().getCatalog().views().values().containsAll(views)) {
       throw new RetryTransactionException("a view changed during the transaction");

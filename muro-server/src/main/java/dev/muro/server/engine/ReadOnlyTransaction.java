@@ -44,10 +44,11 @@ final class ReadOnlyTransaction extends AbstractTransaction {
       plan = statement.getPlan(false, context.getEvaluationContext());
       restrictRegistration(plan.getReadSpans());
     }
-    statement.checkUnfencedViews(plan);
+    boolean hasUnfencedViews = statement.hasUnfencedViews(plan);
     Runnable cancellationCheck = context.getCancellation()::throwIfCancelled;
-    if (plan.getReadSpans().isEmpty()
-        || (options.singleStatement() && options.maxStaleness().isZero())) {
+    if (!hasUnfencedViews
+        && (plan.getReadSpans().isEmpty()
+            || (options.singleStatement() && options.maxStaleness().isZero()))) {
       return services
           .queries()
           .executeAlone(plan, context.getEvaluationContext(), cancellationCheck);
@@ -57,6 +58,10 @@ final class ReadOnlyTransaction extends AbstractTransaction {
           openSnapshot(
               statement.getSchema(),
               options.singleStatement() ? plan.getReadSpans() : List.of(Span.USER));
+    }
+    if (hasUnfencedViews) {
+      // A change that this check misses commits above the timestamp that is already chosen.
+      statement.checkViewsAreCurrent();
     }
     if (snapshot.isStale()) {
       context.reportStaleRead(Instant.EPOCH.plusNanos(snapshot.getTimestamp()));

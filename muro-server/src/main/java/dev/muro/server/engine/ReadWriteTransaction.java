@@ -65,8 +65,9 @@ final class ReadWriteTransaction extends AbstractTransaction {
       long startedAtNanos = services.clock().getMonotonicNanos();
       StatementPlan plan = statement.getPlan(true, context.getEvaluationContext());
       // A transaction with schema changes has locked the catalog, and may have views of its own.
-      if (schemaChanges == null) {
-        statement.checkUnfencedViews(plan);
+      if (schemaChanges == null && statement.hasUnfencedViews(plan)) {
+        services.catalogStore().readVersion(beginStatement(statement, context));
+        statement.checkViewsAreCurrent();
       }
       return createResult(
           statement,

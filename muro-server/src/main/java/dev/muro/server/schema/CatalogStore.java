@@ -129,6 +129,11 @@ public final class CatalogStore {
     return committed.value();
   }
 
+  /** Adds the catalog's version to the reads of {@code transaction}, to order it before changes. */
+  public void readVersion(KvTransaction transaction) {
+    Futures.await(transaction.read(List.of(new ReadRequest.Get(SystemKeys.CATALOG_VERSION))));
+  }
+
   /** Returns the newest catalog, which {@code transaction} then holds exclusively. */
   StoredCatalog lockCatalog(KvTransaction transaction) {
     List<ReadRequest> request = List.of(new ReadRequest.Get(SystemKeys.CATALOG));

@@ -48,7 +48,7 @@ public sealed interface Response {
   /**
    * The results of a locked read.
    *
-   * @param generation the group's generation, which changes when a split takes keys from a holder
+   * @param generation changes when a split takes keys from a holder, or a fence may replace them
    * @param newestTimestamp at or above every version that was read, collected deletions included
    */
   record LockedRows(

@@ -37,11 +37,13 @@ final class LatestReader {
   private static final int MAX_TRANSFORMED_BYTES = 256 << 10;
 
   private final GroupContext group;
+  private final LeaderGate gate;
   private final LeaderLog log;
   private final long term;
 
-  LatestReader(GroupContext group, LeaderLog log, long term) {
+  LatestReader(GroupContext group, LeaderGate gate, LeaderLog log, long term) {
     this.group = group;
+    this.gate = gate;
     this.log = log;
     this.term = term;
   }
@@ -78,7 +80,7 @@ final class LatestReader {
     }
     return new Response.LockedRows(
         new ReadStamp(group.getGroupId(), term, holder.getGrantId(), timestamp, dependencyIndex),
-        group.replica().getDescriptor().generation(),
+        gate.getLockGeneration(),
         newestTimestamp,
         results);
   }

@@ -14,6 +14,7 @@ final class LeaderGate {
   private final GroupContext group;
   private final CeilingWait ceilingWait;
   private SchemaFences appendedFences;
+  private long fenceCount;
   private boolean closed;
 
   /** The spans that a split is moving, to which nothing may be appended. Empty otherwise. */
@@ -82,6 +83,15 @@ final class LeaderGate {
 
   void addFences(List<SchemaFences.Fence> fences) {
     appendedFences = appendedFences.addFences(fences);
+    fenceCount++;
+  }
+
+  /**
+   * Returns a number that rises whenever keys may change despite their locks: with each split and
+   * merge, and with each fence, behind which a schema change replaces rows that it has not locked.
+   */
+  long getLockGeneration() {
+    return group.replica().getDescriptor().generation() + fenceCount;
   }
 
   boolean isDraining() {

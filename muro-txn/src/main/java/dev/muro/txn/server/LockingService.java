@@ -62,7 +62,7 @@ final class LockingService {
     this.advancer = advancer;
     locks = prepares.getLocks();
     reservations = prepares.getReservations();
-    reader = new LatestReader(group, log, group.replica().getTerm());
+    reader = new LatestReader(group, gate, log, group.replica().getTerm());
   }
 
   void readLocked(Request.LockedRead request, Call call) {

@@ -1,0 +1,106 @@
+package dev.muro.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * A transaction removes 100 from {@code pending} by a schema change and adds it to {@code archive},
+ * between another transaction's reads of the two. That reader must not count it twice.
+ */
+class SchemaChangeIsolationTest extends ClusterTestBase {
+  private static final String COLUMNS = " (id int PRIMARY KEY, amount int)";
+  private static final String TABLE =
+      "CREATE TABLE pending#" + COLUMNS + "; INSERT INTO pending# VALUES (1, 100)";
+  private static final String TABLE_VIEW =
+      TABLE.replace("pending", "base") + "; CREATE VIEW pending# AS SELECT amount FROM base#";
+  private static final String CONSTANT_VIEW = "CREATE VIEW pending# AS SELECT 100 AS amount";
+  private static final String REPLACE_VIEW =
+      "CREATE OR REPLACE VIEW pending# AS SELECT 0 AS amount";
+
+  /** A snapshot reader, a default one and a locking one. */
+  private static final List<String> READER_PREFIXES =
+      List.of("BEGIN READ ONLY", "BEGIN", "BEGIN; SELECT * FROM archive# WHERE id = 9 FOR UPDATE");
+
+  /** Replaces # in the names, so that each case has its own relations. */
+  private static int caseNumber;
+
+  static Stream<Arguments> listChanges() {
+    return Stream.of(
+        Arguments.of(TABLE, "TRUNCATE pending#"),
+        Arguments.of(TABLE, "DROP TABLE pending#"),
+        Arguments.of(TABLE, "DROP TABLE pending#; CREATE TABLE pending#" + COLUMNS),
+        Arguments.of(TABLE, "ALTER TABLE pending# RENAME TO old#; CREATE TABLE pending#" + COLUMNS),
+        Arguments.of(
+            TABLE, "ALTER TABLE pending# DROP amount; ALTER TABLE pending# ADD amount int"),
+        Arguments.of(TABLE_VIEW, REPLACE_VIEW),
+        Arguments.of(TABLE_VIEW, "TRUNCATE base#"),
+        Arguments.of(TABLE_VIEW, "DROP VIEW pending#; CREATE TABLE pending#" + COLUMNS),
+        Arguments.of(CONSTANT_VIEW, REPLACE_VIEW),
+        Arguments.of(CONSTANT_VIEW, "DROP VIEW pending#"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listChanges")
+  void openReaderSeesOneSideOfAChange(String setup, String change) throws SQLException {
+    createRelations(setup);
+    checkOpenReaders(change);
+  }
+
+  @Test
+  void openReaderSeesOneSideOfATruncationInAnotherGroup() throws SQLException {
+    createRelations(TABLE);
+    executeCase(connection, "CALL muro.place_rows('pending#', NULL, NULL, 's2', 's0,s1,s2')");
+    checkOpenReaders("TRUNCATE pending#");
+  }
+
+  @Test
+  void writerThatReadAReplacedViewDoesNotCommit() throws SQLException {
+    createRelations(CONSTANT_VIEW);
+    try (Connection changer = cluster.connect(1)) {
+      executeCase(changer, "BEGIN; SELECT * FROM archive# WHERE id = 8 FOR UPDATE");
+      executeCase(connection, "BEGIN; SELECT amount FROM pending#");
+      executeCase(changer, "SELECT * FROM archive#; " + REPLACE_VIEW + "; COMMIT");
+    }
+    assertSqlState("40001", "INSERT INTO archive" + caseNumber + " VALUES (1, 100); COMMIT");
+  }
+
+  private void createRelations(String setup) throws SQLException {
+    caseNumber++;
+    executeCase(connection, setup + "; CREATE TABLE archive#" + COLUMNS);
+  }
+
+  private void checkOpenReaders(String change) throws SQLException {
+    // As the older transaction, the change waits for no reader's lock.
+    executeCase(connection, "BEGIN; INSERT INTO archive# VALUES (1, 100)");
+    List<Connection> readers = new ArrayList<>();
+    for (String prefix : READER_PREFIXES) {
+      readers.add(cluster.connect(readers.size()));
+      executeCase(readers.getLast(), prefix);
+      assertThat(executeCase(readers.getLast(), "SELECT sum(amount) FROM pending#"))
+          .containsExactly("100");
+    }
+    executeCase(connection, change + "; COMMIT");
+    for (Connection reader : readers) {
+      try (reader) {
+        assertThat(executeCase(reader, "SELECT amount FROM archive#"))
+            .as(READER_PREFIXES.get(readers.indexOf(reader)))
+            .isEmpty();
+      } catch (SQLException e) {
+        assertThat(e.getSQLState()).as(e.getMessage()).isEqualTo("40001");
+      }
+    }
+  }
+
+  private static List<String> executeCase(Connection session, String sql) throws SQLException {
+    return TestCluster.executeSql(session, sql.replace("#", Integer.toString(caseNumber)));
+  }
+}
