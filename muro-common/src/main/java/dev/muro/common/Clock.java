@@ -2,8 +2,19 @@ package dev.muro.common;
 
 /** A node's clocks. Thread-safe. */
 public interface Clock {
-  /** Never decreases and is positive. Comparable only within one run of one node. */
+  /**
+   * Never decreases, is positive, and counts the time in which the operating system is suspended.
+   * Comparable only within one run of one node.
+   */
   long getMonotonicNanos();
+
+  /**
+   * Returns the monotonic time plus any suspension that it may have missed since its reading {@code
+   * sinceNanos}. The holder of a lease compares this with the expiry. Whoever waits for another
+   * node's lease to expire must use {@link #getMonotonicNanos}, since this bound can be far too
+   * high.
+   */
+  long getMonotonicUpperBoundNanos(long sinceNanos);
 
   /** Identifies the origin of {@link #getUptimeNanos}. It changes when the machine restarts. */
   long getBootId();

@@ -2,6 +2,7 @@ package dev.muro.simenv;
 
 import dev.muro.common.Clock;
 import dev.muro.common.Invariants;
+import dev.muro.common.SuspensionDetector;
 import java.time.Duration;
 
 /** A node's clocks, with injected drift and jumps. */
@@ -16,9 +17,11 @@ public final class SimulatedClock implements Clock {
   private long baseTrueNanos;
   private long baseMonotonicNanos = 1;
   private long wallOffsetNanos = START_WALL_NANOS;
+  private SuspensionDetector suspensions;
 
   SimulatedClock(Scheduler scheduler) {
     this.scheduler = scheduler;
+    suspensions = new SuspensionDetector(this::getMonotonicNanos, this::getWallNanos);
   }
 
   @Override
@@ -34,6 +37,11 @@ public final class SimulatedClock implements Clock {
   @Override
   public long getUptimeNanos() {
     return getMonotonicNanos() + uptimeOffsetNanos;
+  }
+
+  @Override
+  public long getMonotonicUpperBoundNanos(long sinceNanos) {
+    return suspensions.getMonotonicUpperBoundNanos(sinceNanos);
   }
 
   @Override
@@ -58,6 +66,7 @@ public final class SimulatedClock implements Clock {
     uptimeOffsetNanos = (rebooted ? 0 : getUptimeNanos()) - monotonicNanos;
     bootId += rebooted ? 1 : 0;
     resetMonotonicOrigin(monotonicNanos);
+    suspensions = new SuspensionDetector(this::getMonotonicNanos, this::getWallNanos);
   }
 
   private void resetMonotonicOrigin(long monotonicNanos) {

@@ -1,6 +1,7 @@
 package dev.muro.net.netty;
 
 import dev.muro.common.Clock;
+import dev.muro.common.SuspensionDetector;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -12,13 +13,13 @@ import java.util.concurrent.TimeUnit;
 /** The operating system's clocks. */
 public final class SystemClock implements Clock {
   /** One day before the start, so that subtracting a timeout from a reading leaves it positive. */
-  private final long originNanos = System.nanoTime() - TimeUnit.DAYS.toNanos(1);
+  private final long originNanos = BootClock.readNanos() - TimeUnit.DAYS.toNanos(1);
 
   private final long bootId = readBootId();
+  private final SuspensionDetector suspensions =
+      new SuspensionDetector(this::getMonotonicNanos, () -> System.currentTimeMillis() * 1_000_000);
 
-  /**
-   * On Linux, {@link System#nanoTime} counts from the boot, plus the offset of a time namespace.
-   */
+  /** On Linux, {@link BootClock} counts from the boot, plus the offset of a time namespace. */
   private static long readBootId() {
     try {
       Path offsets = Path.of("/proc/self/timens_offsets");
@@ -40,12 +41,17 @@ public final class SystemClock implements Clock {
 
   @Override
   public long getUptimeNanos() {
-    return System.nanoTime();
+    return BootClock.readNanos();
   }
 
   @Override
   public long getMonotonicNanos() {
-    return System.nanoTime() - originNanos;
+    return BootClock.readNanos() - originNanos;
+  }
+
+  @Override
+  public long getMonotonicUpperBoundNanos(long sinceNanos) {
+    return suspensions.getMonotonicUpperBoundNanos(sinceNanos);
   }
 
   @Override

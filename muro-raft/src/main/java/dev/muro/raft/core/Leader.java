@@ -36,7 +36,7 @@ public final class Leader implements RoleState {
   /** Every other member, and recently removed ones. */
   private final Map<NodeId, Replicator> replicators = new LinkedHashMap<>();
 
-  private long leaseExpiryNanos = Long.MIN_VALUE;
+  private long leaseStartNanos = Long.MIN_VALUE;
   private long quorumDeadlineNanos;
   private @Nullable NodeId transferTarget;
   private long transferDeadlineNanos;
@@ -98,7 +98,8 @@ public final class Leader implements RoleState {
   }
 
   public boolean isLeaseValid() {
-    return replica.getNowNanos() < leaseExpiryNanos;
+    return replica.getContext().getMonotonicUpperBoundNanos(leaseStartNanos)
+        < leaseStartNanos + Timing.LEASE_NANOS;
   }
 
   /**
@@ -189,7 +190,7 @@ public final class Leader implements RoleState {
               Replicator replicator = replicators.get(node);
               return replicator == null ? nowNanos : replicator.getCountableEchoNanos();
             });
-    leaseExpiryNanos = contactNanos + Timing.LEASE_NANOS;
+    leaseStartNanos = contactNanos;
     quorumDeadlineNanos = Math.max(quorumDeadlineNanos, contactNanos + Timing.QUORUM_TIMEOUT_NANOS);
   }
 

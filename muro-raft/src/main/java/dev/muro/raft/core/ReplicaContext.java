@@ -10,6 +10,9 @@ public interface ReplicaContext {
 
   long getMonotonicNanos();
 
+  /** See {@link dev.muro.common.Clock#getMonotonicUpperBoundNanos}. */
+  long getMonotonicUpperBoundNanos(long sinceNanos);
+
   long nextRandomLong();
 
   DiskSpace getDiskSpace();

@@ -434,6 +434,11 @@ final class HostedGroup implements RaftGroup {
     }
 
     @Override
+    public long getMonotonicUpperBoundNanos(long sinceNanos) {
+      return host.getMonotonicUpperBoundNanos(sinceNanos);
+    }
+
+    @Override
     public long nextRandomLong() {
       return host.nextRandomLong();
     }

@@ -259,6 +259,10 @@ public final class MultiRaft implements AutoCloseable {
     return self;
   }
 
+  long getMonotonicUpperBoundNanos(long sinceNanos) {
+    return environment.clock().getMonotonicUpperBoundNanos(sinceNanos);
+  }
+
   long getMonotonicNanos() {
     return environment.clock().getMonotonicNanos();
   }

@@ -8,37 +8,40 @@ import java.util.function.LongSupplier;
 /**
  * The source of a node's timestamps: the maximum of physical time and every timestamp observed.
  *
- * <p>Physical time is the monotonic clock plus the median offset of several nodes' wall clocks, so
- * that one wrong wall clock can't push the cluster's timestamps into the future. Confined to the
- * node loop.
+ * <p>Physical time is the monotonic clock plus the highest offset that the wall clocks of a
+ * majority of all nodes reach, so that a minority of wrong wall clocks can't push the cluster's
+ * timestamps into the future. Confined to the node loop.
  */
 public final class HybridClock {
   private final LongSupplier monotonicNanos;
-  private final int requiredSampleCount;
+  private final int majorityCount;
   private final Map<NodeId, Long> wallOffsets = new LinkedHashMap<>();
   private long medianOffsetNanos;
 
   private long lastTimestamp = 1;
 
-  /** Creates a clock that is purely logical until {@code requiredSampleCount} nodes reported. */
-  public HybridClock(LongSupplier monotonicNanos, int requiredSampleCount) {
+  /** Creates a clock that is purely logical until a majority of {@code nodeCount} has reported. */
+  public HybridClock(LongSupplier monotonicNanos, int nodeCount) {
     this.monotonicNanos = monotonicNanos;
-    this.requiredSampleCount = requiredSampleCount;
+    majorityCount = nodeCount / 2 + 1;
   }
 
   /** Records that the wall clock of {@code node} shows {@code epochNanos} now. */
   public void recordWallTime(NodeId node, long epochNanos) {
     wallOffsets.put(node, epochNanos - monotonicNanos.getAsLong());
-    // The lower median: a timestamp that is too high can never be taken back.
+    // A node that has not reported counts as the lowest: a timestamp that is too high can never be
+    // taken back.
     long[] sorted = wallOffsets.values().stream().mapToLong(Long::longValue).sorted().toArray();
-    medianOffsetNanos = sorted[(sorted.length - 1) / 2];
+    medianOffsetNanos = sorted[Math.max(0, sorted.length - majorityCount)];
+  }
+
+  public boolean hasWallTime(NodeId node) {
+    return wallOffsets.containsKey(node);
   }
 
   /** Returns the estimated wall time in nanoseconds since the epoch, or 0 if it is unknown. */
   public long getPhysicalTime() {
-    return wallOffsets.size() < requiredSampleCount
-        ? 0
-        : monotonicNanos.getAsLong() + medianOffsetNanos;
+    return wallOffsets.size() < majorityCount ? 0 : monotonicNanos.getAsLong() + medianOffsetNanos;
   }
 
   /** Returns a timestamp at or above every one that was returned or observed. */

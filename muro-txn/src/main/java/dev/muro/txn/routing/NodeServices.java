@@ -79,9 +79,7 @@ public final class NodeServices {
             Service.TXN,
             Codec.of(ClockedRequest.class),
             Codec.of(ClockedResponse.class));
-    clock =
-        new HybridClock(
-            environment.clock()::getMonotonicNanos, Math.min(2, topology.getNodes().size()));
+    clock = new HybridClock(environment.clock()::getMonotonicNanos, topology.getNodes().size());
     incarnation = environment.random().nextLong();
   }
 
@@ -123,6 +121,11 @@ public final class NodeServices {
 
   public long getMonotonicNanos() {
     return environment.clock().getMonotonicNanos();
+  }
+
+  /** See {@link dev.muro.common.Clock#getMonotonicUpperBoundNanos}. */
+  public long getMonotonicUpperBoundNanos(long sinceNanos) {
+    return environment.clock().getMonotonicUpperBoundNanos(sinceNanos);
   }
 
   public long getWallNanos() {

@@ -2,17 +2,17 @@ package dev.muro.txn.routing;
 
 import dev.muro.common.NodeId;
 import dev.muro.net.TrafficClass;
-import dev.muro.txn.clock.HybridClock;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.Timeouts;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
-/** Feeds the hybrid clock with the wall clocks of this node and a few peers across the cluster. */
+/** Feeds the hybrid clock with the wall clocks of all nodes, in rotation. */
 public final class WallClockSampler {
-  /** With this node, seven clocks: the median tolerates three wrong ones. */
-  private static final int MAX_PEER_COUNT = 6;
+  /** Bounds a node's requests in a large cluster. An offset stays accurate for minutes. */
+  private static final int MAX_SAMPLES_PER_ROUND = 12;
 
   private static final int TICKS_PER_ROUND = 6;
 
@@ -20,30 +20,30 @@ public final class WallClockSampler {
   private static final long TIMEOUT_NANOS = 300 * Timeouts.MILLISECOND;
 
   private final NodeServices node;
-  private final List<NodeId> sampledNodes = new ArrayList<>();
-
+  private int nextNodeIndex;
   private long tickCount;
 
-  /** Chooses peers at equal distances in the node list, and so in different sites. */
   public WallClockSampler(NodeServices node) {
     this.node = node;
-    List<NodeId> nodes = node.listNodes();
-    int selfIndex = nodes.indexOf(node.getSelf());
-    int count = Math.min(nodes.size(), MAX_PEER_COUNT + 1);
-    for (int i = 0; i < count; i++) {
-      sampledNodes.add(nodes.get((selfIndex + i * nodes.size() / count) % nodes.size()));
-    }
+    nextNodeIndex = node.listNodes().indexOf(node.getSelf());
   }
 
-  /** Samples the clocks if a round is due, or physical time is still unknown. */
+  /** Samples the next clocks if a round is due, and those of reachable nodes without a sample. */
   public void runTick() {
-    HybridClock clock = node.getClock();
-    if (tickCount++ % TICKS_PER_ROUND != 0 && clock.getPhysicalTime() != 0) {
-      return;
+    List<NodeId> nodes = node.listNodes();
+    Set<NodeId> dueNodes = new LinkedHashSet<>();
+    if (tickCount++ % TICKS_PER_ROUND == 0) {
+      while (dueNodes.size() < Math.min(nodes.size(), MAX_SAMPLES_PER_ROUND)) {
+        dueNodes.add(nodes.get(nextNodeIndex));
+        nextNodeIndex = (nextNodeIndex + 1) % nodes.size();
+      }
     }
-    for (NodeId peer : sampledNodes) {
-      sampleClock(peer);
+    for (NodeId peer : nodes) {
+      if (!node.getClock().hasWallTime(peer) && node.isReachable(peer)) {
+        dueNodes.add(peer);
+      }
     }
+    dueNodes.forEach(this::sampleClock);
   }
 
   private void sampleClock(NodeId peer) {

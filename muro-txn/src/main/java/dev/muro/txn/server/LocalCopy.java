@@ -28,7 +28,7 @@ final class LocalCopy {
   /** A poll's answer that becomes a sample when its index is applied and its prepares resolved. */
   private record PendingSample(long sentNanos, long index) {}
 
-  private record ReadLease(long expiresNanos, long index, long bound) {}
+  private record ReadLease(long sentNanos, long index, long bound) {}
 
   private final GroupContext group;
   private final NodeServices node;
@@ -60,8 +60,7 @@ final class LocalCopy {
         pendingSample = new PendingSample(sentNanos, answer.index());
       }
       if (answer.leaseBound() > 0 && revocationCount == revocationCountAtSend) {
-        long expiresNanos = sentNanos + Timeouts.READ_LEASE_NANOS;
-        lease = new ReadLease(expiresNanos, answer.index(), answer.leaseBound());
+        lease = new ReadLease(sentNanos, answer.index(), answer.leaseBound());
       }
       recordClosed(answer);
     };
@@ -147,7 +146,8 @@ final class LocalCopy {
   /** Returns the highest timestamp that a valid read lease covers, or 0 without one. */
   long getLeaseBound() {
     return lease != null
-            && node.getMonotonicNanos() < lease.expiresNanos()
+            && node.getMonotonicUpperBoundNanos(lease.sentNanos())
+                < lease.sentNanos() + Timeouts.READ_LEASE_NANOS
             && group.replica().getAppliedIndex() >= lease.index()
         ? lease.bound()
         : 0;
@@ -178,6 +178,8 @@ final class LocalCopy {
   }
 
   private long getAgeNanos(FreshnessSample sample) {
-    return Timeouts.addDriftMargin(node.getMonotonicNanos() - sample.sentNanos());
+    long nowNanos = node.getMonotonicUpperBoundNanos(sample.sentNanos());
+    // The limit keeps the margin from overflowing after extreme jumps of the wall clock.
+    return Timeouts.addDriftMargin(Math.min(nowNanos, Long.MAX_VALUE / 2) - sample.sentNanos());
   }
 }

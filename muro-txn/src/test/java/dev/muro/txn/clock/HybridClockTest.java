@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 
 class HybridClockTest {
   private long monotonicNanos;
-  private final HybridClock clock = new HybridClock(() -> monotonicNanos, 2);
+  private final HybridClock clock = new HybridClock(() -> monotonicNanos, 3);
 
   @Test
   void ignoresTheLocalWallClockUntilAPeerHasReported() {
@@ -36,5 +36,17 @@ class HybridClockTest {
     clock.recordWallTime(new NodeId(2), 10);
 
     assertThat(clock.nextTimestamp()).isEqualTo(before + 1);
+  }
+
+  @Test
+  void ignoresAMinorityThatReportsFirst() {
+    HybridClock clockOfFive = new HybridClock(() -> monotonicNanos, 5);
+    clockOfFive.recordWallTime(new NodeId(1), 9_000_000);
+    clockOfFive.recordWallTime(new NodeId(2), 9_000_000);
+    assertThat(clockOfFive.getPhysicalTime()).isZero();
+
+    clockOfFive.recordWallTime(new NodeId(3), 1_000);
+
+    assertThat(clockOfFive.getPhysicalTime()).isEqualTo(1_000);
   }
 }
