@@ -101,9 +101,19 @@ public final class EvaluationContext {
     }
   }
 
-  /** Returns a copy without the session's settings. */
+  /** Returns a copy without the session's settings, except DateStyle, on which casts depend. */
   public EvaluationContext withoutSettings() {
-    return new EvaluationContext(parameters, transactionTime, statementTime, timeZone, Map.of());
+    return withOnlyDateStyle(settings.get(SessionValues.DATE_STYLE));
+  }
+
+  /** Returns a copy whose only setting is {@code dateStyle}. */
+  public EvaluationContext withOnlyDateStyle(@Nullable String dateStyle) {
+    return new EvaluationContext(
+        parameters,
+        transactionTime,
+        statementTime,
+        timeZone,
+        dateStyle == null ? Map.of() : Map.of(SessionValues.DATE_STYLE, dateStyle));
   }
 
   /** Returns whether {@code other} has equal parameter values. */

@@ -3,11 +3,15 @@ package dev.muro.types;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.temporal.Temporal;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.ResourceBundle;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -17,36 +21,25 @@ import java.util.stream.Collectors;
 public final class TimeZones {
   private static final Pattern POSIX_OFFSET =
       Pattern.compile("(?:[a-z]{3,}|<[^>]*>)?([+-]?)(\\d{1,2})(?::(\\d{2}))?");
-  private static final Map<String, Integer> OFFSET_HOURS_BY_ABBREVIATION =
-      Map.ofEntries(
-          Map.entry("utc", 0),
-          Map.entry("gmt", 0),
-          Map.entry("z", 0),
-          Map.entry("est", -5),
-          Map.entry("edt", -4),
-          Map.entry("cst", -6),
-          Map.entry("cdt", -5),
-          Map.entry("mst", -7),
-          Map.entry("mdt", -6),
-          Map.entry("pst", -8),
-          Map.entry("pdt", -7),
-          Map.entry("bst", 1),
-          Map.entry("cet", 1),
-          Map.entry("cest", 2),
-          Map.entry("eet", 2),
-          Map.entry("eest", 3),
-          Map.entry("jst", 9));
+  private static final ResourceBundle ABBREVIATIONS =
+      ResourceBundle.getBundle("dev.muro.types.zone-abbreviations", Locale.ROOT);
+  private static final int MOSCOW_OFFSET_SECONDS = 3 * 3600;
   private static final Map<String, String> IDS_BY_LOWER_CASE_NAME =
       ZoneId.getAvailableZoneIds().stream()
           .collect(Collectors.toMap(id -> id.toLowerCase(Locale.ROOT), Function.identity()));
 
   private TimeZones() {}
 
-  /** Resolves a zone in a literal or in AT TIME ZONE, where an abbreviation takes precedence. */
-  public static ZoneId resolveAbbreviationOrName(String name) {
-    Integer offsetHours = OFFSET_HOURS_BY_ABBREVIATION.get(name.toLowerCase(Locale.ROOT));
-    if (offsetHours != null) {
-      return ZoneOffset.ofHours(offsetHours);
+  /**
+   * Resolves a zone in a literal or in AT TIME ZONE, where an abbreviation takes precedence.
+   *
+   * @param time the {@link Instant} or {@link LocalDateTime} to which the zone will be applied
+   */
+  public static ZoneId resolveAbbreviationOrName(String name, Temporal time) {
+    String abbreviation = name.toLowerCase(Locale.ROOT);
+    if (ABBREVIATIONS.containsKey(abbreviation)) {
+      ZoneId zone = ZoneId.of(ABBREVIATIONS.getString(abbreviation));
+      return abbreviation.equals("msk") ? getMoscowStandardOffset(zone, time) : zone;
     }
     return findByName(name)
         .orElseThrow(
@@ -76,5 +69,16 @@ public final class TimeZones {
     } catch (DateTimeException _) {
       return Optional.empty();
     }
+  }
+
+  /** Unlike the other abbreviations that a zone defines, MSK excludes its zone's summer time. */
+  private static ZoneOffset getMoscowStandardOffset(ZoneId zone, Temporal time) {
+    Instant instant =
+        time instanceof LocalDateTime local
+            ? local.atZone(zone).withLaterOffsetAtOverlap().toInstant()
+            : (Instant) time;
+    return ZoneOffset.ofTotalSeconds(
+        Math.max(
+            MOSCOW_OFFSET_SECONDS, zone.getRules().getStandardOffset(instant).getTotalSeconds()));
   }
 }

@@ -160,6 +160,9 @@ public final class MessageWriter {
       putField('c', violation.getColumnName());
       putField('n', violation.getConstraintName());
     }
+    if (error instanceof ResultTypeChangedException) {
+      putField('R', ResultTypeChangedException.ROUTINE);
+    }
     putField('W', context);
     buffer.putByte(0).endMessage();
   }

@@ -1,9 +1,8 @@
 package dev.muro.pgwire.session;
 
-import dev.muro.common.MuroException;
-import dev.muro.common.SqlState;
 import dev.muro.pgwire.engine.PreparedStatement;
 import dev.muro.pgwire.engine.ResultColumn;
+import dev.muro.pgwire.protocol.ResultTypeChangedException;
 import dev.muro.sql.ast.Statement;
 import dev.muro.types.SqlType;
 import java.util.List;
@@ -17,7 +16,7 @@ final class ClientStatement {
   private final @Nullable ParsedStatement parsed;
 
   private final TransactionController transactions;
-  private final List<Integer> declaredOids;
+
   private final List<SqlType> parameterTypes;
   private final Optional<List<ResultColumn>> resultColumns;
 
@@ -30,7 +29,7 @@ final class ClientStatement {
       TransactionController transactions) {
     this.transactions = transactions;
     this.parsed = parsed;
-    this.declaredOids = declaredOids;
+
     List<SqlType> declaredTypes = ParameterCodec.resolveTypes(declaredOids);
     if (parsed == null || parsed.getSyntax() instanceof Statement.SessionStatement) {
       parameterTypes = declaredTypes;
@@ -51,10 +50,6 @@ final class ClientStatement {
   /** Returns the syntax tree, or null for an empty query. */
   @Nullable Statement getSyntax() {
     return parsed == null ? null : parsed.getSyntax();
-  }
-
-  List<Integer> getDeclaredOids() {
-    return declaredOids;
   }
 
   List<SqlType> getParameterTypes() {
@@ -78,8 +73,7 @@ final class ClientStatement {
       current = statement.prepare(parameterTypes);
     }
     if (!current.getResultColumns().equals(resultColumns)) {
-      throw new MuroException(
-          SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+      throw new ResultTypeChangedException();
     }
     prepared = current;
     return current;

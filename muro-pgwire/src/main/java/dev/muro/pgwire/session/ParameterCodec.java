@@ -8,34 +8,16 @@ import dev.muro.types.SqlType;
 import dev.muro.types.format.BinaryFormat;
 import dev.muro.types.format.TextFormat;
 import dev.muro.types.format.Utf8;
-import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Maps the parameter types and values of Parse and Bind messages to those of the engine. */
 final class ParameterCodec {
-  // Types that no column has, but that drivers declare for parameters.
-  private static final int NAME_OID = 19;
-  private static final int FLOAT4_OID = 700;
-  private static final int BPCHAR_OID = 1042;
 
   private ParameterCodec() {}
 
   static List<SqlType> resolveTypes(List<Integer> oids) {
     return oids.isEmpty() ? List.of() : oids.stream().map(ParameterCodec::resolveType).toList();
-  }
-
-  /** Returns the OIDs of ParameterDescription: declared where the client declared one. */
-  static List<Integer> describeTypes(List<Integer> declaredOids, List<SqlType> types) {
-    return IntStream.range(0, types.size())
-        .mapToObj(
-            index ->
-                index < declaredOids.size()
-                        && !resolveType(declaredOids.get(index)).equals(SqlType.UNKNOWN)
-                    ? declaredOids.get(index)
-                    : types.get(index).getOid())
-        .toList();
   }
 
   static @Nullable Object[] decodeValues(
@@ -48,7 +30,7 @@ final class ParameterCodec {
               .formatted(bind.parameters().size(), bind.statementName(), types.size()));
     }
     bind.parameterFormats().checkCount(types.size(), "parameters");
-    List<Integer> oids = statement.getDeclaredOids();
+
     @Nullable Object[] values = new @Nullable Object[types.size()];
     for (int index = 0; index < values.length; index++) {
       byte[] bytes = bind.parameters().get(index);
@@ -58,10 +40,7 @@ final class ParameterCodec {
       if (!bind.parameterFormats().isBinary(index)) {
         values[index] =
             TextFormat.parse(Utf8.decode(bytes, 0, bytes.length), types.get(index), context);
-      } else if (bytes.length == Float.BYTES
-          && index < oids.size()
-          && oids.get(index) == FLOAT4_OID) {
-        values[index] = (double) ByteBuffer.wrap(bytes).getFloat();
+
       } else {
         values[index] = BinaryFormat.decode(bytes, 0, bytes.length, types.get(index).kind());
       }
@@ -70,17 +49,13 @@ final class ParameterCodec {
   }
 
   private static SqlType resolveType(int oid) {
-    return switch (oid) {
-      case 0 -> SqlType.UNKNOWN;
-      case FLOAT4_OID -> SqlType.FLOAT8;
-      case NAME_OID, BPCHAR_OID -> SqlType.TEXT;
-      default ->
-          SqlType.findByOid(oid)
-              .orElseThrow(
-                  () ->
-                      new MuroException(
-                          SqlState.FEATURE_NOT_SUPPORTED,
-                          "the parameter type with OID " + oid + " is not supported"));
-    };
+    return oid == 0
+        ? SqlType.UNKNOWN
+        : SqlType.findByOid(oid)
+            .orElseThrow(
+                () ->
+                    new MuroException(
+                        SqlState.FEATURE_NOT_SUPPORTED,
+                        "the parameter type with OID " + oid + " is not supported"));
   }
 }

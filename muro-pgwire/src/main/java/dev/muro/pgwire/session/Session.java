@@ -12,6 +12,7 @@ import dev.muro.pgwire.protocol.MessageWriter;
 import dev.muro.pgwire.protocol.MessageWriter.EmptyMessage;
 import dev.muro.pgwire.settings.Settings;
 import dev.muro.sql.ast.Statement;
+import dev.muro.types.SqlType;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -244,7 +245,7 @@ public final class Session {
     } else {
       statement = objects.getStatements().get(describe.name());
       writer.writeParameterDescription(
-          ParameterCodec.describeTypes(statement.getDeclaredOids(), statement.getParameterTypes()));
+          statement.getParameterTypes().stream().map(SqlType::getOid).toList());
     }
     if (statement.getResultColumns().isPresent()) {
       writer.writeRowDescription(statement.getResultColumns().get(), formats);

@@ -87,7 +87,7 @@ final class SettingValues {
     };
   }
 
-  /** The field order is irrelevant, because only year-first input is accepted. */
+  /** The last field order in {@code value} applies. */
   static String normalizeDateStyle(String name, String value) {
     String fieldOrder = "MDY";
     for (String word : value.toUpperCase(Locale.ROOT).split(",", -1)) {

@@ -2,6 +2,7 @@ package dev.muro.pgwire.settings;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.types.SessionValues;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.HashMap;
@@ -144,6 +145,10 @@ public final class Settings {
     if (normalizer == null) {
       throw new MuroException(
           SqlState.CANT_CHANGE_RUNTIME_PARAM, "parameter \"" + key + "\" cannot be changed");
+    }
+    if (key.equals(SessionValues.DATE_STYLE) && value.trim().equalsIgnoreCase("ISO")) {
+      // A style without a field order keeps the current order.
+      return getValue(key);
     }
     return normalizer.normalize(definition.name(), value);
   }

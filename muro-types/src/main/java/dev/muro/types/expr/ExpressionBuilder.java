@@ -2,7 +2,6 @@ package dev.muro.types.expr;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
-import dev.muro.types.EvaluationContext;
 import dev.muro.types.NamedOid;
 import dev.muro.types.SqlArray;
 import dev.muro.types.SqlType;
@@ -282,7 +281,7 @@ public final class ExpressionBuilder {
       return Expressions.foldConstants(cast);
     }
     // A malformed literal is an error at bind time, even if no row ever evaluates it.
-    Object value = Expressions.evaluate(cast, EvaluationContext.EMPTY);
+    Object value = Expressions.evaluateInAnyDateStyle(cast);
     boolean isImmutable =
         TextFormat.isContextIndependent(String.valueOf(constant.getValue()), type.kind());
     return isImmutable ? Constant.of(value, type) : cast;

@@ -200,4 +200,16 @@ public final class Expressions {
       List<Expression> expressions, UnaryOperator<Expression> mapper) {
     return expressions.stream().map(mapper).toList();
   }
+
+  /** Evaluates the cast of a literal in the first field order of DateStyle that accepts it. */
+  static @Nullable Object evaluateInAnyDateStyle(Expression cast) {
+    for (String style : List.of("ISO, YMD", "ISO, DMY")) {
+      try {
+        return evaluate(cast, EvaluationContext.EMPTY.withOnlyDateStyle(style));
+      } catch (MuroException _) {
+        // The default order reports the error.
+      }
+    }
+    return evaluate(cast, EvaluationContext.EMPTY);
+  }
 }

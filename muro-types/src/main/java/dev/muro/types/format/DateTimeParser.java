@@ -15,15 +15,16 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.temporal.ChronoUnit;
+import java.time.temporal.Temporal;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Parses year-first dates and timestamps, and the special values such as {@code now}. */
+/** Parses dates and timestamps, and the special values such as {@code now}. */
 final class DateTimeParser {
   private static final Pattern SYNTAX =
       Pattern.compile(
-          "(?:(\\d{4,7})[-/](\\d{1,2})[-/](\\d{1,2})|(\\d{4})(\\d{2})(\\d{2}))"
+          "(?:(\\d{4,7})[-/](\\d{1,2})[-/](\\d{1,7})|(\\d{4})(\\d{2})(\\d{2}))"
               + "(?:(?:T| +)(\\d{1,2}):(\\d{1,2})(?::(\\d{1,2})(?:\\.(\\d{0,30}))?)?)?"
               + "(?: *(AM|PM))?(?: +(BC|AD))?"
               + "(?: *([+-])(\\d{1,2})(?::?(\\d{2})(?::(\\d{2}))?)?| *([A-Z][\\w/+:-]*))??"
@@ -52,7 +53,8 @@ final class DateTimeParser {
 
   static Object parse(String text, TypeKind kind, EvaluationContext context) {
     Matcher matcher = SYNTAX.matcher(text.trim());
-    if (!matcher.matches()) {
+    if (!matcher.matches()
+        && !matcher.reset(DateSpellings.rewriteYearFirst(text.trim(), context)).matches()) {
       ZonedDateTime value = parseSpecialValue(text, kind, context);
       return switch (kind) {
         case DATE -> value.toLocalDate();
@@ -63,7 +65,7 @@ final class DateTimeParser {
     try {
       LocalDate date = readDate(matcher);
       LocalDateTime timestamp = date.atStartOfDay().plus(readMicros(matcher), ChronoUnit.MICROS);
-      ZoneId zone = readZone(matcher, text, kind, context);
+      ZoneId zone = readZone(matcher, timestamp, text, kind, context);
       return switch (kind) {
         case DATE -> DateTimes.toDate(date.toEpochDay());
         case TIMESTAMP -> DateTimes.checkRange(timestamp);
@@ -86,7 +88,7 @@ final class DateTimeParser {
       throw TextFormat.createSyntaxError(text, TypeKind.TIME);
     }
     try {
-      var _ = readZone(matcher, text, TypeKind.TIME, context);
+      var _ = readZone(matcher, Instant.EPOCH, text, TypeKind.TIME, context);
       return DateTimes.toTime(readMicros(matcher));
     } catch (DateTimeException _) {
       throw createRangeError(text);
@@ -153,11 +155,11 @@ final class DateTimeParser {
   }
 
   private static ZoneId readZone(
-      Matcher matcher, String text, TypeKind kind, EvaluationContext context) {
+      Matcher matcher, Temporal time, String text, TypeKind kind, EvaluationContext context) {
     String zoneName = matcher.group(ZONE_NAME);
     if (zoneName != null) {
       try {
-        return TimeZones.resolveAbbreviationOrName(zoneName);
+        return TimeZones.resolveAbbreviationOrName(zoneName, time);
       } catch (MuroException unknownZone) {
         throw zoneName.contains("/") ? unknownZone : TextFormat.createSyntaxError(text, kind);
       }

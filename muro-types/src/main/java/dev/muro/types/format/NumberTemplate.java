@@ -2,8 +2,6 @@ package dev.muro.types.format;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
-import dev.muro.types.EvaluationContext;
-import dev.muro.types.SqlType;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
@@ -82,34 +80,9 @@ public final class NumberTemplate {
     return result.toString();
   }
 
-  /** Reads {@code text}, in which each item of the template stands for about one character. */
+  /** Reads the number in {@code text}. */
   public Object parseNumber(String text) {
-    StringBuilder digits = new StringBuilder();
-    int position = 0;
-    int remainingFractionCount = fractionCount;
-    for (String item : items) {
-      boolean isNumeric = isDigit(item) || item.equals(".");
-      while (isNumeric
-          && digits.isEmpty()
-          && position < text.length()
-          && " +-<".indexOf(text.charAt(position)) >= 0) {
-        position++;
-      }
-      char character = position < text.length() ? text.charAt(position) : ' ';
-      boolean isData = character == '.' || (character >= '0' && character <= '9');
-      if (isNumeric
-          && isData
-          && (digits.indexOf(".") < 0
-              ? character != '.' || items.contains(".")
-              : character != '.' && remainingFractionCount-- > 0)) {
-        digits.append(character);
-      }
-      position += (isNumeric || !isData) ? 1 : 0;
-    }
-    return TextFormat.parse(
-        ((text.contains("-") || text.contains("<")) ? "-" : "") + digits,
-        SqlType.NUMERIC,
-        EvaluationContext.EMPTY);
+    return new NumberScanner(text, items).readNumber(integerCount, fractionCount);
   }
 
   private String formatLeadingSign(boolean isNegative, boolean hasLeadingSign, String blank) {

@@ -24,6 +24,7 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
+import java.time.temporal.Temporal;
 import java.util.List;
 import java.util.function.Function;
 
@@ -192,7 +193,7 @@ final class DateTimeFunctions {
         TIMESTAMPTZ,
         (values, _) ->
             DateTimeFields.truncate(
-                (String) values[0], (Instant) values[1], resolveZone(values[2])));
+                (String) values[0], (Instant) values[1], resolveZone(values[2], values[1])));
     for (TypeKind kind : List.of(DATE, TIME, TIMESTAMP, INTERVAL)) {
       functions.addImmutable(
           "extract", List.of(TEXT, kind), NUMERIC, DateTimeFunctions::extractField);
@@ -218,13 +219,15 @@ final class DateTimeFunctions {
         TIMESTAMPTZ,
         TIMESTAMP,
         (zone, instant) ->
-            DateTimes.checkRange(LocalDateTime.ofInstant((Instant) instant, resolveZone(zone))));
+            DateTimes.checkRange(
+                LocalDateTime.ofInstant((Instant) instant, resolveZone(zone, instant))));
     functions.addBinary(
         "timezone",
         TEXT,
         TIMESTAMP,
         TIMESTAMPTZ,
-        (zone, timestamp) -> DateTimes.toInstant((LocalDateTime) timestamp, resolveZone(zone)));
+        (zone, timestamp) ->
+            DateTimes.toInstant((LocalDateTime) timestamp, resolveZone(zone, timestamp)));
     functions.addUnary(
         "to_timestamp", FLOAT8, TIMESTAMPTZ, seconds -> convertEpochSeconds((Double) seconds));
     functions.addImmutable(
@@ -249,8 +252,8 @@ final class DateTimeFunctions {
     return DateTimeFields.extract((String) values[0], values[1], context.getTimeZone());
   }
 
-  private static ZoneId resolveZone(Object name) {
-    return TimeZones.resolveAbbreviationOrName((String) name);
+  private static ZoneId resolveZone(Object name, Object time) {
+    return TimeZones.resolveAbbreviationOrName((String) name, (Temporal) time);
   }
 
   private static LocalDateTime toLocal(Instant instant, EvaluationContext context) {
