@@ -29,9 +29,9 @@ export_postgres_bin() {
     directory=$(find_postgres "$prefix") || true
   fi
   if [ -z "$directory" ]; then
-    echo "muro: no PostgreSQL found, so the tests that compare results with it are skipped." >&2
+    echo "muro: no PostgreSQL found. The differential tests need it." >&2
     echo "Install version 15 or later, or set MURO_POSTGRES_BIN to the directory of initdb." >&2
-    return 0
+    return 1
   fi
   export MURO_POSTGRES_BIN="$directory"
 }

@@ -49,6 +49,7 @@ final class ReferenceEvaluator {
       case LogicalPlan.Project(var input, var expressions) ->
           evaluate(input).stream().map(row -> project(expressions, row)).toList();
       case LogicalPlan.Join join -> evaluateJoin(join);
+      case LogicalPlan.Shared shared -> evaluate(shared.input());
       case LogicalPlan.Aggregate aggregate -> evaluateAggregate(aggregate);
       case LogicalPlan.Sort(var input, var keys) ->
           evaluate(input).stream()

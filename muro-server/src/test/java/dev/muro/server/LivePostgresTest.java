@@ -12,12 +12,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIf;
 
 /**
  * Compares rows, types and SQLSTATEs with a running PostgreSQL, on tables spread over the sites.
  */
-@EnabledIf(PostgresServer.IS_INSTALLED)
 class LivePostgresTest extends ClusterTestBase {
   private static final long SEED = Long.getLong("muro.seed", 1);
   private static final int QUERY_COUNT = Integer.getInteger("muro.queryCount", 300);
@@ -30,7 +28,7 @@ class LivePostgresTest extends ClusterTestBase {
       assertThat(SqlScript.compareServers(readRequests("schema"), postgres, muro)).isEmpty();
       fragmentTables();
       List<String> requests = new ArrayList<>();
-      for (String name : List.of("types", "queries", "functions")) {
+      for (String name : List.of("types", "queries", "functions", "evaluation")) {
         requests.addAll(readRequests(name));
       }
       Stream.generate(new ReportGenerator(SEED)::generateQuery)

@@ -17,13 +17,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.postgresql.PGConnection;
 
 /** Compares TPC-H queries and views on a fragmented cluster with a running PostgreSQL. */
-@EnabledIf(PostgresServer.IS_INSTALLED)
 class TpchTest extends ClusterTestBase {
   private static final double SCALE =
       Double.parseDouble(System.getProperty("muro.tpchScale", "0.002"));

@@ -21,8 +21,6 @@ import java.util.stream.Stream;
  * named {@code muro} that need no password. Closing it deletes its data.
  */
 public final class PostgresServer implements AutoCloseable {
-  /** The condition for JUnit's {@code EnabledIf}. */
-  public static final String IS_INSTALLED = "dev.muro.testpg.PostgresServer#isInstalled";
 
   private static final String HOST = "127.0.0.1";
   private static final String UNPRIVILEGED_USER = "nobody";
@@ -37,15 +35,13 @@ public final class PostgresServer implements AutoCloseable {
     this.port = port;
   }
 
-  public static boolean isInstalled() {
-    return findBinDirectory().isPresent();
-  }
-
   /** Returns the path of a program such as {@code psql} or {@code pgbench}. */
   public static Path locateProgram(String name) {
     return findBinDirectory()
         .orElseThrow(
-            () -> new IllegalStateException("MURO_POSTGRES_BIN names no directory with initdb"))
+            () ->
+                new IllegalStateException(
+                    "PostgreSQL not found: run bin/test, or set MURO_POSTGRES_BIN to the directory of initdb"))
         .resolve(name);
   }
 

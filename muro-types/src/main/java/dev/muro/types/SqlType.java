@@ -135,6 +135,14 @@ public record SqlType(TypeKind kind, int precision, int scale) {
     return precision != UNCONSTRAINED;
   }
 
+  /**
+   * Returns whether equal values are identical. A numeric's scale and a char's length ensure that.
+   */
+  public boolean hasOneFormPerValue() {
+    return kind.hasOneFormPerValue()
+        || (hasModifiers() && (kind == TypeKind.NUMERIC || kind == TypeKind.CHAR));
+  }
+
   public SqlType withoutModifiers() {
     return hasModifiers() ? of(kind) : this;
   }

@@ -26,6 +26,10 @@ final class KernelCompiler {
     if (Expressions.isRowIndependent(expression)) {
       return new ConstantKernel(expression, context);
     }
+    if (Expressions.isVolatile(expression)) {
+      // The other kernels may repeat a batch, and with it the side effects of a call.
+      return new RowKernel(expression, context);
+    }
     return switch (expression) {
       case Expression.ColumnReference(int index, _) -> compileColumn(index);
       case Expression.Comparison(var operator, var left, var right)

@@ -99,6 +99,10 @@ public final class PlanCompiler {
       case PlanNode.Recursion node ->
           RecursionOperator.compile(
               node, compileCounted(node.anchor()), compileCounted(node.step()));
+      case PlanNode.With node ->
+          SharedRows.compileWith(
+              node, compileCounted(node.definition()), compileCounted(node.body()));
+      case PlanNode.SharedScan node -> SharedRows.compileScan(node);
       case PlanNode.Sort node -> compileSort(node);
       case PlanNode.Limit node -> compileLimit(node);
       case PlanNode.UnionAll node -> compileUnion(node);

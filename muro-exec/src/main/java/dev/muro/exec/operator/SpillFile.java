@@ -30,6 +30,15 @@ final class SpillFile implements TaskResource {
 
   /** Appends a non-empty batch to the stream {@code streamIndex}. All writes precede all reads. */
   void writeBatch(int streamIndex, ColumnBatch batch) {
+    getStream(streamIndex).add(appendBatch(batch));
+    unreadPageCount++;
+  }
+
+  /**
+   * Appends a non-empty batch outside the streams, which {@link #readBatch} reads any number of
+   * times.
+   */
+  TemporaryFile.Extent appendBatch(ColumnBatch batch) {
     context.checkpoint();
     writer.clear();
     codec.writeBatch(writer, batch);
@@ -37,8 +46,15 @@ final class SpillFile implements TaskResource {
       isOpen = true;
       context.memory().addResource(this);
     }
-    getStream(streamIndex).add(file.appendBytes(writer.toBytes().unwrap()));
-    unreadPageCount++;
+    return file.appendBytes(writer.toBytes().unwrap());
+  }
+
+  /** Reads the batch at {@code page}, into {@code reusedBatch} if that is given. */
+  ColumnBatch readBatch(TemporaryFile.Extent page, @Nullable ColumnBatch reusedBatch) {
+    context.checkpoint();
+    buffer = buffer.length < page.length() ? new byte[page.length()] : buffer;
+    file.readBytes(page, buffer);
+    return codec.readBatch(buffer, reusedBatch);
   }
 
   /** Returns the batches of the stream {@code streamIndex}, which can be read once. */
@@ -49,7 +65,10 @@ final class SpillFile implements TaskResource {
 
       @Override
       public @Nullable ColumnBatch nextColumns() {
-        batch = pages.isEmpty() ? null : codec.readBatch(readPage(pages.remove()), batch);
+        batch = pages.isEmpty() ? null : readBatch(pages.remove(), batch);
+        if (batch != null && --unreadPageCount == 0) {
+          close();
+        }
         return batch;
       }
     };
@@ -69,15 +88,5 @@ final class SpillFile implements TaskResource {
       streams.add(new ArrayDeque<>());
     }
     return streams.get(streamIndex);
-  }
-
-  private byte[] readPage(TemporaryFile.Extent page) {
-    context.checkpoint();
-    buffer = buffer.length < page.length() ? new byte[page.length()] : buffer;
-    file.readBytes(page, buffer);
-    if (--unreadPageCount == 0) {
-      close();
-    }
-    return buffer;
   }
 }

@@ -21,6 +21,11 @@ public record TaskContext(
     evaluation = evaluation.withCancellation(host);
   }
 
+  /** Returns this context with the parameters of {@code newEvaluation}. */
+  public TaskContext withEvaluation(EvaluationContext newEvaluation) {
+    return new TaskContext(newEvaluation, tableReader, systemViews, memory, host, counters);
+  }
+
   /** Called once per batch by every operator that produces rows without reading an input. */
   void checkpoint() {
     host.checkCancellation();

@@ -13,7 +13,9 @@ public sealed interface PlanNode {
   /** Returns the direct inputs in traversal order. */
   default List<PlanNode> getInputs() {
     return switch (this) {
-      case IndexSeek _, RangeScan _, ValueRows _, Series _, SystemViewScan _ -> List.of();
+      case IndexSeek _, RangeScan _, ValueRows _, Series _, SystemViewScan _, SharedScan _ ->
+          List.of();
+      case With node -> List.of(node.definition(), node.body());
       case Filter node -> List.of(node.input());
       case Project node -> List.of(node.input());
       case HashJoin node -> List.of(node.probe(), node.build());
@@ -134,6 +136,15 @@ public sealed interface PlanNode {
    */
   record Recursion(PlanNode anchor, PlanNode step, int parameterIndex, boolean distinct)
       implements PlanNode {}
+
+  /**
+   * Outputs {@code body}, in which {@code parameterIndex} is bound to the rows of {@code
+   * definition}. They are computed once, as far as a {@link SharedScan} reads them.
+   */
+  record With(PlanNode definition, PlanNode body, int parameterIndex) implements PlanNode {}
+
+  /** Outputs {@code columns} of the rows that a {@link With} of the same stage has bound. */
+  record SharedScan(int parameterIndex, List<Integer> columns) implements PlanNode {}
 
   /** The rows of each input in turn. */
   record UnionAll(List<PlanNode> inputs) implements PlanNode {}

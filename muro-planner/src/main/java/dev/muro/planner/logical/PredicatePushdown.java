@@ -8,7 +8,6 @@ import dev.muro.types.expr.Expression.ColumnReference;
 import dev.muro.types.expr.Expression.Comparison;
 import dev.muro.types.expr.Expression.InList;
 import dev.muro.types.expr.Expressions;
-import dev.muro.types.function.Volatility;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -23,7 +22,7 @@ final class PredicatePushdown {
   static Relation pushDown(Relation relation, List<Expression> conjuncts) {
     // Moving a volatile predicate would change how often it is evaluated.
     List<Expression> remaining = new ArrayList<>(conjuncts);
-    List<Expression> movable = extract(remaining, conjunct -> !isVolatile(conjunct));
+    List<Expression> movable = extract(remaining, conjunct -> !Expressions.isVolatile(conjunct));
     return addFilter(pushMovable(relation, movable), remaining);
   }
 
@@ -76,7 +75,8 @@ final class PredicatePushdown {
             new Relation.Apply(type, pushDown(input, pushed), subquery, indexes, arguments, guard),
             conjuncts);
       }
-      case Relation.Recursion recursion -> addFilter(recursion, conjuncts);
+      case Relation.Recursion _, Relation.With _, Relation.SharedScan _ ->
+          addFilter(relation, conjuncts);
     };
   }
 
@@ -84,7 +84,7 @@ final class PredicatePushdown {
     List<Relation> inputs = new ArrayList<>();
     List<Expression> collected = new ArrayList<>(conjuncts);
     flattenJoin(join, inputs, collected);
-    List<Expression> volatileConjuncts = extract(collected, PredicatePushdown::isVolatile);
+    List<Expression> volatileConjuncts = extract(collected, Expressions::isVolatile);
     List<Expression> remaining =
         new ArrayList<>(
             PredicateInference.addImplied(DisjunctionFactoring.factorConjuncts(collected)));
@@ -111,7 +111,7 @@ final class PredicatePushdown {
         join.inputs().forEach(input -> flattenJoin(input, inputs, conjuncts));
       }
       case Relation.Filter filter
-          when filter.conjuncts().stream().noneMatch(PredicatePushdown::isVolatile) -> {
+          when filter.conjuncts().stream().noneMatch(Expressions::isVolatile) -> {
         conjuncts.addAll(filter.conjuncts());
         flattenJoin(filter.input(), inputs, conjuncts);
       }
@@ -135,7 +135,8 @@ final class PredicatePushdown {
     List<Expression> rightConjuncts = new ArrayList<>();
     if (type != JoinType.FULL && type != JoinType.NULL_AWARE_ANTI) {
       Predicate<Expression> isPushable =
-          conjunct -> !isVolatile(conjunct) && Variables.readsOnly(conjunct, rightVariables);
+          conjunct ->
+              !Expressions.isVolatile(conjunct) && Variables.readsOnly(conjunct, rightVariables);
       PredicateInference.addImplied(concat(condition, PredicateInference.getKnownPredicates(left)))
           .stream()
           .filter(isPushable)
@@ -176,10 +177,6 @@ final class PredicatePushdown {
 
   private static boolean isVariableOf(Expression expression, BitSet variables) {
     return expression instanceof ColumnReference reference && variables.get(reference.index());
-  }
-
-  private static boolean isVolatile(Expression expression) {
-    return Expressions.getVolatility(expression) == Volatility.VOLATILE;
   }
 
   private static List<Expression> extractReadingOnly(List<Expression> conjuncts, Relation input) {

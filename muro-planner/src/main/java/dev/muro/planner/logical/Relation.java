@@ -193,6 +193,22 @@ public sealed interface Relation {
     }
   }
 
+  /** The rows of {@code body}, in which scans read {@code result}. */
+  record With(SharedResult result, Relation body) implements Relation {
+    @Override
+    public BitSet getVariables() {
+      return body.getVariables();
+    }
+  }
+
+  /** The rows of {@code result}, which an enclosing {@link With} computes. */
+  record SharedScan(SharedResult result, List<Integer> outputs) implements Relation {
+    @Override
+    public BitSet getVariables() {
+      return Variables.toSet(outputs);
+    }
+  }
+
   /** UNION ALL. Each input's outputs correspond to {@code outputs} by position. */
   record Union(List<Projection> inputs, List<Integer> outputs) implements Relation {
     @Override

@@ -5,6 +5,7 @@ import dev.muro.exec.plan.PlanNode;
 import dev.muro.exec.plan.RowLimit;
 import dev.muro.sql.plan.JoinType;
 import dev.muro.sql.plan.LogicalPlan;
+import dev.muro.sql.plan.LogicalPlans;
 import dev.muro.sql.plan.SortKey;
 import dev.muro.types.SqlType;
 import dev.muro.types.aggregate.AggregateCall;
@@ -14,10 +15,12 @@ import dev.muro.types.expr.Expression.Constant;
 import dev.muro.types.expr.Expressions;
 import dev.muro.types.window.WindowCall;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,14 +31,63 @@ public final class RelationBuilder {
 
   private final Variables variables;
 
+  /** The occurrences of each {@link LogicalPlan.Shared} node, by parameter index. */
+  private final Map<Integer, Integer> referenceCounts = new HashMap<>();
+
+  private @Nullable SharingScope scope;
+
   private RelationBuilder(Variables variables) {
     this.variables = variables;
   }
 
   /** Converts {@code plan} and pushes its predicates down. Adds to {@code variables}. */
   public static Projection build(LogicalPlan plan, Variables variables) {
-    Projection converted = new RelationBuilder(variables).convert(plan);
+    RelationBuilder builder = new RelationBuilder(variables);
+    builder.countReferences(plan);
+    return builder.convertScope(plan, List.of());
+  }
+
+  private void countReferences(LogicalPlan plan) {
+    if (!(plan instanceof LogicalPlan.Shared shared)
+        || referenceCounts.merge(shared.parameterIndex(), 1, Integer::sum) == 1) {
+      for (LogicalPlan input : LogicalPlans.getInputs(plan)) {
+        countReferences(input);
+      }
+    }
+  }
+
+  /** Converts a plan that runs once for each binding of {@code boundIndexes}. */
+  private Projection convertScope(LogicalPlan plan, List<Integer> boundIndexes) {
+    SharingScope inner = new SharingScope(scope, boundIndexes);
+    Projection body = convertInScope(plan, inner);
+    return body.withRelation(inner.addDefinitions(body.relation()));
+  }
+
+  private Projection convertInScope(LogicalPlan plan, SharingScope planScope) {
+    SharingScope previous = scope;
+    scope = planScope;
+    Projection converted = convert(plan);
+    scope = previous;
     return converted.withRelation(PredicatePushdown.pushDown(converted.relation(), List.of()));
+  }
+
+  private Projection convertShared(LogicalPlan.Shared shared) {
+    SharingScope current = Objects.requireNonNull(scope);
+    Set<Expression.Parameter> outerReferences = LogicalPlans.collectOuterReferences(shared);
+    int parameterIndex = shared.parameterIndex();
+    if (!shared.isMaterialized()
+        && referenceCounts.getOrDefault(parameterIndex, 0) == 1
+        && current.isOwnerOf(outerReferences)) {
+      return convert(shared.input());
+    }
+    SharingScope owner = current.findOwner(outerReferences);
+    SharedResult result = owner.results().get(parameterIndex);
+    if (result == null) {
+      result = new SharedResult(convertInScope(shared.input(), owner), parameterIndex);
+      owner.results().put(parameterIndex, result);
+    }
+    List<Integer> outputs = createOutputs(shared, 0);
+    return new Projection(new Relation.SharedScan(result, outputs), outputs);
   }
 
   private Projection convert(LogicalPlan plan) {
@@ -76,9 +128,10 @@ public final class RelationBuilder {
             results);
       }
       case LogicalPlan.Window window -> convertWindow(window);
+      case LogicalPlan.Shared shared -> convertShared(shared);
       case LogicalPlan.Apply apply -> {
         Projection input = convert(apply.input());
-        Projection subquery = build(apply.subquery(), variables);
+        Projection subquery = convertScope(apply.subquery(), apply.parameterIndexes());
         yield appendOutputs(
             new Relation.Apply(
                 apply.type(),
@@ -94,8 +147,8 @@ public final class RelationBuilder {
         List<Integer> outputs = createOutputs(plan, 0);
         yield new Projection(
             new Relation.Recursion(
-                build(anchor, variables),
-                build(step, variables),
+                convertInScope(anchor, Objects.requireNonNull(scope)),
+                convertScope(step, List.of(parameterIndex)),
                 parameterIndex,
                 distinct,
                 outputs),

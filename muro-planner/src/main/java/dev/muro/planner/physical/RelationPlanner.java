@@ -62,6 +62,9 @@ final class RelationPlanner {
                   Price.ZERO.then(search.model.estimateRowProcessing(rowCount)),
                   search.atGateway,
                   () -> description));
+      case Relation.With with -> List.of(new SharedResultPlanner(search).planWith(with, required));
+      case Relation.SharedScan scan ->
+          List.of(new SharedResultPlanner(search).planScan(scan, required));
       case Relation.Filter filter -> planFilter(filter, required);
       case Relation.Compute compute -> planCompute(compute, required, goal);
       case Relation.InnerJoin join -> planInnerJoin(join, required, null).plain().candidates();
@@ -150,7 +153,11 @@ final class RelationPlanner {
 
   private List<Candidate> planCompute(Relation.Compute compute, BitSet required, Goal goal) {
     Map<Integer, Expression> definitions = new LinkedHashMap<>(compute.definitions());
-    definitions.keySet().removeIf(variable -> !required.get(variable));
+    // A volatile call can have side effects, so it runs even if nothing reads its value.
+    definitions
+        .entrySet()
+        .removeIf(
+            entry -> !required.get(entry.getKey()) && !Expressions.isVolatile(entry.getValue()));
     return computeVariables(
         plan(compute.input(), Variables.addReferences(required, definitions.values()), goal),
         required,
@@ -172,7 +179,8 @@ final class RelationPlanner {
   private JoinInput planJoinInput(Relation relation, BitSet required) {
     // An unused select list, as in EXISTS (SELECT 1 ...), must not hide a table from lookup joins.
     if (relation instanceof Relation.Compute(var input, var definitions)
-        && definitions.keySet().stream().noneMatch(required::get)) {
+        && definitions.keySet().stream().noneMatch(required::get)
+        && definitions.values().stream().noneMatch(Expressions::isVolatile)) {
       return planJoinInput(input, required);
     }
     return JoinInput.of(relation, plan(relation, required, Goal.NONE));

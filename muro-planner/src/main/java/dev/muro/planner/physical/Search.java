@@ -31,6 +31,9 @@ final class Search {
   /** Exceeds the score of any plan that could finish. */
   private static final double VIOLATION_SCORE = 1e7;
 
+  /** Outweighs all forced choices: only the root stage can scan a shared result. */
+  private static final int SHARED_SCAN_VIOLATION_COUNT = 1000;
+
   /** What a search assumes about the statement. */
   enum Mode {
     /** A few seeks from the gateway; every table may be large, whatever its statistics say. */
@@ -279,7 +282,9 @@ final class Search {
         input
             .price()
             .then(coding.alongside(pricer.priceStage(source, destination, isBroadcast, bytes)))
-            .thenWait(priceBarrier(source, destination)),
+            .thenWait(priceBarrier(source, destination))
+            .addViolations(
+                SharedResultPlanner.hasSharedScan(input) ? SHARED_SCAN_VIOLATION_COUNT : 0),
         target,
         text);
   }

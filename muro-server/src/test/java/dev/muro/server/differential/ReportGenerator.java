@@ -13,7 +13,8 @@ public final class ReportGenerator {
   }
 
   public String generateQuery() {
-    return switch (choices.nextInt(8)) {
+    return switch (choices.nextInt(11)) {
+      case 8, 9, 10 -> generateEvaluationCheck();
       case 0, 1 ->
           "SELECT e.id, %s, %s FROM %s"
               .formatted(generateWindowCall(), generateWindowCall(), generateSource());
@@ -42,6 +43,34 @@ public final class ReportGenerator {
                   generateSubqueryTest(),
                   choices.pickText("", "AND o.id > 3", "OR " + generateSubqueryTest()));
     };
+  }
+
+  /**
+   * Returns a query over an arbitrary choice of rows, whose result is the same for every choice
+   * unless two readings differ.
+   */
+  private String generateEvaluationCheck() {
+    String source = generateSource();
+    String rows =
+        choices.pickText(
+            "SELECT e.id, e.owner, e.at FROM %s LIMIT 7".formatted(source),
+            "SELECT e.id, e.owner, e.at FROM %s ORDER BY %s LIMIT 9 OFFSET 2"
+                .formatted(source, generateSortKey()),
+            "SELECT e.id, e.owner, e.at FROM %s ORDER BY random() LIMIT 5".formatted(source),
+            "SELECT DISTINCT ON (%s) e.id, e.owner, e.at FROM %s".formatted(generateKey(), source),
+            "SELECT id, owner, at FROM (SELECT e.*, row_number() OVER (PARTITION BY %s ORDER BY %s) n FROM %s) w WHERE n < 3"
+                .formatted(generateKey(), choices.pickText("e.qty > 3", "random()"), source));
+    return choices
+        .pickText(
+            "WITH b AS (%s) SELECT count(*), count(DISTINCT id) FROM (SELECT id FROM b UNION ALL SELECT id FROM b WHERE owner > 0) u",
+            "WITH b AS (%s) SELECT count(*) FROM b x JOIN b y USING (id, at) JOIN owners o ON o.id = y.owner",
+            "WITH b AS (%s) SELECT id FROM b EXCEPT SELECT f.id FROM entries f WHERE (f.owner, f.at) IN (SELECT owner, at FROM b)",
+            "WITH b AS (%s) SELECT sum(n) FROM owners o, LATERAL (SELECT count(*) n FROM b WHERE b.owner = o.id) c",
+            "SELECT count(*) FROM (%s) b WHERE (SELECT count(*) FROM entries f WHERE f.id <= b.id) = b.id",
+            "SELECT count(*) FROM (%s) b WHERE (SELECT f.id / f.id FROM entries f WHERE f.at = b.at) = 1",
+            "SELECT count(*) FILTER (WHERE m), count(m) FROM (SELECT f.id IN (SELECT id FROM (%s) b) m FROM entries f) t",
+            "SELECT count(*) = count(DISTINCT (SELECT gen_random_uuid() FROM owners o WHERE o.id = b.owner)) FROM (%s) b")
+        .formatted(rows);
   }
 
   private String generateSource() {

@@ -19,7 +19,8 @@ public record Query(
   }
 
   /** One item of a WITH clause; it may refer to itself if the clause is {@code recursive}. */
-  public record CommonTable(String name, List<String> columns, Query query, boolean recursive) {}
+  public record CommonTable(
+      String name, List<String> columns, Query query, boolean recursive, boolean materialized) {}
 
   /** One key of ORDER BY, with the default position of nulls filled in. */
   public record OrderItem(Expr expression, boolean descending, boolean nullsFirst) {}

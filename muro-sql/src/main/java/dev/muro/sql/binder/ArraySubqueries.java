@@ -10,6 +10,7 @@ import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expression.ColumnReference;
 import dev.muro.types.expr.Expression.Constant;
 import dev.muro.types.expr.ExpressionBuilder;
+import dev.muro.types.expr.Expressions;
 import dev.muro.types.function.PlanFunctions;
 import java.util.List;
 import java.util.function.Function;
@@ -78,7 +79,9 @@ final class ArraySubqueries {
     if (query.outputs().size() != 1) {
       throw SqlErrors.createSyntaxError("subquery must return only one column");
     }
-    return (mayDropOrder && query.isPlainSelection(context))
+    return (mayDropOrder
+            && query.isPlainSelection(context)
+            && !Expressions.isVolatile(query.getOutputValues().getFirst()))
         ? query
         : QueryBinder.selectAll(
             query.firstColumnId(),

@@ -3,6 +3,7 @@ package dev.muro.sql.binder;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.parser.SqlParser;
 import dev.muro.sql.plan.LogicalPlan;
+import dev.muro.sql.plan.LogicalPlans;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Expression;
@@ -43,7 +44,7 @@ final class BindContext {
   private int nextColumnId;
   private int nestingDepth;
   private int expressionNodeCount;
-  private int volatileCallCount;
+
   private boolean locksRows;
 
   BindContext(RelationResolver relations, List<SqlType> declaredTypes) {
@@ -210,12 +211,53 @@ final class BindContext {
     return namedRelations;
   }
 
-  void recordVolatileCall() {
-    volatileCallCount++;
+  /** Returns {@code relation} in a form that has the same rows wherever a plan repeats it. */
+  Relation makeRepeatable(Relation relation) {
+    return relation.plan() instanceof LogicalPlan.Shared
+            || LogicalPlans.isRepeatable(relation.plan())
+        ? relation
+        : shareRows(relation, false);
   }
 
-  int getVolatileCallCount() {
-    return volatileCallCount;
+  Relation shareRows(Relation relation, boolean isMaterialized) {
+    int parameterIndex = OuterReferences.toParameter(createColumn(SqlType.RECORD)).index();
+    return relation.wrap(new LogicalPlan.Shared(relation.plan(), parameterIndex, isMaterialized));
+  }
+
+  /**
+   * Returns whether {@code query} or a subquery of it has a volatile call or a correlated shared
+   * result, which one evaluation cannot provide for several outer rows.
+   */
+  boolean hasStatePerEvaluation(QueryBlock query) {
+    LogicalPlan from = query.from().plan();
+    return LogicalPlans.isVolatile(from)
+        || LogicalPlans.streamOperators(from)
+            .anyMatch(
+                operator ->
+                    operator instanceof LogicalPlan.Shared
+                        && OuterReferences.collectUnbound(operator).stream()
+                            .anyMatch(column -> column.index() < query.firstColumnId()))
+        || hasStatePerEvaluation(
+            Relation.concatenate(query.where(), query.getExpressionsAfterWhere()));
+  }
+
+  private boolean hasStatePerEvaluation(List<Expression> expressions) {
+    return expressions.stream().anyMatch(Expressions::isVolatile)
+        || collectColumns(expressions).stream()
+            .anyMatch(
+                column ->
+                    switch (deferredValues.get(column)) {
+                      case null -> false;
+                      case DeferredValue.Computed _ -> true;
+                      case DeferredValue.Scalar(QueryBlock query) -> hasStatePerEvaluation(query);
+                      case DeferredValue.Exists(QueryBlock query) -> hasStatePerEvaluation(query);
+                      case DeferredValue.In in ->
+                          hasStatePerEvaluation(in.operands()) || hasStatePerEvaluation(in.query());
+                      case DeferredValue.Element(Expression array) ->
+                          hasStatePerEvaluation(List.of(array));
+                      case DeferredValue.Window window ->
+                          hasStatePerEvaluation(window.listExpressions());
+                    });
   }
 
   void recordRowLocking() {

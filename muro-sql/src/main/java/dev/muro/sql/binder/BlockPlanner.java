@@ -8,6 +8,7 @@ import dev.muro.types.expr.ComparisonOperator;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expression.ColumnReference;
 import dev.muro.types.expr.Expression.Constant;
+import dev.muro.types.expr.Expressions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -48,6 +49,12 @@ final class BlockPlanner {
                     new SortKey(addKey.applyAsInt(key.value()), key.descending(), key.nullsFirst()))
             .toList();
     int[] distinctIndexes = ordering.distinctOn().stream().mapToInt(addKey).toArray();
+    if (!block.distinct()
+        && distinctIndexes.length == 0
+        && (!sortKeys.isEmpty() || ordering.limitsRows())
+        && values.stream().anyMatch(Expressions::isVolatile)) {
+      return projectAfterOrdering(relation, values, sortKeys, block);
+    }
     relation = project(relation, values);
     if (block.distinct()) {
       values.forEach(context.getBuilder()::requireComparable);
@@ -64,6 +71,30 @@ final class BlockPlanner {
       relation = limitRows(relation, ordering);
     }
     return relation.project(outputs, outputs);
+  }
+
+  /**
+   * Computes the volatile {@code values} that are not sort keys last, so that their side effects
+   * follow the order and the limit of {@code block}.
+   */
+  private Relation projectAfterOrdering(
+      Relation input, List<Expression> values, List<SortKey> sortKeys, QueryBlock block) {
+    Relation rows = addDeferredValues(input, values);
+    List<Expression> outputs = new ArrayList<>(values);
+    List<SortKey> keys = new ArrayList<>();
+    for (SortKey key : sortKeys) {
+      Expression value = outputs.get(key.columnIndex());
+      keys.add(new SortKey(rows.columns().size(), key.descending(), key.nullsFirst()));
+      rows = rows.append(value, context.createColumn(value.type()));
+      outputs.set(key.columnIndex(), rows.columns().getLast());
+    }
+    if (!keys.isEmpty()) {
+      rows = rows.wrap(new LogicalPlan.Sort(rows.plan(), keys));
+    }
+    if (block.ordering().limitsRows()) {
+      rows = limitRows(rows, block.ordering());
+    }
+    return project(rows, outputs.subList(0, block.outputs().size()));
   }
 
   /** Keeps the first row in the order of {@code sortKeys} for each value of the key columns. */

@@ -1,7 +1,8 @@
 package dev.muro.sql.binder;
 
-import dev.muro.sql.SqlErrors;
 import dev.muro.sql.plan.JoinType;
+import dev.muro.types.SqlType;
+import dev.muro.types.TypeKind;
 import dev.muro.types.expr.ComparisonOperator;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expression.ColumnReference;
@@ -9,6 +10,7 @@ import dev.muro.types.expr.Expressions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -32,17 +34,18 @@ record Decorrelation(
   /** Returns whether {@code query} is correlated in a way that no join can express. */
   static boolean isImpossible(BindContext context, QueryBlock query) {
     return !OuterReferences.collectUnbound(query.from().plan()).isEmpty()
-        || (query.dependsOnOtherRows(context) && !context.collectOuterColumns(query).isEmpty());
+        || ((query.dependsOnOtherRows(context) || context.hasStatePerEvaluation(query))
+            && !context.collectOuterColumns(query).isEmpty());
   }
 
   /**
    * Decorrelates {@code query}.
    *
-   * @param outer a relation that has the outer columns of {@code query}
+   * @param outer supplies a repeatable relation that has the outer columns of {@code query}
    * @param groupsByKeys whether the caller needs each outer row to match at most one key
    */
   static Decorrelation create(
-      BindContext context, QueryBlock query, Relation outer, boolean groupsByKeys) {
+      BindContext context, QueryBlock query, Supplier<Relation> outer, boolean groupsByKeys) {
     List<ColumnReference> outerColumns = context.collectOuterColumns(query);
     if (outerColumns.isEmpty()) {
       return new Decorrelation(query.from(), query.where(), List.of(), List.of(), List.of());
@@ -50,7 +53,7 @@ record Decorrelation(
 
     boolean needsEqualities = groupsByKeys || query.grouping() != null || query.distinct();
     Decorrelation moved = moveConditions(context, query, outerColumns, needsEqualities);
-    return moved != null ? moved : joinOuterValues(context, query, outer, outerColumns);
+    return moved != null ? moved : joinOuterValues(context, query, outer.get(), outerColumns);
   }
 
   /** Moves the correlated conjuncts into the join, or returns null if that is not equivalent. */
@@ -105,22 +108,27 @@ record Decorrelation(
    */
   private static Decorrelation joinOuterValues(
       BindContext context, QueryBlock query, Relation outer, List<ColumnReference> outerColumns) {
-    if (context.getVolatileCallCount() > 0) {
-      throw SqlErrors.createUnsupported(
-          "volatile function with a subquery correlated by a non-equality");
+    // The subquery can tell equal values such as 1.0 and 1.00 apart, so their text is a key too.
+    List<Expression> keys = new ArrayList<>(outerColumns);
+    List<ColumnReference> groupColumns = new ArrayList<>(outerColumns);
+    for (ColumnReference column : outerColumns) {
+      if (!column.type().hasOneFormPerValue() && column.type().kind() != TypeKind.RECORD) {
+        keys.add(context.getBuilder().cast(column, SqlType.TEXT));
+        groupColumns.add(context.createColumn(SqlType.TEXT));
+      }
     }
-    Relation outerValues = outer.aggregate(outerColumns, List.of(), outerColumns);
-    List<ColumnReference> keyColumns = context.createColumnsFor(outerColumns);
+    Relation outerValues = outer.aggregate(keys, List.of(), groupColumns);
+    List<ColumnReference> keyColumns = context.createColumnsFor(keys);
     List<Expression> conditions = new ArrayList<>();
     for (int i = 0; i < keyColumns.size(); i++) {
       conditions.add(
           ExpressionBinder.buildNullSafeEquality(
-              context.getBuilder(), outerColumns.get(i), keyColumns.get(i)));
+              context.getBuilder(), keys.get(i), keyColumns.get(i)));
     }
     return new Decorrelation(
         query.from().crossJoin(outerValues),
         query.where(),
-        List.copyOf(outerColumns),
+        List.copyOf(groupColumns),
         keyColumns,
         conditions);
   }

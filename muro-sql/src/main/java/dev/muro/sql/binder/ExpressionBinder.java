@@ -16,7 +16,6 @@ import dev.muro.types.expr.Expressions;
 import dev.muro.types.function.CastContext;
 import dev.muro.types.function.PlanFunctions;
 import dev.muro.types.function.SetFunctions;
-import dev.muro.types.function.Volatility;
 import dev.muro.types.window.WindowFunction;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -148,9 +147,9 @@ final class ExpressionBinder {
   }
 
   /** Binds an operand that the result repeats; a volatile one is evaluated ahead, as a column. */
-  private Expression bindOnce(Expr expr) {
+  Expression bindOnce(Expr expr) {
     Expression value = bind(expr);
-    return Expressions.getVolatility(value) == Volatility.VOLATILE
+    return Expressions.isVolatile(value)
         ? context.defer(new DeferredValue.Computed(value), value.type())
         : value;
   }
@@ -355,9 +354,7 @@ final class ExpressionBinder {
               + call.name()
               + " is not an aggregate function");
     }
-    if (Expressions.getVolatility(result) == Volatility.VOLATILE) {
-      context.recordVolatileCall();
-    }
+
     return result;
   }
 

@@ -6,6 +6,7 @@ import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.Query;
 import dev.muro.sql.plan.LogicalPlan;
+import dev.muro.sql.plan.LogicalPlans;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
 import dev.muro.types.aggregate.AggregateCall;
@@ -93,16 +94,18 @@ final class QueryBinder {
             SqlState.DUPLICATE_ALIAS,
             "WITH query name \"" + table.name() + "\" specified more than once");
       }
-      int volatileCallCount = context.getVolatileCallCount();
+
       QueryBlock block =
           table.recursive()
               ? new RecursionBinder(context, table).bindTable(scope)
               : bindQuery(table.query(), scope);
+      Relation rows = planner.planBlock(block);
       CommonTable bound =
           new CommonTable(
-              planner.planBlock(block),
-              FromBinder.applyColumnAliases(table.name(), block.getOutputNames(), table.columns()),
-              context.getVolatileCallCount() > volatileCallCount);
+              table.materialized() || LogicalPlans.isVolatile(rows.plan())
+                  ? context.shareRows(rows, true)
+                  : context.makeRepeatable(rows),
+              FromBinder.applyColumnAliases(table.name(), block.getOutputNames(), table.columns()));
       scope = scope.addCommonTable(table.name(), bound);
     }
     return scope;

@@ -43,8 +43,7 @@ final class RecursionBinder {
     CommonTable self =
         new CommonTable(
             readRows(previousRows, types),
-            FromBinder.applyColumnAliases(table.name(), anchor.getOutputNames(), table.columns()),
-            false);
+            FromBinder.applyColumnAliases(table.name(), anchor.getOutputNames(), table.columns()));
     QueryBlock step = queries.bindQuery(union.right(), scope.addCommonTable(table.name(), self));
     if (self.getReferenceCount() == 0) {
       return queries.bindTrailingClauses(

@@ -165,7 +165,8 @@ final class SelectBinder {
     if (count == null || count instanceof Expr.NullLiteral) {
       return null;
     }
-    Expression value = new ExpressionBinder(context, outer, clauseName).bind(count);
+    // A plan repeats the count in its sorts and partial limits.
+    Expression value = new ExpressionBinder(context, outer, clauseName).bindOnce(count);
     return context.getBuilder().coerceForAssignment(value, SqlType.INT8, clauseName);
   }
 

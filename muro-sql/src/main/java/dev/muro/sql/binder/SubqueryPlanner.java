@@ -2,6 +2,7 @@ package dev.muro.sql.binder;
 
 import dev.muro.sql.plan.JoinType;
 import dev.muro.sql.plan.LogicalPlan;
+import dev.muro.sql.plan.LogicalPlans;
 import dev.muro.types.SqlType;
 import dev.muro.types.aggregate.AggregateCall;
 import dev.muro.types.aggregate.AggregateFunction;
@@ -14,6 +15,7 @@ import dev.muro.types.expr.Expressions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 
 /**
  * Extends one relation with the joins that evaluate its subqueries. Columns are only appended, so
@@ -27,8 +29,8 @@ final class SubqueryPlanner {
   private final ExpressionBuilder builder;
   private final BlockPlanner planner;
 
-  /** The relation before any join: the cheapest source of outer values. */
-  private final Relation input;
+  /** The cheapest source of outer values: the relation before any join, or a shared one. */
+  private Relation input;
 
   private Relation relation;
 
@@ -161,7 +163,9 @@ final class SubqueryPlanner {
   }
 
   private Expression protectIfPartial(Expression value) {
-    return EvaluationGuard.mayFail(context, List.of(value)) ? guard.protectValue(value) : value;
+    return EvaluationGuard.mayFail(context, List.of(value)) || Expressions.isVolatile(value)
+        ? guard.protectValue(value)
+        : value;
   }
 
   /** Adds the joins for {@code deferred} and returns its value over the joined columns. */
@@ -313,7 +317,8 @@ final class SubqueryPlanner {
 
   private Subplan planSubquery(QueryBlock query, boolean groupsByKeys) {
     Decorrelation decorrelation = decorrelate(query, groupsByKeys);
-    Relation rows = planner.planBlock(decorrelation.rewrite(context, query));
+    Relation rows =
+        context.makeRepeatable(planner.planBlock(decorrelation.rewrite(context, query)));
     List<ColumnReference> columns = rows.columns();
     int outputCount = query.outputs().size();
     return new Subplan(
@@ -329,20 +334,31 @@ final class SubqueryPlanner {
         isCorrelatedGlobalAggregate(query)
             ? Objects.requireNonNull(query.grouping()).getInputs()
             : query.getExpressionsAfterWhere());
-    boolean isRestricted =
-        context.getVolatileCallCount() == 0 && EvaluationGuard.mayFail(context, expressions);
+    boolean isRestricted = EvaluationGuard.mayFail(context, expressions);
     List<Expression> conjuncts = isRestricted ? guard.getConjuncts() : List.of();
     List<ColumnReference> outerColumns = context.collectOuterColumns(query);
     boolean inputSuffices =
         input.columns().containsAll(outerColumns)
             && input.columns().containsAll(BindContext.collectColumns(conjuncts));
-    Relation outer = (inputSuffices ? input : relation).filter(conjuncts);
+    Supplier<Relation> outer = () -> repeatOuterRows(inputSuffices).filter(conjuncts);
     Decorrelation decorrelation =
         Decorrelation.create(context, query, outer, groupsByKeys)
             .mapOuterOperands(this::protectIfPartial);
     return isRestricted && !(conjuncts.isEmpty() && outerColumns.isEmpty())
-        ? decorrelation.restrictTo(outer)
+        ? decorrelation.restrictTo(outer.get())
         : decorrelation;
+  }
+
+  /** Returns a second occurrence of the outer rows, which has all the rows of the first. */
+  private Relation repeatOuterRows(boolean inputSuffices) {
+    if (inputSuffices && LogicalPlans.isRepeatable(input.plan())) {
+      return input;
+    }
+    relation = context.makeRepeatable(relation);
+    if (inputSuffices) {
+      input = relation;
+    }
+    return relation;
   }
 
   private boolean isCorrelatedGlobalAggregate(QueryBlock query) {

@@ -53,13 +53,14 @@ final class QueryParser {
     String name = tokens.parseIdentifier();
     List<String> columns = tokens.parseOptionalColumnList();
     tokens.expect("as");
-    if (!tokens.accept("materialized")) {
+    boolean materialized = tokens.accept("materialized");
+    if (!materialized) {
       tokens.accept("not", "materialized");
     }
     Query query = parseParenthesizedQuery();
     tokens.rejectUnsupported("search");
     tokens.rejectUnsupported("cycle");
-    return new Query.CommonTable(name, columns, query, recursive);
+    return new Query.CommonTable(name, columns, query, recursive, materialized);
   }
 
   /** Parses the query that follows the WITH clause {@code with}. */

@@ -180,6 +180,21 @@ public sealed interface LogicalPlan {
     }
   }
 
+  /**
+   * The rows of {@code input}, evaluated once for all occurrences of this node, or once per run of
+   * the innermost operator that binds one of its outer references.
+   *
+   * @param parameterIndex a negative index that identifies the node in its statement
+   * @param isMaterialized whether even a single occurrence is evaluated apart from its consumer
+   */
+  record Shared(LogicalPlan input, int parameterIndex, boolean isMaterialized)
+      implements LogicalPlan {
+    @Override
+    public List<SqlType> outputTypes() {
+      return input.outputTypes();
+    }
+  }
+
   /** The rows of all inputs, which have the same output types. */
   record UnionAll(List<LogicalPlan> inputs) implements LogicalPlan {
     @Override

@@ -111,7 +111,6 @@ class BinderTest {
   @ValueSource(
       strings = {
         "SELECT (SELECT max(team_id) FROM pairs) FROM teams",
-        "WITH r AS (SELECT random()) SELECT * FROM r a, r b",
         "DELETE FROM pairs RETURNING (SELECT 1)",
         "SELECT * FROM pg_catalog.pg_class"
       })

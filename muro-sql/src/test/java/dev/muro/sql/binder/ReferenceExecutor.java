@@ -44,6 +44,7 @@ record ReferenceExecutor(Map<String, List<Object[]>> tables) {
       case LogicalPlan.Project(var input, var expressions) ->
           execute(input).stream().map(row -> evaluateAll(expressions, row)).toList();
       case LogicalPlan.Join join -> executeJoin(join);
+      case LogicalPlan.Shared shared -> execute(shared.input());
       case LogicalPlan.Unnest _,
           LogicalPlan.Window _,
           LogicalPlan.Apply _,

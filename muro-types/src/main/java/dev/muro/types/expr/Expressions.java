@@ -148,6 +148,11 @@ public final class Expressions {
     return volatility;
   }
 
+  /** Returns whether {@code expression} calls a volatile function. */
+  public static boolean isVolatile(Expression expression) {
+    return getVolatility(expression) == Volatility.VOLATILE;
+  }
+
   /** Returns whether {@code expression} has one value during an execution of its statement. */
   public static boolean isRowIndependent(Expression expression) {
     return !(expression instanceof ColumnReference)

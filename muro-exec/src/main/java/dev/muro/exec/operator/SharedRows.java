@@ -1,0 +1,92 @@
+package dev.muro.exec.operator;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.muro.exec.column.ColumnBatch;
+import dev.muro.exec.plan.PlanNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of a {@link PlanNode.With}. The scan that is furthest ahead computes them; they spill if
+ * memory runs out.
+ */
+final class SharedRows {
+  private final TaskContext context;
+  private final List<Supplier<List<@Nullable Object[]>>> batches = new ArrayList<>();
+  private final MemoryReservation memory;
+  private final OperatorFactory definition;
+  private @Nullable Operator source;
+  private boolean isComplete;
+  private @Nullable SpillFile file;
+  private long heapBytes;
+
+  private SharedRows(TaskContext context, OperatorFactory definition) {
+    this.context = context;
+    this.definition = definition;
+    this.memory = new MemoryReservation(context.memory());
+  }
+
+  static OperatorFactory compileWith(
+      PlanNode.With node, OperatorFactory definition, OperatorFactory body) {
+    return context ->
+        body.createOperator(
+            context.withEvaluation(
+                context
+                    .evaluation()
+                    .bindParameter(node.parameterIndex(), new SharedRows(context, definition))));
+  }
+
+  static OperatorFactory compileScan(PlanNode.SharedScan node) {
+    int[] columns = Rows.toIntArray(node.columns());
+    return context ->
+        ((SharedRows) requireNonNull(context.evaluation().getParameter(node.parameterIndex())))
+            .openScan(columns);
+  }
+
+  private Operator openScan(int[] columns) {
+    return new Operator() {
+      private int batchIndex;
+
+      @Override
+      public @Nullable RowBatch nextBatch() {
+        context.checkpoint();
+        while (batchIndex == batches.size()) {
+          if (isComplete) {
+            return null;
+          }
+          storeNextBatch();
+        }
+        RowBatch output = new RowBatch();
+        batches
+            .get(batchIndex++)
+            .get()
+            .forEach(row -> output.add(Rows.selectColumns(row, columns)));
+        return output;
+      }
+    };
+  }
+
+  private void storeNextBatch() {
+    source = source == null ? definition.createOperator(context) : source;
+    RowBatch batch = source.nextBatch();
+    isComplete = batch == null;
+    if (batch == null || batch.isEmpty()) {
+      return;
+    }
+    long batchBytes = batch.getRows().stream().mapToLong(MemoryAccount::estimateRowBytes).sum();
+    if (file == null && memory.tryResize(heapBytes + batchBytes)) {
+      heapBytes += batchBytes;
+      batches.add(batch::getRows);
+      return;
+    }
+    SpillFile spillFile = file == null ? new SpillFile(context) : file;
+    file = spillFile;
+    ColumnBatch columns = new ColumnBatch(batch.get(0).length);
+    batch.forEach(columns::appendRow);
+    TemporaryFile.Extent page = spillFile.appendBatch(columns);
+    batches.add(() -> spillFile.readBatch(page, null).toRows());
+  }
+}
