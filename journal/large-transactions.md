@@ -57,3 +57,18 @@ four round trips, and the open loop starts more than that. The first replacement
 That wait would also have ended with an operation still pending, and would have accepted a stall of up to 30 s. Counted
 each second on seeds 1 to 6, 36, 78 and 100, the backlog started at 125 to 663 operations and reached zero after 14 to
 88 s, and never stood still for two seconds in a row. The scenario now requires it to shrink every 5 s and to reach zero.
+
+## Small entries that supersede large values
+
+`DELETE` of 50,000 rows of 2,800 bytes is an entry of 1 MB. Applying it copied 140 MB of old values into one heap batch,
+and the encoder copied that again. All replicas died, and again at each replay.
+
+| Option | Verdict |
+|---|---|
+| The leader reads the superseded values and refuses a large entry | One more read per replaced key on its loop, an error for a legal statement, and no help for a log that already holds such an entry. |
+| The table layer passes the old size with each write | `ShadowWriter` does not know it, and one forgetful caller brings the crash back. |
+| Write the history copies ahead of the batch | Chosen as the hard bound. A history entry at or above the stored newest version is invisible, and a replay writes the same bytes. |
+| The gateway estimates from the mean size that it has read in each key space | Chosen to keep loop tasks short: such a transaction is staged in small chunks. The maximum instead of the mean would let one wide row make a million chunks. |
+
+A resolution that released 4,096 queued deltas of a 64 KiB row had the same cause. The leader now admits 4 MiB of future
+versions per key.

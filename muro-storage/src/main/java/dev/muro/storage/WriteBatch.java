@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * {@link #get} sees the changes made so far. Not thread-safe.
  */
 public final class WriteBatch {
+  /** Beyond this size, {@link #putEarly} bypasses the batch. */
+  static final int MAX_RETAINED_BYTES = 256 << 10;
+
   private final StoreReader base;
   private final List<Span> deletedRanges = new ArrayList<>();
 
@@ -33,8 +36,25 @@ public final class WriteBatch {
   }
 
   public void put(Bytes key, Bytes value) {
-    pointWrites.put(key, value);
-    sizeBytes += key.length() + value.length();
+    Bytes replaced = pointWrites.put(key, value);
+    sizeBytes += value.length() + (replaced == null ? key.length() : -replaced.length());
+  }
+
+  /**
+   * Like {@link #put}, for a write that is harmless without the rest of the batch. A large batch of
+   * a {@link Store} passes it to that store at once, so any number of them needs bounded memory.
+   */
+  public void putEarly(Bytes key, Bytes value) {
+    if (sizeBytes > MAX_RETAINED_BYTES
+        && base instanceof Store store
+        && !pointWrites.containsKey(key)
+        && !isInDeletedRange(key)) {
+      WriteBatch single = store.createBatch();
+      single.put(key, value);
+      store.write(single);
+    } else {
+      put(key, value);
+    }
   }
 
   /**
@@ -80,12 +100,16 @@ public final class WriteBatch {
     if (value != null || pointWrites.containsKey(key)) {
       return value;
     }
+    return isInDeletedRange(key) ? null : base.get(key);
+  }
+
+  private boolean isInDeletedRange(Bytes key) {
     for (Span range : deletedRanges) {
       if (range.contains(key)) {
-        return null;
+        return true;
       }
     }
-    return base.get(key);
+    return false;
   }
 
   /** Returns the ranges that a store deletes first. */

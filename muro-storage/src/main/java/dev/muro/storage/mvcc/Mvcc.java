@@ -149,17 +149,19 @@ public final class Mvcc {
     if (timestamp >= previousTimestamp) {
       batch.put(newestKey, version);
     }
+    // Readers see no history entry at or above the timestamp of the stored newest version.
     if (previous != null && timestamp > previousTimestamp) {
-      batch.put(
+      batch.putEarly(
           VersionCodec.encodeHistoryKey(key, previousTimestamp),
           VersionCodec.encodeSuperseded(previous, timestamp));
     }
-    // Every tombstone also has a history entry, because that is where garbage collection looks.
-    // Readers never see such an entry while the newest version has the same timestamp.
-    if (timestamp < previousTimestamp || value == null) {
+    if (timestamp < previousTimestamp) {
       batch.put(
           VersionCodec.encodeHistoryKey(key, timestamp),
           VersionCodec.encodeSuperseded(version, previousTimestamp));
+    } else if (value == null) {
+      // Every tombstone also has a history entry, because that is where garbage collection looks.
+      batch.putEarly(VersionCodec.encodeHistoryKey(key, timestamp), version);
     }
   }
 

@@ -68,6 +68,37 @@ final class MvccTest {
   }
 
   @Test
+  void batchThatSupersedesWideValuesStaysSmallAndAtomic() {
+    Bytes wideValue = Bytes.wrap(new byte[50_000]);
+    List<Bytes> keys = IntStream.range(0, 200).mapToObj(MvccTest::encodeNumber).toList();
+    WriteBatch insertions = store.createBatch();
+    keys.forEach(key -> Mvcc.put(insertions, key, 10, wideValue));
+    store.write(insertions);
+
+    WriteBatch batch = store.createBatch();
+    for (Bytes key : keys) {
+      Mvcc.updateIfPresent(batch, key, 20, Bytes::successor);
+      Mvcc.put(batch, key, 30, key);
+      Mvcc.delete(batch, key, 40);
+    }
+
+    assertThat(batch.getSizeBytes()).isLessThan(500_000);
+    for (Bytes key : keys) {
+      assertThat(readVersions(key)).containsExactly(null, wideValue, wideValue, wideValue, wideValue);
+    }
+    store.write(batch);
+    for (Bytes key : keys) {
+      assertThat(readVersions(key)).containsExactly(null, wideValue, wideValue.successor(), key, null);
+    }
+  }
+
+  private List<Bytes> readVersions(Bytes key) {
+    return IntStream.of(5, 15, 25, 35, 45)
+        .mapToObj(timestamp -> Mvcc.get(store, key, timestamp).value())
+        .toList();
+  }
+
+  @Test
   void readsReportNewerTombstone() {
     Bytes key = encodeNumber(1);
     WriteBatch batch = store.createBatch();

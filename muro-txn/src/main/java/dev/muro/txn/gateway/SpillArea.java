@@ -50,7 +50,7 @@ public final class SpillArea {
     return store.openScanView();
   }
 
-  SpilledWrites createSpill() {
-    return new SpilledWrites(store, lastId.incrementAndGet());
+  SpilledWrites createSpill(ValueSizes valueSizes) {
+    return new SpilledWrites(store, valueSizes, lastId.incrementAndGet());
   }
 }

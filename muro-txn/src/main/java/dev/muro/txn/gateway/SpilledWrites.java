@@ -47,6 +47,7 @@ final class SpilledWrites {
   }
 
   private final Store store;
+private final ValueSizes valueSizes;
   private final Bytes prefix;
 
   /** By the start of the key space. */
@@ -54,7 +55,8 @@ final class SpilledWrites {
 
   private boolean discarded;
 
-  SpilledWrites(Store store, long id) {
+  SpilledWrites(Store store, ValueSizes valueSizes, long id) {
+this.valueSizes = valueSizes;
     this.store = store;
     prefix = new BytesWriter().writeRaw(SECTION).writeLong(id).toBytes();
   }
@@ -83,7 +85,11 @@ final class SpilledWrites {
     }
   }
 
-  @Nullable Write findWrite(Bytes key) {
+  ValueSizes getValueSizes() {
+return valueSizes;
+}
+
+@Nullable Write findWrite(Bytes key) {
     Bytes value = findKeySpace(key) == null ? null : store.get(prefix.concat(key));
     return value == null ? null : decodeWrite(key, value);
   }

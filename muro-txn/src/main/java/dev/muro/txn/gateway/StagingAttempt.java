@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 final class StagingAttempt {
   private static final int MAX_CHUNK_BYTES = 64 << 10;
 
+  /** Bounds the estimated size of the stored values that one chunk supersedes. */
+  private static final int MAX_SUPERSEDED_BYTES = 128 << 10;
+
   /** One read of the spill takes this many chunks. Up to five times as many are unanswered. */
   private static final int CHUNKS_PER_READ = 16;
 
@@ -121,10 +124,12 @@ final class StagingAttempt {
                 span, false, CHUNKS_PER_READ * chunkWriteCount, CHUNKS_PER_READ * MAX_CHUNK_BYTES));
     List<PackedWrites> chunks = new ArrayList<>();
     for (PackedWrites run : PackedWrites.pack(writes).splitByKeySpace()) {
+      int valueBytes = Math.max(1, spill.getValueSizes().estimateValueBytes(run.getKey(0)));
+      int writeCount = Math.clamp(MAX_SUPERSEDED_BYTES / valueBytes, 1, chunkWriteCount);
       for (int start = 0; start < run.size(); start += chunks.getLast().size()) {
         int end =
             Math.min(
-                start + chunkWriteCount,
+                start + writeCount,
                 run.findCeilingIndex(layout.locateSegment(run.getKey(start)).span().end()));
         while (end - start > 1 && run.subList(start, end).getSizeBytes() > MAX_CHUNK_BYTES) {
           end -= Math.max(1, (end - start) / 8);

@@ -250,12 +250,13 @@ final class Transaction implements KvTransaction {
             });
   }
 
-  private static List<ReadResult> mergeResults(
+  private List<ReadResult> mergeResults(
       List<ReadRequest> requests,
       List<List<Write>> overrides,
       List<ReadRequest> remoteRequests,
       List<ReadResult> remoteResults) {
-    int remoteIndex = 0;
+    buffer.getValueSizes().recordResults(remoteResults);
+int remoteIndex = 0;
     List<ReadResult> results = new ArrayList<>(requests.size());
     for (int i = 0; i < requests.size(); i++) {
       List<Write> own = overrides.get(i);

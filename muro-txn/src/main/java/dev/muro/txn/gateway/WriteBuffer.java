@@ -58,6 +58,7 @@ final class WriteBuffer {
   private final Set<Bytes> absentKeys = new HashSet<>();
 
   private final SpillArea spillArea;
+  private final ValueSizes valueSizes = new ValueSizes();
 
   /** The size of the conditions and of {@link #writes}. */
   private long sizeBytes;
@@ -65,11 +66,18 @@ final class WriteBuffer {
   private long writeBytes;
   private long spilledBytes;
 
+  /** The estimated size of the stored values that {@link #writes} supersede. */
+  private long supersededBytes;
+
   /** The older writes, which {@link #writes} override. No key with an operation is among them. */
   private volatile @Nullable SpilledWrites spill;
 
   WriteBuffer(SpillArea spillArea) {
     this.spillArea = spillArea;
+  }
+
+  ValueSizes getValueSizes() {
+    return valueSizes;
   }
 
   void addWrite(Bytes key, @Nullable Bytes value) {
@@ -111,6 +119,8 @@ final class WriteBuffer {
     if (replaced != null) {
       sizeBytes -= replaced.getSizeBytes() + KEY_OVERHEAD_BYTES;
       writeBytes -= replaced.getSizeBytes() + KEY_OVERHEAD_BYTES;
+    } else if (spill == null) {
+      supersededBytes += valueSizes.estimateValueBytes(write.key());
     }
     return replaced;
   }
@@ -238,7 +248,8 @@ final class WriteBuffer {
   boolean spillIfFull() {
     // Once the transaction is large, a smaller buffer costs nothing and spares the garbage
     // collector.
-    boolean isFull = writeBytes > spillArea.getLimits().bufferBytes() / (spill == null ? 1 : 8);
+    int bufferBytes = spillArea.getLimits().bufferBytes();
+    boolean isFull = spill == null ? Math.max(writeBytes, supersededBytes) > bufferBytes : writeBytes > bufferBytes / 8;
     if (isFull) {
       spillWrites();
     }
@@ -279,7 +290,7 @@ final class WriteBuffer {
               + " bytes");
     }
     spillArea.checkDiskSpace();
-    SpilledWrites spilled = spill == null ? spillArea.createSpill() : spill;
+    SpilledWrites spilled = spill == null ? spillArea.createSpill(valueSizes) : spill;
     spill = spilled;
     spilled.addWrites(moved);
     List<Write> retained =

@@ -25,6 +25,9 @@ final class DeltaReservations {
   /** Every replica rewrites the value on its node loop. A larger one needs an ordinary write. */
   private static final int MAX_VALUE_BYTES = 64 << 10;
 
+  /** One resolution can turn all deltas of a key into versions. This bounds their total size. */
+  private static final int MAX_VERSION_BYTES_PER_KEY = 4 << 20;
+
   private static final class KeyEscrow {
     final Escrow escrow;
     int pendingCount;
@@ -54,8 +57,7 @@ final class DeltaReservations {
       return emptyEscrow.admitsDelta(value, delta.getDelta());
     }
     return pending.pendingCount + group.state().getDeltaQueues().countQueued(delta.key())
-            < MAX_DELTAS_PER_KEY
-        && pending.escrow.admitsDelta(value, delta.getDelta());
+            < Math.min(MAX_DELTAS_PER_KEY, MAX_VERSION_BYTES_PER_KEY / Math.max(1, value.length())) && pending.escrow.admitsDelta(value, delta.getDelta());
   }
 
   boolean hasPendingDeltas(Bytes key) {
