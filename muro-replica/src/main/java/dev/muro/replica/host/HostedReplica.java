@@ -41,6 +41,9 @@ final class HostedReplica implements Replica, StateMachine {
     /** Starts {@code child}, whose state {@code parent} has just written at {@code splitIndex}. */
     void openChild(HostedReplica parent, long splitIndex, StoredReplica child);
 
+    /** Returns whether this node has a replica of {@code groupId}, or a transition for it. */
+    boolean isPresent(GroupId groupId);
+
     CompletableFuture<?> sendSnapshot(HostedReplica replica, NodeId destination);
 
     /** Returns whether the local replica of {@code source} is at exactly that generation. */
@@ -222,14 +225,15 @@ final class HostedReplica implements Replica, StateMachine {
             split.movedSpans(),
             remainder.voters(),
             remainder.readLeaseHolders());
-    if (child.voters().contains(context.self()) && !context.directory().isMerged(child.groupId())) {
+    if (child.voters().contains(context.self()) && !context.directory().isMerged(child.groupId()) && !host.isPresent(child.groupId())) {
       getStateMachine().applySplit(child, batch);
       StoredReplica storedChild = StoredReplica.createInitial(child);
       storedChild.write(batch);
       host.openChild(this, index, storedChild);
     } else {
       // A learner, or a former voter that is catching up, is no member of the new group. If the
-      // group no longer exists, its records may already belong to another local replica.
+      // group no longer exists, its records may already belong to another local replica. If it is
+      // present, a snapshot has brought a later state, which no longer owns these spans.
       StoredReplica.getStoreRanges(List.of(), child.spans()).forEach(batch::deleteRange);
     }
     finishEntry(index, term, batch, remainder, child);

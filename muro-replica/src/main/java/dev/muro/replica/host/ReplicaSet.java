@@ -312,8 +312,8 @@ final class ReplicaSet implements HostedReplica.Host {
     return null;
   }
 
-  /** Returns whether this node has a replica of {@code groupId}, or a transition for it. */
-  boolean isPresent(GroupId groupId) {
+  @Override
+  public boolean isPresent(GroupId groupId) {
     return replicas.containsKey(groupId) || reservations.containsKey(groupId);
   }
 
