@@ -1,11 +1,26 @@
 package dev.muro.common;
 
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
 import java.io.IOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.charset.Charset;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A write failed because the file system or the quota has no space left. */
 public final class DiskFullException extends IOException {
   private static final long serialVersionUID = 1L;
+  private static final int ENOSPC = 28;
+  private static final int EDQUOT = 122;
+
+  /** The JDK reports an error number only as its text, in the language of the process's locale. */
+  private static final List<String> ERROR_TEXTS =
+      List.of(describeError(ENOSPC), describeError(EDQUOT));
 
   public DiskFullException(String message) {
     super(message);
@@ -20,12 +35,26 @@ public final class DiskFullException extends IOException {
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
       String message = String.valueOf(cause.getMessage());
       if (cause instanceof DiskFullException
-          || (cause instanceof IOException
-              && (message.contains("No space left on device")
-                  || message.contains("Disk quota exceeded")))) {
+          || (cause instanceof IOException && ERROR_TEXTS.stream().anyMatch(message::contains))) {
         return true;
       }
     }
     return false;
+  }
+
+  @SuppressWarnings("restricted") // The launchers pass --enable-native-access.
+  private static String describeError(int errorNumber) {
+    Linker linker = Linker.nativeLinker();
+    MethodHandle strerror =
+        linker.downcallHandle(
+            linker.defaultLookup().findOrThrow("strerror"),
+            FunctionDescriptor.of(ADDRESS, JAVA_INT));
+    try {
+      return ((MemorySegment) strerror.invokeExact(errorNumber))
+          .reinterpret(Long.MAX_VALUE)
+          .getString(0, Charset.forName(System.getProperty("native.encoding")));
+    } catch (Throwable failure) {
+      throw new IllegalStateException("strerror failed for error number " + errorNumber, failure);
+    }
   }
 }

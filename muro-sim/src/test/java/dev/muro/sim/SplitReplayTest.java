@@ -55,13 +55,15 @@ class SplitReplayTest {
 
   private GroupId splitAccounts(GroupId parent, int firstAccount, int endAccount) {
     return cluster
-        .await(admin.split(parent, ANY_GENERATION, List.of(getAccountSpan(firstAccount, endAccount))))
+        .await(
+            admin.split(parent, ANY_GENERATION, List.of(getAccountSpan(firstAccount, endAccount))))
         .newGroup()
         .groupId();
   }
 
   private void setThirdVoter(GroupId group, NodeId voter) {
-    cluster.await(admin.changeReplicas(group, ANY_GENERATION, List.of(HOME_LEADER, CHILD_LEADER, voter)));
+    cluster.await(
+        admin.changeReplicas(group, ANY_GENERATION, List.of(HOME_LEADER, CHILD_LEADER, voter)));
   }
 
   private void setParentLogBlocked(boolean blocked) {
@@ -69,12 +71,22 @@ class SplitReplayTest {
         .getNetwork()
         .setMessageFilter(
             (source, destination, service, _) ->
-                blocked && service == Service.RAFT && source.equals(HOME_LEADER) && destination.equals(LAGGING_NODE));
+                blocked
+                    && service == Service.RAFT
+                    && source.equals(HOME_LEADER)
+                    && destination.equals(LAGGING_NODE));
   }
 
   private List<Integer> listStoredAccounts() {
     return IntStream.range(0, 8)
-        .filter(account -> Mvcc.get(cluster.getStore(LAGGING_NODE), encodeAccountKey(account), Mvcc.MAX_TIMESTAMP).value() != null)
+        .filter(
+            account ->
+                Mvcc.get(
+                            cluster.getStore(LAGGING_NODE),
+                            encodeAccountKey(account),
+                            Mvcc.MAX_TIMESTAMP)
+                        .value()
+                    != null)
         .boxed()
         .toList();
   }

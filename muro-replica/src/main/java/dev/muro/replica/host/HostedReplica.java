@@ -225,7 +225,9 @@ final class HostedReplica implements Replica, StateMachine {
             split.movedSpans(),
             remainder.voters(),
             remainder.readLeaseHolders());
-    if (child.voters().contains(context.self()) && !context.directory().isMerged(child.groupId()) && !host.isPresent(child.groupId())) {
+    if (child.voters().contains(context.self())
+        && !context.directory().isMerged(child.groupId())
+        && !host.isPresent(child.groupId())) {
       getStateMachine().applySplit(child, batch);
       StoredReplica storedChild = StoredReplica.createInitial(child);
       storedChild.write(batch);

@@ -14,9 +14,11 @@ import org.rocksdb.Status;
 record FailureReporter(Consumer<StoreException> listener) {
   StoreException reportFailure(String message, Exception failure) {
     Status status = failure instanceof RocksDBException rocks ? rocks.getStatus() : null;
-    if (status != null && status.getCode() == Status.Code.Corruption) {
+    if (failure instanceof CorruptDataException
+        || (status != null && status.getCode() == Status.Code.Corruption)) {
       StoreException corruption =
-          new StoreException(message, new CorruptDataException(status.getState(), failure));
+          new StoreException(
+              message, new CorruptDataException(String.valueOf(failure.getMessage()), failure));
       listener.accept(corruption);
       return corruption;
     }

@@ -1,6 +1,7 @@
 package dev.muro.storage.rocks;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.CorruptDataException;
 import dev.muro.common.Span;
 import dev.muro.storage.Direction;
 import dev.muro.storage.RangeExport;
@@ -14,6 +15,7 @@ import dev.muro.storage.WriteBatch;
 import dev.muro.storage.buffer.WriteBehindBuffer;
 import dev.muro.storage.cache.RowCache;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -95,7 +97,7 @@ public final class RocksStore implements Store {
       long rowCacheBytes,
       Consumer<StoreException> corruptionListener) {
     FailureReporter failures = new FailureReporter(corruptionListener);
-    RocksDB.loadLibrary();
+    NativeLibrary.load();
     RocksOptions tuning = new RocksOptions(blockCacheBytes);
     RocksStore store;
     try {
@@ -103,6 +105,7 @@ public final class RocksStore implements Store {
       Path transfers = Files.createDirectories(directory.resolve("transfers"));
       Path tables = Files.createDirectories(directory.resolve("tables"));
       TransferFiles.sync(directory);
+      checkManifestExists(tables);
       store =
           new RocksStore(
               RocksDB.open(tuning.getOptions(), tables.toString()),
@@ -132,6 +135,18 @@ public final class RocksStore implements Store {
       }
     }
     Files.write(directory.resolve(FORMAT_FILE_NAME), new byte[0]);
+  }
+
+  /** RocksDB reports a missing manifest as an I/O error, which would not lead to a repair. */
+  private static void checkManifestExists(Path tables) throws IOException {
+    Path current = tables.resolve("CURRENT");
+    if (Files.exists(current)) {
+      String name = Files.readString(current, StandardCharsets.ISO_8859_1).strip();
+      if (TransferFiles.listSorted(tables).stream()
+          .noneMatch(path -> name.equals(String.valueOf(path.getFileName())))) {
+        throw new CorruptDataException("the manifest that file " + current + " names is missing");
+      }
+    }
   }
 
   static @Nullable Bytes readValue(

@@ -84,11 +84,13 @@ final class MvccTest {
 
     assertThat(batch.getSizeBytes()).isLessThan(500_000);
     for (Bytes key : keys) {
-      assertThat(readVersions(key)).containsExactly(null, wideValue, wideValue, wideValue, wideValue);
+      assertThat(readVersions(key))
+          .containsExactly(null, wideValue, wideValue, wideValue, wideValue);
     }
     store.write(batch);
     for (Bytes key : keys) {
-      assertThat(readVersions(key)).containsExactly(null, wideValue, wideValue.successor(), key, null);
+      assertThat(readVersions(key))
+          .containsExactly(null, wideValue, wideValue.successor(), key, null);
     }
   }
 

@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 final class RocksCorruptionTest {
@@ -110,6 +112,23 @@ final class RocksCorruptionTest {
     Files.delete(findNewestTable());
     assertThatThrownBy(this::openStore).matches(CorruptDataException::isCauseOf);
     assertThat(reports).hasSize(1);
+  }
+
+  @Test
+  void missingManifestIsReported() throws IOException {
+    Files.writeString(directory.resolve("tables/CURRENT"), "MANIFEST-900005\n");
+
+    assertThatThrownBy(this::openStore).matches(CorruptDataException::isCauseOf);
+    assertThat(reports).hasSize(1);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void nativeLibraryLeavesNoTemporaryFile() throws IOException {
+    assertThat(Files.readAllLines(Path.of("/proc/self/maps")))
+        .filteredOn(mapping -> mapping.contains("librocksdbjni"))
+        .isNotEmpty()
+        .allMatch(mapping -> mapping.endsWith("(deleted)"));
   }
 
   @Test

@@ -47,7 +47,7 @@ final class SpilledWrites {
   }
 
   private final Store store;
-private final ValueSizes valueSizes;
+  private final ValueSizes valueSizes;
   private final Bytes prefix;
 
   /** By the start of the key space. */
@@ -56,7 +56,7 @@ private final ValueSizes valueSizes;
   private boolean discarded;
 
   SpilledWrites(Store store, ValueSizes valueSizes, long id) {
-this.valueSizes = valueSizes;
+    this.valueSizes = valueSizes;
     this.store = store;
     prefix = new BytesWriter().writeRaw(SECTION).writeLong(id).toBytes();
   }
@@ -86,10 +86,10 @@ this.valueSizes = valueSizes;
   }
 
   ValueSizes getValueSizes() {
-return valueSizes;
-}
+    return valueSizes;
+  }
 
-@Nullable Write findWrite(Bytes key) {
+  @Nullable Write findWrite(Bytes key) {
     Bytes value = findKeySpace(key) == null ? null : store.get(prefix.concat(key));
     return value == null ? null : decodeWrite(key, value);
   }

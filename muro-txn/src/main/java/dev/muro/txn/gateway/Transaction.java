@@ -256,7 +256,7 @@ final class Transaction implements KvTransaction {
       List<ReadRequest> remoteRequests,
       List<ReadResult> remoteResults) {
     buffer.getValueSizes().recordResults(remoteResults);
-int remoteIndex = 0;
+    int remoteIndex = 0;
     List<ReadResult> results = new ArrayList<>(requests.size());
     for (int i = 0; i < requests.size(); i++) {
       List<Write> own = overrides.get(i);

@@ -249,7 +249,10 @@ final class WriteBuffer {
     // Once the transaction is large, a smaller buffer costs nothing and spares the garbage
     // collector.
     int bufferBytes = spillArea.getLimits().bufferBytes();
-    boolean isFull = spill == null ? Math.max(writeBytes, supersededBytes) > bufferBytes : writeBytes > bufferBytes / 8;
+    boolean isFull =
+        spill == null
+            ? Math.max(writeBytes, supersededBytes) > bufferBytes
+            : writeBytes > bufferBytes / 8;
     if (isFull) {
       spillWrites();
     }

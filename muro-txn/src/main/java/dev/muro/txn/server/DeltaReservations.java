@@ -57,7 +57,8 @@ final class DeltaReservations {
       return emptyEscrow.admitsDelta(value, delta.getDelta());
     }
     return pending.pendingCount + group.state().getDeltaQueues().countQueued(delta.key())
-            < Math.min(MAX_DELTAS_PER_KEY, MAX_VERSION_BYTES_PER_KEY / Math.max(1, value.length())) && pending.escrow.admitsDelta(value, delta.getDelta());
+            < Math.min(MAX_DELTAS_PER_KEY, MAX_VERSION_BYTES_PER_KEY / Math.max(1, value.length()))
+        && pending.escrow.admitsDelta(value, delta.getDelta());
   }
 
   boolean hasPendingDeltas(Bytes key) {

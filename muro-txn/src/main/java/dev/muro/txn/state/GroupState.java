@@ -89,10 +89,15 @@ public final class GroupState {
   private volatile SchemaFences fences;
   private long mergeTimestamp;
 
+  /** No outcome record has a lower start timestamp. Overlapping range deletions slow reads down. */
+  private long lowestOutcomeTimestamp;
+
   /** Loads the state of {@code groupId} from {@code store}. */
   public GroupState(
       GroupId groupId, StoreReader store, ValueTransformer transformer, long nowNanos) {
-    deltaQueues = new DeltaQueues(transformer, sequence -> encodeDeltaKey(groupId, sequence));
+    deltaQueues =
+        new DeltaQueues(
+            transformer, sequence -> encodeNumberedKey(groupId, QUEUED_DELTA, sequence));
     this.groupId = groupId;
     this.store = store;
     this.transformer = transformer;
@@ -304,9 +309,7 @@ public final class GroupState {
   }
 
   private Bytes encodeMergedGroupKey(MergedGroup merged) {
-    ByteBuffer key =
-        ByteBuffer.allocate(1 + Long.BYTES).put(MERGED_GROUP).putLong(merged.groupId().value());
-    return StoreKeys.encodeGroupKey(groupId, Bytes.wrap(key.array()));
+    return encodeNumberedKey(groupId, MERGED_GROUP, merged.groupId().value());
   }
 
   private void addFences(List<SchemaFences.Fence> added, WriteBatch batch) {
@@ -325,6 +328,7 @@ public final class GroupState {
 
   private void applyWrites(CommitId id, long timestamp, List<Write> writes, WriteBatch batch) {
     writeVersions(timestamp, writes, batch);
+    lowestOutcomeTimestamp = Math.min(lowestOutcomeTimestamp, id.startTimestamp());
     batch.put(
         encodeCommitKey(OUTCOME, id),
         Bytes.wrap(ByteBuffer.allocate(Long.BYTES).putLong(timestamp).array()));
@@ -370,10 +374,11 @@ public final class GroupState {
   private void applyAdvance(Command.Advance advance, WriteBatch batch) {
     long horizon = advance.outcomeHorizon();
     if (horizon > limits.outcomeHorizon()) {
-      batch.deleteRange(getRangeBelow(OUTCOME, horizon));
+      batch.deleteRange(getCommitRange(OUTCOME, lowestOutcomeTimestamp, horizon));
+      lowestOutcomeTimestamp = horizon;
       expireMergedGroups(horizon, batch);
       if (refusals.removeIf(id -> id.startTimestamp() < horizon)) {
-        batch.deleteRange(getRangeBelow(REFUSAL, horizon));
+        batch.deleteRange(getCommitRange(REFUSAL, 0, horizon));
       }
     }
     for (CommitId id : advance.forgotten()) {
@@ -397,10 +402,10 @@ public final class GroupState {
     return values;
   }
 
-  private Span getRangeBelow(byte section, long startTimestamp) {
-    byte[] end = ByteBuffer.allocate(1 + Long.BYTES).put(section).putLong(startTimestamp).array();
+  /** Returns the records of the commits that started in [{@code lowest}, {@code horizon}). */
+  private Span getCommitRange(byte section, long lowest, long horizon) {
     return new Span(
-        encodeSectionKey(groupId, section), StoreKeys.encodeGroupKey(groupId, Bytes.wrap(end)));
+        encodeNumberedKey(groupId, section, lowest), encodeNumberedKey(groupId, section, horizon));
   }
 
   private Bytes encodeCommitKey(byte section, CommitId id) {
@@ -419,8 +424,8 @@ public final class GroupState {
     return StoreKeys.encodeGroupKey(groupId, Bytes.wrap(key.array()));
   }
 
-  private static Bytes encodeDeltaKey(GroupId groupId, long sequence) {
-    byte[] key = ByteBuffer.allocate(1 + Long.BYTES).put(QUEUED_DELTA).putLong(sequence).array();
+  private static Bytes encodeNumberedKey(GroupId groupId, byte section, long number) {
+    byte[] key = ByteBuffer.allocate(1 + Long.BYTES).put(section).putLong(number).array();
     return StoreKeys.encodeGroupKey(groupId, Bytes.wrap(key));
   }
 
