@@ -28,7 +28,7 @@ public final class Rewrites {
    * Gives each table that {@code target} changes its new form as an unmaintained shadow. The
    * rewrite's identifier is the version of the result.
    *
-   * @param evaluation evaluates the defaults of added columns that are the same for all rows
+   * @param evaluation evaluates the parts of added columns' defaults that are the same for all rows
    */
   public static Catalog begin(Catalog catalog, Catalog target, EvaluationContext evaluation) {
     checkNoConflict(catalog, target);
@@ -43,6 +43,8 @@ public final class Rewrites {
         Expression value = added.defaultValue();
         if (value != null && Expressions.getVolatility(value) != Volatility.VOLATILE) {
           value = Expression.Constant.of(Expressions.evaluate(value, evaluation), value.type());
+        } else if (value != null) {
+          value = Expressions.foldConstants(value, evaluation);
         }
         columns.add(new ColumnDescriptor(added.name(), added.type(), false, value, true));
       }

@@ -38,7 +38,7 @@ final class ScalarBinder {
     return switch (syntax) {
       case Expr.NullLiteral _ -> Expression.Constant.of(null, SqlType.UNKNOWN);
       case Expr.BooleanLiteral(boolean value) -> Expression.Constant.of(value, SqlType.BOOLEAN);
-      case Expr.StringLiteral(String value) -> Expression.Constant.of(value, SqlType.UNKNOWN);
+      case Expr.StringLiteral(String value, _, _) -> Expression.Constant.of(value, SqlType.UNKNOWN);
       case Expr.NumberLiteral(String text) -> bindNumber(text);
       case Expr.Column _ -> new Expression.ColumnReference(0, SqlType.INT8);
       case Expr.Parameter(int number) -> {

@@ -30,6 +30,7 @@ class RecordedAnswersTest extends ClusterTestBase {
         "statements",
         "schema-changes",
         "alter-table",
+        "stored-literals",
         "random-1",
         "random-2"
       })

@@ -92,6 +92,15 @@ final class CompiledStatement implements PreparedStatement {
     return new CompiledStatement(services, source, bound.parameterTypes(), otherSchema);
   }
 
+  /** Binds this schema change to {@code lockedSchema}, for its execution in {@code session}. */
+  BoundStatement.SchemaChange bindChange(StoredCatalog lockedSchema, EvaluationContext session) {
+    return Binder.bindSchemaChange(
+        (Statement.SchemaStatement) source.syntax(),
+        lockedSchema.catalog(),
+        services.systemViews(),
+        session);
+  }
+
   StoredCatalog getSchema() {
     return schema;
   }

@@ -96,7 +96,9 @@ final class ReadWriteTransaction extends AbstractTransaction {
         services
             .schemaChanger()
             .changeOnline(
-                stored -> (BoundStatement.TableRewrite) statement.bindTo(stored).getAction(),
+                stored ->
+                    (BoundStatement.TableRewrite)
+                        statement.bindChange(stored, context.getEvaluationContext()),
                 change.getCommandTag(),
                 context);
       } else {
@@ -124,8 +126,8 @@ final class ReadWriteTransaction extends AbstractTransaction {
       }
       schemaChanges = changes;
     }
-    BoundStatement.Action action = statement.bindTo(changes.getSchema()).getAction();
-    changes.applyChange((BoundStatement.SchemaChange) action, context);
+    changes.applyChange(
+        statement.bindChange(changes.getSchema(), context.getEvaluationContext()), context);
     schema = changes.getSchema();
   }
 

@@ -19,6 +19,7 @@ import dev.muro.txn.api.ReadRequest;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -111,13 +112,18 @@ public final class CatalogStore {
 
   /** Applies {@code operation}, which may run more than once, to the newest catalog. */
   Change changeCatalog(Function<StoredCatalog, Change> operation) {
+    return changeCatalogAndKeys((stored, _) -> operation.apply(stored));
+  }
+
+  /** As {@link #changeCatalog}; {@code operation} can write system keys in the same transaction. */
+  Change changeCatalogAndKeys(BiFunction<StoredCatalog, KvTransaction, Change> operation) {
     Transactions.Committed<Change> committed =
         Transactions.runWithRetries(
             client,
             KvClient.ANY_SCHEMA_VERSION,
             attempt -> {
               StoredCatalog previous = lockCatalog(attempt);
-              Change change = operation.apply(previous);
+              Change change = operation.apply(previous, attempt);
               if (change.result().catalog().version() > previous.catalog().version()) {
                 writeChange(attempt, change);
               } else {

@@ -18,6 +18,7 @@ import dev.muro.server.schema.RewriteProtocol.RunPass;
 import dev.muro.table.TableBackfill;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvTransaction;
+import dev.muro.types.EvaluationContext;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -83,6 +84,13 @@ final class PassCoordinator {
     if (chunks.isEmpty()) {
       return Result.EMPTY;
     }
+    // Version 0.2.0 started rewrites without this key.
+    Bytes evaluationContext =
+        context
+            .store()
+            .readFresh(SystemKeys.createSessionKey(job.id()))
+            .value()
+            .orElseGet(EvaluationContext.EMPTY::encode);
     boolean hasCheckpoint = loadCheckpoint();
     long checkpointNanos = context.getNowNanos();
     while (!chunks.isEmpty() && failure == null && !isObsolete()) {
@@ -94,7 +102,7 @@ final class PassCoordinator {
         hasCheckpoint = true;
         checkpointNanos = context.getNowNanos();
       }
-      runRound();
+      runRound(evaluationContext);
     }
     if (hasCheckpoint) {
       writeSystemKey(transaction -> transaction.delete(checkpointKey));
@@ -106,7 +114,7 @@ final class PassCoordinator {
     return new Result(writtenBytes, timestamp, failure);
   }
 
-  private void runRound() {
+  private void runRound(Bytes evaluationContext) {
     Layout layout = context.directory().getLayout();
     Map<NodeId, Chunk> assigned = new LinkedHashMap<>();
     List<Chunk> remaining = new ArrayList<>();
@@ -127,7 +135,7 @@ final class PassCoordinator {
                 chunk,
                 context.callNode(
                     node,
-                    new RunPass(job.id(), job.phaseVersion(), pass, chunk),
+                    new RunPass(job.id(), job.phaseVersion(), pass, chunk, evaluationContext),
                     PassProgress.class,
                     WORK_TIMEOUT)));
     boolean hasAdvanced = calls.isEmpty();

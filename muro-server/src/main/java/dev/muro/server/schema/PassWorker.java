@@ -76,6 +76,7 @@ final class PassWorker {
             runBatch(
                 new TableBackfill(
                     catalog, catalog.getTable(request.chunk().tableId()), request.pass()),
+                EvaluationContext.decode(request.evaluationContext()),
                 progress);
       } catch (StaleSchemaException e) {
         context.store().awaitVersion(e.getMinimumVersion());
@@ -96,7 +97,8 @@ final class PassWorker {
     return progress;
   }
 
-  private PassProgress runBatch(TableBackfill backfill, PassProgress before) {
+  private PassProgress runBatch(
+      TableBackfill backfill, EvaluationContext evaluation, PassProgress before) {
     long startNanos = context.getNowNanos();
     Span suffixes = requireNonNull(before.remainder());
     long version = backfill.catalog().version();
@@ -112,10 +114,7 @@ final class PassWorker {
                       ? Math.min(maxBatchRows, batchRows + batchRows / 4 + 1)
                       : Math.max(1, batchRows / 2);
               return backfill.processBatch(
-                  transaction,
-                  EvaluationContext.EMPTY,
-                  new Span(suffixes.start(), end),
-                  batchRows + 1);
+                  transaction, evaluation, new Span(suffixes.start(), end), batchRows + 1);
             });
     TableBackfill.Batch batch = committed.value();
     Bytes next = batch.remainder() == null ? end : batch.remainder().start();

@@ -102,7 +102,15 @@ final class RewriteDriver {
           }
           case DELETE_ONLY, BACKFILLED, SWITCHED, FINISHED -> PassCoordinator.Result.EMPTY;
         };
-    store.changeCatalog(stored -> new Change(finishPhase(stored, job, result), List.of()));
+    store.changeCatalogAndKeys(
+        (stored, transaction) -> {
+          StoredCatalog next = finishPhase(stored, job, result);
+          RewriteJob nextJob = next.findRewrite(rewriteId);
+          if (nextJob != null && nextJob.isFinished()) {
+            transaction.delete(SystemKeys.createSessionKey(rewriteId));
+          }
+          return new Change(next, List.of());
+        });
   }
 
   private StoredCatalog finishPhase(

@@ -1,6 +1,7 @@
 package dev.muro.server.schema;
 
 import dev.muro.catalog.RewriteJob;
+import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.table.TableBackfill;
 import java.util.List;
@@ -27,7 +28,12 @@ final class RewriteProtocol {
    * Runs the pass of the phase that began at {@code phaseVersion} on {@code chunk}, for about a
    * second.
    */
-  record RunPass(long rewriteId, long phaseVersion, TableBackfill.Pass pass, Chunk chunk)
+  record RunPass(
+      long rewriteId,
+      long phaseVersion,
+      TableBackfill.Pass pass,
+      Chunk chunk,
+      Bytes evaluationContext)
       implements Request {}
 
   /**

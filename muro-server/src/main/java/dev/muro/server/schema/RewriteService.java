@@ -146,8 +146,8 @@ public final class RewriteService implements LayoutRewriter {
       String reason,
       boolean isAutomatic) {
     AtomicReference<Optional<Long>> rewriteId = new AtomicReference<>(Optional.empty());
-    store.changeCatalog(
-        stored -> {
+    store.changeCatalogAndKeys(
+        (stored, transaction) -> {
           Catalog target = change.apply(stored);
           List<TableDescriptor> changed = Rewrites.listChangedTables(stored.catalog(), target);
           if (changed.isEmpty()) {
@@ -162,6 +162,7 @@ public final class RewriteService implements LayoutRewriter {
           long id = result.catalog().version();
           // A job that a lost majority would stall from its start is refused instead.
           store.checkWritable(Rewrites.listUsedSpans(result.catalog(), id));
+          transaction.put(SystemKeys.createSessionKey(id), evaluation.encode());
           rewriteId.set(Optional.of(id));
           return new Change(result, List.of());
         });

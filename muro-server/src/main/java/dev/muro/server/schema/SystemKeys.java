@@ -23,4 +23,9 @@ public final class SystemKeys {
   static Bytes createCheckpointKey(long rewriteId) {
     return StorageKeys.createKey(1, Bytes.ofUtf8("checkpoint " + rewriteId));
   }
+
+  /** Returns the key of the time zone, user and settings of the session that started a rewrite. */
+  static Bytes createSessionKey(long rewriteId) {
+    return StorageKeys.createKey(1, Bytes.ofUtf8("session " + rewriteId));
+  }
 }

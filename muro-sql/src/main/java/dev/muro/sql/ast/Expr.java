@@ -17,8 +17,18 @@ public sealed interface Expr {
   /** A number as written, with its sign. */
   record NumberLiteral(String text) implements Expr {}
 
-  /** A string constant, whose type follows from its context. */
-  record StringLiteral(String value) implements Expr {}
+  /**
+   * A string constant, whose type follows from its context.
+   *
+   * @param startOffset the offset of its first character in the parsed text
+   * @param endOffset the offset after its last character
+   */
+  record StringLiteral(String value, int startOffset, int endOffset) implements Expr {
+    /** Creates a literal that the parser supplies, and that the text does not contain. */
+    public StringLiteral(String value) {
+      this(value, 0, 0);
+    }
+  }
 
   /** DEFAULT in INSERT or UPDATE. */
   record Default() implements Expr {}

@@ -75,8 +75,7 @@ public sealed interface Statement {
       implements SchemaStatement {}
 
   /** CREATE [OR REPLACE] VIEW. {@code sql} is the text of {@code query}. */
-  record CreateView(
-      QualifiedName name, boolean replace, List<String> columns, Query query, String sql)
+  record CreateView(QualifiedName name, boolean replace, List<String> columns, String sql)
       implements SchemaStatement {}
 
   /** DROP VIEW. */

@@ -1,6 +1,9 @@
 package dev.muro.sql.binder;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.sql.SqlErrors;
+import dev.muro.sql.ast.Expr;
 import dev.muro.sql.parser.SqlParser;
 import dev.muro.sql.plan.LogicalPlan;
 import dev.muro.sql.plan.LogicalPlans;
@@ -37,17 +40,24 @@ final class BindContext {
   private final RelationResolver relations;
   private final List<SqlType> parameterTypes;
   private final ExpressionBuilder builder;
+  private final @Nullable TimeLiterals timeLiterals;
   private final Map<ColumnReference, DeferredValue> deferredValues = new HashMap<>();
   private final Map<ColumnReference, ColumnOrigin> origins = new HashMap<>();
   private final Set<String> namedRelations = new LinkedHashSet<>();
   private int viewReferenceCount;
+  private int viewDepth;
   private int nextColumnId;
   private int nestingDepth;
   private int expressionNodeCount;
 
   private boolean locksRows;
 
-  BindContext(RelationResolver relations, List<SqlType> declaredTypes) {
+  /** Creates a context. {@code timeLiterals} is null unless the statement is a schema change. */
+  BindContext(
+      RelationResolver relations,
+      List<SqlType> declaredTypes,
+      @Nullable TimeLiterals timeLiterals) {
+    this.timeLiterals = timeLiterals;
     List<SqlType> types = new ArrayList<>(declaredTypes);
     this.relations = relations;
     this.parameterTypes = types;
@@ -57,7 +67,21 @@ final class BindContext {
               if (types.get(index).kind() == TypeKind.UNKNOWN) {
                 types.set(index, type);
               }
-            });
+            },
+            cast -> timeLiterals == null ? cast : timeLiterals.resolveLiteral(cast));
+  }
+
+  Expression bindLiteral(Expr.StringLiteral literal) {
+    Expression constant = Expression.Constant.of(literal.value(), SqlType.UNKNOWN);
+    // The offsets of a literal in a referenced view belong to another text.
+    if (timeLiterals != null && viewDepth == 0) {
+      timeLiterals.recordSource(constant, literal);
+    }
+    return constant;
+  }
+
+  TimeLiterals getTimeLiterals() {
+    return requireNonNull(timeLiterals, "timeLiterals");
   }
 
   RelationResolver getRelations() {
@@ -189,6 +213,14 @@ final class BindContext {
     }
     T result = binder.get();
     nestingDepth--;
+    return result;
+  }
+
+  /** Runs {@code binder}, which binds the text of a referenced view. */
+  <T> T bindViewText(Supplier<T> binder) {
+    viewDepth++;
+    T result = bindNested(binder);
+    viewDepth--;
     return result;
   }
 

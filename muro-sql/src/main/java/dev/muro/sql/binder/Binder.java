@@ -7,6 +7,7 @@ import dev.muro.sql.ast.Statement;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.ResultColumn;
 import dev.muro.sql.plan.SystemView;
+import dev.muro.types.EvaluationContext;
 import dev.muro.types.SqlType;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -28,7 +29,7 @@ public final class Binder {
       List<SystemView> systemViews,
       List<SqlType> declaredTypes) {
     RelationResolver relations = new RelationResolver(catalog, systemViews);
-    BindContext context = new BindContext(relations, declaredTypes);
+    BindContext context = new BindContext(relations, declaredTypes, null);
     BoundStatement bound = bindStatement(statement, context);
     List<SqlType> types = bound.parameterTypes();
     if (types.contains(SqlType.UNKNOWN)) {
@@ -38,13 +39,34 @@ public final class Binder {
     }
     // A parameter may have been used before its type was inferred, as in "$1 IS NULL OR a = $1".
     if (!types.equals(declaredTypes)) {
-      bound = bindStatement(statement, new BindContext(relations, types));
+      bound = bindStatement(statement, new BindContext(relations, types, null));
     }
     return new BoundStatement(
         bound.action(),
         bound.parameterTypes(),
         bound.resultColumns(),
         List.copyOf(context.getNamedRelations()));
+  }
+
+  /**
+   * Binds a schema change for its execution in {@code session}, which decides the values of its
+   * time literals. The result of {@link #bind} only describes it.
+   */
+  public static BoundStatement.SchemaChange bindSchemaChange(
+      Statement.SchemaStatement statement,
+      Catalog catalog,
+      List<SystemView> systemViews,
+      EvaluationContext session) {
+    return bindChange(statement, new RelationResolver(catalog, systemViews), List.of(), session);
+  }
+
+  private static BoundStatement.SchemaChange bindChange(
+      Statement.SchemaStatement statement,
+      RelationResolver relations,
+      List<SqlType> declaredTypes,
+      EvaluationContext session) {
+    return new SchemaBinder(new BindContext(relations, declaredTypes, new TimeLiterals(session)))
+        .bindChange(statement);
   }
 
   private static BoundStatement bindStatement(Statement statement, BindContext context) {
@@ -63,7 +85,13 @@ public final class Binder {
       }
       case Statement.SchemaStatement change ->
           new BoundStatement(
-              new SchemaBinder(context).bindChange(change), context.getParameterTypes(), List.of());
+              bindChange(
+                  change,
+                  context.getRelations(),
+                  context.getParameterTypes(),
+                  EvaluationContext.EMPTY),
+              context.getParameterTypes(),
+              List.of());
       case Statement.Call call -> CallBinder.bindCall(call, List.of(), context.getParameterTypes());
       case Statement.SessionStatement _ ->
           throw new IllegalArgumentException("statement needs no binding: " + statement);

@@ -21,7 +21,7 @@ public final class CallBinder {
       Statement.Call call, List<SystemProcedure> procedures, List<SqlType> declaredTypes) {
     SystemProcedure procedure = findProcedure(call, procedures);
     BindContext context =
-        new BindContext(new RelationResolver(Catalog.EMPTY, List.of()), declaredTypes);
+        new BindContext(new RelationResolver(Catalog.EMPTY, List.of()), declaredTypes, null);
     ExpressionBinder binder = new ExpressionBinder(context, Scope.EMPTY, "CALL arguments");
     List<Expression> arguments = new ArrayList<>();
     for (SystemProcedure.Parameter parameter : procedure.parameters()) {

@@ -80,7 +80,7 @@ final class ExpressionBinder {
       case Expr.NullLiteral _ -> Constant.of(null, SqlType.UNKNOWN);
       case Expr.BooleanLiteral(boolean value) -> Constant.of(value, SqlType.BOOLEAN);
       case Expr.NumberLiteral(String text) -> bindNumber(text);
-      case Expr.StringLiteral(String value) -> Constant.of(value, SqlType.UNKNOWN);
+      case Expr.StringLiteral literal -> context.bindLiteral(literal);
       case Expr.Default _ ->
           throw SqlErrors.createSyntaxError("DEFAULT is not allowed in this context");
       case Expr.Parameter(int number) -> context.createParameter(number - 1);

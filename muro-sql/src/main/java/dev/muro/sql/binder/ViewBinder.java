@@ -23,7 +23,7 @@ final class ViewBinder {
   }
 
   BoundStatement.CreateView bindCreation(Statement.CreateView create) {
-    QueryBlock block = new QueryBinder(context).bindQuery(create.query(), Scope.EMPTY);
+    QueryBlock block = new QueryBinder(context).bindQuery(parseQuery(create.sql()), Scope.EMPTY);
     Relation relation = new BlockPlanner(context).planBlock(block);
     if (!context.getParameterTypes().isEmpty()) {
       throw SqlErrors.createUnsupported("parameter in a view");
@@ -45,7 +45,11 @@ final class ViewBinder {
     List<SqlType> types = relation.columns().stream().map(Expression::type).toList();
     return new BoundStatement.CreateView(
         new ViewDescriptor(
-            name, create.sql(), columnNames, types, List.copyOf(context.getNamedRelations())),
+            name,
+            context.getTimeLiterals().replaceLiterals(create.sql()),
+            columnNames,
+            types,
+            List.copyOf(context.getNamedRelations())),
         create.replace());
   }
 
@@ -53,13 +57,17 @@ final class ViewBinder {
   Relation bindReference(ViewDescriptor view) {
     context.countViewReference();
     Set<String> outerNames = Set.copyOf(context.getNamedRelations());
-    Query query = ((Statement.Select) SqlParser.parse(view.sql()).getFirst()).query();
+    Query query = parseQuery(view.sql());
     Relation relation =
-        context.bindNested(
+        context.bindViewText(
             () ->
                 new BlockPlanner(context)
                     .planBlock(new QueryBinder(context).bindQuery(query, Scope.EMPTY)));
     context.getNamedRelations().retainAll(outerNames);
     return relation;
+  }
+
+  private static Query parseQuery(String sql) {
+    return ((Statement.Select) SqlParser.parse(sql).getFirst()).query();
   }
 }

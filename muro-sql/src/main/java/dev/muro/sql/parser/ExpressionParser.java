@@ -319,7 +319,7 @@ final class ExpressionParser {
   private Expr parsePrimary() {
     return switch (tokens.peek().kind()) {
       case NUMBER -> new Expr.NumberLiteral(tokens.next().text());
-      case STRING -> new Expr.StringLiteral(tokens.next().text());
+      case STRING -> tokens.parseStringLiteral();
       case PARAMETER -> parseParameter();
       case PUNCTUATION -> parseParenthesized();
       case WORD, QUOTED_IDENTIFIER -> parseNamed();
@@ -383,15 +383,15 @@ final class ExpressionParser {
 
   private Expr parseTypedLiteral() {
     TypeName type = TypeParser.parseType(tokens);
-    String value = tokens.expectKind(Kind.STRING);
+    Expr.StringLiteral literal = tokens.parseStringLiteral();
     if (type.name().equals("interval") && TypeParser.isAtIntervalField(tokens)) {
-      value = value.strip();
+      String value = literal.value().strip();
       if (!value.matches("[+-]?[0-9]+") || tokens.peek(1).is("to")) {
         throw SqlErrors.createUnsupported("interval constant with a field restriction");
       }
-      value += " " + tokens.next().text();
+      literal = new Expr.StringLiteral(value + " " + tokens.next().text());
     }
-    return new Expr.Cast(new Expr.StringLiteral(value), type);
+    return new Expr.Cast(literal, type);
   }
 
   private Expr parseColumn() {

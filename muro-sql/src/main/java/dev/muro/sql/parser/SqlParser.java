@@ -113,10 +113,10 @@ public final class SqlParser {
     rejectViewOptions();
     tokens.expect("as");
     int start = tokens.getPosition();
-    Query query = queries.parseQuery(queries.parseWith());
+    queries.parseQuery(queries.parseWith());
     String sql = tokens.getTextSince(start).sql();
     rejectViewOptions();
-    return new Statement.CreateView(name, replace, columns, query, sql);
+    return new Statement.CreateView(name, replace, columns, sql);
   }
 
   private void rejectViewOptions() {

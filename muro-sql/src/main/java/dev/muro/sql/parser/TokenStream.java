@@ -3,6 +3,7 @@ package dev.muro.sql.parser;
 import dev.muro.common.MuroException;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.SqlSyntaxException;
+import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.parser.Token.Kind;
 import java.util.ArrayList;
@@ -122,6 +123,11 @@ final class TokenStream {
       throw SqlErrors.createUnsupported("database-qualified name");
     }
     return name;
+  }
+
+  Expr.StringLiteral parseStringLiteral() {
+    Token token = peek();
+    return new Expr.StringLiteral(expectKind(Kind.STRING), token.start(), token.end());
   }
 
   int parseInteger() {

@@ -26,6 +26,7 @@ import dev.muro.types.function.PlanFunctions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ExpressionBuilder {
   private final ParameterTypeListener listener;
+  private final Function<Cast, Expression> timeLiteralResolver;
 
   /** Receives the type inferred for a parameter whose type was unknown. */
   @FunctionalInterface
@@ -43,8 +45,19 @@ public final class ExpressionBuilder {
     void onTypeInferred(int index, SqlType type);
   }
 
+  /** Creates a builder whose time literals are read in the session of each execution. */
   public ExpressionBuilder(ParameterTypeListener listener) {
+    this(listener, cast -> cast);
+  }
+
+  /**
+   * Creates a builder that passes {@code timeLiteralResolver} the cast of each literal whose value
+   * depends on the session or the transaction's time.
+   */
+  public ExpressionBuilder(
+      ParameterTypeListener listener, Function<Cast, Expression> timeLiteralResolver) {
     this.listener = listener;
+    this.timeLiteralResolver = timeLiteralResolver;
   }
 
   /**
@@ -284,7 +297,7 @@ public final class ExpressionBuilder {
     Object value = Expressions.evaluateInAnyDateStyle(cast);
     boolean isImmutable =
         TextFormat.isContextIndependent(String.valueOf(constant.getValue()), type.kind());
-    return isImmutable ? Constant.of(value, type) : cast;
+    return isImmutable ? Constant.of(value, type) : timeLiteralResolver.apply(cast);
   }
 
   /** Returns the type of {@code constructName}, such as UNION or VALUES, over {@code types}. */
