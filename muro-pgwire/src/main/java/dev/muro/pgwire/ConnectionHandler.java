@@ -54,7 +54,7 @@ final class ConnectionHandler {
     MessageWriter writer = new MessageWriter(connection);
     try {
       startUp(connection, reader, writer)
-          .ifPresent(parameters -> runSession(parameters, reader, writer));
+          .ifPresent(parameters -> runSession(connection, parameters, reader, writer));
     } catch (ConnectionClosedException exception) {
       exception.getFatalError().ifPresent(error -> sendFatalError(connection, error));
     } catch (MuroException error) {
@@ -123,7 +123,10 @@ final class ConnectionHandler {
   }
 
   private void runSession(
-      StartupParameters parameters, MessageReader reader, MessageWriter writer) {
+      ClientConnection connection,
+      StartupParameters parameters,
+      MessageReader reader,
+      MessageWriter writer) {
     if (!parameters.database().equals(config.database())) {
       throw new MuroException(
           SqlState.INVALID_CATALOG_NAME,
@@ -132,6 +135,10 @@ final class ConnectionHandler {
     SessionRegistry.BackendKey key = registry.createKey();
     Session session =
         new Session(services, reader, writer, createSettings(parameters, key.processId()));
+    connection.setDisconnectListener(
+        () ->
+            session.terminate(
+                new MuroException(SqlState.CONNECTION_FAILURE, "connection to client lost")));
     registry.addSession(key, session);
     try {
       writer.writeBackendKeyData(key.processId(), key.secretKey());

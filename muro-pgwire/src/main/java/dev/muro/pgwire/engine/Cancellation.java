@@ -1,25 +1,32 @@
 package dev.muro.pgwire.engine;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.common.MuroException;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** The thread-safe signal that stops a session's running statement. Threads are not interrupted. */
 public final class Cancellation {
-  private volatile @Nullable MuroException cause;
+  private record Signal(@Nullable MuroException cause, boolean permanent) {
+    static final Signal CLEAR = new Signal(null, false);
+  }
+
+  private final AtomicReference<Signal> signal = new AtomicReference<>(Signal.CLEAR);
   private volatile @Nullable Runnable listener;
 
   public boolean isCancelled() {
-    return cause != null;
+    return getCause() != null;
   }
 
   /** Returns the error that the client should get, or null if the signal is not set. */
   public @Nullable MuroException getCause() {
-    return cause;
+    return requireNonNull(signal.get()).cause();
   }
 
   /** Throws the error that the client should get (57014 or 57P01) if the signal is set. */
   public void throwIfCancelled() {
-    MuroException error = cause;
+    MuroException error = getCause();
     if (error != null) {
       throw error;
     }
@@ -32,23 +39,37 @@ public final class Cancellation {
    */
   public void setListener(@Nullable Runnable newListener) {
     listener = newListener;
-    if (newListener != null && cause != null) {
+    if (newListener != null && getCause() != null) {
       newListener.run();
     }
   }
 
+  /** Returns whether the signal ends the session, and so is never cleared. */
+  public boolean isPermanent() {
+    return requireNonNull(signal.get()).permanent();
+  }
+
+  /** Sets the signal for this and every later statement. */
+  public void cancelPermanently(MuroException error) {
+    setCause(error, true);
+  }
+
   /** Sets the signal. */
   public void cancel(MuroException error) {
-    cause = error;
+    setCause(error, false);
+  }
+
+  private void setCause(MuroException error, boolean permanent) {
+    signal.updateAndGet(current -> current.permanent() ? current : new Signal(error, permanent));
     Runnable action = listener;
     if (action != null) {
       action.run();
     }
   }
 
-  /** Clears the signal and the listener. */
+  /** Clears the listener, and the signal unless it is permanent. */
   public void reset() {
     listener = null;
-    cause = null;
+    signal.updateAndGet(current -> current.permanent() ? current : Signal.CLEAR);
   }
 }

@@ -1,6 +1,7 @@
 package dev.muro.pgwire.engine;
 
 import dev.muro.types.EvaluationContext;
+import java.time.Duration;
 import java.time.Instant;
 
 /** The session's side of one execution. Call the report methods on the session's thread. */
@@ -19,4 +20,9 @@ public interface StatementContext {
    * statement that reads a stale snapshot, before its first row is fetched.
    */
   void reportStaleRead(Instant readTimestamp);
+
+  /** Returns the session's {@code lock_timeout}, or zero for none. */
+  default Duration getLockTimeout() {
+    return Duration.ZERO;
+  }
 }

@@ -9,6 +9,7 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,7 +25,13 @@ final class ChannelConnection implements ClientConnection {
   /** The JDK copies through a direct buffer of the transfer's size, which it keeps per carrier. */
   private static final int MAX_TRANSFER_BYTES = 128 << 10;
 
+  // A client whose host has vanished is disconnected after 20 s, which releases its locks.
+  private static final int KEEPALIVE_IDLE_SECONDS = 10;
+  private static final int KEEPALIVE_INTERVAL_SECONDS = 2;
+  private static final int KEEPALIVE_PROBE_COUNT = 5;
+
   private final SocketChannel channel;
+  private final ChannelInput input;
   private final SessionLoop loop;
   private final SelectionKey key;
 
@@ -39,6 +46,7 @@ final class ChannelConnection implements ClientConnection {
   /** The thread that waits for the key's interest; the loop clears it when it unparks it. */
   private volatile @Nullable Thread waiter;
 
+  private volatile Runnable disconnectListener = () -> {};
   private boolean mayHaveInput;
 
   ChannelConnection(SocketChannel channel, SessionLoop loop) throws IOException {
@@ -46,7 +54,11 @@ final class ChannelConnection implements ClientConnection {
     this.loop = loop;
     channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
     channel.setOption(StandardSocketOptions.SO_KEEPALIVE, true);
+    channel.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
+    channel.setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, KEEPALIVE_INTERVAL_SECONDS);
+    channel.setOption(ExtendedSocketOptions.TCP_KEEPCOUNT, KEEPALIVE_PROBE_COUNT);
     channel.configureBlocking(false);
+    input = new ChannelInput(channel);
     key = loop.registerChannel(channel, this::handleReadiness);
   }
 
@@ -56,11 +68,15 @@ final class ChannelConnection implements ClientConnection {
     try {
       int count = 0;
       while (count == 0 && (mayHaveInput || awaitReadiness(SelectionKey.OP_READ, timeoutMillis))) {
-        count = channel.read(buffer);
+        count = input.read(buffer);
         mayHaveInput = !buffer.hasRemaining();
       }
       if (count < 0) {
         throw new ConnectionClosedException();
+      }
+      if (registeredInterest == 0) {
+        // A full read-ahead buffer has ended the watch for a disconnection.
+        requestInterest(SelectionKey.OP_READ);
       }
       return count;
     } catch (IOException _) {
@@ -83,6 +99,31 @@ final class ChannelConnection implements ClientConnection {
     } catch (IOException _) {
       throw new ConnectionClosedException();
     }
+  }
+
+  @Override
+  public void setDisconnectListener(Runnable listener) {
+    disconnectListener = listener;
+  }
+
+  @Override
+  public void pollDisconnect() {
+    input.readAhead();
+    if (input.hasEnded()) {
+      disconnectListener.run();
+    }
+  }
+
+  @Override
+  public void shutdownInput() {
+    loop.submitTask(
+        () -> {
+          try {
+            channel.shutdownInput();
+          } catch (IOException _) {
+            close();
+          }
+        });
   }
 
   @Override
@@ -112,13 +153,22 @@ final class ChannelConnection implements ClientConnection {
     }
   }
 
-  /** Returns false after {@code timeoutMillis}, and true if the channel may be ready. */
-  private boolean awaitReadiness(int interest, int timeoutMillis) {
-    waiter = Thread.currentThread();
+  private void requestInterest(int interest) {
     if (registeredInterest != interest || requestedInterest != interest) {
       requestedInterest = interest;
       loop.submitTask(this::registerRequestedInterest);
     }
+  }
+
+  /** Returns false after {@code timeoutMillis}, and true if the channel may be ready. */
+  private boolean awaitReadiness(int interest, int timeoutMillis) {
+    waiter = Thread.currentThread();
+    // Tested after the waiter is set, since the loop may be reading ahead.
+    if (interest == SelectionKey.OP_READ && input.hasBufferedResult()) {
+      waiter = null;
+      return true;
+    }
+    requestInterest(interest);
     long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
     while (waiter != null) {
       if (closed || Thread.currentThread().isInterrupted()) {
@@ -136,10 +186,11 @@ final class ChannelConnection implements ClientConnection {
     return true;
   }
 
-  /** Readiness that nobody waits for would be reported by every poll, so it ends the interest. */
+  /** Readiness that nobody waits for would be reported by every poll, unless it is consumed. */
   private void handleReadiness() {
     if (waiter == null) {
-      registerInterest(0);
+      pollDisconnect();
+      registerInterest(input.canReadAhead() ? SelectionKey.OP_READ : 0);
     }
     // Read again: a thread that began to wait meanwhile may have seen the old interest.
     Thread thread = waiter;

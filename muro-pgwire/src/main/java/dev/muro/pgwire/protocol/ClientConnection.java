@@ -1,6 +1,9 @@
 package dev.muro.pgwire.protocol;
 
-/** A blocking byte stream to one client. Only {@link #close} may be called from another thread. */
+/**
+ * A blocking byte stream to one client. Only {@link #shutdownInput} and {@link #close} are
+ * thread-safe.
+ */
 public interface ClientConnection {
   /** The timeout that never expires. */
   int NO_TIMEOUT = 0;
@@ -18,6 +21,15 @@ public interface ClientConnection {
    * @throws ConnectionClosedException if the connection is closed
    */
   void write(byte[] source, int length);
+
+  /** Sets the action for a client that disconnects while no read waits. It must not block. */
+  void setDisconnectListener(Runnable listener);
+
+  /** Runs the disconnect listener if the end of the stream has arrived. Does not block. */
+  void pollDisconnect();
+
+  /** Ends the input stream, which wakes a blocked read. Output can still be sent. */
+  void shutdownInput();
 
   /** Closes the connection and wakes a blocked read or write. */
   void close();

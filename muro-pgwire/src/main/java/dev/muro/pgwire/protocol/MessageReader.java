@@ -73,6 +73,11 @@ public final class MessageReader {
     return buffer[position] == 'd' || buffer[position] == 'c' || buffer[position] == 'f';
   }
 
+  /** See {@link ClientConnection#pollDisconnect}. */
+  public void pollDisconnect() {
+    connection.pollDisconnect();
+  }
+
   /** Returns the total size of all messages read so far. */
   public long getConsumedBytes() {
     return consumedBytes;

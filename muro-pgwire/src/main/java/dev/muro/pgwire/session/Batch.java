@@ -47,6 +47,11 @@ final class Batch {
     }
   }
 
+  /** Cancels the session if its client has disconnected since it sent this batch. */
+  void pollDisconnect() {
+    reader.pollDisconnect();
+  }
+
   void clear() {
     steps.clear();
     position = 0;

@@ -19,11 +19,10 @@ import dev.muro.pgwire.settings.Settings;
 import dev.muro.sql.ast.Statement;
 import dev.muro.types.EvaluationContext;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a portal and writes its rows and its command tag. */
@@ -39,6 +38,7 @@ final class PortalExecutor {
   private final ClientNotifier notifier;
   private final SessionCommands commands;
   private final Cancellation cancellation = new Cancellation();
+  private final StatementTimer timer;
 
   PortalExecutor(
       SessionServices services,
@@ -48,6 +48,7 @@ final class PortalExecutor {
       SessionObjects objects,
       TransactionController transactions) {
     this.services = services;
+    this.timer = new StatementTimer(services.timer(), cancellation);
     this.reader = reader;
     this.writer = writer;
     this.batch = batch;
@@ -58,6 +59,11 @@ final class PortalExecutor {
 
   Cancellation getCancellation() {
     return cancellation;
+  }
+
+  /** Ends the deadline of the last statement. */
+  void endStatement() {
+    timer.endStatement();
   }
 
   /** Creates the context of a statement that starts at {@code statementTime}. */
@@ -93,15 +99,12 @@ final class PortalExecutor {
       return;
     }
     transactions.checkNotFailed(syntax);
+    timer.startStatement(transactions.getState().settings().getStatementTimeoutMillis());
     String commandTag;
-    Future<?> timeout = startTimeout();
     try {
       commandTag = runStatement(portal, syntax, maxRowCount, isSimpleQuery);
     } finally {
       cancellation.setListener(null);
-      if (timeout != null) {
-        timeout.cancel(false);
-      }
     }
     if (commandTag == null) {
       writer.writeEmptyMessage(MessageWriter.EmptyMessage.PORTAL_SUSPENDED);
@@ -211,19 +214,6 @@ final class PortalExecutor {
     return !(message instanceof FrontendMessage.CopyDone);
   }
 
-  private @Nullable Future<?> startTimeout() {
-    int timeoutMillis = transactions.getState().settings().getStatementTimeoutMillis();
-    if (timeoutMillis == 0) {
-      return null;
-    }
-    Runnable expiry =
-        () ->
-            cancellation.cancel(
-                new MuroException(
-                    SqlState.QUERY_CANCELED, "canceling statement due to statement timeout"));
-    return services.timer().schedule(expiry, timeoutMillis, TimeUnit.MILLISECONDS);
-  }
-
   private final class Context implements StatementContext {
     private final EvaluationContext evaluationContext;
 
@@ -239,6 +229,11 @@ final class PortalExecutor {
     @Override
     public Cancellation getCancellation() {
       return cancellation;
+    }
+
+    @Override
+    public Duration getLockTimeout() {
+      return transactions.getState().settings().getLockTimeout();
     }
 
     @Override

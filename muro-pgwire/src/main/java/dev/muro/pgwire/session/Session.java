@@ -56,6 +56,11 @@ public final class Session {
     executor.getCancellation().cancel(error);
   }
 
+  /** Cancels the running batch and all later ones, and so ends a busy session. Thread-safe. */
+  public void terminate(MuroException error) {
+    executor.getCancellation().cancelPermanently(error);
+  }
+
   /**
    * Runs until it throws {@link ConnectionClosedException}, and rolls back any open transaction.
    */
@@ -70,8 +75,19 @@ public final class Session {
         executor.getCancellation().reset();
         runBatch();
       }
+    } catch (ConnectionClosedException closed) {
+      throwIfTerminated();
+      throw closed;
     } finally {
+      executor.endStatement();
       transactions.abort();
+    }
+  }
+
+  private void throwIfTerminated() {
+    if (executor.getCancellation().isPermanent()) {
+      MuroException cause = Objects.requireNonNull(executor.getCancellation().getCause());
+      throw new ConnectionClosedException(cause.getSqlState(), cause.getMessage());
     }
   }
 
@@ -115,6 +131,7 @@ public final class Session {
             && statement.getSyntax() instanceof Statement.Begin
             && transactions.getState().status() == SessionState.Status.IN_BLOCK;
     batch.clear();
+    executor.endStatement();
     if (!isLoneBegin || !reader.hasBufferedMessage()) {
       writer.flush();
     }
@@ -147,6 +164,9 @@ public final class Session {
     MuroException cancellationCause = executor.getCancellation().getCause();
     boolean isCancelled =
         cancellationCause != null && error.getSqlState() != SqlState.STATEMENT_COMPLETION_UNKNOWN;
+    if (isCancelled) {
+      throwIfTerminated();
+    }
     MuroException reported =
         transactions.handleFailure(isCancelled ? Objects.requireNonNull(cancellationCause) : error);
     if (reported == null) {

@@ -164,6 +164,10 @@ final class TransactionController {
   /** Commits. The block ends even if that fails. */
   void commit() {
     objects.removeAllPortals();
+    if (options != null && !options.readOnly()) {
+      // The batch may have waited in the socket for longer than its client did.
+      batch.pollDisconnect();
+    }
     EngineTransaction committing = detachTransaction();
     if (committing != null) {
       if (state.status() != SessionState.Status.NO_BLOCK) {
@@ -303,6 +307,7 @@ final class TransactionController {
     String code = error.getSqlState().getCode();
     return code.startsWith("40")
         || code.startsWith("53")
+        || error.getSqlState() == SqlState.LOCK_NOT_AVAILABLE
         || code.startsWith("57")
         || code.startsWith("XX");
   }

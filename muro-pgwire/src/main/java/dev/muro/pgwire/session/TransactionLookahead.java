@@ -5,6 +5,7 @@ import dev.muro.pgwire.engine.EngineTransaction;
 import dev.muro.pgwire.engine.PreparedStatement;
 import dev.muro.pgwire.engine.TransactionOptions;
 import dev.muro.pgwire.protocol.FrontendMessage;
+import dev.muro.pgwire.settings.Settings;
 import dev.muro.sql.ast.Statement;
 import java.time.Duration;
 import java.util.HashMap;
@@ -29,6 +30,10 @@ final class TransactionLookahead {
   private boolean isInBlock;
   private boolean isReadOnly;
   private boolean hasCopy;
+
+  /** Whether the commit would wait for a deferred write's locks under other timeouts. */
+  private boolean changesTimeout;
+
   private int statementCount;
   private Ending ending = Ending.UNKNOWN;
 
@@ -61,13 +66,14 @@ final class TransactionLookahead {
     isReadOnly = first.getCurrentPrepared().isReadOnly();
     hasCopy = first.getSyntax() instanceof Statement.CopyFrom;
     statementCount = 1;
+    changesTimeout = false;
     scanSteps();
     boolean isComplete = ending == Ending.COMMIT || ending == Ending.ROLLBACK;
     boolean readOnly = state.readOnly() || (isComplete && isReadOnly);
     return new TransactionOptions(
         readOnly,
         ending == Ending.COMMIT && statementCount == 1,
-        ending == Ending.COMMIT && !readOnly && !hasCopy && !isReplay,
+        ending == Ending.COMMIT && !readOnly && !hasCopy && !changesTimeout && !isReplay,
         readOnly ? state.settings().getMaxStaleness() : Duration.ZERO,
         previousAttempt);
   }
@@ -120,6 +126,9 @@ final class TransactionLookahead {
       case Statement.Begin _ -> isInBlock = true;
       case Statement.Commit _ -> ending = Ending.COMMIT;
       case Statement.Rollback _ -> ending = Ending.ROLLBACK;
+      case Statement.SetVariable set -> changesTimeout |= isTimeout(set.name());
+      case Statement.Reset reset ->
+          changesTimeout |= reset.name() == null || isTimeout(reset.name());
       case Statement.SessionStatement _ -> {}
       case null -> {}
       default -> {
@@ -128,6 +137,10 @@ final class TransactionLookahead {
         isReadOnly = isReadOnly && statement.prepared().get().isReadOnly();
       }
     }
+  }
+
+  private static boolean isTimeout(String name) {
+    return name.equals(Settings.STATEMENT_TIMEOUT) || name.equals(Settings.LOCK_TIMEOUT);
   }
 
   private Prediction predictStatement(String name) {

@@ -46,7 +46,7 @@ final class SettingDefinitions {
           define("extra_float_digits", "1", supportOnly("1", "2", "3")),
           define(Settings.IDLE_IN_TRANSACTION_TIMEOUT, "0", SettingValues::normalizeDuration),
           define("lc_collate", "C", null),
-          define("lock_timeout", "0", supportOnly("0")),
+          define(Settings.LOCK_TIMEOUT, "0", SettingValues::normalizeDuration),
           define("max_identifier_length", "63", null),
           define(SessionValues.DATABASE, "", null),
           define(Settings.MAX_STALENESS, "0", SettingValues::normalizeDuration),

@@ -22,7 +22,8 @@ public final class Settings {
   static final String CLIENT_MIN_MESSAGES = "client_min_messages";
   static final String IDLE_IN_TRANSACTION_TIMEOUT = "idle_in_transaction_session_timeout";
   static final String MAX_STALENESS = "muro.max_staleness";
-  static final String STATEMENT_TIMEOUT = "statement_timeout";
+  public static final String STATEMENT_TIMEOUT = "statement_timeout";
+  public static final String LOCK_TIMEOUT = "lock_timeout";
 
   private static final String TIME_ZONE = "timezone";
   private static final int MAX_SETTING_COUNT = 1000;
@@ -31,6 +32,7 @@ public final class Settings {
   private final Map<String, String> values;
   private final ZoneId timeZone;
   private final Duration maxStaleness;
+  private final Duration lockTimeout;
   private final int statementTimeoutMillis;
   private final int idleInTransactionTimeoutMillis;
   private final boolean isDefaultReadOnly;
@@ -39,6 +41,7 @@ public final class Settings {
     this.values = Map.copyOf(values);
     this.timeZone = SettingValues.parseTimeZone(TIME_ZONE, getValue(TIME_ZONE)).normalized();
     this.maxStaleness = Duration.ofMillis(getMillis(MAX_STALENESS));
+    this.lockTimeout = Duration.ofMillis(getMillis(LOCK_TIMEOUT));
     this.statementTimeoutMillis = getMillis(STATEMENT_TIMEOUT);
     this.idleInTransactionTimeoutMillis = getMillis(IDLE_IN_TRANSACTION_TIMEOUT);
     this.isDefaultReadOnly = getValue(DEFAULT_READ_ONLY).equals("on");
@@ -108,6 +111,11 @@ public final class Settings {
 
   public ZoneId getTimeZone() {
     return timeZone;
+  }
+
+  /** Returns the timeout, or zero for none. */
+  public Duration getLockTimeout() {
+    return lockTimeout;
   }
 
   public Duration getMaxStaleness() {

@@ -5,6 +5,7 @@ import dev.muro.catalog.RewriteInProgressException;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
+import dev.muro.pgwire.engine.Cancellation;
 import dev.muro.pgwire.engine.CopySink;
 import dev.muro.pgwire.engine.PreparedStatement;
 import dev.muro.pgwire.engine.RetryTransactionException;
@@ -36,6 +37,9 @@ final class ReadWriteTransaction extends AbstractTransaction {
 
   /** Begun by the first schema change. */
   private @Nullable SchemaTransaction schemaChanges;
+
+  /** The signal of the session, known from the first statement on. */
+  private @Nullable Cancellation cancellation;
 
   private boolean hasDeferredChecks;
 
@@ -179,13 +183,22 @@ final class ReadWriteTransaction extends AbstractTransaction {
       transaction =
           services.client().begin(statement.getSchema().catalog().version(), previousAttempt);
     }
-    // A cancelled statement fails its transaction anyway, and the rollback ends its lock waits.
-    context.getCancellation().setListener(transaction::rollback);
+    transaction.setLockTimeout(context.getLockTimeout());
+    cancellation = context.getCancellation();
+    watchCancellation();
     return transaction;
+  }
+
+  /** A cancelled statement fails its transaction anyway, and that ends its lock waits. */
+  private void watchCancellation() {
+    if (cancellation != null && transaction != null) {
+      cancellation.setListener(transaction::cancel);
+    }
   }
 
   @Override
   public void confirmReads() {
+    watchCancellation();
     if (transaction != null) {
       try {
         Futures.await(transaction.confirmReads());
@@ -202,6 +215,7 @@ final class ReadWriteTransaction extends AbstractTransaction {
 
   @Override
   public void commit() {
+    watchCancellation();
     try {
       if (schemaChanges != null) {
         schemaChanges.commit();

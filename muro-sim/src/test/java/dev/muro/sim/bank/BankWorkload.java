@@ -48,6 +48,8 @@ public final class BankWorkload {
   private static final Set<SqlState> EXPECTED_FAILURES =
       Set.of(
           SqlState.CHECK_VIOLATION,
+          SqlState.QUERY_CANCELED,
+          SqlState.LOCK_NOT_AVAILABLE,
           SqlState.SERIALIZATION_FAILURE,
           SqlState.STATEMENT_COMPLETION_UNKNOWN,
           SqlState.CANNOT_CONNECT_NOW);
@@ -86,9 +88,14 @@ public final class BankWorkload {
 
   /** Counts the unfinished operations, except audits and those whose gateway has crashed. */
   public long countPendingOperations() {
-    List<KvClient> liveClients =
-        cluster.getNodeIds().stream().filter(cluster::isRunning).map(cluster::getClient).toList();
-    return pendingClients.stream().filter(liveClients::contains).count();
+    return pendingClients.stream().filter(listLiveClients()::contains).count();
+  }
+
+  private List<KvClient> listLiveClients() {
+    return cluster.getNodeIds().stream()
+        .filter(cluster::isRunning)
+        .map(cluster::getClient)
+        .toList();
   }
 
   public void start() {
@@ -277,6 +284,17 @@ public final class BankWorkload {
   private CompletableFuture<Long> retryTransfer(
       KvClient client, Transfer transfer, @Nullable KvTransaction previous, int retryCount) {
     KvTransaction transaction = client.begin(VERSION, previous);
+    if (running && transfer.id() % 16 == 3) {
+      cluster.schedule(
+          random.nextLong(200_000_000),
+          () -> {
+            if (listLiveClients().contains(client)) {
+              transaction.cancel();
+            }
+          });
+    } else if (running && transfer.id() % 16 == 11) {
+      transaction.setLockTimeout(Duration.ofMillis(30));
+    }
     return transfer
         .run(transaction, history, cluster::getNowNanos)
         .exceptionallyCompose(

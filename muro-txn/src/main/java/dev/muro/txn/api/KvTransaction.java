@@ -1,6 +1,7 @@
 package dev.muro.txn.api;
 
 import dev.muro.common.Bytes;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -117,4 +118,15 @@ public interface KvTransaction extends KvReader {
    * without effect once {@link #commit} was called.
    */
   void rollback();
+
+  /**
+   * Like {@link #rollback}, but also ends a commit that has not reached a log of each of its
+   * groups, which then fails with 57014. Any other commit completes as usual. Thread-safe.
+   */
+  default void cancel() {
+    rollback();
+  }
+
+  /** Makes each later lock wait fail with 55P03 after {@code timeout}, unless that is zero. */
+  default void setLockTimeout(Duration timeout) {}
 }

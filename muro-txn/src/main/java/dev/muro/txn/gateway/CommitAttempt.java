@@ -42,6 +42,7 @@ final class CommitAttempt {
   private int pendingCount;
   private @Nullable GroupId unknownGroup;
   private boolean finished;
+  private boolean cancelled;
   private BiConsumer<GroupId, Response> listener = (group, outcome) -> {};
 
   CommitAttempt(
@@ -92,6 +93,7 @@ final class CommitAttempt {
   void start(BiConsumer<GroupId, Response> outcomeListener) {
     listener = outcomeListener;
     pendingCount = parts.size();
+    CallOptions commitOptions = options.withCancellation(() -> finished || cancelled);
     if (parts.isEmpty()) {
       listener.accept(GroupDescriptor.SYSTEM_GROUP, new Response.Committed(id.startTimestamp()));
     }
@@ -105,13 +107,26 @@ final class CommitAttempt {
                         schemaVersion,
                         id,
                         contender.priority(),
+                        contender.lockTimeoutNanos(),
                         readTimestamp,
                         participants,
                         part,
                         staged.get(group)),
-                    options,
+                    commitOptions,
                     gateway.budget(),
                     response -> handleAnswer(group, response)));
+  }
+
+  /**
+   * Sends no part again, and makes the leaders reject the parts that still wait. The votes decide
+   * the outcome as before.
+   */
+  void cancel() {
+    cancelled = true;
+    parts
+        .keySet()
+        .forEach(
+            group -> gateway.caller().notifyLeader(new Request.Release(group, contender.id())));
   }
 
   private void handleAnswer(GroupId group, Response response) {

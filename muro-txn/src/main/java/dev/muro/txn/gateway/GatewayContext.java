@@ -120,6 +120,8 @@ record GatewayContext(
               SqlState.DISK_FULL,
               "disk full: no majority of group %d (%s) has space"
                   .formatted(group.value(), describeGroup(group)));
+      case Response.LockTimeout _ ->
+          new MuroException(SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
       case Response.ConditionFailed failed -> new ConditionFailedException(failed.key());
       case Response.StaleSchema stale -> new StaleSchemaException(stale.minimumVersion());
       case Response.Unavailable _ -> new GroupUnavailableException(group, describeGroup(group));

@@ -2,7 +2,6 @@ package dev.muro.txn.gateway;
 
 import dev.muro.common.GroupId;
 import dev.muro.txn.protocol.ReadStamp;
-import dev.muro.txn.protocol.Response;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -27,11 +26,11 @@ final class ReadValidity {
   private final Map<Holder, Interval> intervals = new HashMap<>(4);
   private long newestTimestamp = 1;
 
-  void recordRead(Response.LockedRows rows) {
-    newestTimestamp = Math.max(newestTimestamp, rows.newestTimestamp());
+  void recordRead(ReadStamp stamp, long generation, long versionTimestamp) {
+    newestTimestamp = Math.max(newestTimestamp, versionTimestamp);
     intervals.merge(
-        new Holder(rows.stamp()),
-        new Interval(rows.generation(), rows.stamp().timestamp()),
+        new Holder(stamp),
+        new Interval(generation, stamp.timestamp()),
         (earlier, later) ->
             earlier.generation() == later.generation()
                 ? new Interval(

@@ -98,6 +98,11 @@ final class StagingAttempt {
     continueStaging();
   }
 
+  /** Stops sending. The listener gets {@code Refused}. */
+  void cancel() {
+    finishAttempt(GroupDescriptor.SYSTEM_GROUP, new Response.Refused());
+  }
+
   private void continueStaging() {
     Span span = unreadSpan;
     if (finished || reading) {

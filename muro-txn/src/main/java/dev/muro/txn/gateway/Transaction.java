@@ -9,9 +9,11 @@ import dev.muro.txn.api.ReadResult;
 import dev.muro.txn.api.ValueTransformer;
 import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.Condition;
+import dev.muro.txn.protocol.Contender;
 import dev.muro.txn.protocol.Write;
 import dev.muro.txn.routing.StallBudget;
 import dev.muro.txn.state.SortedWrites;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class Transaction implements KvTransaction {
   private final GatewayContext gateway;
   private final ValueTransformer transformer;
+  private final LockOwner owner;
   private final LockingSession session;
   private final WriteBuffer buffer;
   private final AtomicBoolean ended = new AtomicBoolean();
@@ -40,8 +43,9 @@ final class Transaction implements KvTransaction {
     buffer = new WriteBuffer(gateway.spillArea());
     // The client does not see a replay, so its statement's deadline runs on.
     this.gateway = previousAttempt == null ? gateway : previousAttempt.gateway;
-    long priority = previousAttempt == null ? 0 : previousAttempt.session.getPriority();
-    session = new LockingSession(this.gateway, schemaVersion, priority);
+    long priority = previousAttempt == null ? 0 : previousAttempt.owner.getPriority();
+    owner = new LockOwner(this.gateway, schemaVersion, priority);
+    session = new LockingSession(this.gateway, owner);
   }
 
   StallBudget getBudget() {
@@ -156,7 +160,12 @@ final class Transaction implements KvTransaction {
 
   @Override
   public void setSchemaVersion(long version) {
-    session.setSchemaVersion(version);
+    owner.setSchemaVersion(version);
+  }
+
+  @Override
+  public void setLockTimeout(Duration timeout) {
+    owner.setLockTimeout(timeout.isZero() ? Contender.NO_TIMEOUT : timeout.toNanos());
   }
 
   @Override
@@ -193,8 +202,14 @@ final class Transaction implements KvTransaction {
     }
     buffer.discardSpill();
     if (started) {
-      gateway.node().execute(session::rollback);
+      session.cancel();
     }
+  }
+
+  @Override
+  public void cancel() {
+    rollback();
+    session.cancel();
   }
 
   private CompletableFuture<List<ReadResult>> readThroughBuffer(

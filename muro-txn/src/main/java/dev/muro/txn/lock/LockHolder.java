@@ -28,6 +28,12 @@ public final class LockHolder {
   boolean prepared;
   long lastActiveNanos;
 
+  /** The lock timeout of the latest request. */
+  long lockTimeoutNanos;
+
+  /** The start of the current lock wait, which lasts while its request is sent again. */
+  private @Nullable Long waitStartNanos;
+
   private final List<StagedSpan> stagedSpans = new ArrayList<>(0);
   private long readBytes;
 
@@ -76,5 +82,17 @@ public final class LockHolder {
 
   public void setLastActiveNanos(long nanos) {
     lastActiveNanos = nanos;
+  }
+
+  /** Starts a lock wait unless one is in progress, and returns the time until its timeout. */
+  public long continueWait(long nowNanos) {
+    if (waitStartNanos == null) {
+      waitStartNanos = nowNanos;
+    }
+    return Math.max(0, lockTimeoutNanos - (nowNanos - waitStartNanos));
+  }
+
+  public void endWait() {
+    waitStartNanos = null;
   }
 }

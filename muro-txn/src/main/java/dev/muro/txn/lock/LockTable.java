@@ -61,6 +61,7 @@ public final class LockTable {
     LockHolder holder =
         holders.computeIfAbsent(contender.id(), id -> new LockHolder(contender, ++lastGrantId));
     holder.lastActiveNanos = nowNanos;
+    holder.lockTimeoutNanos = contender.lockTimeoutNanos();
     return holder;
   }
 

@@ -6,13 +6,22 @@ import java.util.Comparator;
  * A transaction with its wound-wait priority. The natural order puts the oldest first.
  *
  * @param priority the timestamp at which the first attempt began; lower wins
+ * @param lockTimeoutNanos how long the request that carries this contender may wait for its locks
  */
-public record Contender(TransactionId id, long priority) implements Comparable<Contender> {
+public record Contender(TransactionId id, long priority, long lockTimeoutNanos)
+    implements Comparable<Contender> {
+  public static final long NO_TIMEOUT = Long.MAX_VALUE;
+
   private static final Comparator<Contender> ORDER =
       Comparator.comparingLong(Contender::priority)
           .thenComparingInt(contender -> contender.id.gateway().value())
           .thenComparingLong(contender -> contender.id.incarnation())
           .thenComparingLong(contender -> contender.id.sequence());
+
+  /** Creates a contender that waits without a timeout. */
+  public Contender(TransactionId id, long priority) {
+    this(id, priority, NO_TIMEOUT);
+  }
 
   @Override
   public int compareTo(Contender other) {

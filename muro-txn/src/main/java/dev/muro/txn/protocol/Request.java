@@ -81,6 +81,7 @@ public sealed interface Request {
       long schemaVersion,
       CommitId id,
       long priority,
+      long lockTimeoutNanos,
       long readTimestamp,
       List<GroupId> participants,
       CommitPart part,
@@ -89,6 +90,10 @@ public sealed interface Request {
     @Override
     public List<KeyRange> listRanges() {
       return part.listRanges();
+    }
+
+    public Contender getContender() {
+      return new Contender(id.transaction(), priority, lockTimeoutNanos);
     }
 
     /** Returns whether serving this request appends a log entry. */

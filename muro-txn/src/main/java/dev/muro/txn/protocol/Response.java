@@ -127,4 +127,7 @@ public sealed interface Response {
    * The writes are replicated. They stay valid for as long as this lock holder of this term exists.
    */
   record Staged(long term, long grantId) implements Response {}
+
+  /** The request has waited for its contender's lock timeout. Nothing was appended. */
+  record LockTimeout() implements Response {}
 }

@@ -26,4 +26,8 @@ final class Call {
   long getRemainingHoldNanos(long nowNanos) {
     return Math.max(0, holdDeadlineNanos - nowNanos);
   }
+
+  boolean isAnswered() {
+    return answered;
+  }
 }

@@ -68,7 +68,7 @@ final class Leader {
         call.sendReply(new Response.Done());
       }
       case Request.Release release -> {
-        prepares.releaseUnprepared(release.transaction());
+        locking.releaseTransaction(release.transaction());
         call.sendReply(new Response.Done());
       }
       case Request.AwaitApplied await -> {
@@ -107,6 +107,7 @@ final class Leader {
 
   void runTick() {
     leases.expireLeases();
+    locking.runTick();
     if (gate.hasLease()) {
       advancer.advanceIfDue();
       prepares.runTick();

@@ -6,7 +6,6 @@ import dev.muro.replica.GroupDescriptor;
 import dev.muro.txn.lock.Lock;
 import dev.muro.txn.lock.LockHolder;
 import dev.muro.txn.lock.LockMode;
-import dev.muro.txn.lock.LockRequest;
 import dev.muro.txn.lock.LockTable;
 import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.Condition;
@@ -16,13 +15,15 @@ import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.StagedSpan;
-import dev.muro.txn.protocol.Timeouts;
+import dev.muro.txn.protocol.TransactionId;
 import dev.muro.txn.protocol.Write;
 import dev.muro.txn.routing.NodeServices;
 import dev.muro.txn.state.Command;
 import dev.muro.txn.state.SortedWrites;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -30,10 +31,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves the requests of read-write transactions at a leader: locked reads and commits. */
 final class LockingService {
-  /** How long an older request waits before it wounds. It exceeds a home transaction's hold. */
-  private static final long WOUND_GRACE_NANOS = 20 * Timeouts.MILLISECOND;
-
-  private static final int MAX_BLOCKER_CHAIN_LENGTH = 8;
 
   private final GroupContext group;
   private final NodeServices node;
@@ -45,6 +42,12 @@ final class LockingService {
   private final LockTable locks;
   private final LatestReader reader;
   private final DeltaReservations reservations;
+  private final LockWaiter waiter;
+
+  /**
+   * The commits that wait for log capacity, a split or read leases, and so not in the lock table.
+   */
+  private final Map<TransactionId, Call> heldCommits = new HashMap<>();
 
   LockingService(
       GroupContext group,
@@ -61,6 +64,7 @@ final class LockingService {
     this.leases = leases;
     this.advancer = advancer;
     locks = prepares.getLocks();
+    waiter = new LockWaiter(group, gate, prepares);
     reservations = prepares.getReservations();
     reader = new LatestReader(group, gate, log, group.replica().getTerm());
   }
@@ -203,7 +207,7 @@ final class LockingService {
       return;
     }
     beforeRequest.accept(holder);
-    awaitLocks(
+    waiter.awaitLocks(
         holder,
         requested,
         /* multiGroupCommit= */ false,
@@ -290,9 +294,8 @@ final class LockingService {
     if (!admitCommit(request, ranges, call)) {
       return;
     }
-    Contender contender = new Contender(request.id().transaction(), request.priority());
-    LockHolder holder = locks.openHolder(contender, node.getMonotonicNanos());
-    awaitLocks(
+    LockHolder holder = locks.openHolder(request.getContender(), node.getMonotonicNanos());
+    waiter.awaitLocks(
         holder,
         requested,
         !request.participants().isEmpty(),
@@ -321,10 +324,7 @@ final class LockingService {
     if (!admitCommit(request, ranges, call)) {
       return true;
     }
-    LockHolder holder =
-        locks.openHolder(
-            new Contender(request.id().transaction(), request.priority()),
-            node.getMonotonicNanos());
+    LockHolder holder = locks.openHolder(request.getContender(), node.getMonotonicNanos());
     boolean available = locks.isAvailable(holder, covering);
     if (available) {
       commitUnderLocks(request, partLocks, List.of(), holder, call);
@@ -361,8 +361,31 @@ final class LockingService {
     if (admissible.getAsBoolean()) {
       return true;
     }
-    group.waitList().waitUntil(call, admissible, () -> commit(request, call));
+    heldCommits.put(request.id().transaction(), call);
+    group
+        .waitList()
+        .waitUntil(
+            call,
+            admissible,
+            () -> {
+              if (heldCommits.remove(request.id().transaction(), call)) {
+                commit(request, call);
+              }
+            });
     return false;
+  }
+
+  /** Ends the locks and the waiting requests of {@code transaction}, unless it has prepared. */
+  void releaseTransaction(TransactionId transaction) {
+    Call held = heldCommits.remove(transaction);
+    if (held != null) {
+      held.sendReply(new Response.Conflict("the commit was cancelled"));
+    }
+    prepares.releaseUnprepared(transaction);
+  }
+
+  void runTick() {
+    heldCommits.values().removeIf(Call::isAnswered);
   }
 
   /** The system group may use the reserve, so that an operator can still drop a table. */
@@ -481,47 +504,5 @@ final class LockingService {
             call,
             () -> log.isApplied(index) && group.getLimits().ceiling() >= ceiling,
             () -> call.sendReply(reply));
-  }
-
-  private void awaitLocks(
-      LockHolder holder, List<Lock> requested, boolean multiGroupCommit, Call call, Runnable next) {
-    Runnable onDisplaced =
-        () ->
-            call.sendReply(
-                gate.isClosed()
-                    ? group.createNotLeader()
-                    : new Response.Conflict("an older transaction needed its locks"));
-    LockRequest request = new LockRequest(requested, next, onDisplaced);
-    locks.requestLocks(holder, request);
-    if (!locks.isWaiting(holder, request)) {
-      return;
-    }
-    node.schedule(
-        WOUND_GRACE_NANOS,
-        () -> {
-          if (locks.isWaiting(holder, request)) {
-            locks.allowWounding(holder);
-            node.schedule(
-                call.getRemainingHoldNanos(node.getMonotonicNanos()),
-                () -> endHold(holder, request, multiGroupCommit, call));
-          }
-        });
-  }
-
-  private void endHold(
-      LockHolder holder, LockRequest request, boolean multiGroupCommit, Call call) {
-    if (!locks.isWaiting(holder, request)) {
-      return;
-    }
-    boolean stuck = false;
-    LockHolder blocker = holder.getBlocker();
-    for (int i = 0; i < MAX_BLOCKER_CHAIN_LENGTH && blocker != null; i++) {
-      stuck |= prepares.isStuck(blocker.getContender().id());
-      blocker = blocker.getBlocker();
-    }
-    holder.setLastActiveNanos(node.getMonotonicNanos());
-    Response reply = multiGroupCommit ? new Response.Blocked() : new Response.Waiting(stuck);
-    call.sendReply(gate.hasLease() ? reply : group.createNotLeader());
-    locks.cancelRequest(holder);
   }
 }

@@ -1,0 +1,63 @@
+package dev.muro.pgwire.session;
+
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.pgwire.engine.Cancellation;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Enforces {@code statement_timeout}. A deferred write waits for its locks in the commit, so a
+ * statement's deadline also covers the implicit commit that follows it.
+ */
+final class StatementTimer {
+  private final ScheduledExecutorService scheduler;
+  private final Cancellation cancellation;
+
+  /** The expiry of the running statement. */
+  private @Nullable Future<?> expiry;
+
+  private long statementNumber;
+  private @Nullable MuroException timeoutError;
+
+  StatementTimer(ScheduledExecutorService scheduler, Cancellation cancellation) {
+    this.scheduler = scheduler;
+    this.cancellation = cancellation;
+  }
+
+  /** Replaces the previous statement's deadline with one in {@code timeoutMillis}; 0 for none. */
+  void startStatement(int timeoutMillis) {
+    endStatement();
+    if (timeoutMillis > 0) {
+      long number = statementNumber;
+      expiry =
+          scheduler.schedule(() -> expireStatement(number), timeoutMillis, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  /** Ends the deadline. An expiry that came too late for its statement affects no other. */
+  void endStatement() {
+    if (expiry == null) {
+      return;
+    }
+    expiry.cancel(false);
+    expiry = null;
+    synchronized (this) {
+      statementNumber++;
+      if (timeoutError != null && timeoutError.equals(cancellation.getCause())) {
+        cancellation.reset();
+      }
+    }
+  }
+
+  private synchronized void expireStatement(long number) {
+    if (number == statementNumber) {
+      timeoutError =
+          new MuroException(
+              SqlState.QUERY_CANCELED, "canceling statement due to statement timeout");
+      cancellation.cancel(timeoutError);
+    }
+  }
+}

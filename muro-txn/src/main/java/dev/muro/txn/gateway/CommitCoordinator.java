@@ -1,0 +1,221 @@
+package dev.muro.txn.gateway;
+
+import dev.muro.common.Bytes;
+import dev.muro.common.Futures;
+import dev.muro.common.GroupId;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.txn.protocol.CommitPart;
+import dev.muro.txn.protocol.Response;
+import dev.muro.txn.protocol.Timeouts;
+import dev.muro.txn.protocol.Write;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The gateway's state machine for one commit. Confined to the node loop.
+ *
+ * <pre>
+ * Created -> Voting      the usual start
+ *         -> Locking     the transaction has spilled writes
+ * Locking -> Staging     it has spilled writes
+ *         -> Voting      otherwise
+ * Staging -> Voting      all chunks are replicated
+ *         -> Locking     a group refused the chunks or was split
+ * Voting  -> Voting      a group refused the attempt or was split
+ *         -> Locking     a participant is blocked, or the writes must be staged again
+ * any     -> Finished    committed, rejected, cancelled or unknown
+ * </pre>
+ *
+ * <p>Only {@code Voting} can apply the transaction, and a cancelled commit never enters it.
+ */
+final class CommitCoordinator {
+  /** A commit is repeated this often after a refusal or a split before the client sees 40001. */
+  private static final int MAX_ATTEMPT_COUNT = 8;
+
+  private sealed interface State {}
+
+  private record Created() implements State {}
+
+  /** Waits for the locks without a prepare, which would block snapshot reads. */
+  private record Locking() implements State {}
+
+  private record Staging(StagingAttempt attempt) implements State {}
+
+  private record Voting(CommitAttempt attempt) implements State {}
+
+  private record Finished() implements State {}
+
+  private final GatewayContext gateway;
+  private final LockOwner owner;
+  private final ReadSet readSet;
+  private final CommitPart whole;
+  private final @Nullable SpilledWrites spill;
+  private final BooleanSupplier cancelled;
+  private final CompletableFuture<Long> result = new CompletableFuture<>();
+  private State state = new Created();
+  private int attemptCount = 1;
+
+  CommitCoordinator(
+      GatewayContext gateway,
+      LockOwner owner,
+      ReadSet readSet,
+      CommitPart whole,
+      @Nullable SpilledWrites spill,
+      BooleanSupplier cancelled) {
+    this.gateway = gateway;
+    this.owner = owner;
+    this.readSet = readSet;
+    this.whole = whole;
+    this.spill = spill;
+    this.cancelled = cancelled;
+  }
+
+  /** Starts the commit and returns its timestamp. */
+  CompletableFuture<Long> start() {
+    startAttempt();
+    return result;
+  }
+
+  /** Ends the current wait. Call it after {@code cancelled} has become true. */
+  void handleCancellation() {
+    switch (state) {
+      case Locking _ -> finishWithFailure(LockingSession.createCancellation());
+      case Staging(StagingAttempt attempt) -> attempt.cancel();
+      case Voting(CommitAttempt attempt) -> attempt.cancel();
+      case Created _, Finished _ -> {}
+    }
+  }
+
+  private void startAttempt() {
+    if (spill == null) {
+      enterVoting(Map.of());
+    } else {
+      // A commit that is blocked after its staging would have to repeat that.
+      enterLocking();
+    }
+  }
+
+  private void enterLocking() {
+    state = new Locking();
+    List<Write> keys =
+        whole.writes().stream()
+            .map(
+                write ->
+                    write.isDelta() || write.value() == null
+                        ? write
+                        : new Write(write.key(), Bytes.EMPTY))
+            .toList();
+    CommitPart part = new CommitPart(keys, whole.conditions(), whole.reads());
+    // A failed condition is left to the commit, which reports it once it is durable.
+    var _ =
+        owner
+            .tryLockPart(part, readSet.getNewestTimestamp(), cancelled)
+            .whenComplete((_, failure) -> handleLockingResult(failure));
+  }
+
+  private void handleLockingResult(@Nullable Throwable failure) {
+    if (!(state instanceof Locking)) {
+      return;
+    }
+    if (failure != null) {
+      finishWithFailure(Futures.unwrap(failure));
+    } else if (spill == null) {
+      enterVoting(Map.of());
+    } else {
+      enterStaging(spill);
+    }
+  }
+
+  private void enterStaging(SpilledWrites writes) {
+    StagingAttempt attempt =
+        new StagingAttempt(gateway, owner.getSchemaVersion(), owner.getContender(), writes);
+    state = new Staging(attempt);
+    attempt.start(
+        (group, outcome) -> {
+          owner.getLockedGroups().addAll(attempt.getGroups());
+          if (outcome instanceof Response.Done) {
+            enterVoting(attempt.getAnswers());
+          } else {
+            handleRejection(group, outcome);
+          }
+        });
+  }
+
+  private void enterVoting(Map<GroupId, Response.Staged> staged) {
+    if (cancelled.getAsBoolean()) {
+      finishWithFailure(LockingSession.createCancellation());
+      return;
+    }
+    CommitAttempt attempt =
+        new CommitAttempt(
+            gateway,
+            owner.getSchemaVersion(),
+            owner.getContender(),
+            readSet.getNewestTimestamp(),
+            whole,
+            staged);
+    state = new Voting(attempt);
+    attempt.start(
+        (group, outcome) -> {
+          if (outcome instanceof Response.Committed(long timestamp)) {
+            finishCommitted(attempt, timestamp);
+          } else {
+            owner.getLockedGroups().addAll(attempt.getGroups());
+            handleRejection(group, outcome);
+          }
+        });
+  }
+
+  private void handleRejection(GroupId group, Response outcome) {
+    owner.releaseLocks();
+    if (cancelled.getAsBoolean() && !(outcome instanceof Response.Unknown)) {
+      finishWithFailure(LockingSession.createCancellation());
+      return;
+    }
+    boolean mayRetry = attemptCount++ < MAX_ATTEMPT_COUNT;
+    switch (outcome) {
+      case Response.Refused _, Response.WrongGroup _ when mayRetry -> startAttempt();
+      case Response.Blocked _ when mayRetry -> {
+        owner.shortenLockTimeout(Timeouts.HOLD_NANOS);
+        enterLocking();
+      }
+      case Response.ConditionFailed _ ->
+          finish(
+              readSet
+                  .awaitDependencies()
+                  .thenCompose(
+                      _ -> CompletableFuture.failedFuture(gateway.toException(group, outcome))));
+      case Response.Unknown _ ->
+          finishWithFailure(
+              new MuroException(
+                  SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                  "lost contact with group "
+                      + group.value()
+                      + " during the commit; the transaction is applied whole or not at all"));
+      default -> finishWithFailure(gateway.toException(group, outcome));
+    }
+  }
+
+  private void finishCommitted(CommitAttempt attempt, long timestamp) {
+    owner.getLockedGroups().removeAll(attempt.getGroups());
+    // The client's next statement would otherwise wait for the staged chunks.
+    finish(
+        spill == null
+            ? CompletableFuture.completedFuture(timestamp)
+            : attempt.getResolution().thenApply(_ -> timestamp));
+  }
+
+  private void finishWithFailure(Throwable failure) {
+    finish(CompletableFuture.failedFuture(failure));
+  }
+
+  private void finish(CompletableFuture<Long> outcome) {
+    state = new Finished();
+    owner.releaseLocks();
+    GatewayContext.forwardResult(outcome, result);
+  }
+}

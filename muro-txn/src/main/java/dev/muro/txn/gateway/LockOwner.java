@@ -1,0 +1,144 @@
+package dev.muro.txn.gateway;
+
+import dev.muro.common.Futures;
+import dev.muro.common.GroupId;
+import dev.muro.txn.api.ConditionFailedException;
+import dev.muro.txn.protocol.CommitPart;
+import dev.muro.txn.protocol.Contender;
+import dev.muro.txn.protocol.Request;
+import dev.muro.txn.protocol.Response;
+import dev.muro.txn.protocol.TransactionId;
+import dev.muro.txn.routing.CallOptions;
+import dev.muro.txn.routing.KeyOwnership;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** A transaction's identity in the leaders' lock tables. Confined to the node loop. */
+final class LockOwner {
+  private final GatewayContext gateway;
+  private final Set<GroupId> lockedGroups = new LinkedHashSet<>();
+  private volatile long schemaVersion;
+  private volatile long priority;
+  private volatile long lockTimeoutNanos = Contender.NO_TIMEOUT;
+
+  /** Null before the first request, and after the locks were released. */
+  private @Nullable TransactionId id;
+
+  /** Creates an owner; a {@code priority} of 0 is replaced by the time of the first request. */
+  LockOwner(GatewayContext gateway, long schemaVersion, long priority) {
+    this.gateway = gateway;
+    this.schemaVersion = schemaVersion;
+    this.priority = priority;
+  }
+
+  /** Thread-safe. */
+  long getPriority() {
+    return priority;
+  }
+
+  long getSchemaVersion() {
+    return schemaVersion;
+  }
+
+  /** Thread-safe. */
+  void setSchemaVersion(long version) {
+    schemaVersion = version;
+  }
+
+  /** Thread-safe. */
+  void setLockTimeout(long nanos) {
+    lockTimeoutNanos = nanos;
+  }
+
+  /** Deducts {@code waitedNanos} from the timeout of a lock wait that a new holder continues. */
+  void shortenLockTimeout(long waitedNanos) {
+    setLockTimeout(Math.max(1, lockTimeoutNanos - waitedNanos));
+  }
+
+  /** Returns the current lock holder, and starts one if there is none. */
+  Contender getContender() {
+    if (id == null) {
+      id = gateway.registry().startTransaction();
+    }
+    if (priority == 0) {
+      priority = gateway.node().getClock().nextTimestamp();
+    }
+    return new Contender(id, priority, lockTimeoutNanos);
+  }
+
+  /** Returns the groups that {@link #releaseLocks} notifies, as a modifiable set. */
+  Set<GroupId> getLockedGroups() {
+    return lockedGroups;
+  }
+
+  /** Ends the current lock holder. A later request starts a new one with the same priority. */
+  void releaseLocks() {
+    TransactionId released = id;
+    if (released != null) {
+      id = null;
+      gateway.registry().endTransaction(released);
+      lockedGroups.forEach(
+          group -> gateway.caller().notifyLeader(new Request.Release(group, released)));
+      lockedGroups.clear();
+    }
+  }
+
+  /** Like {@link #lockPart}, but returns false if a condition or a delta fails. */
+  CompletableFuture<Boolean> tryLockPart(
+      CommitPart whole, long readTimestamp, BooleanSupplier cancelled) {
+    return lockPart(whole, readTimestamp, cancelled)
+        .thenApply(_ -> true)
+        .exceptionallyCompose(
+            failure ->
+                Futures.unwrap(failure) instanceof ConditionFailedException
+                    ? CompletableFuture.completedFuture(false)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /** Sends {@link Request.LockPart} for {@code whole} in one parallel round, following splits. */
+  CompletableFuture<Void> lockPart(
+      CommitPart whole, long readTimestamp, BooleanSupplier cancelled) {
+    if (cancelled.getAsBoolean()) {
+      return CompletableFuture.failedFuture(LockingSession.createCancellation());
+    }
+    List<CompletableFuture<Void>> calls = new ArrayList<>();
+    List<GroupId> staleGroups = new ArrayList<>(0);
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    CallOptions options =
+        CallOptions.DEFAULT.withCancellation(() -> result.isDone() || cancelled.getAsBoolean());
+    KeyOwnership.partitionCommit(gateway.node().getLayout(), whole)
+        .forEach(
+            (group, part) -> {
+              lockedGroups.add(group);
+              Request.LockPart request =
+                  new Request.LockPart(group, schemaVersion, getContender(), readTimestamp, part);
+              calls.add(
+                  gateway
+                      .callGroup(request, options)
+                      .thenAccept(
+                          response -> {
+                            switch (response) {
+                              case Response.Done _ -> {}
+                              case Response.WrongGroup _ -> staleGroups.add(group);
+                              default ->
+                                  result.completeExceptionally(
+                                      gateway.toException(group, response));
+                            }
+                          }));
+            });
+    GatewayContext.forwardResult(
+        CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+            .thenCompose(
+                _ ->
+                    staleGroups.isEmpty() || result.isDone()
+                        ? CompletableFuture.completedFuture(null)
+                        : lockPart(whole, readTimestamp, cancelled)),
+        result);
+    return result;
+  }
+}

@@ -1,0 +1,151 @@
+package dev.muro.txn.gateway;
+
+import dev.muro.common.Bytes;
+import dev.muro.common.MuroException;
+import dev.muro.common.Span;
+import dev.muro.common.SqlState;
+import dev.muro.txn.api.ReadRequest;
+import dev.muro.txn.api.ReadResult;
+import dev.muro.txn.protocol.CommitPart;
+import dev.muro.txn.protocol.KeyRange;
+import dev.muro.txn.protocol.ObservedRead;
+import dev.muro.txn.protocol.ReadStamp;
+import dev.muro.txn.protocol.Request;
+import dev.muro.txn.protocol.Response;
+import dev.muro.txn.routing.CallOptions;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/** The ranges that a transaction has read, and their confirmation. Confined to the node loop. */
+final class ReadSet {
+  /** The read set is logged with a prepare, and must fit into one entry beside the writes. */
+  private static final long MAX_SIZE_BYTES = 7 << 20;
+
+  private static final int READ_OVERHEAD_BYTES = 8;
+
+  private final GatewayContext gateway;
+  private final List<ObservedRead> reads = new ArrayList<>();
+
+  /** The stamps of the reads that saw unapplied writes and are not confirmed yet. */
+  private final Set<ReadStamp> dependencies = new LinkedHashSet<>();
+
+  private final ReadValidity validity = new ReadValidity();
+  private volatile boolean confirmed = true;
+  private long sizeBytes;
+
+  ReadSet(GatewayContext gateway) {
+    this.gateway = gateway;
+  }
+
+  List<ObservedRead> listReads() {
+    return reads;
+  }
+
+  /** Returns whether the reads are known to be one snapshot of replicated writes. Thread-safe. */
+  boolean isConfirmed() {
+    return confirmed;
+  }
+
+  /** Returns the lowest timestamp at which the reads can be one snapshot. */
+  long getNewestTimestamp() {
+    return validity.getNewestTimestamp();
+  }
+
+  void recordLockedRead(Request.LockedRead request, Response.LockedRows rows) {
+    if (rows.stamp().dependencyIndex() != 0) {
+      dependencies.add(rows.stamp());
+    }
+    validity.recordRead(rows.stamp(), rows.generation(), rows.newestTimestamp());
+    addRanges(
+        request.coveringSpans().isEmpty()
+            ? listReadRanges(request.reads(), rows.results())
+            : KeyRange.ofSpans(request.coveringSpans()),
+        rows.stamp());
+  }
+
+  /** Returns the parts of {@code requests} that lie outside the resume spans of {@code results}. */
+  static List<KeyRange> listReadRanges(List<ReadRequest> requests, List<ReadResult> results) {
+    List<KeyRange> ranges = new ArrayList<>(requests.size());
+    for (int index = 0; index < requests.size(); index++) {
+      Span resumeSpan = results.get(index).resumeSpan();
+      if (resumeSpan != null && requests.get(index) instanceof ReadRequest.Scan scan) {
+        Bytes start = scan.reverse() ? resumeSpan.end() : scan.span().start();
+        Bytes end = scan.reverse() ? scan.span().end() : resumeSpan.start();
+        if (start.compareTo(end) < 0) {
+          ranges.add(new KeyRange(start, end));
+        }
+      } else {
+        ranges.add(KeyRange.ofRead(requests.get(index)));
+      }
+    }
+    return ranges;
+  }
+
+  private void addRanges(List<KeyRange> ranges, ReadStamp stamp) {
+    for (KeyRange range : ranges) {
+      reads.add(new ObservedRead(range, stamp));
+      sizeBytes += range.start().length() + READ_OVERHEAD_BYTES;
+      sizeBytes += range.end() == null ? 0 : range.end().length();
+    }
+    updateConfirmed();
+    if (sizeBytes > MAX_SIZE_BYTES) {
+      throw new MuroException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the transaction's read locks exceed the limit of " + MAX_SIZE_BYTES + " bytes");
+    }
+  }
+
+  /** Validates the reads that may be older than a version which another read returned. */
+  CompletableFuture<Void> validateReads(LockOwner owner, BooleanSupplier cancelled) {
+    if (validity.isOneSnapshot()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    List<ObservedRead> older =
+        reads.stream().filter(read -> !validity.isValid(read.stamp())).toList();
+    return owner
+        .lockPart(new CommitPart(List.of(), List.of(), older), getNewestTimestamp(), cancelled)
+        .thenRun(
+            () -> {
+              validity.recordValidation();
+              updateConfirmed();
+            });
+  }
+
+  /** Completes once every unapplied write that was read is replicated. */
+  CompletableFuture<Void> awaitDependencies() {
+    List<CompletableFuture<Void>> confirmations = new ArrayList<>();
+    for (ReadStamp stamp : List.copyOf(dependencies)) {
+      Request.AwaitApplied request =
+          new Request.AwaitApplied(stamp.group(), stamp.term(), stamp.dependencyIndex());
+      confirmations.add(
+          gateway
+              .callGroup(request, CallOptions.DEFAULT)
+              .thenAccept(
+                  response -> {
+                    if (!(response instanceof Response.Done)) {
+                      throw gateway.toException(stamp.group(), response);
+                    }
+                    markReplicated(stamp);
+                  }));
+    }
+    return CompletableFuture.allOf(confirmations.toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Makes the reads with {@code stamp} valid under any later leader. */
+  private void markReplicated(ReadStamp stamp) {
+    dependencies.remove(stamp);
+    updateConfirmed();
+    ReadStamp replicated =
+        new ReadStamp(stamp.group(), stamp.term(), stamp.grantId(), stamp.timestamp(), 0);
+    reads.replaceAll(
+        read -> read.stamp().equals(stamp) ? new ObservedRead(read.range(), replicated) : read);
+  }
+
+  private void updateConfirmed() {
+    confirmed = dependencies.isEmpty() && validity.isOneSnapshot();
+  }
+}

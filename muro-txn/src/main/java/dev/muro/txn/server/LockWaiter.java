@@ -1,0 +1,106 @@
+package dev.muro.txn.server;
+
+import dev.muro.txn.lock.Lock;
+import dev.muro.txn.lock.LockHolder;
+import dev.muro.txn.lock.LockRequest;
+import dev.muro.txn.lock.LockTable;
+import dev.muro.txn.protocol.Response;
+import dev.muro.txn.protocol.Timeouts;
+import dev.muro.txn.routing.NodeServices;
+import java.util.List;
+
+/** Times a leader's lock waits: the delay before a wound, the hold time and the lock timeout. */
+final class LockWaiter {
+  /** How long an older request waits before it wounds. It exceeds a home transaction's hold. */
+  private static final long WOUND_GRACE_NANOS = 20 * Timeouts.MILLISECOND;
+
+  private static final int MAX_BLOCKER_CHAIN_LENGTH = 8;
+
+  private final GroupContext group;
+  private final NodeServices node;
+  private final LeaderGate gate;
+  private final PrepareTracker prepares;
+  private final LockTable locks;
+
+  LockWaiter(GroupContext group, LeaderGate gate, PrepareTracker prepares) {
+    this.group = group;
+    this.node = group.node();
+    this.gate = gate;
+    this.prepares = prepares;
+    locks = prepares.getLocks();
+  }
+
+  /** Runs {@code next} once {@code requested} is available, or else answers {@code call}. */
+  void awaitLocks(
+      LockHolder holder, List<Lock> requested, boolean multiGroupCommit, Call call, Runnable next) {
+    LockRequest request =
+        new LockRequest(
+            requested,
+            () -> {
+              holder.endWait();
+              next.run();
+            },
+            () ->
+                call.sendReply(
+                    gate.isClosed()
+                        ? group.createNotLeader()
+                        : new Response.Conflict("an older transaction needed its locks")));
+    locks.requestLocks(holder, request);
+    if (!locks.isWaiting(holder, request)) {
+      return;
+    }
+    long nowNanos = node.getMonotonicNanos();
+    long timeoutNanos = holder.continueWait(nowNanos);
+    long holdNanos = Math.max(WOUND_GRACE_NANOS, call.getRemainingHoldNanos(nowNanos));
+    if (timeoutNanos <= holdNanos) {
+      scheduleWhileWaiting(
+          holder, request, timeoutNanos, () -> endHold(holder, new Response.LockTimeout(), call));
+    }
+    scheduleWhileWaiting(
+        holder,
+        request,
+        WOUND_GRACE_NANOS,
+        () -> {
+          locks.allowWounding(holder);
+          scheduleWhileWaiting(
+              holder,
+              request,
+              holdNanos - WOUND_GRACE_NANOS,
+              () ->
+                  endHold(
+                      holder,
+                      multiGroupCommit
+                          ? new Response.Blocked()
+                          : new Response.Waiting(isBehindStuckPrepare(holder)),
+                      call));
+        });
+  }
+
+  private void scheduleWhileWaiting(
+      LockHolder holder, LockRequest request, long delayNanos, Runnable task) {
+    node.schedule(
+        delayNanos,
+        () -> {
+          if (locks.isWaiting(holder, request)) {
+            task.run();
+          }
+        });
+  }
+
+  private boolean isBehindStuckPrepare(LockHolder holder) {
+    LockHolder blocker = holder.getBlocker();
+    for (int length = 0; length < MAX_BLOCKER_CHAIN_LENGTH && blocker != null; length++) {
+      if (prepares.isStuck(blocker.getContender().id())) {
+        return true;
+      }
+      blocker = blocker.getBlocker();
+    }
+    return false;
+  }
+
+  private void endHold(LockHolder holder, Response reply, Call call) {
+    holder.setLastActiveNanos(node.getMonotonicNanos());
+    call.sendReply(gate.hasLease() ? reply : group.createNotLeader());
+    locks.cancelRequest(holder);
+  }
+}
