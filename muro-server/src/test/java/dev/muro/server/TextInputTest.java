@@ -8,10 +8,8 @@ import dev.muro.testpg.PostgresServer;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIf;
 
 /** Compares the parsing of zones, dates and formatted numbers with a running PostgreSQL. */
-@EnabledIf(PostgresServer.IS_INSTALLED)
 class TextInputTest extends ClusterTestBase {
   private static final String ZONES =
       "WET|MET|CET|EET|HKT|AEST|SAST|IST|NPT|NST|MSK|SGT|CLT|HST|zulu|WETDST|XYZ|Europe/Lisbon";
