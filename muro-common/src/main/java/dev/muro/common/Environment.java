@@ -1,5 +1,7 @@
 package dev.muro.common;
 
+import dev.muro.common.resource.ResourceControls;
+import dev.muro.common.resource.Timing;
 import java.util.random.RandomGenerator;
 
 /**
@@ -8,4 +10,14 @@ import java.util.random.RandomGenerator;
  * @param random confined to the node loop
  */
 public record Environment(
-    NodeId nodeId, Clock clock, EventLoop loop, Disk disk, RandomGenerator random) {}
+    NodeId nodeId,
+    Clock clock,
+    EventLoop loop,
+    Disk disk,
+    RandomGenerator random,
+    ResourceControls controls) {
+  /** Records the time since {@code startNanos} on the monotonic clock. Thread-safe. */
+  public void recordDurationSince(Timing timing, long startNanos) {
+    controls.metrics().recordDuration(timing, clock.getMonotonicNanos() - startNanos);
+  }
+}

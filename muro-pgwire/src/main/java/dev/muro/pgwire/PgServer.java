@@ -2,6 +2,7 @@ package dev.muro.pgwire;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.common.resource.ResourceControls;
 import dev.muro.pgwire.engine.Engine;
 import dev.muro.pgwire.io.SocketListener;
 import dev.muro.pgwire.session.SessionServices;
@@ -20,7 +21,7 @@ public final class PgServer implements AutoCloseable {
   private final SessionRegistry registry;
   private final SocketListener listener;
 
-  private PgServer(PgServerConfig config, Engine engine) {
+  private PgServer(PgServerConfig config, Engine engine, ResourceControls controls) {
     SecureRandom random = new SecureRandom();
     SessionServices services =
         new SessionServices(engine, new StatementCache(engine), config.clock(), timer);
@@ -31,6 +32,7 @@ public final class PgServer implements AutoCloseable {
         new SocketListener(
             config.address(),
             config.maxConnections() + MAX_STARTING_CONNECTION_COUNT,
+            controls.metrics(),
             handler::serveConnection,
             connection ->
                 ConnectionHandler.sendFatalError(
@@ -38,8 +40,8 @@ public final class PgServer implements AutoCloseable {
   }
 
   /** Binds the port and starts to serve clients. */
-  public static PgServer start(PgServerConfig config, Engine engine) {
-    return new PgServer(config, engine);
+  public static PgServer start(PgServerConfig config, Engine engine, ResourceControls controls) {
+    return new PgServer(config, engine, controls);
   }
 
   /** Returns the bound address. */

@@ -1,5 +1,6 @@
 package dev.muro.pgwire;
 
+import dev.muro.common.resource.ResourceControls;
 import dev.muro.pgwire.engine.Engine;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -22,7 +23,8 @@ abstract class ServerFixture {
     return PgServer.start(
         new PgServerConfig(
             address, DATABASE, USER, PASSWORD, MAX_CONNECTIONS, Map.of(), InstantSource.system()),
-        engine);
+        engine,
+        ResourceControls.createUnlimited());
   }
 
   @AfterEach

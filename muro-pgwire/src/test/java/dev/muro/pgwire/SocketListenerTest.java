@@ -2,6 +2,7 @@ package dev.muro.pgwire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.muro.common.resource.Metrics;
 import dev.muro.pgwire.io.SocketListener;
 import dev.muro.pgwire.protocol.ClientConnection;
 import dev.muro.pgwire.protocol.ConnectionClosedException;
@@ -29,7 +30,11 @@ final class SocketListenerTest {
   private volatile boolean spinning = true;
   private final SocketListener listener =
       new SocketListener(
-          new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1000, this::echo, _ -> {});
+          new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+          1000,
+          Metrics.NONE,
+          this::echo,
+          _ -> {});
 
   @AfterEach
   void stopListener() {

@@ -8,6 +8,7 @@ import dev.muro.common.Environment;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
+import dev.muro.common.resource.ResourceControls;
 import dev.muro.exec.ExecutionLimits;
 import dev.muro.exec.block.BlockLimits;
 import dev.muro.exec.block.ColumnStore;
@@ -28,6 +29,7 @@ import dev.muro.server.engine.SqlEngine;
 import dev.muro.server.schema.CatalogCache;
 import dev.muro.server.schema.RewriteService;
 import dev.muro.server.status.HttpEndpoints;
+import dev.muro.server.status.PrometheusMetrics;
 import dev.muro.server.status.RecoveryEndpoint;
 import dev.muro.storage.rocks.RocksStore;
 import dev.muro.txn.api.StagingLimits;
@@ -137,13 +139,16 @@ public final class MuroNode implements AutoCloseable {
                     Path.of(config.tls().authorityCertificate()),
                     Path.of(config.tls().certificate()),
                     Path.of(config.tls().privateKey()))));
+    PrometheusMetrics metrics = register(new PrometheusMetrics());
     Environment environment =
         new Environment(
             nodeId,
             new SystemClock(),
             loop,
             new FileDisk(directory.getLogDirectory()),
-            new SplittableRandom());
+            new SplittableRandom(),
+            new ResourceControls(metrics));
+    new LoopMonitor(environment).scheduleProbe();
     Transport transport = new RelayingTransport(environment, sockets);
     DataServices data =
         Futures.await(
@@ -175,15 +180,15 @@ public final class MuroNode implements AutoCloseable {
             config.database(),
             config.user(),
             config.password());
-    PgServer server = register(PgServer.start(serverConfig, engine));
+    PgServer server = register(PgServer.start(serverConfig, engine, environment.controls()));
     InetSocketAddress httpAddress = new InetSocketAddress(config.host(), config.httpPort());
     register(
         new HttpEndpoints(
             httpAddress,
             background,
             data.status(),
-            nodeId,
             server::getSessionCount,
+            metrics,
             new RecoveryEndpoint(loop, topology, data.replicas(), directory.createAdminToken())));
   }
 

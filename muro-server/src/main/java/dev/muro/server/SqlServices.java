@@ -103,6 +103,7 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
     return new SqlServices(
         new EngineServices(
             environment.clock(),
+            environment.controls(),
             data.client(),
             groups,
             catalogStore,

@@ -2,10 +2,6 @@ package dev.muro.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
@@ -45,18 +41,7 @@ class NodeTest extends ClusterTestBase {
     assertThat(executeSql("SELECT node_name FROM muro.nodes ORDER BY 1"))
         .containsExactly("s0-1", "s1-1", "s2-1", "s3-1");
     assertThat(executeSql("SELECT sum(bytes_sent) > 0 FROM muro.links")).containsExactly("t");
-  }
-
-  @Test
-  void httpPortServesHealthAndMetrics() throws IOException {
-    assertThat(fetchPage("/health")).isEqualTo("ok\n");
-    assertThat(fetchPage("/metrics")).contains("muro_sessions 1.0", "muro_sent_bytes_total");
-  }
-
-  private static String fetchPage(String path) throws IOException {
-    try (InputStream body =
-        URI.create("http://127.0.0.1:" + cluster.getHttpPort(3) + path).toURL().openStream()) {
-      return new String(body.readAllBytes(), StandardCharsets.UTF_8);
-    }
+    assertThat(executeSql("SELECT DISTINCT from_node, to_node FROM muro.local_links ORDER BY 2"))
+        .containsExactly("s3-1|s0-1", "s3-1|s1-1", "s3-1|s2-1");
   }
 }

@@ -3,6 +3,7 @@ package dev.muro.simenv;
 import dev.muro.common.Environment;
 import dev.muro.common.Invariants;
 import dev.muro.common.NodeId;
+import dev.muro.common.resource.ResourceControls;
 import dev.muro.net.Transport;
 import java.time.Duration;
 import java.util.Map;
@@ -63,7 +64,8 @@ public final class SimulatedNode {
         new SimulatedLoop(
             scheduler, clock, () -> random.nextLong(maxOffloadNanos / 20, maxOffloadNanos + 1));
     return boot.apply(
-        new Environment(id, clock, loop, disk, random.split()), network.attachNode(id, loop));
+        new Environment(id, clock, loop, disk, random.split(), ResourceControls.createUnlimited()),
+        network.attachNode(id, loop));
   }
 
   /**

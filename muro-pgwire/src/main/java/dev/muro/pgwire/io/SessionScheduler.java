@@ -1,5 +1,7 @@
 package dev.muro.pgwire.io;
 
+import dev.muro.common.resource.Metrics;
+import dev.muro.common.resource.Timing;
 import java.lang.reflect.Constructor;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -21,6 +23,7 @@ final class SessionScheduler implements Executor {
 
   private final SessionLoop loop;
   private final Executor pool;
+  private final Metrics metrics;
 
   /** Resumes the session's thread. Virtual threads that it starts inherit this scheduler. */
   private @Nullable Runnable continuation;
@@ -28,15 +31,20 @@ final class SessionScheduler implements Executor {
   private @Nullable Runnable timedContinuation;
   private volatile long debtNanos;
 
-  private SessionScheduler(SessionLoop loop, Executor pool) {
+  /** Published to the carrier by the queue that the continuation passes through. */
+  private long submittedNanos;
+
+  private SessionScheduler(SessionLoop loop, Executor pool, Metrics metrics) {
     this.loop = loop;
     this.pool = pool;
+    this.metrics = metrics;
   }
 
   /** Runs {@code session} on a new virtual thread. */
-  static void startSession(SessionLoop loop, Executor pool, Runnable session) {
+  static void startSession(SessionLoop loop, Executor pool, Metrics metrics, Runnable session) {
     try {
-      Object builder = THREAD_BUILDER_CONSTRUCTOR.newInstance(new SessionScheduler(loop, pool));
+      Object builder =
+          THREAD_BUILDER_CONSTRUCTOR.newInstance(new SessionScheduler(loop, pool, metrics));
       ((Thread.Builder) builder).name("sql-session").start(session);
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("cannot create a session's thread", e);
@@ -57,7 +65,10 @@ final class SessionScheduler implements Executor {
     }
     if (task != continuation) {
       pool.execute(task);
-    } else if (debtNanos > POOL_DEBT_NANOS) {
+      return;
+    }
+    submittedNanos = System.nanoTime();
+    if (debtNanos > POOL_DEBT_NANOS) {
       pool.execute(timedContinuation);
     } else {
       loop.submitTask(timedContinuation);
@@ -67,6 +78,7 @@ final class SessionScheduler implements Executor {
   @SuppressWarnings("NonAtomicVolatileUpdate") // A lost update affects only the choice of carrier.
   private void runTimed(Runnable task) {
     long startNanos = System.nanoTime();
+    metrics.recordDuration(Timing.SESSION_LOOP_DELAY, startNanos - submittedNanos);
     task.run();
     long excessNanos = System.nanoTime() - startNanos - ALLOWANCE_NANOS;
     debtNanos = Math.clamp(debtNanos + excessNanos, 0, MAX_DEBT_NANOS);

@@ -1,5 +1,6 @@
 package dev.muro.pgwire.io;
 
+import dev.muro.common.resource.Metrics;
 import dev.muro.pgwire.protocol.ClientConnection;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -37,6 +38,7 @@ public final class SocketListener implements AutoCloseable {
   private final List<SessionLoop> loops;
   private final Set<ClientConnection> connections = ConcurrentHashMap.newKeySet();
   private final int maxConnectionCount;
+  private final Metrics metrics;
   private final Consumer<ClientConnection> server;
   private final Consumer<ClientConnection> rejecter;
 
@@ -49,10 +51,12 @@ public final class SocketListener implements AutoCloseable {
   public SocketListener(
       InetSocketAddress bindAddress,
       int maxConnectionCount,
+      Metrics metrics,
       Consumer<ClientConnection> server,
       Consumer<ClientConnection> rejecter) {
     SessionScheduler.checkSupported();
     this.maxConnectionCount = maxConnectionCount;
+    this.metrics = metrics;
     this.server = server;
     this.rejecter = rejecter;
     try {
@@ -118,6 +122,7 @@ public final class SocketListener implements AutoCloseable {
     SessionScheduler.startSession(
         loop,
         pool,
+        metrics,
         () -> {
           try {
             server.accept(connection);

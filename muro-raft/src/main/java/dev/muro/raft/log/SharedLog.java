@@ -4,6 +4,7 @@ import dev.muro.common.Environment;
 import dev.muro.common.EventLoop;
 import dev.muro.common.GroupId;
 import dev.muro.common.WorkClass;
+import dev.muro.common.resource.Timing;
 import dev.muro.raft.log.LogRecord.EntryRecord;
 import dev.muro.raft.log.LogRecord.StateRecord;
 import java.io.IOException;
@@ -40,6 +41,7 @@ public final class SharedLog implements AutoCloseable {
 
   private record PendingRead(int segmentNumber, long bytes) {}
 
+  private final Environment environment;
   private final EventLoop loop;
   private final SegmentStore segments;
   private final DiskMonitor diskMonitor;
@@ -73,6 +75,7 @@ public final class SharedLog implements AutoCloseable {
       int segmentBytes,
       long cacheBytes,
       Consumer<GroupId> onEntriesDurable) {
+    this.environment = environment;
     this.loop = environment.loop();
     this.cacheBytes = cacheBytes;
     this.onEntriesDurable = onEntriesDurable;
@@ -175,7 +178,10 @@ public final class SharedLog implements AutoCloseable {
         WorkClass.LOG,
         () -> {
           segments.deleteSegmentsBelow(firstRequired);
-          return segments.appendAndSync(batch);
+          long startNanos = environment.clock().getMonotonicNanos();
+          List<RecordLocation> locations = segments.appendAndSync(batch);
+          environment.recordDurationSince(Timing.LOG_SYNC, startNanos);
+          return locations;
         },
         locations -> completeWrite(batch, locations, firstRequired));
   }

@@ -8,6 +8,7 @@ import dev.muro.common.Environment;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
+import dev.muro.common.resource.ResourceControls;
 import dev.muro.net.Rpc;
 import dev.muro.net.Service;
 import dev.muro.net.netty.FileDisk;
@@ -55,7 +56,13 @@ record BenchmarkNode(
             TlsFiles.resolve(directory, id));
     FileDisk disk = new FileDisk(directory.resolve(id + "-log"));
     Environment environment =
-        new Environment(id, new SystemClock(), loop, disk, new SplittableRandom());
+        new Environment(
+            id,
+            new SystemClock(),
+            loop,
+            disk,
+            new SplittableRandom(),
+            ResourceControls.createUnlimited());
     RocksStore store = RocksStore.open(directory.resolve(id + "-store"));
     ReplicaManager manager =
         CompletableFuture.supplyAsync(

@@ -3,6 +3,7 @@ package dev.muro.server.engine;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.Views;
 import dev.muro.common.MuroException;
+import dev.muro.common.resource.Timing;
 import dev.muro.pgwire.engine.PreparedStatement;
 import dev.muro.pgwire.engine.ResultColumn;
 import dev.muro.pgwire.engine.RetryTransactionException;
@@ -161,9 +162,14 @@ final class CompiledStatement implements PreparedStatement {
         .anyMatch(span -> plan.getReadSpans().stream().anyMatch(span::overlaps));
   }
 
-  /** Counts an execution in {@code muro.statements}. */
+  /** Counts an execution in the metrics and in {@code muro.statements}. */
   void recordExecution(
       long elapsedNanos, long rowCount, @Nullable CompletableFuture<Long> wideAreaBytes) {
+    services
+        .controls()
+        .metrics()
+        .recordDuration(
+            isReadOnly() ? Timing.READ_STATEMENT : Timing.WRITE_STATEMENT, elapsedNanos);
     getStatistics().recordExecution(elapsedNanos, rowCount, wideAreaBytes);
   }
 

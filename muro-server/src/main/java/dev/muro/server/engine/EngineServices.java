@@ -1,6 +1,7 @@
 package dev.muro.server.engine;
 
 import dev.muro.common.Clock;
+import dev.muro.common.resource.ResourceControls;
 import dev.muro.planner.QueryEngine;
 import dev.muro.planner.statistics.StatisticsService;
 import dev.muro.planner.workload.StatementRegistry;
@@ -17,6 +18,7 @@ import java.util.List;
 /** The parts of a node that statements use. */
 public record EngineServices(
     Clock clock,
+    ResourceControls controls,
     KvClient client,
     GroupDirectory directory,
     CatalogStore catalogStore,

@@ -5,6 +5,7 @@ import dev.muro.catalog.RewriteInProgressException;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
+import dev.muro.common.resource.Timing;
 import dev.muro.pgwire.engine.Cancellation;
 import dev.muro.pgwire.engine.CopySink;
 import dev.muro.pgwire.engine.PreparedStatement;
@@ -216,6 +217,7 @@ final class ReadWriteTransaction extends AbstractTransaction {
   @Override
   public void commit() {
     watchCancellation();
+    long startNanos = services.clock().getMonotonicNanos();
     try {
       if (schemaChanges != null) {
         schemaChanges.commit();
@@ -226,6 +228,10 @@ final class ReadWriteTransaction extends AbstractTransaction {
       throw translateError(e);
     } finally {
       unregisterTransaction();
+      services
+          .controls()
+          .metrics()
+          .recordDuration(Timing.COMMIT, services.clock().getMonotonicNanos() - startNanos);
     }
   }
 

@@ -6,13 +6,10 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.Futures;
-import dev.muro.common.NodeId;
 import dev.muro.net.LinkStatistics;
 import dev.muro.net.TrafficClass;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
-import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
-import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
@@ -23,11 +20,14 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.IntSupplier;
 
-/** Serves {@code /health}, {@code /metrics} and {@code /recovery}. None reveals user data. */
+/**
+ * Serves {@code /health}, {@code /ready}, {@code /metrics} and {@code /recovery}. None reveals user
+ * data.
+ */
 public final class HttpEndpoints implements AutoCloseable {
   private final HttpServer server;
   private final StatusService statusService;
-  private final NodeId nodeId;
+
   private final IntSupplier sessionCount;
 
   /** Starts to listen on {@code address}, and handles requests on threads of {@code executor}. */
@@ -35,37 +35,62 @@ public final class HttpEndpoints implements AutoCloseable {
       InetSocketAddress address,
       Executor executor,
       StatusService statusService,
-      NodeId nodeId,
       IntSupplier sessionCount,
+      PrometheusMetrics metrics,
       RecoveryEndpoint recovery)
       throws IOException {
     this.statusService = statusService;
-    this.nodeId = nodeId;
+
     this.sessionCount = sessionCount;
     server = HttpServer.create(address, 0);
     server.setExecutor(executor);
     server.createContext(
         "/health", exchange -> sendResponse(exchange, fetchStatus().map(_ -> "ok\n")));
+    server.createContext("/ready", this::sendReadiness);
+    // The histograms matter most when the node loop is too slow to report its status.
     server.createContext(
-        "/metrics", exchange -> sendResponse(exchange, fetchStatus().map(this::formatMetrics)));
+        "/metrics",
+        exchange ->
+            sendText(
+                exchange,
+                HttpURLConnection.HTTP_OK,
+                fetchStatus().map(this::formatGauges).orElse("") + metrics.formatText()));
     server.createContext("/recovery", recovery);
     server.start();
   }
 
   /** The request passes through the node loop, so a stalled loop shows as no status. */
   private Optional<NodeStatus> fetchStatus() {
-    return Futures.await(statusService.fetchStatus(nodeId));
+    return Futures.await(statusService.fetchStatus(statusService.getSelf(), true));
   }
 
-  private String formatMetrics(NodeStatus status) {
+  /** One group's outage affects all nodes alike, and must not take them all out of service. */
+  private void sendReadiness(HttpExchange exchange) throws IOException {
+    Optional<NodeStatus> status = fetchStatus();
+    if (status.isPresent() && 2 * status.get().reachableGroupCount() < status.get().groupCount()) {
+      sendText(
+          exchange,
+          HttpURLConnection.HTTP_UNAVAILABLE,
+          "this node reaches a majority of only %d of %d groups\n"
+              .formatted(status.get().reachableGroupCount(), status.get().groupCount()));
+    } else {
+      sendResponse(exchange, status.map(_ -> "ready\n"));
+    }
+  }
+
+  private String formatGauges(NodeStatus status) {
     PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    new JvmMemoryMetrics().bindTo(registry);
-    new ProcessorMetrics().bindTo(registry);
+
     Gauge.builder("muro.sessions", sessionCount::getAsInt).register(registry);
     Gauge.builder("muro.replicas", status::replicaCount).register(registry);
     Gauge.builder("muro.leaders", status::leaderCount).register(registry);
     Gauge.builder("muro.recovering.replicas", status::recoveringCount).register(registry);
     Gauge.builder("muro.blocked.groups", status::blockedCount).register(registry);
+    Gauge.builder(
+            "muro.unreachable.groups", () -> status.groupCount() - status.reachableGroupCount())
+        .register(registry);
+    Gauge.builder("muro.replication.lag.entries", status::replicationLagEntries).register(registry);
+    Gauge.builder("muro.apply.lag.entries", status::applyLagEntries).register(registry);
     Gauge.builder("muro.disk.full", () -> status.diskSpace() == DiskSpace.AVAILABLE ? 0 : 1)
         .register(registry);
     Gauge.builder(

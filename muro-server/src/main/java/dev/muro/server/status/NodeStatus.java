@@ -9,12 +9,21 @@ import java.util.List;
  *
  * @param recoveringCount the local replicas that wait for their peers before they may vote
  * @param blockedCount the leaderless groups in which this node waits for voters that do not answer
+ * @param groupCount the groups of the whole cluster
+ * @param reachableGroupCount those of which this node reaches a majority of the voters
+ * @param replicationLagEntries the most entries that a voter of a group led here has not stored
+ * @param applyLagEntries the most entries that a local replica has stored and not applied
+ * @param links empty unless they were requested
  */
 public record NodeStatus(
     int replicaCount,
     int leaderCount,
     int recoveringCount,
     int blockedCount,
+    int groupCount,
+    int reachableGroupCount,
+    long replicationLagEntries,
+    long applyLagEntries,
     DiskSpace diskSpace,
     long heapUsedBytes,
     long cpuNanos,

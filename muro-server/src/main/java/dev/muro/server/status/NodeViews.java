@@ -18,7 +18,10 @@ import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Defines {@code muro.nodes} and {@code muro.links}, which ask every node. */
+/**
+ * Defines {@code muro.nodes} and {@code muro.links}, which ask every node, and {@code
+ * muro.local_links}, which asks no other.
+ */
 final class NodeViews {
   private final ClusterTopology topology;
   private final StatusService service;
@@ -37,7 +40,7 @@ final class NodeViews {
   }
 
   ViewDefinition<NodeRow> defineNodes() {
-    return new ViewDefinition<>("nodes", this::listNodes)
+    return new ViewDefinition<>("nodes", () -> listNodes(topology.getNodes(), false))
         .addColumn("node_name", TEXT, row -> row.node().name())
         .addColumn("site", TEXT, row -> row.node().siteName())
         .addColumn("reachable", BOOLEAN, row -> row.status().isPresent())
@@ -54,7 +57,15 @@ final class NodeViews {
   }
 
   ViewDefinition<LinkRow> defineLinks() {
-    return new ViewDefinition<>("links", this::listLinks)
+    return defineLinksOf("links", topology.getNodes());
+  }
+
+  ViewDefinition<LinkRow> defineLocalLinks() {
+    return defineLinksOf("local_links", List.of(topology.getNode(service.getSelf())));
+  }
+
+  private ViewDefinition<LinkRow> defineLinksOf(String name, List<NodeInfo> sources) {
+    return new ViewDefinition<>(name, () -> listLinks(sources))
         .addColumn("from_node", TEXT, row -> row.source().name())
         .addColumn("to_node", TEXT, row -> row.target().name())
         .addColumn("from_site", TEXT, row -> row.source().siteName())
@@ -65,17 +76,21 @@ final class NodeViews {
         .addColumn("bytes_sent", INT8, row -> row.link().bytesSent().getOrDefault(row.type(), 0L));
   }
 
-  private List<NodeRow> listNodes() {
+  private List<NodeRow> listNodes(List<NodeInfo> nodes, boolean includesLinks) {
     return Futures.await(
         Futures.collectAll(
-            topology.getNodes().stream()
-                .map(node -> service.fetchStatus(node.id()).thenApply(s -> new NodeRow(node, s)))
+            nodes.stream()
+                .map(
+                    node ->
+                        service
+                            .fetchStatus(node.id(), includesLinks)
+                            .thenApply(s -> new NodeRow(node, s)))
                 .toList()));
   }
 
-  private List<LinkRow> listLinks() {
+  private List<LinkRow> listLinks(List<NodeInfo> sources) {
     List<LinkRow> rows = new ArrayList<>();
-    for (NodeRow row : listNodes()) {
+    for (NodeRow row : listNodes(sources, true)) {
       for (LinkStatistics link : row.status().map(NodeStatus::links).orElse(List.of())) {
         for (TrafficClass type : TrafficClass.values()) {
           rows.add(new LinkRow(row.node(), topology.getNode(link.peer()), link, type));

@@ -1,27 +1,41 @@
 package dev.muro.server.status;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.common.Codec;
 import dev.muro.common.Environment;
 import dev.muro.common.NodeId;
+import dev.muro.net.LinkStatistics;
 import dev.muro.net.Rpc;
 import dev.muro.net.Service;
 import dev.muro.net.TrafficClass;
 import dev.muro.net.Transport;
+import dev.muro.replica.GroupRoute;
+import dev.muro.replica.GroupStatus;
 import dev.muro.replica.host.ReplicaManager;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Asks nodes for their {@link NodeStatus}, and answers for this one. Thread-safe. */
 public final class StatusService {
   private static final long TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
 
+  private final NodeId self;
+  private final Transport transport;
+  private final ReplicaManager replicas;
   private final Rpc<StatusRequest, NodeStatus> rpc;
 
-  record StatusRequest() {}
+  record StatusRequest(boolean includesLinks) {}
 
   /** Starts to answer. Call it on the node loop. */
   public StatusService(Environment environment, Transport transport, ReplicaManager replicas) {
+    this.self = environment.nodeId();
+    this.transport = transport;
+    this.replicas = replicas;
     rpc =
         new Rpc<>(
             environment,
@@ -29,28 +43,61 @@ public final class StatusService {
             Service.STATUS,
             Codec.of(StatusRequest.class),
             Codec.of(NodeStatus.class));
-    Runtime runtime = Runtime.getRuntime();
-    rpc.serve(
-        (_, _) ->
-            CompletableFuture.completedFuture(
-                new NodeStatus(
-                    replicas.getReplicas().size(),
-                    replicas.getAdmin().getLedGroups().size(),
-                    replicas.getRecoveringGroups().size(),
-                    replicas.getBlockedGroups().size(),
-                    replicas.getDiskSpace(),
-                    runtime.totalMemory() - runtime.freeMemory(),
-                    ProcessHandle.current()
-                        .info()
-                        .totalCpuDuration()
-                        .orElse(Duration.ZERO)
-                        .toNanos(),
-                    transport.getLinkStatistics())));
+
+    rpc.serve((_, request) -> CompletableFuture.completedFuture(describeNode(request)));
+  }
+
+  NodeId getSelf() {
+    return self;
   }
 
   /** Returns the status of {@code node}, or empty if it does not answer within a second. */
-  CompletableFuture<Optional<NodeStatus>> fetchStatus(NodeId node) {
-    return rpc.call(node, new StatusRequest(), TrafficClass.QUERY, TIMEOUT_NANOS)
+  CompletableFuture<Optional<NodeStatus>> fetchStatus(NodeId node, boolean includesLinks) {
+    return rpc.call(node, new StatusRequest(includesLinks), TrafficClass.QUERY, TIMEOUT_NANOS)
         .handle((status, _) -> Optional.ofNullable(status));
+  }
+
+  private NodeStatus describeNode(StatusRequest request) {
+    Runtime runtime = Runtime.getRuntime();
+    List<GroupStatus> ledGroups = replicas.getAdmin().getLedGroups();
+    List<GroupRoute> routes = replicas.getDirectory().getLayout().getRoutes();
+    List<LinkStatistics> links = transport.getLinkStatistics();
+    return new NodeStatus(
+        replicas.getReplicas().size(),
+        ledGroups.size(),
+        replicas.getRecoveringGroups().size(),
+        replicas.getBlockedGroups().size(),
+        routes.size(),
+        countReachableGroups(routes, links),
+        ledGroups.stream().mapToLong(this::computeReplicationLag).max().orElse(0),
+        replicas.getReplicas().stream()
+            .mapToLong(replica -> replica.getLastIndex() - replica.getAppliedIndex())
+            .max()
+            .orElse(0),
+        replicas.getDiskSpace(),
+        runtime.totalMemory() - runtime.freeMemory(),
+        ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos(),
+        request.includesLinks() ? links : List.of());
+  }
+
+  private int countReachableGroups(List<GroupRoute> routes, List<LinkStatistics> links) {
+    Set<NodeId> reachable = new HashSet<>(List.of(self));
+    links.stream().filter(LinkStatistics::reachable).forEach(link -> reachable.add(link.peer()));
+    return (int)
+        routes.stream()
+            .map(route -> route.descriptor().voters())
+            .filter(
+                voters -> 2 * voters.stream().filter(reachable::contains).count() > voters.size())
+            .count();
+  }
+
+  private long computeReplicationLag(GroupStatus group) {
+    long lastIndex =
+        requireNonNull(replicas.findReplica(group.descriptor().groupId())).getLastIndex();
+    return group.followers().stream()
+        .filter(follower -> group.descriptor().voters().contains(follower.node()))
+        .mapToLong(follower -> lastIndex - follower.matchIndex())
+        .max()
+        .orElse(0);
   }
 }

@@ -29,6 +29,7 @@ public final class SystemViews implements SystemViewSource {
             LayoutViews.defineRewrites(catalog),
             nodeViews.defineNodes(),
             nodeViews.defineLinks(),
+            nodeViews.defineLocalLinks(),
             statements.defineStatements()));
     views.addAll(LayoutViews.definePolicyViews(moves, topology));
   }

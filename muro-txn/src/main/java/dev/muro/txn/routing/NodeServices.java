@@ -10,6 +10,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
 import dev.muro.common.SqlState;
 import dev.muro.common.WorkClass;
+import dev.muro.common.resource.ResourceControls;
 import dev.muro.net.LinkStatistics;
 import dev.muro.net.Rpc;
 import dev.muro.net.Service;
@@ -104,6 +105,10 @@ public final class NodeServices {
 
   public void setLocalViewOpener(LocalViewOpener opener) {
     localViewOpener = opener;
+  }
+
+  public ResourceControls getControls() {
+    return environment.controls();
   }
 
   public NodeId getSelf() {

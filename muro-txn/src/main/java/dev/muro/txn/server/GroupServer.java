@@ -3,6 +3,7 @@ package dev.muro.txn.server;
 import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
 import dev.muro.common.Span;
+import dev.muro.common.resource.Event;
 import dev.muro.raft.SnapshotMetadata;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.ReplicaStateMachine;
@@ -101,6 +102,7 @@ final class GroupServer implements ReplicaStateMachine {
     copy.revokeLease();
     Leader started = new Leader(group, copy, term, this::scheduleWake);
     leader = started;
+    group.node().getControls().metrics().countEvent(Event.ELECTIONS_WON);
     group.node().execute(started::runTick);
   }
 

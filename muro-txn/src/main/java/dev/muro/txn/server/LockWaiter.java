@@ -33,28 +33,35 @@ final class LockWaiter {
   /** Runs {@code next} once {@code requested} is available, or else answers {@code call}. */
   void awaitLocks(
       LockHolder holder, List<Lock> requested, boolean multiGroupCommit, Call call, Runnable next) {
+    LockWaitTimer timer = new LockWaitTimer(node);
     LockRequest request =
         new LockRequest(
             requested,
-            () -> {
-              holder.endWait();
-              next.run();
-            },
-            () ->
-                call.sendReply(
-                    gate.isClosed()
-                        ? group.createNotLeader()
-                        : new Response.Conflict("an older transaction needed its locks")));
+            timer.stopBefore(
+                () -> {
+                  holder.endWait();
+                  next.run();
+                }),
+            timer.stopBefore(
+                () ->
+                    call.sendReply(
+                        gate.isClosed()
+                            ? group.createNotLeader()
+                            : new Response.Conflict("an older transaction needed its locks"))));
     locks.requestLocks(holder, request);
     if (!locks.isWaiting(holder, request)) {
       return;
     }
+    timer.start();
     long nowNanos = node.getMonotonicNanos();
     long timeoutNanos = holder.continueWait(nowNanos);
     long holdNanos = Math.max(WOUND_GRACE_NANOS, call.getRemainingHoldNanos(nowNanos));
     if (timeoutNanos <= holdNanos) {
       scheduleWhileWaiting(
-          holder, request, timeoutNanos, () -> endHold(holder, new Response.LockTimeout(), call));
+          holder,
+          request,
+          timeoutNanos,
+          timer.stopBefore(() -> endHold(holder, new Response.LockTimeout(), call)));
     }
     scheduleWhileWaiting(
         holder,
@@ -66,13 +73,14 @@ final class LockWaiter {
               holder,
               request,
               holdNanos - WOUND_GRACE_NANOS,
-              () ->
-                  endHold(
-                      holder,
-                      multiGroupCommit
-                          ? new Response.Blocked()
-                          : new Response.Waiting(isBehindStuckPrepare(holder)),
-                      call));
+              timer.stopBefore(
+                  () ->
+                      endHold(
+                          holder,
+                          multiGroupCommit
+                              ? new Response.Blocked()
+                              : new Response.Waiting(isBehindStuckPrepare(holder)),
+                          call)));
         });
   }
 

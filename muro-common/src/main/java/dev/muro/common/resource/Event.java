@@ -1,0 +1,7 @@
+package dev.muro.common.resource;
+
+/** The events of which a node publishes a count. */
+public enum Event {
+  /** A replica of this node became leader, after a failure, a transfer or a split. */
+  ELECTIONS_WON
+}

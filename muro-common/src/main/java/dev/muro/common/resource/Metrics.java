@@ -1,0 +1,18 @@
+package dev.muro.common.resource;
+
+/** Receives a node's measurements. Thread-safe, and cheap enough for every request. */
+public interface Metrics {
+  /** Discards all measurements. */
+  Metrics NONE =
+      new Metrics() {
+        @Override
+        public void recordDuration(Timing timing, long nanos) {}
+
+        @Override
+        public void countEvent(Event event) {}
+      };
+
+  void recordDuration(Timing timing, long nanos);
+
+  void countEvent(Event event);
+}
