@@ -1,6 +1,8 @@
 package dev.muro.check;
 
 import dev.muro.check.fault.FaultKind;
+import dev.muro.check.ledger.TransferForm;
+import dev.muro.check.workload.Workload;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,19 +28,54 @@ public final class CheckOptions {
   int workersPerSite = 8;
 
   @Option(
+      names = "--workloads",
+      paramLabel = "NAME",
+      split = ",",
+      description = "Any of ${COMPLETION-CANDIDATES} (core, ledger).")
+  List<Workload> workloads = List.of(Workload.CORE, Workload.LEDGER);
+
+  @Option(names = "--tellers", paramLabel = "N", description = "Ledger clients per site (2).")
+  int tellersPerSite = 2;
+
+  @Option(
+      names = "--postings",
+      paramLabel = "N",
+      description = "Postings that the ledger starts with (20000).")
+  int postingCount = 20_000;
+
+  @Option(
+      names = "--transfer-forms",
+      paramLabel = "FORM",
+      split = ",",
+      description = "Any of ${COMPLETION-CANDIDATES} (all), for the ledger.")
+  List<TransferForm> transferForms = List.of(TransferForm.values());
+
+  @Option(
       names = "--clock-tolerance-ms",
       paramLabel = "N",
       description = "Allowed error of a stale read's timestamp against this host's clock (100).")
   int clockToleranceMillis = 100;
 
-  @Option(names = "--history", paramLabel = "FILE", description = "Also write the history as JSON.")
+  @Option(
+      names = "--history",
+      paramLabel = "FILE",
+      description = "Write the history as JSON. That of a failed run is always written.")
   @Nullable Path historyPath;
+
+  boolean usesLedger() {
+    return workloads.contains(Workload.LEDGER) || workloads.contains(Workload.INTERRUPTIONS);
+  }
 
   /** Returns the faults to inject, and fails on an invalid option. */
   List<FaultKind> resolveFaults(int siteCount, boolean canInject) {
-    if (seconds < 1 || workersPerSite < 1 || clockToleranceMillis < 0) {
+    if (seconds < 1
+        || workersPerSite < 1
+        || tellersPerSite < 1
+        || postingCount < 1
+        || clockToleranceMillis < 0) {
       throw new IllegalArgumentException(
-          "--seconds and --workers must be positive, and --clock-tolerance-ms not negative");
+          "--seconds, --workers, --tellers and --postings must be positive, and"
+              + " --clock-tolerance-ms not negative");
     }
     if (faults == null) {
       return List.of(FaultKind.values()).stream()

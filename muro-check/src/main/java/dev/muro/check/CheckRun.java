@@ -14,16 +14,22 @@ import dev.muro.check.history.FinalState;
 import dev.muro.check.history.History;
 import dev.muro.check.history.Operation;
 import dev.muro.check.history.RunClock;
+import dev.muro.check.ledger.LedgerData;
 import dev.muro.check.workload.FinalStateReader;
+import dev.muro.check.workload.LedgerSchema;
 import dev.muro.check.workload.LoadGenerator;
 import dev.muro.check.workload.Schema;
+import dev.muro.check.workload.Workload;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +51,7 @@ public final class CheckRun {
 
   private final ClusterFile cluster;
   private final CheckOptions options;
+  private final LedgerData ledger;
   private final PrintStream out;
   private final RunClock clock = new RunClock();
   private final LoadGenerator load;
@@ -52,11 +59,12 @@ public final class CheckRun {
   private final Findings findings = new Findings();
   private final List<FaultEvent> faults = new ArrayList<>();
 
-  private CheckRun(ClusterFile cluster, CheckOptions options, PrintStream out) {
+  private CheckRun(ClusterFile cluster, LedgerData ledger, CheckOptions options, PrintStream out) {
     this.cluster = cluster;
     this.options = options;
     this.out = out;
-    this.load = new LoadGenerator(cluster, clock, options.seed);
+    this.load = new LoadGenerator(cluster, clock, options.seed, ledger, options.transferForms);
+    this.ledger = ledger;
     this.layout = new LayoutObserver(cluster);
   }
 
@@ -70,6 +78,11 @@ public final class CheckRun {
       ClusterFile cluster, @Nullable FaultInjector injector, CheckOptions options, PrintStream out)
       throws IOException, SQLException, InterruptedException {
     List<FaultKind> kinds = options.resolveFaults(cluster.sites().size(), injector != null);
+    LedgerData ledger = new LedgerData(cluster.sites().size(), options.postingCount);
+    if (options.usesLedger()) {
+      // First, so that a snapshot with the rows that are awaited below has the ledger too.
+      LedgerSchema.create(cluster, ledger, STATEMENT_TIMEOUT);
+    }
     try (Connection connection =
         cluster.connect(cluster.listNodes().getFirst(), STATEMENT_TIMEOUT)) {
       Schema.create(connection, cluster.sites().size());
@@ -82,7 +95,7 @@ public final class CheckRun {
     for (ClusterFile.Node node : cluster.listNodes()) {
       waitForLoadedRows(cluster, node);
     }
-    return new CheckRun(cluster, options, out).recordAndCheck(injector, kinds);
+    return new CheckRun(cluster, ledger, options, out).recordAndCheck(injector, kinds);
   }
 
   private static void waitForLoadedRows(ClusterFile cluster, ClusterFile.Node node)
@@ -101,7 +114,13 @@ public final class CheckRun {
   private int recordAndCheck(@Nullable FaultInjector injector, List<FaultKind> kinds)
       throws IOException, InterruptedException {
     out.printf("Load starts at %s with seed %d%n", clock.getStartTime(), options.seed);
-    load.start(options.workersPerSite);
+    for (Workload workload : EnumSet.copyOf(options.workloads)) {
+      switch (workload) {
+        case CORE -> load.startCoreClients(options.workersPerSite);
+        case LEDGER -> load.startLedgerClients(options.tellersPerSite);
+        case INTERRUPTIONS -> load.startInterruptingClients();
+      }
+    }
     boolean isComplete = true;
     List<Operation> operations;
     try {
@@ -129,13 +148,14 @@ public final class CheckRun {
             faults,
             readFinalState());
     if (options.historyPath != null) {
-      new ObjectMapper()
-          .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-          .writeValue(options.historyPath.toFile(), history);
+      writeHistory(history, options.historyPath);
     }
     HistoryChecker.check(history, Duration.ofMillis(options.clockToleranceMillis), findings);
     ReportPrinter.print(history, layout.describeMoves(clock.getStartTime()), findings, out);
     if (!findings.getAnomalies().isEmpty()) {
+      if (options.historyPath == null) {
+        writeHistory(history, Files.createTempFile("muro-check-history-", ".json"));
+      }
       out.println("FAILED");
       return EXIT_VIOLATION;
     }
@@ -145,6 +165,13 @@ public final class CheckRun {
                 .anyMatch(each -> each.hasWrites() && each.call().wasAcknowledged());
     out.println(isComplete ? "PASSED" : "INCOMPLETE");
     return isComplete ? 0 : EXIT_INCOMPLETE;
+  }
+
+  private void writeHistory(History history, Path path) throws IOException {
+    new ObjectMapper()
+        .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+        .writeValue(path.toFile(), history);
+    out.println("The history is in " + path);
   }
 
   /** Runs the faults in shuffled rounds, so that every kind occurs before any occurs twice. */
@@ -196,7 +223,7 @@ public final class CheckRun {
     for (int attempt = 0; attempt < FINAL_READ_ATTEMPTS; attempt++) {
       ClusterFile.Node node = nodes.get(attempt % nodes.size());
       try (Connection connection = cluster.connect(node, STATEMENT_TIMEOUT)) {
-        return FinalStateReader.read(connection);
+        return FinalStateReader.read(connection, options.usesLedger() ? ledger : null);
       } catch (SQLException e) {
         out.printf("Final read at %s: %s %s%n", node.name(), e.getSQLState(), e.getMessage());
         Thread.sleep(Duration.ofSeconds(1));

@@ -4,6 +4,10 @@ package dev.muro.check.checker;
 public enum Anomaly {
   LOST_UPDATE("P1"),
   REFUSED_UPDATE_APPLIED("P2"),
+  /** A transaction was applied over 1 s after its client had given it up. */
+  ABANDONED_UPDATE_APPLIED("P2"),
+  /** A debit or a key was refused although no state during the call justifies that. */
+  UNJUSTIFIED_DECLINE("P2"),
   PARTIAL_TRANSACTION("P2"),
   /** A read returned something that is no committed version, or missed its own writes. */
   INVALID_READ("P2"),

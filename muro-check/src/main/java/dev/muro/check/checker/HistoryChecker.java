@@ -18,11 +18,15 @@ public final class HistoryChecker {
     TransferChecker.checkAudits(history, findings);
     FinalState state = history.finalState();
     if (state != null) {
-      new ListChecker(history, state, clockTolerance.toNanos() / 1000, findings).check();
+      long toleranceMicros = clockTolerance.toNanos() / 1000;
+      new ListChecker(history, state, toleranceMicros, findings).check();
       TransferChecker.checkFinalState(history, state, findings);
       InsertChecker.checkBookings(history, state, findings);
       InsertChecker.checkClaims(history, state, findings);
       BatchChecker.check(history, state, findings);
+      if (state.ledger() != null) {
+        new LedgerChecker(history, state.ledger(), toleranceMicros, findings).check();
+      }
       for (String mismatch : state.indexMismatches()) {
         findings.add(Anomaly.INDEX_MISMATCH, "%s", mismatch);
       }

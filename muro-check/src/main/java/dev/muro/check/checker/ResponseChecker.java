@@ -6,6 +6,7 @@ import dev.muro.check.history.Call.Failure;
 import dev.muro.check.history.FaultEvent;
 import dev.muro.check.history.FaultEvent.CutOff;
 import dev.muro.check.history.History;
+import dev.muro.check.history.LedgerOperation;
 import dev.muro.check.history.Operation;
 import java.sql.SQLException;
 import java.util.HashMap;
@@ -35,6 +36,9 @@ final class ResponseChecker {
       Call call = operation.call();
       Call previous = lastCallByClient.put(call.client(), call);
       Failure failure = call.failure();
+      if (wasInterruptedByClient(operation)) {
+        continue;
+      }
       if (failure != null) {
         boolean wasSiteStopped =
             history.hasExternalFaults()
@@ -53,6 +57,18 @@ final class ResponseChecker {
         }
       }
     }
+  }
+
+  private static boolean wasInterruptedByClient(Operation operation) {
+    Failure failure = operation.call().failure();
+    return failure != null
+        && operation instanceof LedgerOperation.Payment payment
+        && payment.abandonment() != null
+        && payment.abandonment().interruption().canCause(failure.sqlState());
+  }
+
+  private static boolean isLedgerTransfer(Operation operation) {
+    return operation instanceof LedgerOperation.Payment payment && payment.form() != null;
   }
 
   /** A client notices only at its next call that its idle connection's process was killed. */
@@ -77,10 +93,12 @@ final class ResponseChecker {
     FailureKind kind = classify(failure);
     boolean isExpected =
         switch (kind) {
-          case CONFLICT, UNAVAILABLE, CONNECTION_LOST -> true;
+          case UNAVAILABLE, CONNECTION_LOST -> true;
+          case CONFLICT -> !(operation instanceof LedgerOperation.Read);
           case OUTCOME_UNKNOWN -> failure.commitSent();
-          case DUPLICATE_KEY -> operation instanceof Operation.Claim;
-          case CHECK_VIOLATION -> operation instanceof Operation.Transfer;
+          case DUPLICATE_KEY -> operation instanceof Operation.Claim || isLedgerTransfer(operation);
+          case CHECK_VIOLATION ->
+              operation instanceof Operation.Transfer || isLedgerTransfer(operation);
           case UNEXPECTED ->
               operation instanceof Operation.GroupMove
                   && MOVE_CONFLICTS.contains(failure.sqlState());

@@ -2,12 +2,14 @@ package dev.muro.check.history;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All rows, read after the last fault ended and the clients stopped.
  *
  * @param batchRowCounts the number of rows of each large insert, by its call's id
  * @param indexMismatches descriptions of keys whose rows differ between an index and its table
+ * @param ledger null if the run had no ledger
  */
 public record FinalState(
     Map<Long, List<Long>> lists,
@@ -16,7 +18,8 @@ public record FinalState(
     List<BookingRow> bookings,
     List<ClaimRow> claims,
     Map<Long, Integer> batchRowCounts,
-    List<String> indexMismatches) {
+    List<String> indexMismatches,
+    @Nullable LedgerState ledger) {
 
   /** One side of a transfer. */
   public record EntryRow(long account, long callId, long amount) {}

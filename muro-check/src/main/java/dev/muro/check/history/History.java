@@ -21,6 +21,11 @@ public record History(
     List<FaultEvent> faults,
     @Nullable FinalState finalState) {
 
+  /** Returns the acknowledged operations of one type. */
+  public <T extends Operation> List<T> listAcknowledged(Class<T> type) {
+    return listOperations(type).stream().filter(each -> each.call().wasAcknowledged()).toList();
+  }
+
   /** Returns the operations of one type. */
   public <T extends Operation> List<T> listOperations(Class<T> type) {
     return operations.stream().filter(type::isInstance).map(type::cast).toList();

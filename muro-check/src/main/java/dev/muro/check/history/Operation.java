@@ -8,7 +8,17 @@ import org.jspecify.annotations.Nullable;
 
 /** A call with its arguments and results. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
-public sealed interface Operation {
+public sealed interface Operation
+    permits LedgerOperation,
+        Operation.ListTransaction,
+        Operation.Transfer,
+        Operation.Audit,
+        Operation.Booking,
+        Operation.BatchInsert,
+        Operation.BatchAudit,
+        Operation.GroupMove,
+        Operation.SchemaChange,
+        Operation.Claim {
   Call call();
 
   /** Returns whether the operation writes when it succeeds. */

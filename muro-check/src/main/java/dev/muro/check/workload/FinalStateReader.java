@@ -4,6 +4,9 @@ import dev.muro.check.history.FinalState;
 import dev.muro.check.history.FinalState.BookingRow;
 import dev.muro.check.history.FinalState.ClaimRow;
 import dev.muro.check.history.FinalState.EntryRow;
+import dev.muro.check.history.LedgerState;
+import dev.muro.check.ledger.LedgerData;
+import dev.muro.check.ledger.Posting;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -14,6 +17,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Reads every row of the check's tables in one snapshot, also through each index. */
 public final class FinalStateReader {
@@ -32,13 +36,14 @@ public final class FinalStateReader {
   }
 
   /** Reads the state and leaves {@code connection} in an open transaction. */
-  public static FinalState read(Connection connection) throws SQLException {
+  public static FinalState read(Connection connection, @Nullable LedgerData ledger)
+      throws SQLException {
     connection.setReadOnly(true);
     connection.setAutoCommit(false);
-    return new FinalStateReader(connection).readTables();
+    return new FinalStateReader(connection).readTables(ledger);
   }
 
-  private FinalState readTables() throws SQLException {
+  private FinalState readTables(@Nullable LedgerData ledger) throws SQLException {
     Map<Long, List<Long>> lists =
         readMap(
             "SELECT * FROM muro_check_lists", row -> ListWorkload.parseElements(row.getString(2)));
@@ -66,7 +71,34 @@ public final class FinalStateReader {
     compareIndex("muro_check_claims", "name", claims, ClaimRow::name, ClaimRow::callId);
     Map<Long, Integer> batchRowCounts =
         readMap(BatchWorkload.COUNT_ROWS_BY_CALL, row -> row.getInt(2));
-    return new FinalState(lists, balances, entries, bookings, claims, batchRowCounts, mismatches);
+    return new FinalState(
+        lists,
+        balances,
+        entries,
+        bookings,
+        claims,
+        batchRowCounts,
+        mismatches,
+        ledger == null ? null : readLedger(ledger));
+  }
+
+  private LedgerState readLedger(LedgerData data) throws SQLException {
+    return new LedgerState(
+        data,
+        readMap(
+            "SELECT account_id, balance, version FROM muro_check_balances",
+            row ->
+                new LedgerState.AccountRow(Session.parseCents(row.getString(2)), row.getLong(3))),
+        readMap("SELECT payment_id, payment_key FROM muro_check_payments", row -> row.getLong(2)),
+        select(
+            "SELECT * FROM muro_check_postings WHERE payment_id > 0",
+            List.of(),
+            row ->
+                new Posting(
+                    row.getLong(1),
+                    row.getLong(2),
+                    row.getLong(3),
+                    Session.parseCents(row.getString(4)))));
   }
 
   private <T> Map<Long, T> readMap(String sql, RowMapper<T> mapper) throws SQLException {

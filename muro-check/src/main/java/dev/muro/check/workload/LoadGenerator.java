@@ -5,6 +5,8 @@ import dev.muro.check.checker.OutageMeter;
 import dev.muro.check.history.Call;
 import dev.muro.check.history.Operation;
 import dev.muro.check.history.RunClock;
+import dev.muro.check.ledger.LedgerData;
+import dev.muro.check.ledger.TransferForm;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +29,7 @@ import java.util.random.RandomGenerator;
 public final class LoadGenerator {
   private static final long ROTATION_MICROS = 40_000_000;
   private static final int HOME_PERCENT = 85;
+  private static final String IDLE_AUDITOR_PREFIX = "idle-auditor-";
   private static final int MAX_PROBES_PER_SITE = 5;
   private static final Duration PROBE_THINK_TIME = Duration.ofMillis(150);
   private static final Duration WORKER_THINK_TIME = Duration.ofMillis(2);
@@ -42,7 +45,8 @@ public final class LoadGenerator {
   private static final long[] STALENESS_BOUNDS_MICROS = {0, 4_000_000, 300_000_000};
 
   private interface Behavior {
-    Operation runOperation(Session session, long callId, RandomGenerator random);
+    Operation runOperation(Session session, long callId, RandomGenerator random)
+        throws InterruptedException;
   }
 
   private final ClusterFile cluster;
@@ -50,6 +54,8 @@ public final class LoadGenerator {
   private final SplittableRandom seeds;
   private final int regionCount;
   private final ListWorkload lists;
+  private final LedgerWorkload ledger;
+  private final LedgerAuditor ledgerAuditor;
   private final AtomicLong lastCallId = new AtomicLong();
   private final Queue<Operation> operations = new ConcurrentLinkedQueue<>();
   private final List<Future<?>> clients = new ArrayList<>();
@@ -59,25 +65,70 @@ public final class LoadGenerator {
 
   private volatile boolean stopRequested;
 
-  public LoadGenerator(ClusterFile cluster, RunClock clock, long seed) {
+  public LoadGenerator(
+      ClusterFile cluster, RunClock clock, long seed, LedgerData data, List<TransferForm> forms) {
     this.cluster = cluster;
     this.clock = clock;
     this.seeds = new SplittableRandom(seed);
     this.regionCount = cluster.sites().size();
     this.lists = new ListWorkload(regionCount);
+    PaymentRegistry registry = new PaymentRegistry(clock);
+    this.ledger = new LedgerWorkload(data, forms, registry);
+    this.ledgerAuditor = new LedgerAuditor(registry);
   }
 
-  /** Starts each site's clients. */
-  public void start(int workersPerSite) {
+  /** Starts each site's clients of {@link Workload#CORE}. */
+  public void startCoreClients(int workersPerSite) {
     for (int siteIndex = 0; siteIndex < regionCount; siteIndex++) {
       startSite(siteIndex, workersPerSite);
     }
+  }
+
+  /** Starts the clients of {@link Workload#LEDGER}. */
+  public void startLedgerClients(int tellersPerSite) {
+    for (int site = 0; site < regionCount; site++) {
+      int siteIndex = site;
+      for (int index = 0; index < tellersPerSite; index++) {
+        startClient(
+            "teller-",
+            siteIndex,
+            index,
+            WORKER_THINK_TIME,
+            (session, callId, random) ->
+                ledger.runTellerOperation(
+                    session, callId, createRegionChooser(siteIndex, random), random));
+      }
+    }
+    startClient("fee-collector-", 0, 0, RARE_WRITER_THINK_TIME, ledger::runFeeBatch);
+    startClient("ledger-auditor-", 0, 0, AUDITOR_THINK_TIME, ledgerAuditor::runAudit);
+    startClient("ledger-auditor-", regionCount - 1, 1, AUDITOR_THINK_TIME, ledgerAuditor::runAudit);
+  }
+
+  /** Starts the clients of {@link Workload#INTERRUPTIONS}. */
+  public void startInterruptingClients() {
+    for (int site = 0; site < regionCount; site++) {
+      int siteIndex = site;
+      startClient(
+          "interrupter-",
+          siteIndex,
+          1,
+          PROBE_THINK_TIME,
+          (session, callId, random) -> {
+            IntSupplier regions = createRegionChooser(siteIndex, random);
+            return random.nextBoolean()
+                ? ledger.runAbandonedTransfer(session, callId, regions, random)
+                : ledger.runTransfer(session, callId, regions, random);
+          });
+    }
+    startClient(IDLE_AUDITOR_PREFIX, 0, 1, AUDITOR_THINK_TIME, ledgerAuditor::runIdleAudit);
   }
 
   /** Returns the clients that have had no call acknowledged that began after {@code micros}. */
   public List<String> listUnservedClients(long micros) {
     return lastSuccessMicros.entrySet().stream()
         .filter(entry -> entry.getValue() < micros)
+        // Its calls last for longer than the time between faults, which they are meant to span.
+        .filter(entry -> !entry.getKey().startsWith(IDLE_AUDITOR_PREFIX))
         .map(Map.Entry::getKey)
         .sorted()
         .toList();
@@ -203,8 +254,7 @@ public final class LoadGenerator {
       int siteIndex, Session session, long callId, RandomGenerator random) {
     long nowMicros = clock.getMicros();
     int homeRegion = findHomeRegion(siteIndex);
-    IntSupplier regions =
-        () -> random.nextInt(100) < HOME_PERCENT ? homeRegion : random.nextInt(regionCount);
+    IntSupplier regions = createRegionChooser(siteIndex, random);
     int percentile = random.nextInt(100);
     if (percentile < 30) {
       // A transaction that writes must ignore the staleness bound.
@@ -217,6 +267,11 @@ public final class LoadGenerator {
       return InsertWorkload.runBooking(session, callId, regions.getAsInt(), nowMicros, random);
     }
     return InsertWorkload.runClaim(session, callId, homeRegion, nowMicros);
+  }
+
+  private IntSupplier createRegionChooser(int siteIndex, RandomGenerator random) {
+    int homeRegion = findHomeRegion(siteIndex);
+    return () -> random.nextInt(100) < HOME_PERCENT ? homeRegion : random.nextInt(regionCount);
   }
 
   private int findHomeRegion(int siteIndex) {

@@ -4,8 +4,10 @@ import dev.muro.bench.cluster.ClusterFile;
 import dev.muro.bench.cluster.FailureKind;
 import dev.muro.check.history.Call;
 import dev.muro.check.history.Call.Failure;
+import dev.muro.check.history.Interruption;
 import dev.muro.check.history.Outcome;
 import dev.muro.check.history.RunClock;
+import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -16,8 +18,12 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
 
 /** One client's connection to one node. It never retries and never fails over. */
 final class Session implements AutoCloseable {
@@ -40,6 +46,12 @@ final class Session implements AutoCloseable {
     long getLong(int columnIndex) throws SQLException {
       requireRowCount(1, rows.size());
       return Long.parseLong(rows.getFirst().get(columnIndex));
+    }
+
+    /** Returns a numeric column of the only row, in hundredths. */
+    long getCents(int columnIndex) throws SQLException {
+      requireRowCount(1, rows.size());
+      return parseCents(rows.getFirst().get(columnIndex));
     }
   }
 
@@ -74,6 +86,15 @@ final class Session implements AutoCloseable {
     this.socketTimeout = socketTimeout;
   }
 
+  static long parseCents(String amount) {
+    return new BigDecimal(amount).movePointRight(2).longValueExact();
+  }
+
+  /** Returns a session with a connection of its own to the same node. */
+  Session createSibling() {
+    return new Session(cluster, site, node, client, clock, socketTimeout);
+  }
+
   static void requireRowCount(long expected, long actual) throws SQLException {
     if (actual != expected) {
       throw new SQLException(
@@ -99,8 +120,9 @@ final class Session implements AutoCloseable {
       return new Call(id, client, site, startMicros, clock.getMicros(), Outcome.ACKNOWLEDGED, null);
     } catch (SQLException e) {
       long endMicros = clock.getMicros();
-      FailureKind kind = FailureKind.classify(e);
-      Outcome outcome = commitSent && kind.isOutcomeUnknown() ? Outcome.UNKNOWN : Outcome.REFUSED;
+      boolean isUnknown =
+          FailureKind.classify(e).isOutcomeUnknown() && !Interruption.isRefusal(e.getSQLState());
+      Outcome outcome = commitSent && isUnknown ? Outcome.UNKNOWN : Outcome.REFUSED;
       Failure failure =
           new Failure(
               Objects.requireNonNullElse(e.getSQLState(), ""),
@@ -110,6 +132,43 @@ final class Session implements AutoCloseable {
       rollBack();
       return new Call(id, client, site, startMicros, endMicros, outcome, failure);
     }
+  }
+
+  /** Runs {@code body}, gives it up after {@code delay}, and closes the connection. */
+  Call runInterruptedCall(long id, Interruption interruption, Duration delay, Body body) {
+    try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+      return runCall(
+          id,
+          0,
+          () -> {
+            Connection target = Objects.requireNonNull(connection);
+            switch (interruption) {
+              case STATEMENT_TIMEOUT, LOCK_TIMEOUT ->
+                  execute(Request.of("SET " + interruption + " = " + delay.toMillis()));
+              case CANCEL, DISCONNECT -> {
+                // It fails only if the connection is already lost, which the call then reports.
+                var _ =
+                    timer.schedule(
+                        () -> interruptConnection(target, interruption),
+                        delay.toNanos(),
+                        TimeUnit.NANOSECONDS);
+              }
+            }
+            body.run();
+          });
+    } finally {
+      close();
+    }
+  }
+
+  private static @Nullable Void interruptConnection(Connection target, Interruption interruption)
+      throws SQLException {
+    if (interruption == Interruption.CANCEL) {
+      target.unwrap(PGConnection.class).cancelQuery();
+    } else {
+      target.abort(Runnable::run);
+    }
+    return null;
   }
 
   /** Runs a statement that commits no write. */

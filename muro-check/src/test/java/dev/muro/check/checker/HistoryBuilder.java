@@ -4,6 +4,7 @@ import dev.muro.check.history.Call;
 import dev.muro.check.history.FaultEvent;
 import dev.muro.check.history.FinalState;
 import dev.muro.check.history.History;
+import dev.muro.check.history.LedgerState;
 import dev.muro.check.history.ListStep;
 import dev.muro.check.history.Operation;
 import dev.muro.check.history.Outcome;
@@ -18,16 +19,25 @@ import java.util.Set;
 final class HistoryBuilder {
   final List<Operation> operations = new ArrayList<>();
   final List<FaultEvent> faults = new ArrayList<>();
-  final FinalState state =
-      new FinalState(
-          new HashMap<>(),
-          new HashMap<>(Map.of(1L, 100L, 2L, 100L)),
-          new ArrayList<>(),
-          new ArrayList<>(),
-          new ArrayList<>(),
-          new HashMap<>(),
-          new ArrayList<>());
+  final FinalState state;
   private long lastCallId;
+
+  HistoryBuilder() {
+    this(null);
+  }
+
+  HistoryBuilder(LedgerState ledger) {
+    state =
+        new FinalState(
+            new HashMap<>(),
+            new HashMap<>(Map.of(1L, 100L, 2L, 100L)),
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new HashMap<>(),
+            new ArrayList<>(),
+            ledger);
+  }
 
   static ListStep appendTo(long key, long element) {
     return new ListStep.Append(key, element);

@@ -1,0 +1,19 @@
+package dev.muro.check.workload;
+
+import java.util.Locale;
+
+/** A set of clients. */
+public enum Workload {
+  /** Lists, transfers, bookings, claims, large inserts and layout changes, on small tables. */
+  CORE,
+  /** Tellers, fee batches and audit joins on a bank whose every answer is predicted. */
+  LEDGER,
+  /** Clients of the ledger that time out, cancel, disconnect or leave a transaction open. */
+  INTERRUPTIONS;
+
+  /** Returns the name in {@code --workloads}. */
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}
