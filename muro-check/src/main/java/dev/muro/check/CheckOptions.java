@@ -63,7 +63,7 @@ public final class CheckOptions {
   @Nullable Path historyPath;
 
   boolean usesLedger() {
-    return workloads.contains(Workload.LEDGER) || workloads.contains(Workload.INTERRUPTIONS);
+    return workloads.stream().anyMatch(workload -> workload != Workload.CORE);
   }
 
   /** Returns the faults to inject, and fails on an invalid option. */

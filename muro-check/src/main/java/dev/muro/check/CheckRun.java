@@ -119,6 +119,8 @@ public final class CheckRun {
         case CORE -> load.startCoreClients(options.workersPerSite);
         case LEDGER -> load.startLedgerClients(options.tellersPerSite);
         case INTERRUPTIONS -> load.startInterruptingClients();
+        case IDLE_AUDITOR -> load.startIdleAuditor();
+        case MOVES -> load.startRegionMover();
       }
     }
     boolean isComplete = true;

@@ -31,14 +31,23 @@ final class ReportPrinter {
 
   private static void printOutcomes(History history, PrintStream out) {
     Map<String, Map<String, Integer>> counts = new TreeMap<>();
+    Map<String, Long> maxMicros = new TreeMap<>();
     for (Operation operation : history.operations()) {
       Call.Failure failure = operation.call().failure();
+      maxMicros.merge(
+          operation.getClass().getSimpleName(),
+          operation.call().endMicros() - operation.call().startMicros(),
+          Math::max);
       counts
           .computeIfAbsent(operation.getClass().getSimpleName(), _ -> new TreeMap<>())
           .merge(failure == null ? "acknowledged" : failure.sqlState(), 1, Integer::sum);
     }
     out.printf("%n%d calls%n", history.operations().size());
-    counts.forEach((type, outcomes) -> out.printf("  %-16s %s%n", type, outcomes));
+    counts.forEach(
+        (type, outcomes) ->
+            out.printf(
+                "  %-16s %s, at most %.1f s%n",
+                type, outcomes, maxMicros.getOrDefault(type, 0L) / 1e6));
     List<Call> staleCalls =
         history.operations().stream()
             .filter(operation -> operation.listStaleMarks().stream().anyMatch(Objects::nonNull))

@@ -6,6 +6,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Counts anomalies and keeps the first examples of each. Not thread-safe. */
 public final class Findings {
@@ -16,7 +17,7 @@ public final class Findings {
 
   /** Records one occurrence, described by a format string and its arguments. */
   @FormatMethod
-  public void add(Anomaly anomaly, String format, Object... arguments) {
+  public void add(Anomaly anomaly, String format, @Nullable Object... arguments) {
     if (counts.merge(anomaly, 1, Integer::sum) <= MAX_EXAMPLES) {
       examples.computeIfAbsent(anomaly, _ -> new ArrayList<>()).add(format.formatted(arguments));
     }

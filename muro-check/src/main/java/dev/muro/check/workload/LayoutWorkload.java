@@ -1,10 +1,13 @@
 package dev.muro.check.workload;
 
+import dev.muro.bench.cluster.ClusterFile;
 import dev.muro.check.history.Call;
 import dev.muro.check.history.Operation.GroupMove;
 import dev.muro.check.history.Operation.SchemaChange;
 import dev.muro.check.workload.Session.Request;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -56,6 +59,27 @@ final class LayoutWorkload {
               session.commitBatch(List.of(move));
             });
     return new GroupMove(call, table);
+  }
+
+  /** Moves a region of the ledger to random nodes in three sites. */
+  static GroupMove runRegionMove(
+      Session session, long callId, ClusterFile cluster, RandomGenerator random) {
+    List<String> nodes = new ArrayList<>();
+    cluster
+        .sites()
+        .forEach(site -> nodes.add(site.nodes().get(random.nextInt(site.nodes().size())).name()));
+    Collections.shuffle(nodes, random);
+    int region = random.nextInt(nodes.size());
+    Request move =
+        Request.of(
+            "CALL muro.place_rows('muro_check_regions', '%d', '%d', '%s', '%s')"
+                .formatted(
+                    region,
+                    region + 1,
+                    nodes.getFirst(),
+                    String.join(",", nodes.subList(0, Math.min(3, nodes.size())))));
+    return new GroupMove(
+        session.runCall(callId, 0, () -> session.commitBatch(List.of(move))), "muro_check_regions");
   }
 
   private static String chooseRewrite(long callId, int regionCount, RandomGenerator random) {

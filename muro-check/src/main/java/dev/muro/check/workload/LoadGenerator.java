@@ -120,6 +120,22 @@ public final class LoadGenerator {
                 : ledger.runTransfer(session, callId, regions, random);
           });
     }
+  }
+
+  /** Starts the client of {@link Workload#MOVES}. */
+  public void startRegionMover() {
+    startClient(
+        "region-mover-",
+        0,
+        1,
+        AUDITOR_THINK_TIME,
+        LayoutWorkload.SOCKET_TIMEOUT,
+        (session, callId, random) ->
+            LayoutWorkload.runRegionMove(session, callId, cluster, random));
+  }
+
+  /** Starts the client of {@link Workload#IDLE_AUDITOR}. */
+  public void startIdleAuditor() {
     startClient(IDLE_AUDITOR_PREFIX, 0, 1, AUDITOR_THINK_TIME, ledgerAuditor::runIdleAudit);
   }
 

@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The statements of one payment, and what they returned. */
@@ -32,15 +34,8 @@ final class PaymentTransaction {
   private static final String SET_BALANCE =
       "UPDATE muro_check_balances SET balance = ? WHERE account_id = ?";
   private static final String INSERT_FEES =
-      """
-      INSERT INTO muro_check_postings SELECT account_id, ?, ?, ? FROM muro_check_balances
-      WHERE customer_id BETWEEN ? AND ? AND balance >= ? RETURNING account_id
-      """;
-  private static final String CHARGE_FEES =
-      """
-      UPDATE muro_check_balances SET balance = balance - ?
-      WHERE customer_id BETWEEN ? AND ? AND balance >= ?
-      """;
+      "INSERT INTO muro_check_postings SELECT account_id, ?, ?, ? FROM muro_check_balances";
+  private static final String CHARGE_FEES = "UPDATE muro_check_balances SET balance = balance - ?";
 
   private final Session session;
   private final long paymentId;
@@ -74,14 +69,18 @@ final class PaymentTransaction {
   void runFeeBatch(LedgerData data, long firstCustomer, long lastCustomer, long payee, long cents)
       throws SQLException {
     BigDecimal fee = convertCents(cents);
+    String condition =
+        LongStream.rangeClosed(firstCustomer, lastCustomer)
+            .mapToObj(Long::toString)
+            .collect(Collectors.joining(", ", " WHERE customer_id IN (", ") AND balance >= ?"));
     session.execute(Request.of("BEGIN"));
     Request insert =
-        Request.of(INSERT_FEES, paymentId, payee, fee.negate(), firstCustomer, lastCustomer, fee);
+        Request.of(
+            INSERT_FEES + condition + " RETURNING account_id", paymentId, payee, fee.negate(), fee);
     for (List<String> row : session.execute(insert).rows()) {
       postings.add(new Posting(Long.parseLong(row.getFirst()), paymentId, payee, -cents));
     }
-    long chargedCount =
-        session.execute(Request.of(CHARGE_FEES, fee, firstCustomer, lastCustomer, fee)).getLong(0);
+    long chargedCount = session.execute(Request.of(CHARGE_FEES + condition, fee, fee)).getLong(0);
     // A wrong row count unbalances the postings, which the checker reports if the batch commits.
     Posting income = new Posting(payee, paymentId, payee, chargedCount * cents);
     postings.add(income);

@@ -8,12 +8,16 @@ public enum Workload {
   CORE,
   /** Tellers, fee batches and audit joins on a bank whose every answer is predicted. */
   LEDGER,
-  /** Clients of the ledger that time out, cancel, disconnect or leave a transaction open. */
-  INTERRUPTIONS;
+  /** Clients of the ledger that time out, cancel and disconnect. */
+  INTERRUPTIONS,
+  /** An auditor of the ledger whose transaction stays open. */
+  IDLE_AUDITOR,
+  /** Forced splits and moves of the ledger's regions, one after another. */
+  MOVES;
 
   /** Returns the name in {@code --workloads}. */
   @Override
   public String toString() {
-    return name().toLowerCase(Locale.ROOT);
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 }

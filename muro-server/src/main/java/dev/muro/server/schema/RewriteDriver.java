@@ -79,12 +79,16 @@ final class RewriteDriver {
   }
 
   private void runPhase(Catalog catalog, RewriteJob job) {
+    long startNanos = context.getNowNanos();
+    long drainedNanos = startNanos;
     if (job.phase() != Phase.PLACING && fencedVersion < job.phaseVersion()) {
       List<Span> spans = Rewrites.listUsedSpans(catalog, rewriteId);
       drainTransactions(job.phaseVersion(), spans);
+      drainedNanos = context.getNowNanos();
       Futures.await(context.client().fence(spans, job.phaseVersion()));
       fencedVersion = job.phaseVersion();
     }
+    long fencedNanos = context.getNowNanos();
     PassCoordinator.Result result =
         switch (job.phase()) {
           case PLACING -> {
@@ -111,6 +115,14 @@ final class RewriteDriver {
           }
           return new Change(next, List.of());
         });
+    LOG.info(
+        "rewrite {} of {} ends phase {}: drain {} ms, fence {} ms, work {} ms",
+        rewriteId,
+        job.tableName(),
+        job.phase(),
+        (drainedNanos - startNanos) / 1_000_000,
+        (fencedNanos - drainedNanos) / 1_000_000,
+        (context.getNowNanos() - fencedNanos) / 1_000_000);
   }
 
   private StoredCatalog finishPhase(
