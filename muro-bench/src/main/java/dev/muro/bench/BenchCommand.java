@@ -54,6 +54,17 @@ public final class BenchCommand implements Callable<Integer> {
           "The --json report of a run with --layout static, to normalize the objective to.")
   private @Nullable Path baselinePath;
 
+  @Option(
+      names = "--records",
+      paramLabel = "DIR",
+      description = "Directory of the sites' record files. Its name identifies the run.")
+  private @Nullable Path recordDirectory;
+
+  @Option(
+      names = "--merge",
+      description = "Check and report the run in --records. Pass the options that the sites had.")
+  private boolean mergesRecords;
+
   @Mixin private BenchOptions options = new BenchOptions();
 
   @Option(
@@ -77,15 +88,36 @@ public final class BenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     try {
+      if ((mergesRecords ? 1 : 0) + (options.siteName == null ? 0 : 1)
+          != (recordDirectory == null ? 0 : 1)) {
+        throw new IllegalArgumentException("pass --records with exactly one of --site and --merge");
+      }
       LocalAccess access =
-          clusterDirectory == null ? LocalAccess.NONE : localAccess.apply(clusterDirectory);
+          clusterDirectory == null || mergesRecords
+              ? LocalAccess.NONE
+              : localAccess.apply(clusterDirectory);
       ObjectMapper mapper =
           new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
       MeasuredObjective baseline =
           baselinePath == null
               ? null
               : MeasuredObjective.ofReport(mapper.readTree(baselinePath.toFile()));
-      BenchReport report = Benchmark.run(resolveClusterPath(), options, access, System.out);
+      BenchReport report;
+      if (recordDirectory == null) {
+        report = Benchmark.run(resolveClusterPath(), options, access, System.out);
+      } else {
+        RunSetup setup = RunSetup.create(resolveClusterPath(), options, System.out);
+        if (!mergesRecords) {
+          if (jsonPath != null || plotPath != null || baseline != null) {
+            throw new IllegalArgumentException(
+                "pass --json, --plot and --baseline to --merge, not to --site");
+          }
+          return SiteGenerator.runSite(setup, access, recordDirectory)
+              ? BenchReport.EXIT_WRONG_ANSWER
+              : ExitCode.OK;
+        }
+        report = RecordMerger.mergeRecords(setup, recordDirectory);
+      }
       if (jsonPath != null) {
         mapper.writerWithDefaultPrettyPrinter().writeValue(jsonPath.toFile(), report);
       }

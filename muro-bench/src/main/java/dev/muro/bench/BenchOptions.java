@@ -99,8 +99,18 @@ public final class BenchOptions implements Cloneable {
 
   @Option(
       names = "--load-connections",
-      description = "Parallel COPY connections. Default: ${DEFAULT-VALUE}.")
-  public int loadConnectionCount = 8;
+      description = "Parallel COPY connections. Default: 8, or 2 for one region.")
+  public @Nullable Integer loadConnectionCount;
+
+  @Option(
+      names = "--site",
+      description = "Be this site's generator: load its region and send its share of the traffic.")
+  @Nullable String siteName;
+
+  @Option(
+      names = "--load-at-head-office",
+      description = "With --site, load all regions through the head office.")
+  boolean loadsAtHeadOffice;
 
   @Option(names = "--reload", description = "Drop the tables of an earlier run and load again.")
   public boolean reload;
@@ -131,6 +141,9 @@ public final class BenchOptions implements Cloneable {
       description = "pause, partition or kill: how outage loses the hot site. Default: pause.")
   public FaultKind faultKind = FaultKind.PAUSE;
 
+  @Option(names = "--one-node", description = "In outage, lose only the hot site's first node.")
+  public boolean losesOneNode;
+
   @Option(
       names = "--outage-seconds",
       description = "How long the hot site stays lost. Default: a third of --seconds.")
@@ -158,7 +171,11 @@ public final class BenchOptions implements Cloneable {
     requireAtLeast("--audit-repeats", auditRepeatCount, 1);
     requireAtLeast("--connections", Objects.requireNonNullElse(connectionCount, 1), 1);
     requireAtLeast("--rate", getOperationsPerSecond(), 1);
-    requireAtLeast("--load-connections", loadConnectionCount, 1);
+    requireAtLeast("--load-connections", getLoadConnectionCount(), 1);
+    if (siteName != null && (alternateAudits || scenario == Scenario.AUDITS)) {
+      throw new IllegalArgumentException(
+          "--alternate-audits and the audits scenario cannot run with --site");
+    }
     requireAtLeast("--min-warm-up-seconds", minWarmUpSeconds, 0);
     requireAtLeast("--max-warm-up-seconds", maxWarmUpSeconds, 0);
   }
@@ -168,6 +185,15 @@ public final class BenchOptions implements Cloneable {
       throw new IllegalArgumentException(
           "%s is %d but must be at least %d".formatted(option, value, minimum));
     }
+  }
+
+  int getLoadConnectionCount() {
+    return Objects.requireNonNullElse(
+        loadConnectionCount, siteName == null || loadsAtHeadOffice ? 8 : 2);
+  }
+
+  String describeFault() {
+    return faultKind + (losesOneNode ? " of one node" : "");
   }
 
   public int getOperationsPerSecond() {
@@ -196,7 +222,8 @@ public final class BenchOptions implements Cloneable {
         peakUpdateRate,
         guestSites,
         transferKeys,
-        connectionCount);
+        connectionCount,
+        siteName == null ? null : findSiteIndex("--site", siteName, siteNames));
   }
 
   private static int findSiteIndex(String option, String siteName, List<String> siteNames) {
@@ -208,10 +235,12 @@ public final class BenchOptions implements Cloneable {
   }
 
   /** The fault begins a twelfth of the run into the peak. */
-  OutageRun.Plan createOutagePlan(LoadSchedule schedule) {
+  OutageRun.Plan createOutagePlan(ClusterFile cluster, LoadSchedule schedule) {
+    ClusterFile.Site site = cluster.sites().get(schedule.hotSiteIndex());
     Duration run = Duration.ofSeconds(seconds);
     return new OutageRun.Plan(
         schedule.hotSiteIndex(),
+        losesOneNode ? site.nodes().getFirst().name() : site.name(),
         faultKind,
         run.dividedBy(12).plusNanos(schedule.peakStartNanos()),
         outageSeconds == null ? run.dividedBy(3) : Duration.ofSeconds(outageSeconds));

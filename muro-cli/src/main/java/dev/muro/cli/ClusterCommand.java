@@ -5,8 +5,9 @@ import picocli.CommandLine.Mixin;
 
 @Command(
     name = "cluster",
-    description = "Manage a multi-site cluster on this machine.",
+    description = "Configure a multi-site cluster, and manage this machine's part of it.",
     subcommands = {
+      ClusterConfigureCommand.class,
       ClusterStartCommand.class,
       ClusterStatusCommand.class,
       ClusterStopCommand.class,

@@ -5,16 +5,10 @@ import dev.muro.cli.cluster.ClusterDescription;
 import dev.muro.cli.cluster.ClusterDirectory;
 import dev.muro.cli.cluster.ClusterInitializer;
 import dev.muro.cli.cluster.CorePinning;
-import dev.muro.cli.cluster.JsonFiles;
 import dev.muro.cli.cluster.LocalCluster;
 import dev.muro.cli.cluster.PortLayout;
-import dev.muro.cli.topology.LinkProfile;
 import dev.muro.cli.topology.Topology;
-import dev.muro.cli.topology.TopologyFile;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -34,99 +28,67 @@ final class ClusterStartCommand implements Callable<Integer> {
 
   @Mixin DirectoryOption directoryOption = new DirectoryOption();
 
-  @Option(
-      names = "--profile",
-      description = "The benchmark profile whose sites and nodes are the defaults. Default: demo.")
-  Profile profile = Profile.DEMO;
+  @Mixin TopologyOptions options = new TopologyOptions();
 
   @Option(
       names = "--pin",
       description = "Pin each node to a core of its own, as the profile pinned does.")
   boolean pinsNodes;
 
-  @Option(names = "--sites", paramLabel = "N", description = "Default: the profile's.")
-  @Nullable Integer siteCount;
-
-  @Option(names = "--nodes-per-site", paramLabel = "K", description = "Default: the profile's.")
-  @Nullable Integer nodesPerSite;
-
   @Option(
-      names = "--links",
-      paramLabel = "standard|slow",
-      description = "With slow, every third site has only 100 Mbit/s links of 60-80 ms.")
-  @Nullable LinkProfile linkProfile;
-
-  @Option(
-      names = "--topology",
-      paramLabel = "FILE",
-      description = "JSON file that overrides links and node counts.")
-  @Nullable Path topologyFile;
-
-  @Option(
-      names = "--base-port",
-      paramLabel = "P",
-      description = "First port, and SQL port of hq-1. Default: the first free range from 15432.")
-  @Nullable Integer basePort;
+      names = "--cores-per-node",
+      paramLabel = "C",
+      description = "Pin each node to C cores of its own, for this and every later start.")
+  @Nullable Integer coresPerNode;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClusterDirectory directory = directoryOption.getDirectory();
+    boolean pinsSingleCore = pinsNodes || options.profile == Profile.PINNED;
+    Integer pinnedCoreCount =
+        coresPerNode == null && pinsSingleCore ? Integer.valueOf(1) : coresPerNode;
     if (directory.isInitialized()) {
       requireSameOptions(directory.readDescription());
-      requireSame("--pin", !pinsNodes || CorePinning.isPinned(directory));
     } else {
-      Topology topology = generateTopology(profile.siteCount, profile.nodesPerSite);
-      List<Integer> cores =
-          pinsNodes || profile == Profile.PINNED
-              ? CorePinning.requireCores(topology.countNodes())
-              : List.of();
-      PortLayout ports = PortLayout.choose(basePort, topology);
-      ClusterInitializer.initializeDirectory(directory, topology, ports);
-      if (!cores.isEmpty()) {
-        CorePinning.assignCores(directory, cores);
+      Topology topology = options.generateTopology();
+      if (pinnedCoreCount != null) {
+        CorePinning.requireCores(topology.countNodes(), pinnedCoreCount);
       }
+      ClusterInitializer.initializeDirectory(
+          directory, topology, PortLayout.choose(options.basePort, topology));
+    }
+    if (pinnedCoreCount != null) {
+      CorePinning.assignCores(directory, pinnedCoreCount);
     }
     LocalCluster cluster = LocalCluster.open(directory);
     cluster.start(true);
     ClusterDescription description = cluster.getDescription();
     System.out.printf(
-        "%d nodes in %d sites are running. Ports and password: %s%n%s%n",
-        description.listNodes().size(),
+        "%d nodes are running here, in a cluster of %d sites. Ports and password: %s%n%s%n",
+        description.listLocalNodes().size(),
         description.sites().size(),
         directory.getDescriptionFile(),
-        description.formatPsqlCommand(description.listNodes().getFirst()));
+        description.formatPsqlCommand(description.listLocalNodes().getFirst()));
     return ExitCode.OK;
-  }
-
-  private Topology generateTopology(int defaultSiteCount, int defaultNodesPerSite)
-      throws IOException {
-    TopologyFile overrides =
-        topologyFile == null
-            ? TopologyFile.EMPTY
-            : JsonFiles.read(topologyFile, TopologyFile.class);
-    return Topology.generate(
-        siteCount != null ? siteCount : Topology.inferSiteCount(overrides, defaultSiteCount),
-        Objects.requireNonNullElse(nodesPerSite, defaultNodesPerSite),
-        Objects.requireNonNullElse(linkProfile, LinkProfile.STANDARD),
-        overrides);
   }
 
   /** A restart may repeat the options that created the cluster, but cannot change them. */
   private void requireSameOptions(ClusterDescription cluster) throws IOException {
     Topology existing = cluster.toTopology();
     Topology requested =
-        generateTopology(existing.sites().size(), existing.sites().getLast().nodeCount());
+        options.generateTopology(existing.sites().size(), existing.sites().getLast().nodeCount());
     requireSame("--sites", requested.sites().size() == existing.sites().size());
     requireSame(
         "--nodes-per-site or --topology",
-        (nodesPerSite == null && topologyFile == null)
+        (options.nodesPerSite == null && options.topologyFile == null)
             || requested.sites().equals(existing.sites()));
     requireSame(
         "--links or --topology",
-        (linkProfile == null && topologyFile == null)
+        (options.linkProfile == null && options.topologyFile == null)
             || requested.links().equals(existing.links()));
     requireSame(
-        "--base-port", basePort == null || basePort == cluster.listNodes().getFirst().sqlPort());
+        "--base-port",
+        options.basePort == null || options.basePort == cluster.listNodes().getFirst().sqlPort());
   }
 
   private void requireSame(String option, boolean isSame) {

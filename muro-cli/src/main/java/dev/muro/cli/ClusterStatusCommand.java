@@ -26,7 +26,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     LocalCluster cluster = directory.openCluster();
     List<NodeStatus> statuses =
-        cluster.getDescription().listNodes().stream()
+        cluster.getDescription().listLocalNodes().stream()
             .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_PROBES, cluster::probeNode))
             .toList();
     System.out.printf(ROW_FORMAT, "node", "state", "pid", "sql_port", "http_port", "sql");

@@ -111,7 +111,7 @@ class ClusterCommandTest {
   }
 
   /** The offset from the pid keeps concurrent builds on one machine apart. */
-  private static String findBasePort() throws IOException {
+  static String findBasePort() throws IOException {
     int minBasePort = 23_000 + (int) (ProcessHandle.current().pid() % 90) * 20;
     Topology topology = Topology.generate(3, 1, LinkProfile.STANDARD, TopologyFile.EMPTY);
     return Integer.toString(PortLayout.findFree(minBasePort, topology).basePort());

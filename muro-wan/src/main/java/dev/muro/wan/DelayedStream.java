@@ -20,12 +20,11 @@ final class DelayedStream {
   /** How often a stream on a cut link checks whether the link has healed. */
   static final long HEAL_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  private record Chunk(ByteBuf bytes, long deliverAtNanos) {}
-
   private final Channel source;
   private final Channel sink;
   private final DirectedLink link;
-  private final Queue<Chunk> chunks = new ArrayDeque<>();
+  private final StreamSchedule schedule;
+  private final Queue<StreamSchedule.Chunk> chunks = new ArrayDeque<>();
 
   private final DeliveryTimer timer;
   private long dueNanos;
@@ -34,7 +33,13 @@ final class DelayedStream {
   private boolean waitingForHeal;
   private boolean sourceClosed;
 
-  DelayedStream(Channel source, Channel sink, DirectedLink link, DeliveryTimer timer) {
+  DelayedStream(
+      Channel source,
+      Channel sink,
+      DirectedLink link,
+      StreamSchedule schedule,
+      DeliveryTimer timer) {
+    this.schedule = schedule;
     this.timer = timer;
     this.source = source;
     this.sink = sink;
@@ -44,10 +49,13 @@ final class DelayedStream {
   /** Takes ownership of {@code bytes}, just read from the source. */
   void send(ByteBuf bytes) {
     long nowNanos = System.nanoTime();
-    DirectedLink.Transmission transmission = link.transmit(bytes.readableBytes(), nowNanos);
-    long deliverAtNanos = transmission.deliverAtNanos();
-    chunks.add(new Chunk(bytes, deliverAtNanos));
-    scheduleDelivery(deliverAtNanos);
+    enqueueChunk(schedule.scheduleBytes(bytes, nowNanos), nowNanos);
+  }
+
+  private void enqueueChunk(StreamSchedule.Chunk chunk, long nowNanos) {
+    DirectedLink.Transmission transmission = chunk.transmission();
+    chunks.add(chunk);
+    scheduleDelivery(transmission.deliverAtNanos());
     if (transmission.admitNextAtNanos() > nowNanos && !waitingForBuffer) {
       waitingForBuffer = true;
       updateReading();
@@ -62,7 +70,9 @@ final class DelayedStream {
       chunks.forEach(chunk -> chunk.bytes().release());
       chunks.clear();
     } else {
-      send(Unpooled.EMPTY_BUFFER);
+      long nowNanos = System.nanoTime();
+      enqueueChunk(
+          new StreamSchedule.Chunk(Unpooled.EMPTY_BUFFER, link.transmit(0, nowNanos)), nowNanos);
     }
   }
 
@@ -98,10 +108,10 @@ final class DelayedStream {
       scheduleDelivery(limitNanos + HEAL_POLL_NANOS);
       return;
     }
-    if (!wasCut) {
+    if (!wasCut && schedule.deliversToNode()) {
       timer.recordError(System.nanoTime() - dueNanos);
     }
-    while (!chunks.isEmpty() && chunks.element().deliverAtNanos() <= limitNanos) {
+    while (!chunks.isEmpty() && chunks.element().transmission().deliverAtNanos() <= limitNanos) {
       ByteBuf bytes = chunks.remove().bytes();
       if (sink.isActive()) {
         sink.write(bytes, sink.voidPromise());
@@ -112,7 +122,7 @@ final class DelayedStream {
     sink.flush();
     updateReading();
     if (!chunks.isEmpty()) {
-      scheduleDelivery(chunks.element().deliverAtNanos());
+      scheduleDelivery(chunks.element().transmission().deliverAtNanos());
     } else if (sourceClosed) {
       sink.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
     }

@@ -19,6 +19,7 @@ final class DirectedLink {
   private final RateQueue linkQueue;
   private final RateQueue siteInboundQueue;
   private final AtomicLong transmittedBytes = new AtomicLong();
+  private final PeerClock sourceClock = new PeerClock();
   private volatile boolean cut;
 
   DirectedLink(
@@ -45,6 +46,18 @@ final class DirectedLink {
         Math.max(
             linkQueue.enqueue(byteCount, nowNanos), siteInboundQueue.enqueue(byteCount, nowNanos));
     return new Transmission(departureNanos + delayNanos, departureNanos - bufferNanos);
+  }
+
+  /** Applies the inbound cap to bytes that another emulator has scheduled for {@code dueNanos}. */
+  Transmission receive(int byteCount, long dueNanos, long nowNanos) {
+    transmittedBytes.addAndGet(byteCount);
+    long admittedNanos = siteInboundQueue.enqueue(byteCount, nowNanos);
+    return new Transmission(Math.max(dueNanos, admittedNanos), admittedNanos - bufferNanos);
+  }
+
+  /** Returns the clock of the emulator at the link's source, if that is on another machine. */
+  PeerClock getSourceClock() {
+    return sourceClock;
   }
 
   String getFrom() {

@@ -21,6 +21,7 @@ final class ProxyConnection {
   /** How long a client may wait on a cut link before its connection attempt is dropped. */
   private static final long CONNECT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  private final WanConfig.Route route;
   private final Channel client;
   private final Bootstrap targetBootstrap;
   private final DirectedLink forward;
@@ -29,11 +30,13 @@ final class ProxyConnection {
   private final long deadlineNanos = System.nanoTime() + CONNECT_TIMEOUT_NANOS;
 
   ProxyConnection(
+      WanConfig.Route route,
       Channel client,
       Bootstrap targetBootstrap,
       DirectedLink forward,
       DirectedLink backward,
       DeliveryTimer timer) {
+    this.route = route;
     this.timer = timer;
     this.client = client;
     this.targetBootstrap = targetBootstrap;
@@ -43,7 +46,10 @@ final class ProxyConnection {
 
   /** Connects after one round trip, the time that the TCP handshake would take. */
   void start() {
-    scheduleConnect(forward.getDelayNanos() + backward.getDelayNanos());
+    scheduleConnect(
+        route.tunnel() == WanConfig.Tunnel.INBOUND
+            ? 0
+            : forward.getDelayNanos() + backward.getDelayNanos());
   }
 
   private void scheduleConnect(long delayNanos) {
@@ -72,12 +78,31 @@ final class ProxyConnection {
       target.close();
       return;
     }
-    DelayedStream toTarget = new DelayedStream(client, target, forward, timer);
-    DelayedStream toClient = new DelayedStream(target, client, backward, timer);
+    boolean inbound = route.tunnel() == WanConfig.Tunnel.INBOUND;
+    DelayedStream toTarget = createStream(client, target, forward, backward, inbound);
+    DelayedStream toClient = createStream(target, client, backward, forward, !inbound);
     client.pipeline().addLast(new EndpointHandler(toTarget, toClient));
     target.pipeline().addLast(new EndpointHandler(toClient, toTarget));
     toTarget.updateReading();
     toClient.updateReading();
+  }
+
+  private DelayedStream createStream(
+      Channel source,
+      Channel sink,
+      DirectedLink link,
+      DirectedLink reverseLink,
+      boolean readsTunnel) {
+    StreamSchedule schedule;
+    if (route.tunnel() == null) {
+      schedule = StreamSchedule.createDirect(link);
+    } else if (readsTunnel) {
+      source.pipeline().addLast(TunnelFrames.createDecoder());
+      schedule = TunnelFrames.createReceiving(link, link.getSourceClock());
+    } else {
+      schedule = TunnelFrames.createSending(link, reverseLink.getSourceClock());
+    }
+    return new DelayedStream(source, sink, link, schedule, timer);
   }
 
   /** Passes one channel's events to the stream that it feeds and the stream that feeds it. */

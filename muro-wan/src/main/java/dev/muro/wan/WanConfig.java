@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The configuration of one emulator process. Stored as JSON with snake_case names.
@@ -20,7 +21,7 @@ import java.util.List;
  * @param siteInboundMbitS the most that one site receives over all its links
  * @param bufferMs queue of each link, as the time it takes to drain
  * @param links delay and rate; an entry also covers the reverse direction unless that has its own
- * @param routes the listen ports, all on loopback, and their targets
+ * @param routes the listen ports and their targets
  */
 public record WanConfig(
     int controlPort,
@@ -53,13 +54,36 @@ public record WanConfig(
   /**
    * Nodes of {@code sourceSite} dial {@code listenPort} to reach one node of {@code
    * destinationSite}, which listens on {@code targetHost} and {@code targetPort}.
+   *
+   * @param tunnel null if this process serves both sites
+   * @param listenHost null for loopback
    */
   public record Route(
       String sourceSite,
       String destinationSite,
       int listenPort,
       String targetHost,
-      int targetPort) {}
+      int targetPort,
+      @Nullable Tunnel tunnel,
+      @Nullable String listenHost) {
+    /** Creates a route between two sites on this machine. */
+    public Route(
+        String sourceSite,
+        String destinationSite,
+        int listenPort,
+        String targetHost,
+        int targetPort) {
+      this(sourceSite, destinationSite, listenPort, targetHost, targetPort, null, null);
+    }
+  }
+
+  /** A route's half of a link between two machines, each with its own emulator. */
+  public enum Tunnel {
+    /** The target is the destination site's emulator. */
+    OUTBOUND,
+    /** The clients are the source site's emulator. */
+    INBOUND
+  }
 
   /** Rejects non-positive limits, a blank token, and a route between sites without a link. */
   public WanConfig {

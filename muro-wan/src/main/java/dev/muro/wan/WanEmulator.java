@@ -35,7 +35,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A running link emulator. It listens on loopback and forwards only to the targets of its routes.
+ * A running link emulator. It forwards only to the targets of its routes.
  *
  * <p>Delays are accurate to a fraction of a millisecond with Netty's epoll transport, whose timers
  * have nanosecond resolution. The NIO fallback rounds each delay to a whole millisecond.
@@ -140,6 +140,7 @@ public final class WanEmulator implements AutoCloseable {
                   @Override
                   protected void initChannel(Channel client) {
                     new ProxyConnection(
+                            route,
                             client,
                             targetBootstrap,
                             forward,
@@ -148,7 +149,7 @@ public final class WanEmulator implements AutoCloseable {
                         .start();
                   }
                 })
-            .bind(InetAddress.getLoopbackAddress(), route.listenPort())
+            .bind(InetAddress.getByName(route.listenHost()), route.listenPort())
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
       throw new IOException("cannot bind listen_port " + route.listenPort(), binding.cause());

@@ -47,16 +47,37 @@ class WanEmulatorTest {
 
   @Test
   void streamLargerThanAllBuffersArrivesIntact() throws Exception {
+    assertLargeEcho(emulator);
+  }
+
+  @Test
+  void streamThroughATunnelArrivesIntact() throws Exception {
+    try (WanEmulator inbound =
+            startTunnelHalf(WanConfig.Tunnel.INBOUND, server.createRoute("r01").targetPort());
+        WanEmulator outbound =
+            startTunnelHalf(WanConfig.Tunnel.OUTBOUND, inbound.getListenPort(0))) {
+      assertLargeEcho(outbound);
+    }
+  }
+
+  private WanEmulator startTunnelHalf(WanConfig.Tunnel tunnel, int targetPort) throws IOException {
+    WanConfig.Route route =
+        new WanConfig.Route("r01", "hq", 0, "127.0.0.1", targetPort, tunnel, null);
+    return WanEmulator.start(WanConfig.of(0, TOKEN, config.links(), List.of(route)));
+  }
+
+  private static void assertLargeEcho(WanEmulator entry) throws Exception {
     byte[] payload = new byte[16 * 1024 * 1024];
     new Random(1).nextBytes(payload);
-    try (Socket socket = connect(0)) {
+    try (Socket socket = connectToPort(entry.getListenPort(0))) {
       FutureTask<byte[]> echoed =
           new FutureTask<>(() -> socket.getInputStream().readNBytes(payload.length));
       Thread.startVirtualThread(echoed);
       socket.getOutputStream().write(payload);
       assertThat(echoed.get()).isEqualTo(payload);
     }
-    assertThat(control.getStatus()).contains(new LinkStatus("r01", "hq", false, payload.length));
+    assertThat(new WanControlClient(entry.getControlPort(), TOKEN).getStatus())
+        .contains(new LinkStatus("r01", "hq", false, payload.length));
   }
 
   @Test
@@ -126,8 +147,11 @@ class WanEmulatorTest {
   }
 
   private Socket connect(int routeIndex) throws IOException {
-    Socket socket =
-        new Socket(InetAddress.getLoopbackAddress(), emulator.getListenPort(routeIndex));
+    return connectToPort(emulator.getListenPort(routeIndex));
+  }
+
+  private static Socket connectToPort(int port) throws IOException {
+    Socket socket = new Socket(InetAddress.getLoopbackAddress(), port);
     socket.setSoTimeout(TIMEOUT_MILLIS);
     return socket;
   }

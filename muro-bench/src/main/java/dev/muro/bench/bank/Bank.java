@@ -156,8 +156,11 @@ public final class Bank {
 
   /** A region's accounts end where those of {@code region + 1} begin. */
   public int getFirstAccountOfRegion(int region) {
-    return getFirstAccountOfCustomer(
-        (int) Math.ceilDiv((long) region * parameters.customerCount(), parameters.regionCount()));
+    return getFirstAccountOfCustomer(getFirstCustomerOfRegion(region));
+  }
+
+  int getFirstCustomerOfRegion(int region) {
+    return (int) Math.ceilDiv((long) region * parameters.customerCount(), parameters.regionCount());
   }
 
   public String getCustomerName(int customerIndex) {
@@ -251,7 +254,7 @@ public final class Bank {
     return rows;
   }
 
-  private long countHistoryRowsBefore(int accountIndex) {
+  long countHistoryRowsBefore(int accountIndex) {
     return Math.multiplyExact(parameters.historyRowCount(), accountIndex)
         / parameters.accountCount();
   }

@@ -10,11 +10,9 @@ import java.io.PrintStream;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -27,8 +25,8 @@ import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 
 /**
- * Creates the schema and loads the bank by parallel COPY at the first site. The table {@code
- * bench_load} records which bank is loaded; without it the loader drops no table.
+ * Creates the schema and loads the bank by parallel COPY. The table {@code bench_load} records
+ * which bank is loaded; without it the loader drops no table.
  */
 public final class BankLoader {
   private static final int ROWS_PER_TRANSACTION = 5_000;
@@ -77,14 +75,21 @@ public final class BankLoader {
           "regions",
           "bench_load");
 
-  private record LoadRecord(String parameters, boolean complete) {}
+  /** Is called at the head office once the tables exist, before any row is loaded. */
+  @FunctionalInterface
+  public interface SchemaListener {
+    void onSchemaPresent() throws SQLException;
+  }
 
   private final Bank bank;
   private final ClusterFile cluster;
+  private final LoadShare share;
   private final int connectionCount;
   private final PrintStream progress;
 
-  public BankLoader(Bank bank, ClusterFile cluster, int connectionCount, PrintStream progress) {
+  public BankLoader(
+      Bank bank, ClusterFile cluster, LoadShare share, int connectionCount, PrintStream progress) {
+    this.share = share;
     this.bank = bank;
     this.cluster = cluster;
     this.connectionCount = connectionCount;
@@ -96,73 +101,70 @@ public final class BankLoader {
    *
    * @param reload drop an earlier benchmark's tables, even if they hold this bank
    */
-  public boolean loadIfAbsent(boolean reload) throws SQLException, InterruptedException {
-    String parameters = bank.getParameters().toString();
+  public boolean loadIfAbsent(boolean reload, SchemaListener listener)
+      throws SQLException, InterruptedException {
     try (FailoverConnection connection =
         new FailoverConnection(cluster, 0, 0, TRANSACTION_TIMEOUT)) {
-      LoadRecord previous =
-          connection
-              .callWithRetry(TRANSACTION_TIMEOUT, () -> readLoadRecord(connection))
-              .orElse(null);
-      if (previous != null && previous.complete() && !reload) {
-        if (!previous.parameters().equals(parameters)) {
-          throw new IllegalArgumentException(
-              "the database holds %s but this run needs %s; pass --reload to replace it"
-                  .formatted(previous.parameters(), parameters));
-        }
+      boolean isHeadOffice = share.siteIndex() == 0;
+      boolean created = isHeadOffice && createSchemaIfAbsent(connection, reload);
+      if (isHeadOffice) {
+        listener.onSchemaPresent();
+      }
+      if (share.barrier().awaitStep("schema", created ? 1 : 0) == 0) {
         return false;
       }
-      if (previous != null) {
-        for (String table : TABLES_IN_DROP_ORDER) {
-          connection.execute("DROP TABLE IF EXISTS " + table);
+      TableSources sources = new TableSources(bank);
+      if (isHeadOffice) {
+        for (TableSource table : sources.listReferenceTables()) {
+          loadTable(table);
         }
       }
-      createSchema(connection);
-      for (TableSource table : new TableSources(bank).listTables()) {
+      share.barrier().awaitStep("references", 0);
+      for (TableSource table : sources.listRegionalTables(share.firstRegion(), share.endRegion())) {
         loadTable(table);
       }
-      PreparedStatement insert = connection.prepare("INSERT INTO bench_load VALUES (?)");
-      insert.setString(1, parameters);
-      insert.executeUpdate();
+      share.barrier().awaitStep("loaded", 0);
+      if (isHeadOffice) {
+        PreparedStatement insert = connection.prepare("INSERT INTO bench_load VALUES (?)");
+        insert.setString(1, bank.getParameters().toString());
+        insert.executeUpdate();
+      }
       return true;
     }
   }
 
-  private static void createSchema(FailoverConnection connection) throws SQLException {
+  /** Returns false if the bank is already loaded. */
+  private boolean createSchemaIfAbsent(FailoverConnection connection, boolean reload)
+      throws SQLException, InterruptedException {
+    if (connection.callWithRetry(TRANSACTION_TIMEOUT, () -> connection.hasTable("bench_load"))) {
+      String parameters = bank.getParameters().toString();
+      try (ResultSet rows =
+          connection.prepare("SELECT parameters FROM bench_load").executeQuery()) {
+        if (rows.next() && !reload) {
+          if (!rows.getString(1).equals(parameters)) {
+            throw new IllegalArgumentException(
+                "the database holds %s but this run needs %s; pass --reload to replace it"
+                    .formatted(rows.getString(1), parameters));
+          }
+          return false;
+        }
+      }
+      for (String table : TABLES_IN_DROP_ORDER) {
+        connection.execute("DROP TABLE IF EXISTS " + table);
+      }
+    }
     // bench_load permits dropping the other tables, so it must not appear beside a user's own.
     for (String table : TABLES_IN_DROP_ORDER) {
-      try {
-        connection.execute("SELECT 1 FROM " + table + " LIMIT 1");
+      if (connection.hasTable(table)) {
         throw new IllegalArgumentException(
             "table " + table + " exists and was not created by the benchmark");
-      } catch (SQLException e) {
-        if (!isUndefinedTable(e)) {
-          throw e;
-        }
       }
     }
     connection.execute("CREATE TABLE bench_load (parameters text PRIMARY KEY)");
     for (String statement : SCHEMA) {
       connection.execute(statement);
     }
-  }
-
-  private static Optional<LoadRecord> readLoadRecord(FailoverConnection connection)
-      throws SQLException {
-    try (Statement statement = connection.getConnection().createStatement();
-        ResultSet rows = statement.executeQuery("SELECT parameters FROM bench_load")) {
-      return Optional.of(
-          rows.next() ? new LoadRecord(rows.getString(1), true) : new LoadRecord("", false));
-    } catch (SQLException e) {
-      if (isUndefinedTable(e)) {
-        return Optional.empty();
-      }
-      throw e;
-    }
-  }
-
-  private static boolean isUndefinedTable(SQLException failure) {
-    return "42P01".equals(failure.getSQLState());
+    return true;
   }
 
   private void loadTable(TableSource table) throws SQLException, InterruptedException {
@@ -189,7 +191,8 @@ public final class BankLoader {
             executor.submit(
                 () -> {
                   try (FailoverConnection connection =
-                      new FailoverConnection(cluster, 0, connectionIndex, TRANSACTION_TIMEOUT)) {
+                      new FailoverConnection(
+                          cluster, share.siteIndex(), connectionIndex, TRANSACTION_TIMEOUT)) {
                     for (int batch; (batch = nextBatch.getAndIncrement()) < batchCount; ) {
                       int endIndex = (int) Math.min((batch + 1L) * batchSize, table.indexCount());
                       loadedRowCount.addAndGet(

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The bank's tables as lines in COPY's text format, sorted by region, customer and account. */
 final class TableSources {
@@ -20,10 +21,36 @@ final class TableSources {
   }
 
   List<TableSource> listTables() {
+    return Stream.concat(
+            listReferenceTables().stream(),
+            listRegionalTables(0, bank.getParameters().regionCount()).stream())
+        .toList();
+  }
+
+  List<TableSource> listReferenceTables() {
+    int regionCount = bank.getParameters().regionCount();
+    return List.of(
+        new TableSource(
+            "regions",
+            regionCount,
+            regionCount,
+            (lines, region) -> appendLine(lines, region, "Region " + region)),
+        new TableSource(
+            "products",
+            Bank.PRODUCT_COUNT,
+            Bank.PRODUCT_COUNT,
+            (lines, index) ->
+                appendLine(
+                    lines, index + 1, Bank.getProductName(index + 1), Bank.toMoney(index * 50L))));
+  }
+
+  List<TableSource> listRegionalTables(int firstRegion, int endRegion) {
     BankParameters parameters = bank.getParameters();
     int[] customerOrder =
         sortIndexes(
-            IntStream.range(0, parameters.customerCount()),
+            IntStream.range(
+                bank.getFirstCustomerOfRegion(firstRegion),
+                bank.getFirstCustomerOfRegion(endRegion)),
             customer ->
                 (long) bank.getRegionOfCustomer(customer) * parameters.customerCount()
                     + bank.getCustomerId(customer));
@@ -40,31 +67,20 @@ final class TableSources {
             .toArray();
     return List.of(
         new TableSource(
-            "regions",
-            parameters.regionCount(),
-            parameters.regionCount(),
-            (lines, region) -> appendLine(lines, region, "Region " + region)),
-        new TableSource(
-            "products",
-            Bank.PRODUCT_COUNT,
-            Bank.PRODUCT_COUNT,
-            (lines, index) ->
-                appendLine(
-                    lines, index + 1, Bank.getProductName(index + 1), Bank.toMoney(index * 50L))),
-        new TableSource(
             "customers",
-            parameters.customerCount(),
-            parameters.customerCount(),
+            customerOrder.length,
+            customerOrder.length,
             (lines, position) -> appendCustomer(lines, customerOrder[position])),
         new TableSource(
             "accounts",
-            parameters.accountCount(),
-            parameters.accountCount(),
+            accountOrder.length,
+            accountOrder.length,
             (lines, position) -> appendAccount(lines, accountOrder[position])),
         new TableSource(
             "transactions",
-            parameters.accountCount(),
-            parameters.historyRowCount(),
+            accountOrder.length,
+            bank.countHistoryRowsBefore(bank.getFirstAccountOfRegion(endRegion))
+                - bank.countHistoryRowsBefore(bank.getFirstAccountOfRegion(firstRegion)),
             (lines, position) -> appendHistory(lines, accountOrder[position])));
   }
 

@@ -44,6 +44,41 @@ public final class BankState {
     houseNumbers = new long[bank.getParameters().customerCount()];
   }
 
+  /** A state as it is stored in a site's record. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  public record Content(
+      long[] balanceCents,
+      long[] houseNumbers,
+      Map<Integer, List<LedgerRow>> ledgerRows,
+      Map<Integer, Long> quotes,
+      @Nullable List<Long> keyedTransferIds,
+      List<String> unexpectedRows,
+      long historyRowCount) {}
+
+  public Content getContent() {
+    return new Content(
+        balanceCents,
+        houseNumbers,
+        ledgerRows,
+        quotes,
+        keyedTransferIds,
+        unexpectedRows,
+        historyRowCount);
+  }
+
+  /** The inverse of {@link #getContent}. */
+  public static BankState restore(Bank bank, Content content) {
+    BankState state = new BankState(bank);
+    Arrays.setAll(state.balanceCents, index -> content.balanceCents()[index]);
+    Arrays.setAll(state.houseNumbers, index -> content.houseNumbers()[index]);
+    state.ledgerRows.putAll(content.ledgerRows());
+    state.quotes.putAll(content.quotes());
+    state.keyedTransferIds = content.keyedTransferIds();
+    state.unexpectedRows.addAll(content.unexpectedRows());
+    state.historyRowCount = content.historyRowCount();
+    return state;
+  }
+
   /** Returns the state right after loading. */
   static BankState createInitial(Bank bank) {
     BankState state = new BankState(bank);

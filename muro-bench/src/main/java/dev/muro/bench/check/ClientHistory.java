@@ -88,17 +88,34 @@ public final class ClientHistory {
         .putLong(value);
   }
 
-  List<Update> getUpdates() {
+  public List<Update> getUpdates() {
     return List.copyOf(updates);
   }
 
   /** Call it after all clients have stopped. */
   void forEachRead(Consumer<Read> consumer) {
     for (ByteBuffer written : stripes.stream().flatMap(List::stream).toList()) {
-      ByteBuffer chunk = written.duplicate().flip();
-      while (chunk.hasRemaining()) {
-        consumer.accept(decodeRead(chunk));
-      }
+      decodeReads(written.duplicate().flip(), consumer);
+    }
+  }
+
+  /** Returns the encoded reads. Call it after all clients have stopped. */
+  public List<byte[]> copyReadChunks() {
+    return stripes.stream()
+        .flatMap(List::stream)
+        .map(
+            written -> {
+              byte[] bytes = new byte[written.position()];
+              written.get(0, bytes);
+              return bytes;
+            })
+        .toList();
+  }
+
+  /** Decodes one result of {@link #copyReadChunks}. */
+  public static void decodeReads(ByteBuffer chunk, Consumer<Read> consumer) {
+    while (chunk.hasRemaining()) {
+      consumer.accept(decodeRead(chunk));
     }
   }
 

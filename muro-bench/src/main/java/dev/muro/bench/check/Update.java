@@ -1,6 +1,16 @@
 package dev.muro.bench.check;
 
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+
 /** An update that a client sent, with its outcome. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+@JsonSubTypes({
+  @JsonSubTypes.Type(Update.Transfer.class),
+  @JsonSubTypes.Type(Update.AddressChange.class),
+  @JsonSubTypes.Type(Update.RateChange.class),
+  @JsonSubTypes.Type(Update.InterestRun.class)
+})
 public sealed interface Update {
   /** Moves money and adds one row of {@code transactions} to each of the two accounts. */
   record Transfer(

@@ -30,6 +30,12 @@ public final class Violations {
     }
   }
 
+  /** Adds what another process found. */
+  public synchronized void addAll(Map<Promise, Long> otherCounts, List<String> otherExamples) {
+    otherCounts.forEach((promise, count) -> counts.merge(promise, count, Long::sum));
+    examples.addAll(otherExamples);
+  }
+
   public synchronized long getCount(Promise promise) {
     return counts.getOrDefault(promise, 0L);
   }

@@ -107,6 +107,19 @@ public final class FailoverConnection implements AutoCloseable {
     }
   }
 
+  /** Returns whether {@code table} exists. */
+  public boolean hasTable(String table) throws SQLException {
+    try {
+      execute("SELECT 1 FROM " + table + " LIMIT 1");
+      return true;
+    } catch (SQLException e) {
+      if ("42P01".equals(e.getSQLState())) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
   /** Repeats {@code request} after transient failures, until {@code timeout} has passed. */
   public <T> T callWithRetry(Duration timeout, SqlCall<T> request)
       throws SQLException, InterruptedException {

@@ -14,13 +14,16 @@ public final class FailureCounts {
   private final Map<String, Entry> entries = new LinkedHashMap<>();
   private int takenEntryCount;
 
-  synchronized void add(SQLException failure, FailureKind kind) {
-    Entry entry =
+  void add(SQLException failure, FailureKind kind) {
+    addEntry(
         new Entry(
             String.valueOf(failure.getSQLState()),
             1,
             kind == FailureKind.UNEXPECTED,
-            String.valueOf(failure.getMessage()).replace('\n', ' '));
+            String.valueOf(failure.getMessage()).replace('\n', ' ')));
+  }
+
+  public synchronized void addEntry(Entry entry) {
     entries.merge(
         entry.sqlState(),
         entry,

@@ -54,6 +54,7 @@ final class PoolSizes {
                 new Size(
                     (int) Math.max(1, Math.round(countConnections(demand) * scale)),
                     demand.rate())));
+    sizes.keySet().removeIf(key -> !plan.hasClientsAt(key.site()));
     return sizes;
   }
 

@@ -11,14 +11,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -37,7 +35,7 @@ public final class TellerDriver implements AutoCloseable {
 
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration FAILBACK_INTERVAL = Duration.ofSeconds(1);
-  private static final long IDLE_POLL_MILLIS = 500;
+
   private static final long RECORD_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
 
   /** Authentication costs a node milliseconds of CPU, so the pools do not all connect at once. */
@@ -49,7 +47,7 @@ public final class TellerDriver implements AutoCloseable {
   private final TrafficPlan plan;
   private final Consumer<Completion> listener;
   private final AtomicLong lastUpdateId;
-  private final Map<PoolSizes.Key, BlockingQueue<Request>> queues = new HashMap<>();
+  private final Map<PoolSizes.Key, List<RequestQueue<Request>>> queues = new HashMap<>();
 
   /** Tellers share no lock: a preempted holder would delay all of them. */
   private final Queue<Completion> completions = new ConcurrentLinkedQueue<>();
@@ -81,16 +79,18 @@ public final class TellerDriver implements AutoCloseable {
     this.lastUpdateId = new AtomicLong(Math.max(maxUpdateId, Bank.getMicrosBeforeHistoryEnd(0)));
   }
 
-  /**
-   * Opens the connections and starts the warm-up at even load. Returns the number of connections.
-   */
-  public int start() throws InterruptedException {
+  /** Opens the connections and returns their number. */
+  public int connect() throws InterruptedException {
     PoolSizes.estimateSizes(context, plan)
         .forEach((key, size) -> queues.put(key, startPool(key.site(), size)));
     recorderThread.start();
     connectedTellers.acquire(tellerThreads.size());
-    dispatcherThread.start();
     return tellerThreads.size();
+  }
+
+  /** Starts the warm-up at even load. */
+  public void startArrivals() {
+    dispatcherThread.start();
   }
 
   /** Starts the schedule. Operations intended from {@code startNanos} on are the measured ones. */
@@ -137,10 +137,17 @@ public final class TellerDriver implements AutoCloseable {
     tellerThreads.forEach(Thread::interrupt);
   }
 
-  private BlockingQueue<Request> startPool(int site, PoolSizes.Size size) {
-    BlockingQueue<Request> queue =
-        new ArrayBlockingQueue<>(100 + (int) (size.peakRate() * OPERATION_TIMEOUT.toSeconds()));
+  /** Returns one queue for each node of the site, so that the nodes get equal shares. */
+  private List<RequestQueue<Request>> startPool(int site, PoolSizes.Size size) {
+    int queueCount =
+        Math.min(size.connectionCount(), context.cluster().sites().get(site).nodes().size());
+    int capacity = 100 + (int) (size.peakRate() * OPERATION_TIMEOUT.toSeconds() / queueCount);
+    List<RequestQueue<Request>> pool =
+        Stream.generate(() -> new RequestQueue<Request>(capacity, plan.connectionCount() != null))
+            .limit(queueCount)
+            .toList();
     for (int index = 0; index < size.connectionCount(); index++) {
+      RequestQueue<Request> queue = pool.get(index % queueCount);
       FailoverConnection connection =
           context.routing().createConnection(context.cluster(), site, index, SOCKET_TIMEOUT);
       Thread thread =
@@ -148,7 +155,7 @@ public final class TellerDriver implements AutoCloseable {
       tellerThreads.add(thread);
       thread.start();
     }
-    return queue;
+    return pool;
   }
 
   private static Thread createThread(String name, Runnable task) {
@@ -165,6 +172,10 @@ public final class TellerDriver implements AutoCloseable {
       boolean measured = measuring && intendedNanos - measurementStartNanos >= 0;
       elapsedNanos = measured ? intendedNanos - measurementStartNanos : -1;
       OperationGenerator.Draw draw = workload.drawOperation(elapsedNanos);
+      int queueDraw = random.nextInt(Integer.MAX_VALUE);
+      if (!plan.hasClientsAt(draw.clientSite())) {
+        continue;
+      }
       Request request =
           new Request(
               draw,
@@ -176,9 +187,9 @@ public final class TellerDriver implements AutoCloseable {
       if (measured) {
         dispatchLagMicros.recordValue(Math.max(0, System.nanoTime() - intendedNanos) / 1_000);
       }
-      BlockingQueue<Request> queue =
+      List<RequestQueue<Request>> pool =
           queues.get(new PoolSizes.Key(draw.clientSite(), draw.operationClass().pool));
-      if (dispatching && (queue == null || !queue.offer(request))) {
+      if (dispatching && (pool == null || !pool.get(queueDraw % pool.size()).offer(request))) {
         completeRequest(request, intendedNanos, false);
       }
     }
@@ -198,13 +209,14 @@ public final class TellerDriver implements AutoCloseable {
     }
   }
 
-  private void runTeller(FailoverConnection connection, BlockingQueue<Request> queue) {
+  private void runTeller(FailoverConnection connection, RequestQueue<Request> queue) {
     try (connection) {
       connectTeller(connection);
       Teller teller = new Teller(context, plan.transferKeys(), connection, this::allocateUpdateId);
       long nextFailbackNanos = System.nanoTime();
-      while (serving || !queue.isEmpty()) {
-        Request request = queue.poll(IDLE_POLL_MILLIS, TimeUnit.MILLISECONDS);
+      Request request = null;
+      while ((serving || !queue.isEmpty()) && !Thread.currentThread().isInterrupted()) {
+        request = queue.poll(FAILBACK_INTERVAL, request != null);
         if (request != null) {
           completeRequest(request, System.nanoTime(), runRequest(teller, request));
         }
@@ -243,10 +255,20 @@ public final class TellerDriver implements AutoCloseable {
     }
   }
 
-  /** Returns a unique, increasing number near the wall time in microseconds. */
+  /**
+   * Returns a unique, increasing number near the wall time in microseconds. With one generator per
+   * site, its remainder by the site count is the site's index.
+   */
   public long allocateUpdateId() {
+    Integer site = plan.generatorSite();
     return lastUpdateId.accumulateAndGet(
-        System.currentTimeMillis() * 1_000, (last, now) -> Math.max(last + 1, now));
+        System.currentTimeMillis() * 1_000,
+        (last, now) -> {
+          long next = Math.max(last + 1, now);
+          return site == null
+              ? next
+              : next + Math.floorMod(site - next, plan.schedule().siteCount());
+        });
   }
 
   private void completeRequest(Request request, long sendNanos, boolean answered) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param peakUpdateRate the updates per second that {@code reference} and {@code employer} add
  * @param guestSites where the hot region is served in {@code shift} (the first) and {@code spikes}
  * @param connectionCount the total over all pools, or null to size each pool by its peak rate
+ * @param generatorSite the only site whose clients this process runs, or null for all sites
  */
 public record TrafficPlan(
     Scenario scenario,
@@ -23,7 +24,17 @@ public record TrafficPlan(
     double peakUpdateRate,
     List<Integer> guestSites,
     TransferKeys transferKeys,
-    @Nullable Integer connectionCount) {
+    @Nullable Integer connectionCount,
+    @Nullable Integer generatorSite) {
+
+  public boolean hasClientsAt(int site) {
+    return generatorSite == null || generatorSite == site;
+  }
+
+  public List<Integer> listClientSites() {
+    return IntStream.range(0, schedule.siteCount()).filter(this::hasClientsAt).boxed().toList();
+  }
+
   /** Orders the other sites so that those least likely to hold a copy of the region come first. */
   public static List<Integer> listDistantSites(ClusterFile cluster, int region) {
     // The head office comes last because its audits attract copies.

@@ -23,8 +23,12 @@ public final class OutageRun implements AutoCloseable {
 
   private static final long ROUTING_INTERVAL_MILLIS = 20;
 
-  /** The fault begins {@code start} after the measurement, and lasts for {@code duration}. */
-  public record Plan(int siteIndex, FaultKind kind, Duration start, Duration duration) {}
+  /**
+   * The fault of {@code target}, the site or one of its nodes, begins {@code start} after the
+   * measurement, and lasts for {@code duration}.
+   */
+  public record Plan(
+      int siteIndex, String target, FaultKind kind, Duration start, Duration duration) {}
 
   private final RunContext context;
   private final Plan plan;
@@ -39,7 +43,11 @@ public final class OutageRun implements AutoCloseable {
 
   /** Without an {@code injector}, the fault is dated by the health check's last success. */
   public OutageRun(
-      RunContext context, Plan plan, @Nullable FaultInjector injector, PrintStream output) {
+      RunContext context,
+      Plan plan,
+      OutageTimeline timeline,
+      @Nullable FaultInjector injector,
+      PrintStream output) {
     this.context = context;
     this.plan = plan;
     this.injector = injector;
@@ -50,7 +58,7 @@ public final class OutageRun implements AutoCloseable {
             .bank()
             .getAccountId(context.bank().getFirstAccountOfRegion(plan.siteIndex() + 1) - 1);
     healthCheck = new SiteHealthCheck(context.cluster(), plan.siteIndex(), accountId);
-    timeline = new OutageTimeline(plan.siteIndex(), System.nanoTime());
+    this.timeline = timeline;
   }
 
   /** Starts the plan's clock. */
@@ -98,16 +106,16 @@ public final class OutageRun implements AutoCloseable {
       }
       timeline.recordFault(System.nanoTime());
       try {
-        injector.beginFault(plan.kind(), siteName);
-        output.printf("outage   %s of %s began%n", plan.kind(), siteName);
+        injector.beginFault(plan.kind(), plan.target());
+        output.printf("outage   %s of %s began%n", plan.kind(), plan.target());
         boolean _ = stopRequested.await(plan.duration().toNanos(), TimeUnit.NANOSECONDS);
       } finally {
         timeline.recordReturn(System.nanoTime());
-        injector.endFault(plan.kind(), siteName);
+        injector.endFault(plan.kind(), plan.target());
       }
-      output.printf("outage   %s of %s ended%n", plan.kind(), siteName);
+      output.printf("outage   %s of %s ended%n", plan.kind(), plan.target());
     } catch (IOException e) {
-      output.printf("outage   %s of %s failed: %s%n", plan.kind(), siteName, e.getMessage());
+      output.printf("outage   %s of %s failed: %s%n", plan.kind(), plan.target(), e.getMessage());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

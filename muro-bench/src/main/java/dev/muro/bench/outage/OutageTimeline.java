@@ -35,6 +35,25 @@ public final class OutageTimeline {
     this.originNanos = originNanos;
   }
 
+  /** The times of the events from the timeline's origin; null if one did not occur. */
+  public record Events(
+      @Nullable Long faultNanos,
+      @Nullable Long failoverNanos,
+      @Nullable Long returnNanos,
+      @Nullable Long failbackNanos) {}
+
+  public synchronized Events getEvents() {
+    return new Events(faultNanos, failoverNanos, returnNanos, failbackNanos);
+  }
+
+  /** Adopts the events that another process recorded. */
+  public synchronized void setEvents(Events events) {
+    faultNanos = events.faultNanos();
+    failoverNanos = events.failoverNanos();
+    returnNanos = events.returnNanos();
+    failbackNanos = events.failbackNanos();
+  }
+
   /** Of each kind of event, the first one after the fault counts. */
   public synchronized void recordFault(long nowNanos) {
     if (faultNanos == null) {

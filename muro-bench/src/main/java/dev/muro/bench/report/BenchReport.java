@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,8 +47,12 @@ public record BenchReport(
       int connectionCount,
       @Nullable Double loadSeconds) {}
 
-  /** {@code convergenceSeconds} is null if the layout had not converged at the warm-up's limit. */
-  public record WarmUp(double seconds, @Nullable Double convergenceSeconds) {}
+  /**
+   * {@code convergenceSeconds} is null if the layout had not converged at the warm-up's limit.
+   * {@code lastMissSeconds} is the intended time of the warm-up's last missed operation, or 0.
+   */
+  public record WarmUp(
+      double seconds, @Nullable Double convergenceSeconds, double lastMissSeconds) {}
 
   /** A group of operations. A missed one counts with at least the timeout as its latency. */
   public record Latencies(
@@ -137,7 +142,24 @@ public record BenchReport(
       double clientDispatchLagP99Ms,
       double clientSendLagP99Ms,
       double clientCores,
-      EmulatorProbe.@Nullable Usage emulator) {}
+      EmulatorProbe.@Nullable Usage emulator) {
+    /** Adds another site's nodes and bytes. Of the instruments' figures, the worse ones remain. */
+    public Resources merge(Resources other) {
+      Map<String, Long> bytes = new TreeMap<>(wideAreaBytes);
+      other.wideAreaBytes.forEach(
+          (trafficClass, count) -> bytes.merge(trafficClass, count, Long::sum));
+      return new Resources(
+          Stream.concat(nodes.stream(), other.nodes.stream()).toList(),
+          bytes,
+          Math.max(clientDispatchLagP99Ms, other.clientDispatchLagP99Ms),
+          Math.max(clientSendLagP99Ms, other.clientSendLagP99Ms),
+          Math.max(clientCores, other.clientCores),
+          emulator == null
+                  || (other.emulator != null && other.emulator.errorP99Ms() > emulator.errorP99Ms())
+              ? other.emulator
+              : emulator);
+    }
+  }
 
   /**
    * {@code coverage} is null if the final state could not be read, so that the check is incomplete.

@@ -2,7 +2,10 @@ package dev.muro.bench.report;
 
 import dev.muro.bench.driver.Completion;
 import dev.muro.bench.driver.OperationClass;
-import java.util.Arrays;
+import java.util.HashMap;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -23,14 +26,25 @@ public final class ConvergenceDetector {
 
   private static final int REQUIRED_WINDOW_COUNT = 2;
 
-  private final SiteCounts reads;
-  private final SiteCounts transfers;
-  private int consecutiveWindowCount;
-  private int localSiteCount;
+  /** The length of the windows in which operations are judged, by the time at which they end. */
+  public static final int WINDOW_SECONDS = 5;
 
-  public ConvergenceDetector(int siteCount) {
-    reads = new SiteCounts(siteCount);
-    transfers = new SiteCounts(siteCount);
+  private record Key(long windowIndex, int site, OperationClass operationClass) {}
+
+  private final List<Integer> sites;
+
+  /** The samples are 1 for a local operation and 0 for another. */
+  private final Map<Key, IntSummaryStatistics> localities = new HashMap<>();
+
+  private long startNanos;
+  private long lastMissNanos;
+
+  public ConvergenceDetector(List<Integer> sites) {
+    this.sites = sites;
+  }
+
+  public synchronized void setStart(long trafficStartNanos) {
+    startNanos = trafficStartNanos;
   }
 
   /** Returns whether {@code completion} made no avoidable wide-area round trip. */
@@ -39,61 +53,52 @@ public final class ConvergenceDetector {
   }
 
   public synchronized void add(Completion completion) {
-    if (completion.operationClass() == OperationClass.HOME_READ) {
-      reads.add(completion);
-    } else if (completion.operationClass() == OperationClass.HOME_TRANSFER) {
-      transfers.add(completion);
+    long intendedNanos = completion.intendedNanos() - startNanos;
+    if (completion.missed()) {
+      lastMissNanos = Math.max(lastMissNanos, intendedNanos);
     }
+    long windowIndex =
+        TimeUnit.NANOSECONDS.toSeconds(intendedNanos + completion.latencyNanos()) / WINDOW_SECONDS;
+    localities
+        .computeIfAbsent(
+            new Key(windowIndex, completion.siteIndex(), completion.operationClass()),
+            _ -> new IntSummaryStatistics())
+        .accept(isLocal(completion) ? 1 : 0);
   }
 
   /**
-   * Judges the operations since the previous call; returns whether enough windows in a row were
+   * Finds the first of enough windows in a row, within {@code elapsedSeconds}, with all sites
    * local.
    */
-  public synchronized boolean closeWindow() {
-    localSiteCount = 0;
-    for (int site = 0; site < reads.totalCounts.length; site++) {
-      if (reads.totalCounts[site] > 0
-          && reads.hasLocalShare(site, MIN_LOCAL_READ_SHARE)
-          && transfers.hasLocalShare(site, MIN_LOCAL_TRANSFER_SHARE)) {
-        localSiteCount++;
+  public synchronized BenchReport.WarmUp summarize(int elapsedSeconds) {
+    Double convergenceSeconds = null;
+    int consecutiveCount = 0;
+    for (int end = WINDOW_SECONDS;
+        end <= elapsedSeconds && convergenceSeconds == null;
+        end += WINDOW_SECONDS) {
+      consecutiveCount = countLocalSites(end) == sites.size() ? consecutiveCount + 1 : 0;
+      if (consecutiveCount == REQUIRED_WINDOW_COUNT) {
+        convergenceSeconds = (double) (end - REQUIRED_WINDOW_COUNT * WINDOW_SECONDS);
       }
     }
-    reads.clear();
-    transfers.clear();
-    consecutiveWindowCount =
-        localSiteCount == reads.totalCounts.length ? consecutiveWindowCount + 1 : 0;
-    return consecutiveWindowCount >= REQUIRED_WINDOW_COUNT;
+    return new BenchReport.WarmUp(elapsedSeconds, convergenceSeconds, lastMissNanos / 1e9);
   }
 
-  /** Returns how many sites were local in the last closed window. */
-  public synchronized int getLocalSiteCount() {
-    return localSiteCount;
-  }
-
-  private static final class SiteCounts {
-    private final long[] totalCounts;
-    private final long[] localCounts;
-
-    SiteCounts(int siteCount) {
-      totalCounts = new long[siteCount];
-      localCounts = new long[siteCount];
-    }
-
-    void add(Completion completion) {
-      totalCounts[completion.siteIndex()]++;
-      if (isLocal(completion)) {
-        localCounts[completion.siteIndex()]++;
+  /** Returns how many sites were local in the window that ends at {@code endSeconds}. */
+  public synchronized int countLocalSites(int endSeconds) {
+    long windowIndex = (endSeconds - 1L) / WINDOW_SECONDS;
+    int count = 0;
+    for (int site : sites) {
+      IntSummaryStatistics reads =
+          localities.get(new Key(windowIndex, site, OperationClass.HOME_READ));
+      IntSummaryStatistics transfers =
+          localities.get(new Key(windowIndex, site, OperationClass.HOME_TRANSFER));
+      if (reads != null
+          && reads.getAverage() >= MIN_LOCAL_READ_SHARE
+          && (transfers == null || transfers.getAverage() >= MIN_LOCAL_TRANSFER_SHARE)) {
+        count++;
       }
     }
-
-    boolean hasLocalShare(int site, double minShare) {
-      return localCounts[site] >= minShare * totalCounts[site];
-    }
-
-    void clear() {
-      Arrays.fill(totalCounts, 0);
-      Arrays.fill(localCounts, 0);
-    }
+    return count;
   }
 }

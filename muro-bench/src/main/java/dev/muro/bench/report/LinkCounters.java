@@ -2,10 +2,11 @@ package dev.muro.bench.report;
 
 import dev.muro.bench.cluster.ClusterFile;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,26 +23,25 @@ public final class LinkCounters {
 
   private LinkCounters() {}
 
-  /** Asks every node, since a node's view may list only its own links. */
-  public static LinkCounters read(ClusterFile cluster) {
+  /** Asks each of {@code nodes} for the links that start there. */
+  public static LinkCounters read(ClusterFile cluster, List<ClusterFile.Node> nodes) {
     LinkCounters counters = new LinkCounters();
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      cluster.listNodes().forEach(node -> executor.execute(() -> counters.readNode(cluster, node)));
+      nodes.forEach(node -> executor.execute(() -> counters.readNode(cluster, node)));
     }
     return counters;
   }
 
   private void readNode(ClusterFile cluster, ClusterFile.Node node) {
     try (Connection connection = cluster.connect(node, QUERY_TIMEOUT);
-        Statement statement = connection.createStatement();
-        ResultSet rows =
-            statement.executeQuery(
-                "SELECT from_node, to_node, traffic_class, bytes_sent FROM muro.links WHERE from_site <> to_site")) {
+        PreparedStatement statement =
+            connection.prepareStatement(
+                "SELECT to_node, traffic_class, bytes_sent FROM muro.links WHERE from_node = ? AND from_site <> to_site")) {
+      statement.setString(1, node.name());
+      ResultSet rows = statement.executeQuery();
       while (rows.next()) {
-        bytesSent.merge(
-            new Counter(rows.getString(1), rows.getString(2), rows.getString(3)),
-            rows.getLong(4),
-            Math::max);
+        bytesSent.put(
+            new Counter(node.name(), rows.getString(1), rows.getString(2)), rows.getLong(3));
       }
     } catch (SQLException e) {
       // The node is down, or the database is not Muro: its links are left out of the report.

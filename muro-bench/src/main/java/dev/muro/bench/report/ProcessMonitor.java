@@ -27,11 +27,10 @@ public final class ProcessMonitor {
   private final Map<String, Usage> usageByNode = new LinkedHashMap<>();
 
   /**
-   * Adds the usage since the previous sample. A node that restarted has a new pid in {@code
-   * cluster}.
+   * Adds the usage since the previous sample. A node that restarted has a new pid in {@code nodes}.
    */
-  public void sampleNodes(ClusterFile cluster) {
-    for (ClusterFile.Node node : cluster.listNodes()) {
+  public void sampleNodes(List<ClusterFile.Node> nodes) {
+    for (ClusterFile.Node node : nodes) {
       Long pid = node.pid();
       if (pid != null && LOCAL_HOSTS.contains(node.host())) {
         readCpuTime(pid).ifPresent(cpuTime -> addSample(node.name(), pid, cpuTime.toNanos()));

@@ -31,6 +31,12 @@ public final class ReportPrinter {
   }
 
   public void printReport() {
+    printMeasurement();
+    printCheck();
+  }
+
+  /** Prints all but the result of the check. */
+  public void printMeasurement() {
     printSetup();
     if (report.tellers().countOperations() > 0) {
       printTellers();
@@ -47,7 +53,6 @@ public final class ReportPrinter {
       printResources();
     }
     printFailures();
-    printCheck();
   }
 
   private void printSetup() {
@@ -85,6 +90,10 @@ public final class ReportPrinter {
       printLine("The layout had NOT converged after %.0f s of warm-up.", report.warmUp().seconds());
     } else {
       printLine("The layout converged after %.0f s of traffic.", convergenceSeconds);
+    }
+    if (report.warmUp().lastMissSeconds() > 0) {
+      printLine(
+          "The last miss of the warm-up was after %.0f s.", report.warmUp().lastMissSeconds());
     }
   }
 

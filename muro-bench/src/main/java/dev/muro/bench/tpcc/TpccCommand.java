@@ -140,18 +140,21 @@ public final class TpccCommand implements Callable<Integer> {
       clients.add(executor.submit(() -> runAnalyst(cluster)));
       TimeUnit.NANOSECONDS.sleep(startNanos - System.nanoTime());
       ProcessMonitor processes = new ProcessMonitor();
-      processes.sampleNodes(cluster);
-      LinkCounters linksAtStart = LinkCounters.read(cluster);
+      processes.sampleNodes(cluster.listNodes());
+      LinkCounters linksAtStart = LinkCounters.read(cluster, cluster.listNodes());
       for (Future<?> client : clients) {
         client.get();
       }
-      processes.sampleNodes(cluster);
+      processes.sampleNodes(cluster.listNodes());
       double cores =
           processes.summarize(Duration.ofSeconds(seconds)).stream()
               .mapToDouble(BenchReport.NodeUsage::meanCores)
               .sum();
       double bytes =
-          LinkCounters.read(cluster).subtractEarlier(linksAtStart).values().stream()
+          LinkCounters.read(cluster, cluster.listNodes())
+              .subtractEarlier(linksAtStart)
+              .values()
+              .stream()
               .mapToDouble(Long::doubleValue)
               .sum();
       return MeasuredObjective.of(

@@ -4,6 +4,7 @@ import dev.muro.cli.topology.Link;
 import dev.muro.cli.topology.Topology;
 import java.util.List;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The content of cluster.json, which outside tools read. */
 public record ClusterDescription(
@@ -16,9 +17,15 @@ public record ClusterDescription(
    * A node.
    *
    * @param pid the node's most recent process, which may have ended; 0 before the first start
+   * @param dataDirectory null if the node runs on another machine
    */
   public record Node(
-      String name, String host, int sqlPort, int httpPort, long pid, String dataDirectory) {
+      String name,
+      String host,
+      int sqlPort,
+      int httpPort,
+      long pid,
+      @Nullable String dataDirectory) {
     Node withPid(long newPid) {
       return new Node(name, host, sqlPort, httpPort, newPid, dataDirectory);
     }
@@ -27,6 +34,11 @@ public record ClusterDescription(
   /** Returns all nodes, in site order. */
   public List<Node> listNodes() {
     return sites.stream().flatMap(site -> site.nodes().stream()).toList();
+  }
+
+  /** Returns the nodes that run on this machine. */
+  public List<Node> listLocalNodes() {
+    return listNodes().stream().filter(node -> node.dataDirectory() != null).toList();
   }
 
   /** Returns the node called {@code target}, or the nodes of the site called {@code target}. */
@@ -41,6 +53,11 @@ public record ClusterDescription(
     if (nodes.isEmpty()) {
       throw new IllegalArgumentException(
           "no node or site is called %s; the sites are %s".formatted(target, listSiteNames()));
+    }
+    if (!listLocalNodes().containsAll(nodes)) {
+      throw new IllegalArgumentException(
+          "%s runs on another machine; the nodes here are %s"
+              .formatted(target, listLocalNodes().stream().map(Node::name).toList()));
     }
     return nodes;
   }

@@ -2,6 +2,7 @@ package dev.muro.cli.cluster;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.muro.cli.cluster.ClusterDescription.Node;
+import dev.muro.cli.cluster.HostLayout.Member;
 import dev.muro.cli.topology.Topology;
 import dev.muro.common.NodeId;
 import dev.muro.net.TrafficClass;
@@ -13,11 +14,13 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a new cluster's credentials and configuration files. It starts no process. */
 public final class ClusterInitializer {
@@ -26,25 +29,32 @@ public final class ClusterInitializer {
   private static final int SECRET_BYTE_COUNT = 16;
   private static final SecureRandom RANDOM = new SecureRandom();
 
+  private static final String ALL_ADDRESSES = "0.0.0.0";
+
   private final ClusterDirectory directory;
   private final Topology topology;
   private final PortLayout ports;
-  private final List<Member> members = new ArrayList<>();
-  private final String password = generateSecret();
+  private final HostLayout hosts;
+  private final List<Member> members;
+  private final String password;
 
-  /** A node with its position among all nodes and its site's position among all sites. */
-  private record Member(String name, int index, String site, int siteIndex) {}
+  /** The host that {@link #directory} is for; null for a directory that only describes others. */
+  private final @Nullable String host;
 
-  private ClusterInitializer(ClusterDirectory directory, Topology topology, PortLayout ports) {
+  private ClusterInitializer(
+      ClusterDirectory directory,
+      Topology topology,
+      PortLayout ports,
+      HostLayout hosts,
+      @Nullable String host,
+      String password) {
     this.directory = directory;
     this.topology = topology;
     this.ports = ports;
-    for (int siteIndex = 0; siteIndex < topology.sites().size(); siteIndex++) {
-      Topology.Site site = topology.sites().get(siteIndex);
-      for (int number = 1; number <= site.nodeCount(); number++) {
-        members.add(new Member(site.name() + "-" + number, members.size(), site.name(), siteIndex));
-      }
-    }
+    this.hosts = hosts;
+    this.members = hosts.members();
+    this.host = host;
+    this.password = password;
   }
 
   /** Creates a cluster in {@code directory}. cluster.json is written last and marks completion. */
@@ -52,50 +62,120 @@ public final class ClusterInitializer {
       ClusterDirectory directory, Topology topology, PortLayout ports)
       throws IOException, InterruptedException {
     Ports.requireFree(ports.listPorts());
+    try (FileChannel _ = createLockedDirectory(directory)) {
+      HostLayout hosts = HostLayout.createLocal(topology);
+      generateCertificates(directory, hosts);
+      new ClusterInitializer(
+              directory, topology, ports, hosts, Ports.LOOPBACK_HOST, generateSecret())
+          .writeFiles();
+    }
+  }
+
+  /**
+   * Creates one cluster directory per host in {@code root}, each with only its own nodes' private
+   * keys, and a cluster.json for clients on other machines.
+   */
+  public static void initializeHosts(
+      ClusterDirectory root, Topology topology, HostLayout hosts, PortLayout ports)
+      throws IOException {
+    String password = generateSecret();
+    try (FileChannel _ = createLockedDirectory(root)) {
+      generateCertificates(root, hosts);
+      for (String host : hosts.listHosts()) {
+        ClusterDirectory directory = new ClusterDirectory(root.root().resolve(host));
+        try (FileChannel _ = createLockedDirectory(directory)) {
+          ClusterInitializer initializer =
+              new ClusterInitializer(directory, topology, ports, hosts, host, password);
+          initializer.takeCertificates(root);
+          initializer.writeFiles();
+        }
+      }
+      new ClusterInitializer(root, topology, ports, hosts, null, password).writeFiles();
+    }
+  }
+
+  private static FileChannel createLockedDirectory(ClusterDirectory directory) throws IOException {
     Files.createDirectories(directory.root().getParent());
     Files.createDirectories(
         directory.root(),
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     directory.requireNoClusterFiles();
-    try (FileChannel _ = directory.acquireLock()) {
-      directory.requireNoClusterFiles();
-      new ClusterInitializer(directory, topology, ports).writeFiles();
+    return directory.acquireLock();
+  }
+
+  private static void generateCertificates(ClusterDirectory directory, HostLayout hosts)
+      throws IOException {
+    // Another command may have created a cluster while this one waited for the lock.
+    directory.requireNoClusterFiles();
+    ClusterCertificates.generate(
+        directory.getCertificateDirectory(),
+        hosts.members().stream().map(member -> new NodeId(member.index())).toList());
+  }
+
+  private void takeCertificates(ClusterDirectory root) throws IOException {
+    Files.createDirectory(directory.getCertificateDirectory());
+    for (Member member : listLocalMembers()) {
+      NodeId node = new NodeId(member.index());
+      TlsFiles source = TlsFiles.resolve(root.getCertificateDirectory(), node);
+      TlsFiles target = TlsFiles.resolve(directory.getCertificateDirectory(), node);
+      Files.copy(
+          source.caCertificate(), target.caCertificate(), StandardCopyOption.REPLACE_EXISTING);
+      Files.move(source.certificate(), target.certificate());
+      Files.move(source.privateKey(), target.privateKey());
     }
   }
 
   private void writeFiles() throws IOException {
-    ClusterCertificates.generate(
-        directory.getCertificateDirectory(),
-        members.stream().map(member -> new NodeId(member.index())).toList());
-    for (Member member : members) {
+    for (Member member : listLocalMembers()) {
       Files.createDirectories(directory.getDataDirectory(member.name()));
       JsonFiles.write(
           directory.getNodeProcess(member.name()).getConfigFile(), createNodeConfig(member));
     }
-    int emulatorCount = countEmulatorProcesses();
-    for (int index = 0; index < emulatorCount; index++) {
-      ManagedProcess emulator = directory.getEmulatorProcess(index);
-      Files.createDirectories(emulator.directory());
-      createEmulatorConfig(topology, getControlPort(index), listRoutes(index, emulatorCount))
-          .write(emulator.getConfigFile());
+    if (host != null && hosts.emulatesLinks()) {
+      if (isSingleHost()) {
+        int emulatorCount = countEmulatorProcesses();
+        for (int index = 0; index < emulatorCount; index++) {
+          writeEmulatorConfig(index, getControlPort(index), listRoutes(index, emulatorCount));
+        }
+      } else {
+        writeEmulatorConfig(
+            0, getControlPort(listLocalMembers().getFirst().siteIndex()), listTunnelRoutes());
+      }
     }
     JsonFiles.write(directory.getDescriptionFile(), createDescription());
+  }
+
+  private void writeEmulatorConfig(int index, int controlPort, List<WanConfig.Route> routes)
+      throws IOException {
+    ManagedProcess emulator = directory.getEmulatorProcess(index);
+    Files.createDirectories(emulator.directory());
+    createEmulatorConfig(topology, controlPort, routes).write(emulator.getConfigFile());
+  }
+
+  private boolean isSingleHost() {
+    return members.stream().allMatch(this::isLocal);
+  }
+
+  private boolean isLocal(Member member) {
+    return member.host().equals(host);
+  }
+
+  private List<Member> listLocalMembers() {
+    return members.stream().filter(this::isLocal).toList();
+  }
+
+  private String getAddress(Member member) {
+    return isLocal(member) ? Ports.LOOPBACK_HOST : member.host();
   }
 
   private NodeConfig createNodeConfig(Member member) {
     TlsFiles tls =
         TlsFiles.resolve(directory.getCertificateDirectory(), new NodeId(member.index()));
-    List<NodeConfig.Member> peers =
-        members.stream()
-            .map(
-                peer ->
-                    new NodeConfig.Member(
-                        peer.name(), peer.site(), Ports.LOOPBACK_HOST, getDialPort(member, peer)))
-            .toList();
+    List<NodeConfig.Member> peers = members.stream().map(peer -> createPeer(member, peer)).toList();
     return new NodeConfig(
         member.name(),
         directory.getDataDirectory(member.name()).toString(),
-        Ports.LOOPBACK_HOST,
+        Ports.LOOPBACK_HOST.equals(host) ? Ports.LOOPBACK_HOST : ALL_ADDRESSES,
         ports.getSqlPort(member.index()),
         ports.getHttpPort(member.index()),
         ports.getPeerPort(member.index()),
@@ -110,11 +190,50 @@ public final class ClusterInitializer {
         true);
   }
 
-  /** Nodes of one site connect directly; all other traffic passes through the emulator. */
-  private int getDialPort(Member source, Member destination) {
-    return source.siteIndex() == destination.siteIndex()
-        ? ports.getPeerPort(destination.index())
-        : ports.getRoutePort(source.siteIndex(), destination.index());
+  /** Nodes of one site connect directly; other traffic passes through the emulator, if any. */
+  private NodeConfig.Member createPeer(Member source, Member peer) {
+    return hosts.emulatesLinks() && source.siteIndex() != peer.siteIndex()
+        ? new NodeConfig.Member(
+            peer.name(),
+            peer.site(),
+            Ports.LOOPBACK_HOST,
+            ports.getRoutePort(source.siteIndex(), peer.index()))
+        : new NodeConfig.Member(
+            peer.name(), peer.site(), getAddress(peer), ports.getPeerPort(peer.index()));
+  }
+
+  /**
+   * Both halves of a route use one port: on the source's loopback, and at the destination's host.
+   */
+  private List<WanConfig.Route> listTunnelRoutes() {
+    List<WanConfig.Route> routes = new ArrayList<>();
+    for (Member source : hosts.listFirstMembers()) {
+      for (Member destination : members) {
+        int port = ports.getRoutePort(source.siteIndex(), destination.index());
+        if (isLocal(source) && !isLocal(destination)) {
+          routes.add(
+              new WanConfig.Route(
+                  source.site(),
+                  destination.site(),
+                  port,
+                  destination.host(),
+                  port,
+                  WanConfig.Tunnel.OUTBOUND,
+                  null));
+        } else if (!isLocal(source) && isLocal(destination)) {
+          routes.add(
+              new WanConfig.Route(
+                  source.site(),
+                  destination.site(),
+                  port,
+                  Ports.LOOPBACK_HOST,
+                  ports.getPeerPort(destination.index()),
+                  WanConfig.Tunnel.INBOUND,
+                  host));
+        }
+      }
+    }
+    return routes;
   }
 
   /** Each connection between sites takes two of the emulator's file descriptors, each route one. */
@@ -134,12 +253,7 @@ public final class ClusterInitializer {
     if (emulatorIndex == 0) {
       return ports.getControlPort();
     }
-    Member member =
-        members.stream()
-            .filter(candidate -> candidate.siteIndex() == emulatorIndex)
-            .findFirst()
-            .orElseThrow();
-    return ports.getRoutePort(emulatorIndex, member.index());
+    return ports.getRoutePort(emulatorIndex, hosts.listFirstMembers().get(emulatorIndex).index());
   }
 
   /**
@@ -189,11 +303,11 @@ public final class ClusterInitializer {
   private Node describeNode(Member member) {
     return new Node(
         member.name(),
-        Ports.LOOPBACK_HOST,
+        getAddress(member),
         ports.getSqlPort(member.index()),
         ports.getHttpPort(member.index()),
         0,
-        directory.getDataDirectory(member.name()).toString());
+        isLocal(member) ? directory.getDataDirectory(member.name()).toString() : null);
   }
 
   static String generateSecret() {

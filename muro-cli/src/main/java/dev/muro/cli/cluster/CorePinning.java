@@ -9,14 +9,19 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Gives each node a core of its own. The emulator and the benchmark share the other cores. */
+/** Gives each node cores of its own. The emulator and the benchmark share the other cores. */
 public final class CorePinning {
   private static final String ALLOWED_CORES_FIELD = "Cpus_allowed_list:";
 
   private CorePinning() {}
 
   /** Returns the cores that this process may use, and fails unless one is left after the nodes. */
-  public static List<Integer> requireCores(int nodeCount) throws IOException {
+  public static List<Integer> requireCores(int nodeCount, int coresPerNode) throws IOException {
+    if (coresPerNode < 1) {
+      throw new IllegalArgumentException(
+          "--cores-per-node is %d but must be at least 1".formatted(coresPerNode));
+    }
+    long pinnedCount = (long) nodeCount * coresPerNode;
     List<Integer> cores =
         Files.readAllLines(Path.of("/proc/self/status")).stream()
             .filter(line -> line.startsWith(ALLOWED_CORES_FIELD))
@@ -24,28 +29,32 @@ public final class CorePinning {
                 line ->
                     parseCoreList(line.substring(ALLOWED_CORES_FIELD.length()).strip()).stream())
             .toList();
-    if (cores.size() <= nodeCount) {
+    if (cores.size() <= pinnedCount) {
       throw new IllegalArgumentException(
           "pinning %d nodes needs %d cores, but only %d are available"
-              .formatted(nodeCount, nodeCount + 1, cores.size()));
+              .formatted(nodeCount, pinnedCount + 1, cores.size()));
     }
     return cores;
   }
 
-  /** Records each process's share of {@code cores}, for this and every later start. */
-  public static void assignCores(ClusterDirectory directory, List<Integer> cores)
-      throws IOException {
-    List<ClusterDescription.Node> nodes = directory.readDescription().listNodes();
+  /** Records each process's cores, for this and every later start. */
+  public static void assignCores(ClusterDirectory directory, int coresPerNode) throws IOException {
+    List<ClusterDescription.Node> nodes = directory.readDescription().listLocalNodes();
+    List<Integer> cores = requireCores(nodes.size(), coresPerNode);
     for (int index = 0; index < nodes.size(); index++) {
-      Files.writeString(
-          directory.getNodeProcess(nodes.get(index).name()).getCoresFile(),
-          cores.get(index).toString());
+      writeCores(
+          directory.getNodeProcess(nodes.get(index).name()),
+          cores.subList(index * coresPerNode, (index + 1) * coresPerNode));
     }
     for (ManagedProcess emulator : directory.listEmulatorProcesses()) {
-      Files.writeString(
-          emulator.getCoresFile(),
-          cores.stream().skip(nodes.size()).map(String::valueOf).collect(Collectors.joining(",")));
+      writeCores(emulator, cores.subList(nodes.size() * coresPerNode, cores.size()));
     }
+  }
+
+  private static void writeCores(ManagedProcess process, List<Integer> cores) throws IOException {
+    Files.writeString(
+        process.getCoresFile(),
+        cores.stream().map(String::valueOf).collect(Collectors.joining(",")));
   }
 
   /** Keeps all threads of this process off the cores of pinned nodes. */
@@ -74,9 +83,5 @@ public final class CorePinning {
                         Integer.parseInt(bounds[0]), Integer.parseInt(bounds[bounds.length - 1]))
                     .boxed())
         .toList();
-  }
-
-  public static boolean isPinned(ClusterDirectory directory) {
-    return Files.exists(directory.getEmulatorProcess().getCoresFile());
   }
 }

@@ -37,9 +37,13 @@ public final class LocalCluster {
   /** Opens the cluster in {@code directory}, whether or not it is running. */
   public static LocalCluster open(ClusterDirectory directory) throws IOException {
     ClusterDescription description = directory.readDescription();
-    for (Node node : description.listNodes()) {
+    if (description.listLocalNodes().isEmpty()) {
+      throw new IOException(
+          directory.root() + " has no nodes of its own; pass the directory of one host");
+    }
+    for (Node node : description.listLocalNodes()) {
       // The configuration files hold absolute paths, so a copy would run on the original's data.
-      if (!Path.of(node.dataDirectory()).equals(directory.getDataDirectory(node.name()))) {
+      if (!directory.getDataDirectory(node.name()).toString().equals(node.dataDirectory())) {
         throw new IOException(
             "%s was moved or copied: data_directory of %s is %s"
                 .formatted(directory.root(), node.name(), node.dataDirectory()));
@@ -64,7 +68,7 @@ public final class LocalCluster {
       stop();
       directory.copyClassPath();
       try {
-        List<Node> nodes = description.listNodes();
+        List<Node> nodes = description.listLocalNodes();
         Deadline deadline =
             Deadline.after(START_TIMEOUT.plus(START_TIMEOUT_PER_NODE.multipliedBy(nodes.size())));
         new LocalEmulator(directory).start(detached, deadline);
@@ -85,7 +89,7 @@ public final class LocalCluster {
 
   /** Sends SIGTERM to every process, and SIGKILL to those that outlast the timeout. */
   public void stop() throws IOException, InterruptedException {
-    List<ManagedProcess> nodes = getProcesses(description.listNodes());
+    List<ManagedProcess> nodes = getProcesses(description.listLocalNodes());
     // The emulator ends last, since nodes may talk to each other while they shut down.
     for (List<ManagedProcess> group : List.of(nodes, directory.listEmulatorProcesses())) {
       for (ManagedProcess process : group) {
@@ -201,7 +205,7 @@ public final class LocalCluster {
 
   /** Returns the CPU time that the running nodes have used. */
   public double readCpuSeconds() {
-    return getProcesses(description.listNodes()).stream()
+    return getProcesses(description.listLocalNodes()).stream()
         .mapToDouble(process -> ProcessCpu.readSeconds(process.readPid()))
         .sum();
   }
@@ -282,7 +286,7 @@ public final class LocalCluster {
   }
 
   private List<ManagedProcess> listProcesses() {
-    List<ManagedProcess> processes = new ArrayList<>(getProcesses(description.listNodes()));
+    List<ManagedProcess> processes = new ArrayList<>(getProcesses(description.listLocalNodes()));
     processes.addAll(directory.listEmulatorProcesses());
     return processes;
   }

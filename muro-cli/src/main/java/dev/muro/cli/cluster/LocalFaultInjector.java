@@ -79,7 +79,7 @@ public final class LocalFaultInjector implements FaultInjector, AutoCloseable {
 
   @Override
   public List<String> listExitedNodes() {
-    return cluster.getDescription().listNodes().stream()
+    return cluster.getDescription().listLocalNodes().stream()
         .map(Node::name)
         .filter(node -> directory.getNodeProcess(node).getState() == ProcessState.STOPPED)
         .toList();
@@ -88,7 +88,7 @@ public final class LocalFaultInjector implements FaultInjector, AutoCloseable {
   /** Deletes the saved copies of the data directories. */
   @Override
   public void close() throws IOException {
-    for (Node node : cluster.getDescription().listNodes()) {
+    for (Node node : cluster.getDescription().listLocalNodes()) {
       ClusterDirectory.deleteRecursively(getSavedDisk(node.name()));
     }
   }

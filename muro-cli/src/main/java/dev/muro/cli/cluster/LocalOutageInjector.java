@@ -10,20 +10,20 @@ import java.util.List;
 /** Supplies the benchmark's outage to the local cluster in {@code directory}. */
 public record LocalOutageInjector(Path directory) implements FaultInjector {
   @Override
-  public void beginFault(FaultKind kind, String siteName) throws IOException, InterruptedException {
+  public void beginFault(FaultKind kind, String target) throws IOException, InterruptedException {
     LocalCluster cluster = LocalCluster.open(ClusterDirectory.of(directory));
-    List<Node> nodes = cluster.getDescription().resolveTarget(siteName);
+    List<Node> nodes = cluster.getDescription().resolveTarget(target);
     switch (kind) {
       case PAUSE -> cluster.setPaused(nodes, true);
-      case PARTITION -> cluster.partitionSites(List.of(siteName));
+      case PARTITION -> cluster.partitionSites(List.of(target));
       case KILL -> cluster.killNodes(nodes);
     }
   }
 
   @Override
-  public void endFault(FaultKind kind, String siteName) throws IOException, InterruptedException {
+  public void endFault(FaultKind kind, String target) throws IOException, InterruptedException {
     LocalCluster cluster = LocalCluster.open(ClusterDirectory.of(directory));
-    List<Node> nodes = cluster.getDescription().resolveTarget(siteName);
+    List<Node> nodes = cluster.getDescription().resolveTarget(target);
     switch (kind) {
       case PAUSE -> cluster.setPaused(nodes, false);
       case PARTITION -> cluster.healPartitions();

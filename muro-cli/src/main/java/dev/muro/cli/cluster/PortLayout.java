@@ -3,6 +3,7 @@ package dev.muro.cli.cluster;
 import dev.muro.cli.topology.Topology;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,10 +20,22 @@ public record PortLayout(int basePort, int siteCount, int nodeCount) {
   /** Linux assigns ports from here on to outgoing connections. */
   private static final int FIRST_EPHEMERAL_PORT = 32_768;
 
+  /** Returns the layout for other machines, where free ports cannot be searched. */
+  public static PortLayout createForHosts(
+      @Nullable Integer basePort, Topology topology, boolean emulatesLinks) {
+    return of(
+        Objects.requireNonNullElse(basePort, DEFAULT_BASE_PORT),
+        emulatesLinks ? topology.sites().size() : 0,
+        topology.countNodes());
+  }
+
   /** Returns the layout of {@code topology} from {@code basePort} on. */
   private static PortLayout of(int basePort, Topology topology) {
-    int nodeCount = topology.countNodes();
-    PortLayout layout = new PortLayout(basePort, topology.sites().size(), nodeCount);
+    return of(basePort, topology.sites().size(), topology.countNodes());
+  }
+
+  private static PortLayout of(int basePort, int siteCount, int nodeCount) {
+    PortLayout layout = new PortLayout(basePort, siteCount, nodeCount);
     if (basePort < 1 || basePort > MAX_PORT + 1 - layout.getPortCount()) {
       throw new IllegalArgumentException(
           "--base-port is %s, but this cluster needs %s consecutive ports between 1 and %s"

@@ -33,7 +33,9 @@ public record Topology(List<Site> sites, List<Link> links) {
       }
     }
     for (TopologyFile.SiteEntry entry : overrides.sites()) {
-      int nodeCount = Objects.requireNonNullElse(entry.nodeCount(), nodesPerSite);
+      int nodeCount =
+          Objects.requireNonNullElse(
+              entry.nodeCount(), Math.max(nodesPerSite, entry.hosts().size()));
       requireInRange("node_count of site " + entry.name(), nodeCount, 1, MAX_NODES_PER_SITE);
       if (sites.replace(entry.name(), new Site(entry.name(), nodeCount)) == null) {
         throw new IllegalArgumentException(

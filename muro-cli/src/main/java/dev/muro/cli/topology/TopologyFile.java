@@ -11,9 +11,14 @@ public record TopologyFile(
     @JsonSetter(nulls = Nulls.AS_EMPTY, contentNulls = Nulls.FAIL) List<LinkEntry> links) {
   public static final TopologyFile EMPTY = new TopologyFile(List.of(), List.of());
 
-  /** A site. Without {@code nodeCount} it has {@code --nodes-per-site} nodes. */
+  /**
+   * A site. Without {@code nodeCount} it has {@code --nodes-per-site} nodes, and at least one for
+   * each of its {@code hosts}.
+   */
   public record SiteEntry(
-      @JsonSetter(nulls = Nulls.FAIL) String name, @Nullable Integer nodeCount) {}
+      @JsonSetter(nulls = Nulls.FAIL) String name,
+      @Nullable Integer nodeCount,
+      @JsonSetter(nulls = Nulls.AS_EMPTY, contentNulls = Nulls.FAIL) List<String> hosts) {}
 
   /** A link, in both directions. A missing value is the generated one. */
   public record LinkEntry(

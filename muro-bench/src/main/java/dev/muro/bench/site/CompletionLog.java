@@ -1,0 +1,57 @@
+package dev.muro.bench.site;
+
+import dev.muro.bench.driver.Completion;
+import dev.muro.bench.driver.OperationClass;
+import java.nio.LongBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Keeps completions in arrays, which the garbage collector need not trace. Not thread-safe. */
+public final class CompletionLog {
+  private static final int FIELD_COUNT = 7;
+  private static final int CHUNK_LENGTH = 8_192 * FIELD_COUNT;
+
+  private final List<long[]> fullChunks = new ArrayList<>();
+  private LongBuffer chunk = LongBuffer.allocate(CHUNK_LENGTH);
+
+  public void add(Completion completion) {
+    if (!chunk.hasRemaining()) {
+      fullChunks.add(chunk.array());
+      chunk = LongBuffer.allocate(CHUNK_LENGTH);
+    }
+    chunk
+        .put(completion.operationClass().ordinal())
+        .put(completion.siteIndex())
+        .put(completion.intendedNanos())
+        .put(completion.latencyNanos())
+        .put(completion.baselineNanos())
+        .put(completion.sendLagNanos())
+        .put(completion.missed() ? 1 : 0);
+  }
+
+  public List<long[]> listChunks() {
+    List<long[]> chunks = new ArrayList<>(fullChunks);
+    chunks.add(Arrays.copyOf(chunk.array(), chunk.position()));
+    return chunks;
+  }
+
+  /** Decodes {@code chunks}, and adds {@code offsetNanos} to the intended times. */
+  static void replayChunks(List<long[]> chunks, long offsetNanos, Consumer<Completion> consumer) {
+    OperationClass[] classes = OperationClass.values();
+    for (long[] values : chunks) {
+      for (LongBuffer fields = LongBuffer.wrap(values); fields.hasRemaining(); ) {
+        consumer.accept(
+            new Completion(
+                classes[(int) fields.get()],
+                (int) fields.get(),
+                fields.get() + offsetNanos,
+                fields.get(),
+                fields.get(),
+                fields.get(),
+                fields.get() == 1));
+      }
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package dev.muro.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Deploys three sites on three loopback addresses, each with its own emulator and generator. */
+class SeparateHostsTest {
+  private static final List<String> SITES = List.of("hq", "r01", "r02");
+  private static final List<String> HOSTS = List.of("127.0.0.2", "127.0.0.3", "127.0.0.4");
+  private static final String BENCH =
+      "bench payday --customers=600 --accounts=1500 --history-rows=3000 --rate=100"
+          + " --min-warm-up-seconds=1 --seconds=3";
+
+  @TempDir Path directory;
+
+  @Test
+  void generatorsAtTheSitesYieldOneCheckedReport() throws Exception {
+    assertThat(configureHosts(HOSTS)).isZero();
+    try (Stream<Path> files = Files.list(getHostDirectory(1).resolve("certificates"))) {
+      assertThat(files.map(file -> file.getFileName().toString()))
+          .containsExactlyInAnyOrder("ca.crt", "node-1.crt", "node-1.key");
+    }
+    String records = "--records=" + directory.resolve("first");
+    try {
+      assertThat(runAtAllSites(_ -> "cluster start")).containsOnly(0);
+      assertThat(runCommand("cluster fault kill r01", "--dir=" + getHostDirectory(0))).isEqualTo(2);
+      assertThat(runAtAllSites(site -> BENCH + " --site=" + site, records)).containsOnly(0);
+      assertThat(runCommand(BENCH + " --site=hq", records, "--dir=" + getHostDirectory(0)))
+          .isEqualTo(2);
+    } finally {
+      runAtAllSites(_ -> "cluster stop");
+    }
+    String cluster = "--cluster=" + directory.resolve("hosts/cluster.json");
+    Path reportFile = directory.resolve("report.json");
+    assertThat(runCommand(BENCH + " --merge", records, cluster, "--json=" + reportFile)).isZero();
+    JsonNode report = new ObjectMapper().readTree(reportFile.toFile());
+    assertThat(report.at("/tellers/sites").findValuesAsText("name")).isEqualTo(SITES);
+    assertThat(report.at("/resources/nodes")).hasSize(3);
+    assertThat(report.at("/check/coverage/acknowledged_transfer_count").asLong()).isPositive();
+    assertThat(runCommand(BENCH + " --merge --seed=2", records, cluster)).isEqualTo(2);
+
+    // Without one site's history, the final state has transfers that no client sent.
+    Files.copy(
+        directory.resolve("first/hq.record"),
+        directory.resolve("first/r01.record"),
+        StandardCopyOption.REPLACE_EXISTING);
+    assertThat(runCommand(BENCH + " --merge", records, cluster)).isEqualTo(1);
+  }
+
+  @Test
+  void rejectsARepeatedHostAndAPathWithoutCreatingFiles() throws IOException {
+    assertThat(configureHosts(List.of("127.0.0.2", "127.0.0.3", "127.0.0.2"))).isEqualTo(2);
+    assertThat(configureHosts(List.of("127.0.0.2", "127.0.0.3", "../other"))).isEqualTo(2);
+    assertThat(directory.resolve("hosts")).doesNotExist();
+  }
+
+  private int configureHosts(List<String> hosts) throws IOException {
+    Path topologyFile =
+        Files.writeString(
+            directory.resolve("topology.json"),
+            IntStream.range(0, SITES.size())
+                .mapToObj(
+                    index ->
+                        "{\"name\": \"%s\", \"hosts\": [\"%s\"]}"
+                            .formatted(SITES.get(index), hosts.get(index)))
+                .collect(Collectors.joining(",", "{\"sites\": [", "]}")));
+    return runCommand(
+        "cluster configure --emulate-links --base-port=" + ClusterCommandTest.findBasePort(),
+        "--topology=" + topologyFile,
+        "--dir=" + directory.resolve("hosts"));
+  }
+
+  private Path getHostDirectory(int siteIndex) {
+    return directory.resolve("hosts").resolve(HOSTS.get(siteIndex));
+  }
+
+  private List<Integer> runAtAllSites(UnaryOperator<String> commandBySite, String... arguments) {
+    return SITES.stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                SITES.size(),
+                site -> {
+                  List<String> line = new ArrayList<>(List.of(arguments));
+                  line.add("--dir=" + getHostDirectory(SITES.indexOf(site)));
+                  return runCommand(commandBySite.apply(site), line.toArray(String[]::new));
+                }))
+        .toList();
+  }
+
+  private static int runCommand(String words, String... arguments) {
+    return Main.createCommandLine()
+        .execute(
+            Stream.concat(Stream.of(words.split(" ")), Stream.of(arguments))
+                .toArray(String[]::new));
+  }
+}
