@@ -8,6 +8,7 @@ import dev.muro.bench.cluster.LayoutMode;
 import dev.muro.bench.driver.LoadSchedule;
 import dev.muro.bench.driver.Scenario;
 import dev.muro.bench.driver.TrafficPlan;
+import dev.muro.bench.driver.TransferForm;
 import dev.muro.bench.driver.TransferKeys;
 import dev.muro.bench.outage.FaultKind;
 import dev.muro.bench.outage.OutageRun;
@@ -68,6 +69,17 @@ public final class BenchOptions implements Cloneable {
       names = "--transfer-keys",
       description = "local or global: where a transfer's key is unique. Default: local.")
   public TransferKeys transferKeys = TransferKeys.LOCAL;
+
+  @Option(names = "--transfer-form", description = "${COMPLETION-CANDIDATES}. Default: plain.")
+  public TransferForm transferForm = TransferForm.PLAIN;
+
+  @Option(names = "--home-payees", description = "In employer, pay only the employer's own region.")
+  public boolean paysHomeRegion;
+
+  @Option(
+      names = "--overdraft-percent",
+      description = "In employer, the share of payments that must be declined. Default: 0.")
+  public int overdraftPercent;
 
   @Option(names = "--customers", description = "Number of customers.")
   public @Nullable Integer customerCount;
@@ -167,6 +179,10 @@ public final class BenchOptions implements Cloneable {
   void validateRanges() {
     requireAtLeast("--outage-seconds", Objects.requireNonNullElse(outageSeconds, 1), 1);
     requireAtLeast("--seconds", seconds, 1);
+    if (overdraftPercent < 0 || overdraftPercent > 100) {
+      throw new IllegalArgumentException(
+          "--overdraft-percent is %d but must be between 0 and 100".formatted(overdraftPercent));
+    }
     requireAtLeast("--update-rate", peakUpdateRate, 1);
     requireAtLeast("--audit-repeats", auditRepeatCount, 1);
     requireAtLeast("--connections", Objects.requireNonNullElse(connectionCount, 1), 1);
@@ -222,6 +238,8 @@ public final class BenchOptions implements Cloneable {
         peakUpdateRate,
         guestSites,
         transferKeys,
+        transferForm,
+        new TrafficPlan.Payroll(paysHomeRegion, overdraftPercent / 100.0),
         connectionCount,
         siteName == null ? null : findSiteIndex("--site", siteName, siteNames));
   }

@@ -16,6 +16,7 @@ import dev.muro.bench.driver.FailureCounts;
 import dev.muro.bench.driver.RunContext;
 import dev.muro.bench.driver.Scenario;
 import dev.muro.bench.driver.TrafficPlan;
+import dev.muro.bench.driver.TransferForm;
 import dev.muro.bench.driver.TransferKeys;
 import dev.muro.bench.report.BenchReport;
 import java.io.IOException;
@@ -103,6 +104,15 @@ record RunSetup(
       if (options.transferKeys == TransferKeys.GLOBAL) {
         ScenarioTables.createTransfers(connection);
       }
+      if (options.transferForm.includesForm(TransferForm.STAMPED)) {
+        ScenarioTables.addStampColumns(connection);
+      }
+      if (options.transferForm.includesForm(TransferForm.RETURNING)) {
+        ScenarioTables.addBalanceColumn(connection);
+      }
+      if (options.transferForm.includesForm(TransferForm.PROCEDURE)) {
+        ScenarioTables.createTransferFunction(connection);
+      }
     }
 
     BankState initialState = readState();
@@ -162,6 +172,7 @@ record RunSetup(
   BenchReport.Setup describeRun(@Nullable Double loadSeconds, int connectionCount) {
     return new BenchReport.Setup(
         options.scenario,
+        options.transferForm,
         context.bank().getParameters(),
         context.cluster().listNodes().size(),
         options.scenario.hasHotSite() ? getHotSiteName() : null,

@@ -199,6 +199,10 @@ public final class Bank {
     return 1 + (int) (draw(Attribute.PRODUCT, accountIndex) % PRODUCT_COUNT);
   }
 
+  public static long getMonthlyFeeCents(int productId) {
+    return (productId - 1) * 50L;
+  }
+
   public static String getProductName(int productId) {
     return "Product " + productId;
   }

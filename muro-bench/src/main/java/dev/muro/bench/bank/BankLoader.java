@@ -67,6 +67,7 @@ public final class BankLoader {
   private static final List<String> TABLES_IN_DROP_ORDER =
       List.of(
           "rates",
+          "transfer_fees",
           "transfers",
           "transactions",
           "accounts",

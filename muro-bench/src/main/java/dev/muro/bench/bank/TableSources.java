@@ -41,7 +41,10 @@ final class TableSources {
             Bank.PRODUCT_COUNT,
             (lines, index) ->
                 appendLine(
-                    lines, index + 1, Bank.getProductName(index + 1), Bank.toMoney(index * 50L))));
+                    lines,
+                    index + 1,
+                    Bank.getProductName(index + 1),
+                    Bank.toMoney(Bank.getMonthlyFeeCents(index + 1)))));
   }
 
   List<TableSource> listRegionalTables(int firstRegion, int endRegion) {

@@ -11,7 +11,8 @@ sealed interface Operation {
   record CustomerOverview(int customerIndex) implements Operation {}
 
   /** An {@code interactive} transfer sends one statement per round trip. */
-  record Transfer(int payerIndex, int payeeIndex, long amountCents, boolean interactive)
+  record Transfer(
+      int payerIndex, int payeeIndex, long amountCents, TransferForm form, boolean interactive)
       implements Operation {}
 
   record AddressChange(int customerIndex) implements Operation {}

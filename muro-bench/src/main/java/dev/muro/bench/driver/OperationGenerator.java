@@ -26,9 +26,6 @@ final class OperationGenerator {
 
   private static final long OVERDRAFT_CENTS = 100_000_000_000L;
 
-  /** An interactive transfer updates the remote account and inserts its row. */
-  private static final int REMOTE_STATEMENT_COUNT = 2;
-
   /**
    * An operation with its class and its network baseline.
    *
@@ -63,6 +60,7 @@ final class OperationGenerator {
   private final ZipfDistribution hotKeyRanks;
   private final Permutation accountByRank;
   private final TransferKeys transferKeys;
+  private final TransferForm transferForm;
   private final int[] homeSites;
 
   /** Both are by site, with a failed site replaced by its nearest one. */
@@ -72,7 +70,12 @@ final class OperationGenerator {
   private int failedSiteIndex = SiteRouting.NO_SITE;
 
   OperationGenerator(
-      Bank bank, ClusterFile cluster, TransferKeys transferKeys, SplittableRandom random) {
+      Bank bank,
+      ClusterFile cluster,
+      TransferKeys transferKeys,
+      TransferForm transferForm,
+      SplittableRandom random) {
+    this.transferForm = transferForm;
     this.transferKeys = transferKeys;
     homeSites = IntStream.range(0, cluster.sites().size()).toArray();
     hotKeyRanks = new ZipfDistribution(bank.getParameters().accountCount(), BUSINESS_ZIPF_EXPONENT);
@@ -161,17 +164,31 @@ final class OperationGenerator {
     return createRetailTransfer(origin, account, payee);
   }
 
-  /** The region's first employer pays a retail account of any region. */
-  Draw drawPayroll(int region) {
-    boolean interactive = random.nextDouble() < INTERACTIVE_SHARE;
+  /** The region's first employer pays a retail account. */
+  Draw drawPayroll(int region, TrafficPlan.Payroll payroll) {
+    Operation.Transfer transfer =
+        drawTransfer(
+            regions.get(region).firstAccount(),
+            drawRetailAccount(payroll.paysHomeRegion() ? region : random.nextInt(regions.size())),
+            drawAmountCents(payroll.overdraftShare()));
     return createTransfer(
         new Origin(region, region),
-        new Operation.Transfer(
-            regions.get(region).firstAccount(),
-            drawRetailAccount(random.nextInt(regions.size())),
-            random.nextLong(100, 5_000),
-            interactive),
-        interactive ? OperationClass.PAYROLL_INTERACTIVE : OperationClass.PAYROLL);
+        transfer,
+        transfer.interactive() ? OperationClass.PAYROLL_INTERACTIVE : OperationClass.PAYROLL);
+  }
+
+  private long drawAmountCents(double overdraftShare) {
+    return random.nextDouble() < overdraftShare ? OVERDRAFT_CENTS : random.nextLong(100, 5_000);
+  }
+
+  private Operation.Transfer drawTransfer(int payer, int payee, long amountCents) {
+    TransferForm form = transferForm.drawForm(random);
+    return new Operation.Transfer(
+        payer,
+        payee,
+        amountCents,
+        form,
+        random.nextDouble() < INTERACTIVE_SHARE && form.hasSeveralStatements());
   }
 
   Draw drawRateLookup() {
@@ -240,9 +257,8 @@ final class OperationGenerator {
   }
 
   private Draw createRetailTransfer(Origin origin, int payer, int payee) {
-    long amountCents =
-        random.nextDouble() < OVERDRAFT_SHARE ? OVERDRAFT_CENTS : random.nextLong(100, 5_000);
-    boolean interactive = random.nextDouble() < INTERACTIVE_SHARE;
+    Operation.Transfer transfer = drawTransfer(payer, payee, drawAmountCents(OVERDRAFT_SHARE));
+    boolean interactive = transfer.interactive();
     OperationClass operationClass;
     if (isHome(origin, payee)) {
       operationClass =
@@ -251,8 +267,7 @@ final class OperationGenerator {
       operationClass =
           interactive ? OperationClass.CROSS_TRANSFER_INTERACTIVE : OperationClass.CROSS_TRANSFER;
     }
-    return createTransfer(
-        origin, new Operation.Transfer(payer, payee, amountCents, interactive), operationClass);
+    return createTransfer(origin, transfer, operationClass);
   }
 
   private Draw drawSalary(Origin origin) {
@@ -263,11 +278,7 @@ final class OperationGenerator {
     int employer = regions.get(region).firstAccount() + employerRanks.getRank(random.nextDouble());
     return createTransfer(
         origin,
-        new Operation.Transfer(
-            employer,
-            payee,
-            random.nextLong(100_000, 500_000),
-            random.nextDouble() < INTERACTIVE_SHARE),
+        drawTransfer(employer, payee, random.nextLong(100_000, 500_000)),
         isHome(origin, payee) ? OperationClass.HOME_SALARY : OperationClass.CROSS_SALARY);
   }
 
@@ -282,9 +293,9 @@ final class OperationGenerator {
     if (transferKeys == TransferKeys.GLOBAL) {
       baselineNanos = Math.max(baselineNanos, computeMeanRemoteCommitNanos(origin));
     }
-    if (transfer.interactive()) {
-      baselineNanos += REMOTE_STATEMENT_COUNT * (payerRttNanos + getRttNanos(origin, payeeRegion));
-    }
+    baselineNanos +=
+        transfer.form().countTripsPerAccount(transfer.interactive())
+            * (payerRttNanos + getRttNanos(origin, payeeRegion));
     return origin.createDraw(transfer, operationClass, baselineNanos);
   }
 

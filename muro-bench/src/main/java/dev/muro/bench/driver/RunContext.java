@@ -13,4 +13,15 @@ public record RunContext(
     SiteRouting routing,
     ClientHistory history,
     Violations violations,
-    FailureCounts failures) {}
+    FailureCounts failures) {
+  void checkRowCount(long updateId, int actualRowCount, int expectedRowCount) {
+    if (actualRowCount != expectedRowCount) {
+      violations.add(
+          Violations.Promise.P3,
+          "update %d changed %d rows, expected %d",
+          updateId,
+          actualRowCount,
+          expectedRowCount);
+    }
+  }
+}

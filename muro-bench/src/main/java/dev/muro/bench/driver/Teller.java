@@ -20,6 +20,7 @@ final class Teller {
   private final RunContext context;
   private final FailoverConnection connection;
   private final TellerStatements statements;
+  private final TransferStatements transfers;
   private final LongSupplier updateIds;
 
   Teller(
@@ -29,7 +30,8 @@ final class Teller {
       LongSupplier updateIds) {
     this.context = context;
     this.connection = connection;
-    this.statements = new TellerStatements(context, transferKeys, connection);
+    this.statements = new TellerStatements(context, connection);
+    this.transfers = new TransferStatements(context, transferKeys, connection);
     this.updateIds = updateIds;
   }
 
@@ -75,7 +77,7 @@ final class Teller {
       case Operation.CustomerOverview read -> statements.readCustomerOverview(read.customerIndex());
       case Operation.RateLookup read -> statements.readRate(read.rateIndex());
       case Operation.RateChange change -> statements.changeRate(change.rateIndex(), updateId);
-      case Operation.Transfer transfer -> statements.sendTransfer(transfer, updateId);
+      case Operation.Transfer transfer -> transfers.sendTransfer(transfer, updateId);
       case Operation.AddressChange change ->
           statements.changeAddress(change.customerIndex(), updateId);
     }

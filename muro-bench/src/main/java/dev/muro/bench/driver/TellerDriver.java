@@ -231,6 +231,10 @@ public final class TellerDriver implements AutoCloseable {
   }
 
   private boolean runRequest(Teller teller, Request request) throws InterruptedException {
+    // Like a pool's acquisition timeout: otherwise a backlog sends only requests about to expire.
+    if (System.nanoTime() - request.intendedNanos() > request.timeoutNanos() / 2) {
+      return false;
+    }
     try {
       return teller.runOperation(
           request.draw().operation(), request.intendedNanos() + request.timeoutNanos());

@@ -6,20 +6,16 @@ import dev.muro.bench.check.Interval;
 import dev.muro.bench.check.Read;
 import dev.muro.bench.check.Violations.Promise;
 import dev.muro.bench.cluster.FailoverConnection;
-import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.time.OffsetDateTime;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.SplittableRandom;
 
 /**
- * The tellers' SQL. Each method makes one attempt. What the generator fixes is checked at once;
- * what depends on updates goes into the history.
+ * The tellers' SQL, apart from transfers. Each method makes one attempt. What the generator fixes
+ * is checked at once; what depends on updates goes into the history.
  */
 final class TellerStatements {
   private static final String BALANCE_BY_ID =
@@ -40,38 +36,15 @@ final class TellerStatements {
       """;
   private static final String CHANGE_ADDRESS =
       "UPDATE customers SET address = ? WHERE customer_id = ?";
-  private static final String ADD_TO_BALANCE =
-      "UPDATE accounts SET balance = balance + ? WHERE account_id = ?";
-  private static final String INSERT_LEDGER_ROW =
-      "INSERT INTO transactions (account_id, transfer_id, counterparty_id, amount, posted_at, memo, document)"
-          + " VALUES (?, ?, ?, ?, ?, ?, ?)";
-  private static final String WHOLE_TRANSFER =
-      String.join(
-          "; ",
-          "BEGIN",
-          ADD_TO_BALANCE,
-          ADD_TO_BALANCE,
-          INSERT_LEDGER_ROW,
-          INSERT_LEDGER_ROW,
-          "COMMIT");
-  private static final String INSERT_TRANSFER_KEY =
-      "INSERT INTO transfers (transfer_key, transfer_id) VALUES (?, ?)";
-  private static final String WHOLE_TRANSFER_WITH_KEY =
-      WHOLE_TRANSFER.replace("COMMIT", INSERT_TRANSFER_KEY + "; COMMIT");
   private static final String RATE_BY_ID = "SELECT quote FROM rates WHERE rate_id = ?";
   private static final String CHANGE_RATE = "UPDATE rates SET quote = ? WHERE rate_id = ?";
-  private static final int WRITES_PER_TRANSFER = 4;
-
-  /** One account's side of a transfer. */
-  private record Leg(long accountId, long counterpartyId, long amountCents) {}
 
   private final RunContext context;
   private final Bank bank;
-  private final boolean hasGlobalKeys;
+
   private final FailoverConnection connection;
 
-  TellerStatements(RunContext context, TransferKeys transferKeys, FailoverConnection connection) {
-    this.hasGlobalKeys = transferKeys == TransferKeys.GLOBAL;
+  TellerStatements(RunContext context, FailoverConnection connection) {
     this.context = context;
     this.bank = context.bank();
     this.connection = connection;
@@ -192,119 +165,13 @@ final class TellerStatements {
     PreparedStatement statement = connection.prepare(CHANGE_RATE);
     statement.setLong(1, quote);
     statement.setInt(2, rateIndex);
-    checkRowCount(quote, statement.executeUpdate(), 1);
+    context.checkRowCount(quote, statement.executeUpdate(), 1);
   }
 
   void changeAddress(int customer, long houseNumber) throws SQLException {
     PreparedStatement statement = connection.prepare(CHANGE_ADDRESS);
     statement.setString(1, Bank.formatAddress(houseNumber));
     statement.setLong(2, bank.getCustomerId(customer));
-    checkRowCount(houseNumber, statement.executeUpdate(), 1);
-  }
-
-  /**
-   * Updates the accounts in the order of their identifiers, as an application that avoids deadlocks
-   * does.
-   */
-  void sendTransfer(Operation.Transfer transfer, long transferId) throws SQLException {
-    long payerId = bank.getAccountId(transfer.payerIndex());
-    long payeeId = bank.getAccountId(transfer.payeeIndex());
-    Leg debit = new Leg(payerId, payeeId, -transfer.amountCents());
-    Leg credit = new Leg(payeeId, payerId, transfer.amountCents());
-    List<Leg> legs = payerId < payeeId ? List.of(debit, credit) : List.of(credit, debit);
-    int rowCount =
-        transfer.interactive()
-            ? sendEachStatement(legs, transferId)
-            : sendAllStatements(legs, transferId);
-    checkRowCount(transferId, rowCount, WRITES_PER_TRANSFER + (hasGlobalKeys ? 1 : 0));
-  }
-
-  private int sendAllStatements(List<Leg> legs, long transferId) throws SQLException {
-    PreparedStatement statement =
-        connection.prepare(hasGlobalKeys ? WHOLE_TRANSFER_WITH_KEY : WHOLE_TRANSFER);
-    int parameterIndex = 1;
-    for (Leg leg : legs) {
-      parameterIndex = bindBalanceUpdate(statement, parameterIndex, leg);
-    }
-    for (Leg leg : legs) {
-      parameterIndex = bindLedgerRow(statement, parameterIndex, leg, transferId);
-    }
-    if (hasGlobalKeys) {
-      bindTransferKey(statement, parameterIndex, transferId);
-    }
-    statement.execute();
-    int rowCount = 0;
-    while (statement.getUpdateCount() >= 0) {
-      rowCount += statement.getUpdateCount();
-      statement.getMoreResults();
-    }
-    return rowCount;
-  }
-
-  private int sendEachStatement(List<Leg> legs, long transferId) throws SQLException {
-    Connection jdbc = connection.getConnection();
-    jdbc.setAutoCommit(false);
-    int rowCount = 0;
-    for (Leg leg : legs) {
-      PreparedStatement update = connection.prepare(ADD_TO_BALANCE);
-      bindBalanceUpdate(update, 1, leg);
-      rowCount += update.executeUpdate();
-    }
-    for (Leg leg : legs) {
-      PreparedStatement insert = connection.prepare(INSERT_LEDGER_ROW);
-      bindLedgerRow(insert, 1, leg, transferId);
-      rowCount += insert.executeUpdate();
-    }
-    if (hasGlobalKeys) {
-      PreparedStatement insert = connection.prepare(INSERT_TRANSFER_KEY);
-      bindTransferKey(insert, 1, transferId);
-      rowCount += insert.executeUpdate();
-    }
-    jdbc.commit();
-    jdbc.setAutoCommit(true);
-    return rowCount;
-  }
-
-  /** Returns the index of the next parameter. */
-  private static int bindBalanceUpdate(PreparedStatement statement, int firstIndex, Leg leg)
-      throws SQLException {
-    statement.setBigDecimal(firstIndex, Bank.toMoney(leg.amountCents()));
-    statement.setLong(firstIndex + 1, leg.accountId());
-    return firstIndex + 2;
-  }
-
-  /** Returns the index of the next parameter. */
-  private int bindLedgerRow(PreparedStatement statement, int firstIndex, Leg leg, long transferId)
-      throws SQLException {
-    int index = firstIndex;
-    statement.setLong(index++, leg.accountId());
-    statement.setLong(index++, transferId);
-    statement.setLong(index++, leg.counterpartyId());
-    statement.setBigDecimal(index++, Bank.toMoney(leg.amountCents()));
-    statement.setObject(
-        index++, OffsetDateTime.ofInstant(Bank.toInstant(transferId), ZoneOffset.UTC));
-    statement.setString(index++, "transfer");
-    statement.setString(index++, bank.generateDocument(transferId + leg.accountId()));
-    return index;
-  }
-
-  /** The key looks random, but a retry repeats it. */
-  private static void bindTransferKey(PreparedStatement statement, int firstIndex, long transferId)
-      throws SQLException {
-    statement.setLong(firstIndex, new SplittableRandom(transferId).nextLong());
-    statement.setLong(firstIndex + 1, transferId);
-  }
-
-  private void checkRowCount(long updateId, int actualRowCount, int expectedRowCount) {
-    if (actualRowCount != expectedRowCount) {
-      context
-          .violations()
-          .add(
-              Promise.P3,
-              "update %d changed %d rows, expected %d",
-              updateId,
-              actualRowCount,
-              expectedRowCount);
-    }
+    context.checkRowCount(houseNumber, statement.executeUpdate(), 1);
   }
 }

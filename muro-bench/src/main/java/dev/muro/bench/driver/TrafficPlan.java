@@ -24,8 +24,13 @@ public record TrafficPlan(
     double peakUpdateRate,
     List<Integer> guestSites,
     TransferKeys transferKeys,
+    TransferForm transferForm,
+    Payroll payroll,
     @Nullable Integer connectionCount,
     @Nullable Integer generatorSite) {
+
+  /** The payments of {@code employer}. {@code overdraftShare} of them exceed any balance. */
+  public record Payroll(boolean paysHomeRegion, double overdraftShare) {}
 
   public boolean hasClientsAt(int site) {
     return generatorSite == null || generatorSite == site;

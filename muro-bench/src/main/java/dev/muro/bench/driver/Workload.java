@@ -28,7 +28,11 @@ final class Workload {
     random = new SplittableRandom(context.bank().getParameters().seed());
     generator =
         new OperationGenerator(
-            context.bank(), context.cluster(), plan.transferKeys(), random.split());
+            context.bank(),
+            context.cluster(),
+            plan.transferKeys(),
+            plan.transferForm(),
+            random.split());
   }
 
   /** Returns the operations per second, over all sites. */
@@ -62,7 +66,7 @@ final class Workload {
               hotRegion,
               plan.guestSites()
                   .get((int) ((elapsedNanos - schedule.peakStartNanos()) / SPIKE_NANOS % 2)));
-      case EMPLOYER -> generator.drawPayroll(hotRegion);
+      case EMPLOYER -> generator.drawPayroll(hotRegion, plan.payroll());
       default ->
           addedRate < getReferenceReadRate()
               ? generator.drawRateLookup()

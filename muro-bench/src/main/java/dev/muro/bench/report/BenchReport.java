@@ -7,6 +7,7 @@ import dev.muro.bench.driver.AuditRunner;
 import dev.muro.bench.driver.FailureCounts;
 import dev.muro.bench.driver.InterestRunner;
 import dev.muro.bench.driver.Scenario;
+import dev.muro.bench.driver.TransferForm;
 import dev.muro.bench.outage.OutageReport;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,7 @@ public record BenchReport(
   /** What was run. {@code loadSeconds} is null if the data was already there. */
   public record Setup(
       Scenario scenario,
+      TransferForm transferForm,
       BankParameters bank,
       int nodeCount,
       @Nullable String hotSite,

@@ -58,12 +58,13 @@ public final class ReportPrinter {
   private void printSetup() {
     BenchReport.Setup setup = report.setup();
     printLine(
-        "%n%s: %d sites, %d nodes, %,d accounts with %s identifiers, seed %d",
+        "%n%s: %d sites, %d nodes, %,d accounts with %s identifiers, %s transfers, seed %d",
         setup.scenario(),
         setup.bank().regionCount(),
         setup.nodeCount(),
         setup.bank().accountCount(),
         setup.bank().idLayout(),
+        setup.transferForm(),
         setup.bank().seed());
     if (setup.scenario() != Scenario.AUDITS) {
       printRate(setup);

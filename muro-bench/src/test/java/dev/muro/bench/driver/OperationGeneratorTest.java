@@ -36,6 +36,7 @@ class OperationGeneratorTest {
             bank,
             new ClusterFile(sites, links, "", "", ""),
             TransferKeys.LOCAL,
+            TransferForm.PLAIN,
             new SplittableRandom(1));
     return Stream.generate(() -> generator.drawOperation(0)).limit(340_000).toList();
   }
