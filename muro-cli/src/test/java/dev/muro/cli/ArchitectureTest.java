@@ -24,7 +24,7 @@ class ArchitectureTest {
           List.of("table", "catalog", "txn", "replica", "raft", "storage"),
           List.of("types", "net", "common"));
 
-  private static final JavaClasses CLASSES =
+  static final JavaClasses CLASSES =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
           .importPackages("dev.muro");

@@ -26,11 +26,19 @@ public interface Codec<T> {
    * their boxes, String, Bytes, arrays, List, Set and Map, or have {@link EncodedWith}; only those
    * marked {@code @Nullable} can be null. Decoded collections keep their order.
    *
-   * <p>Components, enum constants and permitted subtypes are identified by position, so a stored
-   * type can gain constants and subtypes only at the end.
+   * <p>Components, enum constants and permitted subtypes are identified by position.
    */
   @SuppressWarnings("unchecked") // The codec was derived from this class.
   static <T> Codec<T> of(Class<T> type) {
     return (Codec<T>) DerivedCodecs.getCodec(type);
+  }
+
+  /**
+   * Like {@link #of}, for a type that outlasts a restart. It and the types in it can only gain enum
+   * constants, subtypes and {@link AddedField} components, all at the end. {@code FormatTest} finds
+   * the calls of this method and checks that.
+   */
+  static <T> Codec<T> ofStored(Class<T> type) {
+    return of(type);
   }
 }

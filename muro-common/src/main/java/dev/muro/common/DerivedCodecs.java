@@ -9,6 +9,7 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -74,7 +75,9 @@ final class DerivedCodecs {
           reader -> constants[reader.readVarInt()]);
     }
     if (type.isRecord()) {
-      return RecordCodec.generate(type, DerivedCodecs::deriveComponentCodec);
+      return Arrays.stream(type.getRecordComponents()).anyMatch(ExtendedRecordCodec::isAdded)
+          ? new ExtendedRecordCodec(type, component -> Slot.of(component).toCodec())
+          : RecordCodec.generate(type, DerivedCodecs::deriveComponentCodec);
     }
     if (type.isSealed()) {
       return new SealedCodec(Objects.requireNonNull(type.getPermittedSubclasses()));
@@ -82,10 +85,9 @@ final class DerivedCodecs {
     throw new IllegalArgumentException("cannot derive a codec for " + type.getName());
   }
 
-  @SuppressWarnings("NullAway") // The generated code passes null only for a nullable component.
   private static Codec<Object> deriveComponentCodec(RecordComponent component) {
     Slot slot = Slot.of(component);
-    return slot.nullable() ? createCodec(slot::write, slot::read) : slot.codec();
+    return slot.nullable() ? slot.toCodec() : slot.codec();
   }
 
   private static Codec<Object> deriveNonNullCodec(AnnotatedType type) {
@@ -212,6 +214,11 @@ final class DerivedCodecs {
 
     @Nullable Object read(BytesReader reader) {
       return nullable && !reader.readBoolean() ? null : codec.read(reader);
+    }
+
+    @SuppressWarnings("NullAway") // Only the codecs of records use it, and they expect null.
+    Codec<Object> toCodec() {
+      return createCodec(this::write, this::read);
     }
 
     void writeAll(BytesWriter writer, Collection<? extends @Nullable Object> values) {

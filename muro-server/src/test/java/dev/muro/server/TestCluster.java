@@ -28,13 +28,17 @@ final class TestCluster implements AutoCloseable {
   private final MuroNode[] nodes;
 
   TestCluster(Path directory, int nodeCount) throws Exception {
+    this(directory, nodeCount, /* bootstrap= */ true);
+  }
+
+  TestCluster(Path directory, int nodeCount, boolean bootstrap) throws Exception {
     this.directory = directory;
     this.ports = findFreePorts(3 * nodeCount);
     this.nodes = new MuroNode[nodeCount];
     ClusterCertificates.generate(
         directory.resolve("tls"), IntStream.range(0, nodeCount).mapToObj(NodeId::new).toList());
     for (int index = 0; index < nodeCount; index++) {
-      nodes[index] = MuroNode.start(createConfig(index, true));
+      nodes[index] = MuroNode.start(createConfig(index, bootstrap));
     }
     awaitService();
   }

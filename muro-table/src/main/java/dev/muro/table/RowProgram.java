@@ -12,7 +12,7 @@ import java.util.List;
  * @param checks none may be false for the new row
  */
 record RowProgram(Expression filter, List<Assignment> assignments, List<Expression> checks) {
-  static final Codec<RowProgram> CODEC = Codec.of(RowProgram.class);
+  static final Codec<RowProgram> CODEC = Codec.ofStored(RowProgram.class);
 
   /** The new value of a column, as an expression over the old row. */
   record Assignment(int columnIndex, Expression value, boolean notNull) {}

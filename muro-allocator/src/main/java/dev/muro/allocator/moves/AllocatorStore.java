@@ -24,14 +24,14 @@ import java.util.function.UnaryOperator;
 public final class AllocatorStore {
   private static final int RETAINED_MOVE_COUNT = 2_000;
   private static final int MAX_SCAN_BYTES = 1 << 20;
-  private static final Codec<MoveRecord> CODEC = Codec.of(MoveRecord.class);
-  private static final Codec<AllocatorPolicy> POLICY_CODEC = Codec.of(AllocatorPolicy.class);
+  private static final Codec<MoveRecord> CODEC = Codec.ofStored(MoveRecord.class);
+  private static final Codec<AllocatorPolicy> POLICY_CODEC = Codec.ofStored(AllocatorPolicy.class);
 
   /** Above the keys of all moves. */
   private static final Bytes POLICY_KEY = Bytes.of(0x80);
 
   private static final Bytes MEMORY_KEY = Bytes.of(0x81);
-  private static final Codec<SearchMemory> MEMORY_CODEC = Codec.of(SearchMemory.class);
+  private static final Codec<SearchMemory> MEMORY_CODEC = Codec.ofStored(SearchMemory.class);
 
   private final KvClient client;
   private final Bytes keyPrefix;

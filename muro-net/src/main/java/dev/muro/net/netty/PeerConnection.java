@@ -25,7 +25,11 @@ import org.slf4j.LoggerFactory;
  */
 final class PeerConnection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(PeerConnection.class);
-  private static final int PROTOCOL_VERSION = 1;
+
+  /**
+   * Nodes of different versions do not connect. {@code FormatTest} pins each version's messages.
+   */
+  private static final int PROTOCOL_VERSION = 2;
 
   /** Also limits the handshake. An idle connection stays open until it fails a ping. */
   private static final int CLOSE_AFTER_SILENT_TICKS = 20;
@@ -144,12 +148,15 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void acceptHello(Frame frame) throws IOException {
-    Hello hello =
-        frame.type() == Frame.HELLO ? Codec.of(Hello.class).decode(frame.payload()) : null;
-    if (hello == null || hello.protocolVersion() != PROTOCOL_VERSION) {
-      throw new SSLException(
-          "expected a hello with protocol version " + PROTOCOL_VERSION + ", got " + hello);
+    if (frame.type() != Frame.HELLO) {
+      throw new SSLException("expected a hello, got frame type " + frame.type());
     }
+    long version = new BytesReader(frame.payload()).readSignedVarLong();
+    if (version != PROTOCOL_VERSION) {
+      throw new SSLException(
+          "the peer has protocol version " + version + ", expected " + PROTOCOL_VERSION);
+    }
+    Hello hello = Codec.of(Hello.class).decode(frame.payload());
     verifyIdentity(hello.source());
     link = transport.getLink(hello.source(), hello.trafficClass());
     link.attachConnection(this);

@@ -27,7 +27,10 @@ record Segment(DiskFile file, int number, long salt, int previousLengthBytes) {
   static final int RECORD_HEADER_BYTES = 8;
 
   /** "MRL" and the format version. Later versions must keep the header's size and checksum. */
-  private static final int FORMAT = 0x4D524C01;
+  private static final int FORMAT = 0x4D524C02;
+
+  /** Its records are a subset of the current format's. */
+  private static final int OLDEST_FORMAT = 0x4D524C01;
 
   /** Returns the segment in {@code file}, or null if its header was never completely written. */
   static @Nullable Segment readHeader(DiskFile file, int number) throws IOException {
@@ -40,8 +43,10 @@ record Segment(DiskFile file, int number, long salt, int previousLengthBytes) {
         || header.getInt(4) != number) {
       return null;
     }
-    if (header.getInt(0) != FORMAT) {
-      throw new IOException("segment " + number + " has the unknown format " + header.getInt(0));
+    if (header.getInt(0) < OLDEST_FORMAT || header.getInt(0) > FORMAT) {
+      throw new IOException(
+          "log segment %s has the unknown format %X, expected %X to %X"
+              .formatted(number, header.getInt(0), OLDEST_FORMAT, FORMAT));
     }
     return new Segment(file, number, header.getLong(8), header.getInt(16));
   }

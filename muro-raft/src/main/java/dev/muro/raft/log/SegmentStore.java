@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SegmentStore {
 
-  private static final Codec<LogRecord> CODEC = Codec.of(LogRecord.class);
+  private static final Codec<LogRecord> CODEC = Codec.ofStored(LogRecord.class);
   private static final String SEGMENT_PREFIX = "raft-segment-";
   private static final String SPARE_PREFIX = "raft-spare-";
   private static final int MAX_SPARE_COUNT = 8;

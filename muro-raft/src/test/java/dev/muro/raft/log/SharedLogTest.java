@@ -207,7 +207,7 @@ final class SharedLogTest {
     var file = node.getDisk().open(node.getDisk().list().getLast());
     ByteBuffer header = ByteBuffer.allocate(Segment.HEADER_BYTES);
     file.read(0, header);
-    header.put(3, (byte) 2);
+    header.put(3, (byte) 99);
     CRC32C checksum = new CRC32C();
     checksum.update(new byte[Long.BYTES]);
     checksum.update(header.array(), 0, Segment.HEADER_BYTES - 4);

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 /** The directory of one node: announcements, pull-based anti-entropy and a cache in the store. */
 public final class GossipDirectory implements GroupDirectory {
   private static final long REQUEST_TIMEOUT_NANOS = SECONDS.toNanos(1);
-  private static final Codec<Cache> CACHE_CODEC = Codec.of(Cache.class);
+  private static final Codec<Cache> CACHE_CODEC = Codec.ofStored(Cache.class);
   private static final Bytes CACHE_KEY = StoreKeys.encodeNodeKey(Bytes.ofUtf8("directory"));
 
   private final Environment environment;

@@ -56,7 +56,7 @@ final class HostedReplica implements Replica, StateMachine {
     void finishMerge(HostedReplica leader, boolean inherited);
   }
 
-  private static final Codec<Command> COMMAND_CODEC = Codec.of(Command.class);
+  private static final Codec<Command> COMMAND_CODEC = Codec.ofStored(Command.class);
 
   private final NodeContext context;
   private final Host host;

@@ -31,7 +31,7 @@ record StoredReplica(GroupDescriptor descriptor, SnapshotMetadata metadata) {
 
   record AppliedPosition(long index, long term) implements Entry {}
 
-  private static final Codec<Entry> CODEC = Codec.of(Entry.class);
+  private static final Codec<Entry> CODEC = Codec.ofStored(Entry.class);
 
   /** Describes a group that a bootstrap or a split has just created. */
   static StoredReplica createInitial(GroupDescriptor descriptor) {

@@ -47,7 +47,7 @@ final class PassCoordinator {
 
   private record Checkpoint(
       long phaseVersion, List<Chunk> chunks, long writtenBytes, long timestamp) {
-    static final Codec<Checkpoint> CODEC = Codec.of(Checkpoint.class);
+    static final Codec<Checkpoint> CODEC = Codec.ofStored(Checkpoint.class);
   }
 
   private final RewriteContext context;

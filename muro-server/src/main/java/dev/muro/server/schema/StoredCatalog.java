@@ -26,16 +26,19 @@ public record StoredCatalog(Catalog catalog, long minimumTimestamp, List<Rewrite
 
   private static final int MAX_FINISHED_REWRITES = 32;
 
-  private static final int FORMAT_VERSION = 1;
-  private static final Codec<StoredCatalog> CODEC = Codec.of(StoredCatalog.class);
+  private static final int FORMAT_VERSION = 2;
+  private static final Codec<StoredCatalog> CODEC = Codec.ofStored(StoredCatalog.class);
 
   static StoredCatalog decode(Bytes bytes) {
     BytesReader reader = new BytesReader(bytes);
     int formatVersion = reader.readVarInt();
-    if (formatVersion != FORMAT_VERSION) {
+    if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
       throw new MuroException(
           SqlState.FEATURE_NOT_SUPPORTED,
-          "catalog format version " + formatVersion + " is unknown, expected " + FORMAT_VERSION);
+          "catalog format version "
+              + formatVersion
+              + " is unknown, expected 1 to "
+              + FORMAT_VERSION);
     }
     return CODEC.read(reader);
   }

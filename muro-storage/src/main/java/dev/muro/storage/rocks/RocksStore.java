@@ -44,14 +44,6 @@ public final class RocksStore implements Store {
   public static final long DEFAULT_BLOCK_CACHE_BYTES = 96L << 20;
   public static final long DEFAULT_ROW_CACHE_BYTES = 160L << 20;
 
-  private static final String FORMAT_FILE_PREFIX = "format-";
-
-  /**
-   * An empty file whose name is the format version. It covers the key layout and the encoding of
-   * all values, including those of higher layers.
-   */
-  private static final String FORMAT_FILE_NAME = FORMAT_FILE_PREFIX + 1;
-
   /** Longer than most prepares stay unresolved. See journal/write-path.md. */
   private static final long WRITE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -101,7 +93,7 @@ public final class RocksStore implements Store {
     RocksOptions tuning = new RocksOptions(blockCacheBytes);
     RocksStore store;
     try {
-      checkFormatVersion(Files.createDirectories(directory));
+      StoreFormat.checkAndUpgrade(Files.createDirectories(directory));
       Path transfers = Files.createDirectories(directory.resolve("transfers"));
       Path tables = Files.createDirectories(directory.resolve("tables"));
       TransferFiles.sync(directory);
@@ -124,17 +116,6 @@ public final class RocksStore implements Store {
       throw e;
     }
     return store;
-  }
-
-  /** Precedes RocksDB, which could change files of another version or report them as corrupt. */
-  private static void checkFormatVersion(Path directory) throws IOException {
-    for (Path path : TransferFiles.listSorted(directory)) {
-      String name = String.valueOf(path.getFileName());
-      if (name.startsWith(FORMAT_FILE_PREFIX) && !name.equals(FORMAT_FILE_NAME)) {
-        throw new IOException("unknown format version " + name + ", expected " + FORMAT_FILE_NAME);
-      }
-    }
-    Files.write(directory.resolve(FORMAT_FILE_NAME), new byte[0]);
   }
 
   /** RocksDB reports a missing manifest as an I/O error, which would not lead to a repair. */

@@ -206,7 +206,7 @@ public final class PackedWrites extends AbstractList<Write> implements RandomAcc
 
   /** Encodes any list of writes, and decodes a packed one as such. */
   public static final class ListCodec implements Codec<List<Write>> {
-    private static final Codec<Write> WRITE_CODEC = Codec.of(Write.class);
+    private static final Codec<Write> WRITE_CODEC = Codec.ofStored(Write.class);
 
     @Override
     public void write(BytesWriter writer, List<Write> writes) {

@@ -47,7 +47,7 @@ final class FreshnessArchive {
 
   record Content(List<Anchor> anchors, List<Proof> proofs) {}
 
-  private static final Codec<Content> CODEC = Codec.of(Content.class);
+  private static final Codec<Content> CODEC = Codec.ofStored(Content.class);
 
   private final NodeServices node;
   private final Environment environment;

@@ -26,7 +26,7 @@ public final class DeltaQueues {
   /** A committed delta that is not in the store's versions. {@code sequence} names its record. */
   record QueuedDelta(long timestamp, long sequence, Bytes key, Bytes delta) {}
 
-  static final Codec<QueuedDelta> CODEC = Codec.of(QueuedDelta.class);
+  static final Codec<QueuedDelta> CODEC = Codec.ofStored(QueuedDelta.class);
 
   /** Exists while the key has an unresolved prepare with a delta. */
   private static final class KeyQueue {

@@ -48,7 +48,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GroupState {
   /** The encoding of log entries. */
-  public static final Codec<Command> COMMAND_CODEC = Codec.of(Command.class);
+  public static final Codec<Command> COMMAND_CODEC = Codec.ofStored(Command.class);
 
   /** The outcome of a committed multi-group transaction that a participant may still ask for. */
   public record RetainedOutcome(CommitId id, long timestamp, List<GroupId> participants) {}
@@ -68,11 +68,12 @@ public final class GroupState {
   private static final byte STAGED_BOUNDS = 10;
   private static final int COMMIT_KEY_LENGTH = 1 + 3 * Long.BYTES + Integer.BYTES;
 
-  private static final Codec<GroupLimits> LIMITS_CODEC = Codec.of(GroupLimits.class);
-  private static final Codec<CommitId> ID_CODEC = Codec.of(CommitId.class);
-  private static final Codec<RetainedOutcome> RETAINED_CODEC = Codec.of(RetainedOutcome.class);
+  private static final Codec<GroupLimits> LIMITS_CODEC = Codec.ofStored(GroupLimits.class);
+  private static final Codec<CommitId> ID_CODEC = Codec.ofStored(CommitId.class);
+  private static final Codec<RetainedOutcome> RETAINED_CODEC =
+      Codec.ofStored(RetainedOutcome.class);
 
-  private static final Codec<MergedGroup> MERGED_CODEC = Codec.of(MergedGroup.class);
+  private static final Codec<MergedGroup> MERGED_CODEC = Codec.ofStored(MergedGroup.class);
 
   private final GroupId groupId;
   private final StoreReader store;

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record SchemaFences(List<Fence> fences) {
   static final SchemaFences NONE = new SchemaFences(List.of());
-  static final Codec<SchemaFences> CODEC = Codec.of(SchemaFences.class);
+  static final Codec<SchemaFences> CODEC = Codec.ofStored(SchemaFences.class);
 
   /**
    * Beyond this, the oldest fences become one over all keys, which only a very old transaction

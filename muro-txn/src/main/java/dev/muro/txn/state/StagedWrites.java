@@ -28,8 +28,8 @@ public final class StagedWrites {
   /** The keys of one chunk lie in {@code span}. The chunks of a transaction are disjoint. */
   record ChunkBounds(TransactionId transaction, Span span) {}
 
-  static final Codec<ChunkBounds> BOUNDS_CODEC = Codec.of(ChunkBounds.class);
-  private static final Codec<TransactionId> ID_CODEC = Codec.of(TransactionId.class);
+  static final Codec<ChunkBounds> BOUNDS_CODEC = Codec.ofStored(ChunkBounds.class);
+  private static final Codec<TransactionId> ID_CODEC = Codec.ofStored(TransactionId.class);
   private static final Codec<List<Write>> WRITES_CODEC = new PackedWrites.ListCodec();
 
   private final StoreReader store;

@@ -1,0 +1,77 @@
+package dev.muro.server;
+
+import static dev.muro.server.TestCluster.executeSql;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Opens the data of three nodes that were killed under release 0.2.0. A split, schema changes and
+ * commits are only in their logs. The script beside the archive created it.
+ */
+class UpgradeTest {
+  private static final Path RELEASES = Path.of("src/test/resources/dev/muro/server/releases");
+
+  @Test
+  void releasedDataKeepsItsRowsSchemaAndLayout(@TempDir Path directory) throws Exception {
+    extractArchive(directory);
+    try (TestCluster cluster = new TestCluster(directory, 3, /* bootstrap= */ false)) {
+      try (Connection connection = cluster.connect(0)) {
+        List<String> rows = new ArrayList<>();
+        for (String query : Files.readAllLines(RELEASES.resolve("0.2.0.sql"))) {
+          rows.addAll(executeSql(connection, query));
+        }
+        assertThat(rows).isEqualTo(Files.readAllLines(RELEASES.resolve("0.2.0.expected")));
+
+        assertRefused(
+            connection, "UPDATE accounts SET balance = balance - 71 WHERE id = 1", "23514");
+        assertRefused(
+            connection, "INSERT INTO accounts VALUES (30, 0, 'new', 1, '1999-01-01')", "23514");
+        assertRefused(connection, "INSERT INTO accounts VALUES (30, 0, 'iban2')", "23505");
+        assertRefused(connection, "INSERT INTO postings VALUES (30, 1)", "23503");
+        executeSql(
+            connection,
+            "INSERT INTO accounts VALUES (30, 2, 'new')",
+            "ALTER TABLE drafts ADD COLUMN rating int DEFAULT 5");
+      }
+      assertThat(directory.resolve("node0/store/format-1")).doesNotExist();
+
+      cluster.restart();
+      try (Connection connection = cluster.connect(0)) {
+        assertThat(
+                executeSql(
+                    connection,
+                    "SELECT a.*, rating FROM accounts a JOIN drafts d ON d.id = 2 WHERE a.id IN (2, 30) ORDER BY 1"))
+            .containsExactly("2|2|iban2|130.00|2026-01-01|5", "30|2|new|100.00|2026-01-01|5");
+      }
+    }
+  }
+
+  private static void assertRefused(Connection connection, String sql, String expectedState) {
+    assertThat(
+            catchThrowableOfType(SQLException.class, () -> executeSql(connection, sql))
+                .getSQLState())
+        .isEqualTo(expectedState);
+  }
+
+  private static void extractArchive(Path directory) throws IOException {
+    try (FileSystem archive = FileSystems.newFileSystem(RELEASES.resolve("0.2.0.zip"));
+        Stream<Path> entries = Files.walk(archive.getPath("/"))) {
+      for (Path entry : entries.skip(1).toList()) {
+        Files.copy(entry, directory.resolve(entry.toString().substring(1)));
+      }
+    }
+  }
+}

@@ -1,0 +1,12 @@
+SELECT * FROM totals ORDER BY name;
+SELECT * FROM accounts WHERE id < 5 ORDER BY id;
+SELECT id FROM accounts WHERE iban = 'iban17';
+SELECT count(*), sum(amount) FROM postings;
+SELECT sequence_number, note FROM postings WHERE account_id = 7 AND amount = 37;
+SELECT count(*) FROM postings WHERE note = 'checked';
+SELECT a, b, c, d, e, f, g, h, i, j AT TIME ZONE 'UTC', k, l, m, n, o, p FROM samples;
+SELECT * FROM drafts ORDER BY id;
+SELECT count(*) FROM muro.fragments WHERE table_name = 'postings';
+SELECT count(*) FROM muro.placement_constraints;
+SELECT kind, state FROM muro.moves ORDER BY move_id;
+SELECT table_name, phase FROM muro.rewrites ORDER BY rewrite_id;
