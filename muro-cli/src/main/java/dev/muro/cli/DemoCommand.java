@@ -59,6 +59,7 @@ final class DemoCommand implements Callable<Integer> {
     PortLayout ports = PortLayout.choose(basePort, topology);
     ClusterDirectory directory = ClusterDirectory.of(Files.createTempDirectory("muro-demo-"));
     ClusterInitializer.initializeDirectory(directory, topology, ports);
+    Files.createFile(directory.getSmallNodesFile());
     LocalCluster cluster = LocalCluster.open(directory);
     Runtime.getRuntime()
         .addShutdownHook(new Thread(() -> removeCluster(cluster, directory), "demo-shutdown"));

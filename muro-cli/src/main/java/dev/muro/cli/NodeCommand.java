@@ -1,11 +1,14 @@
 package dev.muro.cli;
 
+import dev.muro.cli.cluster.JvmOptions;
+import dev.muro.common.PriorityGovernor;
 import dev.muro.server.MuroNode;
 import dev.muro.server.NodeConfig;
 import dev.muro.server.ProcessRestarter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -25,7 +28,12 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    MuroNode node = MuroNode.start(NodeConfig.read(configFile), ProcessRestarter::restartProcess);
+    MuroNode node = MuroNode.start(NodeConfig.read(configFile), ProcessRestarter.prepareRestart());
+    if (!Boolean.getBoolean(JvmOptions.SHARED_CORES_PROPERTY) && !PriorityGovernor.start()) {
+      LoggerFactory.getLogger(NodeCommand.class)
+          .info(
+              "background threads keep their niceness: idle priority needs Linux and an RLIMIT_NICE of 20");
+    }
     Runtime.getRuntime().addShutdownHook(new Thread(node::close, "node-shutdown"));
     Thread.currentThread().join();
     return ExitCode.OK;

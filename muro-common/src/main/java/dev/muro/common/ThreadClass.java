@@ -1,15 +1,7 @@
 package dev.muro.common;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-
-import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -20,41 +12,34 @@ import org.jspecify.annotations.Nullable;
 public enum ThreadClass {
   /**
    * Serves tellers. Since Linux 6.12, a thread with a shorter time slice preempts the running one
-   * when it wakes, instead of waiting up to 3 ms behind the compiler, a compaction or an audit.
+   * when it wakes, instead of waiting up to 3 ms behind it.
    */
   FOREGROUND(0, 300_000),
 
-  /** Gets about a quarter of a core that it shares with a busy foreground thread. */
-  BACKGROUND(5, 0);
+  /** The defaults of the process. */
+  ORDINARY(0, 0),
 
-  /** The number of sched_setattr, which glibc does not wrap before 2.41. */
-  private static final @Nullable Long SYSTEM_CALL_NUMBER =
-      Map.of("Linux amd64", 314L, "Linux aarch64", 274L)
-          .get(System.getProperty("os.name") + " " + System.getProperty("os.arch"));
+  /**
+   * Gets about a quarter of a core that it shares with a busy foreground thread, unless a {@link
+   * PriorityGovernor} has made it idle. The short slice bounds the time for which one background
+   * thread keeps another from releasing a lock that a foreground thread waits for.
+   */
+  BACKGROUND(5, 600_000);
 
-  // The first version of struct sched_attr.
-  private static final int ATTRIBUTES_BYTES = 48;
-  private static final int FLAGS_OFFSET = 8;
-  private static final int NICE_OFFSET = 16;
-  private static final int SLICE_OFFSET = 24;
-  private static final long RESET_ON_FORK = 1;
+  /** The running threads of all factories, by the kernel's identifier. */
+  private static final Map<Long, ThreadClass> CLASSES_BY_THREAD_ID = new ConcurrentHashMap<>();
 
-  private final int niceness;
+  private final int addedNiceness;
   private final long sliceNanos;
 
-  ThreadClass(int niceness, long sliceNanos) {
-    this.niceness = niceness;
+  ThreadClass(int addedNiceness, long sliceNanos) {
+    this.addedNiceness = addedNiceness;
     this.sliceNanos = sliceNanos;
   }
 
   /** Returns a factory whose threads are those of {@code factory}, in this class. */
   public ThreadFactory wrapFactory(ThreadFactory factory) {
-    return body ->
-        factory.newThread(
-            () -> {
-              applyToCurrentThread();
-              body.run();
-            });
+    return LinuxScheduler.isSupported() ? body -> factory.newThread(() -> runBody(body)) : factory;
   }
 
   /** Returns a factory of daemon threads whose names are {@code namePrefix} and a number. */
@@ -62,28 +47,24 @@ public enum ThreadClass {
     return wrapFactory(Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
   }
 
-  private void applyToCurrentThread() {
-    if (SYSTEM_CALL_NUMBER == null) {
-      return;
-    }
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
-      attributes.set(JAVA_INT, 0, ATTRIBUTES_BYTES);
-      attributes.set(JAVA_LONG, FLAGS_OFFSET, RESET_ON_FORK);
-      attributes.set(JAVA_INT, NICE_OFFSET, niceness);
-      attributes.set(JAVA_LONG, SLICE_OFFSET, sliceNanos);
-      long _ = (long) findSystemCall().invokeExact((long) SYSTEM_CALL_NUMBER, 0L, attributes, 0L);
-    } catch (Throwable e) {
-      throw new IllegalStateException("cannot call sched_setattr", e);
-    }
+  /** Returns the class of a thread that a factory created, or null for any other thread. */
+  static @Nullable ThreadClass findClass(long threadId) {
+    return CLASSES_BY_THREAD_ID.get(threadId);
   }
 
-  @SuppressWarnings("restricted") // The launchers pass --enable-native-access.
-  private static MethodHandle findSystemCall() {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(
-        linker.defaultLookup().findOrThrow("syscall"),
-        FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG),
-        Linker.Option.firstVariadicArg(1));
+  /** Returns false if the kernel refuses. */
+  boolean applyPolicy(long threadId, int policy) {
+    return LinuxScheduler.setPolicy(threadId, policy, addedNiceness, sliceNanos);
+  }
+
+  private void runBody(Runnable body) {
+    long threadId = LinuxScheduler.getThreadId();
+    CLASSES_BY_THREAD_ID.put(threadId, this);
+    try {
+      applyPolicy(threadId, LinuxScheduler.NORMAL_POLICY);
+      body.run();
+    } finally {
+      CLASSES_BY_THREAD_ID.remove(threadId);
+    }
   }
 }

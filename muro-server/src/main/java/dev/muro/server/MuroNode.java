@@ -58,6 +58,10 @@ public final class MuroNode implements AutoCloseable {
   /** Hints may take the heap's size divided by this, outside the heap. */
   private static final int HINT_HEAP_DIVISOR = 2;
 
+  // The caches lie outside the heap too.
+  private static final double BLOCK_CACHE_HEAP_RATIO = 0.24;
+  private static final double ROW_CACHE_HEAP_RATIO = 0.4;
+
   private final NodeConfig config;
   private final ClusterTopology topology;
   private final DataDirectory directory;
@@ -119,8 +123,8 @@ public final class MuroNode implements AutoCloseable {
         register(
             RocksStore.open(
                 directory.getStoreDirectory(),
-                RocksStore.DEFAULT_BLOCK_CACHE_BYTES,
-                RocksStore.DEFAULT_ROW_CACHE_BYTES,
+                (long) (Runtime.getRuntime().maxMemory() * BLOCK_CACHE_HEAP_RATIO),
+                (long) (Runtime.getRuntime().maxMemory() * ROW_CACHE_HEAP_RATIO),
                 fatalErrors::restartIfRepairable));
     ColumnStore columns =
         new ColumnStore(

@@ -11,6 +11,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,8 +26,28 @@ public final class ProcessRestarter {
 
   private ProcessRestarter() {}
 
+  /**
+   * Returns a task that restarts the process and never returns. The new process inherits the
+   * priority of the thread that replaces it, so that is a thread which this call starts.
+   */
+  public static Runnable prepareRestart() {
+    CompletableFuture<Void> request = new CompletableFuture<>();
+    Thread.ofPlatform()
+        .name("restarter")
+        .daemon()
+        .start(
+            () -> {
+              request.join();
+              restartProcess();
+            });
+    return () -> {
+      request.complete(null);
+      new CompletableFuture<Void>().join();
+    };
+  }
+
   /** Never returns. Without Linux 5.11 and glibc 2.34 it halts, and a supervisor must restart. */
-  public static void restartProcess() {
+  private static void restartProcess() {
     try (Arena arena = Arena.ofConfined()) {
       // An inherited socket or lock would keep the new process from its ports and files.
       int status =

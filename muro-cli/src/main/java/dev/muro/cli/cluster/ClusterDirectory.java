@@ -146,4 +146,9 @@ public record ClusterDirectory(Path root) {
       }
     }
   }
+
+  /** If this file exists, the nodes get 1 GiB each, however large the machine is. */
+  public Path getSmallNodesFile() {
+    return root.resolve("small-nodes");
+  }
 }

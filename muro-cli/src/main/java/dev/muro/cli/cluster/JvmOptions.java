@@ -1,11 +1,30 @@
 package dev.muro.cli.cluster;
 
+import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The JVM options of a local cluster's processes. */
+/** The JVM options of every node, and of a local cluster's link emulator. */
 public final class JvmOptions {
+  /**
+   * Set for a node whose cores other processes use. They could starve an idle thread for which a
+   * safepoint waits.
+   */
+  public static final String SHARED_CORES_PROPERTY = "muro.sharesCores";
+
   private static final int CORES_PER_NODE = 2;
+  private static final long MIB_PER_CORE = 2048;
+
+  /** The rest of a node's memory is for its caches, hints, network buffers and the JVM itself. */
+  private static final double HEAP_SHARE = 0.4;
+
+  /** With less memory than this, a concurrent collector would run most of the time. */
+  private static final long MIN_CONCURRENT_MIB = 1536;
+
+  private static final long SMALL_NODE_MIB = 1000;
 
   private static final List<String> COMMON =
       List.of(
@@ -14,6 +33,20 @@ public final class JvmOptions {
           "-XX:+ExitOnOutOfMemoryError",
           // The performance counters are a mapped file, whose writeback can stall a safepoint.
           "-XX:+PerfDisableSharedMem");
+
+  /** A teller's thread would pay for the first touch of each page. See journal/tail-latency.md. */
+  private static final List<String> CONCURRENT_COLLECTOR =
+      List.of("-XX:+UseZGC", "-XX:+AlwaysPreTouch", "-Xlog:pagesize=off");
+
+  /**
+   * Under a backlog G1 would shrink the young generation and collect many times a second.
+   * Collections are seconds apart, so what survives two of them is long-lived.
+   */
+  private static final List<String> SMALL_HEAP_COLLECTOR =
+      List.of("-XX:+UseG1GC", "-Xmn220m", "-XX:MaxTenuringThreshold=1");
+
+  /** On a small machine, each process's optimizing compiler would take a core for minutes. */
+  private static final String QUICK_COMPILER_ONLY = "-XX:TieredStopAtLevel=1";
 
   private static final int SMALL_MACHINE_MAX_CORES = 4;
 
@@ -27,42 +60,69 @@ public final class JvmOptions {
   private static List<String> createCommon() {
     List<String> options = new ArrayList<>(COMMON);
     if (isSmallMachine()) {
-      // Each process's optimizing compiler would take a core for minutes.
-      options.add("-XX:TieredStopAtLevel=1");
+      options.add(QUICK_COMPILER_ONLY);
     }
     return options;
   }
 
+  /** Prints the options of {@code muro node}, which has the machine to itself, for bin/muro. */
+  public static void main(String[] overrides) {
+    System.out.println(String.join(" ", createSized(getMachineMib(), List.of(overrides))));
+  }
+
   /**
-   * Returns the options for 1 GiB of resident memory: 400 MiB of heap, and about 200 MiB for the
-   * JVM itself; the rest is for RocksDB. The environment variable MURO_NODE_JAVA_OPTIONS is
-   * appended, so it overrides these.
+   * Returns the options for one of {@code nodeCount} nodes on this machine. The environment
+   * variable MURO_NODE_JAVA_OPTIONS is appended, so it overrides these.
    */
-  static List<String> createForNode() {
-    int coreCount = Math.min(CORES_PER_NODE, Runtime.getRuntime().availableProcessors());
-    List<String> options = createCommon();
-    options.addAll(
-        List.of(
-            "--add-opens=java.base/java.lang=ALL-UNNAMED",
-            "-Xms400m",
-            "-Xmx400m",
-            "-XX:MaxDirectMemorySize=384m",
-            "-XX:ReservedCodeCacheSize=96m",
-            "-XX:+UseCompactObjectHeaders",
-            "-XX:+UseTransparentHugePages",
-            // Under a backlog G1 would shrink the young generation and collect many times a second.
-            "-Xmn220m",
-            // Collections are seconds apart, so what survives two of them is long-lived.
-            "-XX:MaxTenuringThreshold=1",
-            // Sizes the collector's, the compiler's and the virtual threads' pools.
-            "-XX:ActiveProcessorCount=" + coreCount));
+  static List<String> createForNode(ClusterDirectory directory, ManagedProcess node, int nodeCount)
+      throws IOException {
+    int machineCores = Runtime.getRuntime().availableProcessors();
+    boolean isPinned = Files.exists(node.getCoresFile());
+    int coreCount =
+        isPinned
+            ? CorePinning.parseCoreList(Files.readString(node.getCoresFile()).strip()).size()
+            : Math.min(CORES_PER_NODE, machineCores);
+    boolean isSmall =
+        Files.exists(directory.getSmallNodesFile())
+            || (!isPinned && nodeCount * CORES_PER_NODE > machineCores);
+    long memoryMib =
+        isSmall
+            ? SMALL_NODE_MIB
+            : Math.clamp(
+                getMachineMib() * 3 / 4 / nodeCount, SMALL_NODE_MIB, coreCount * MIB_PER_CORE);
+    List<String> options = new ArrayList<>();
+    // Sizes the collector's, the compiler's and the virtual threads' pools.
+    options.add("-XX:ActiveProcessorCount=" + coreCount);
+    options.add("-D" + SHARED_CORES_PROPERTY + "=" + !isPinned);
+    if (isSmall && isSmallMachine()) {
+      options.add(QUICK_COMPILER_ONLY);
+    }
     String overrides = System.getenv().getOrDefault("MURO_NODE_JAVA_OPTIONS", "").strip();
-    if (!overrides.matches(".*\\+Use(Z|Serial|Parallel|Shenandoah)GC.*")) {
-      options.add("-XX:+UseG1GC");
+    options.addAll(
+        createSized(
+            memoryMib, overrides.isEmpty() ? List.of() : List.of(overrides.split("\\s+", -1))));
+    return options;
+  }
+
+  /**
+   * Returns the options of a node with {@code memoryMib} of memory, followed by {@code overrides}.
+   */
+  static List<String> createSized(long memoryMib, List<String> overrides) {
+    long heapMib = (long) (memoryMib * HEAP_SHARE);
+    List<String> options = new ArrayList<>(COMMON);
+    // The SQL port schedules its own virtual threads.
+    options.add("--add-opens=java.base/java.lang=ALL-UNNAMED");
+    options.addAll(List.of("-XX:+UseCompactObjectHeaders", "-XX:+UseTransparentHugePages"));
+    if (overrides.stream()
+        .noneMatch(option -> option.matches("-Xm[sx].*|-XX:M(ax|in)(RAM|HeapSize).*"))) {
+      options.add("-Xmx" + heapMib + "m");
+      options.add(
+          "-Xms" + Math.min(heapMib, (long) (CORES_PER_NODE * MIB_PER_CORE * HEAP_SHARE)) + "m");
     }
-    if (!overrides.isEmpty()) {
-      options.addAll(List.of(overrides.split("\\s+", -1)));
+    if (overrides.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
+      options.addAll(memoryMib >= MIN_CONCURRENT_MIB ? CONCURRENT_COLLECTOR : SMALL_HEAP_COLLECTOR);
     }
+    options.addAll(overrides);
     return options;
   }
 
@@ -79,5 +139,10 @@ public final class JvmOptions {
             "-Dio.netty.leakDetection.level=disabled",
             "-XX:MaxDirectMemorySize=1g"));
     return options;
+  }
+
+  private static long getMachineMib() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
+        >> 20;
   }
 }

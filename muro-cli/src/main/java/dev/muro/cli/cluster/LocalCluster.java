@@ -238,7 +238,11 @@ public final class LocalCluster {
       processes.put(
           node,
           getProcess(node)
-              .start(JvmOptions.createForNode(), directory.getClassPathArgumentFile(), detached));
+              .start(
+                  JvmOptions.createForNode(
+                      directory, getProcess(node), description.listNodes().size()),
+                  directory.getClassPathArgumentFile(),
+                  detached));
     }
     JsonFiles.write(
         directory.getDescriptionFile(), description.withPids(node -> getProcess(node).readPid()));

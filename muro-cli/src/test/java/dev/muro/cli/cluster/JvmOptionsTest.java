@@ -1,0 +1,27 @@
+package dev.muro.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class JvmOptionsTest {
+  @Test
+  void choosesTheCollectorAndTheHeapByMemory() {
+    assertThat(JvmOptions.createSized(1000, List.of())).contains("-XX:+UseG1GC", "-Xmx400m");
+    assertThat(JvmOptions.createSized(4096, List.of())).contains("-XX:+UseZGC", "-Xmx1638m");
+  }
+
+  @Test
+  void touchesOnlyPartOfALargeHeapAtTheStart() {
+    assertThat(JvmOptions.createSized(100_000, List.of())).contains("-Xmx40000m", "-Xms1638m");
+  }
+
+  @Test
+  void omitsOptionsThatConflictWithOverrides() {
+    List<String> overrides = List.of("-Xmx300m", "-XX:+UseSerialGC");
+    assertThat(JvmOptions.createSized(4096, overrides))
+        .filteredOn(option -> option.startsWith("-Xm") || option.endsWith("GC"))
+        .isEqualTo(overrides);
+  }
+}

@@ -1,0 +1,84 @@
+package dev.muro.common;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The system calls that set a thread's scheduling policy. They need {@link #isSupported}. */
+final class LinuxScheduler {
+  static final int NORMAL_POLICY = 0;
+  static final int IDLE_POLICY = 5;
+
+  /** glibc does not wrap sched_setattr before 2.41. */
+  private record CallNumbers(long getThreadId, long getPriority, long setAttributes) {}
+
+  private static final @Nullable CallNumbers CALL_NUMBERS =
+      Map.of(
+              "Linux amd64", new CallNumbers(186, 140, 314),
+              "Linux aarch64", new CallNumbers(178, 141, 274))
+          .get(System.getProperty("os.name") + " " + System.getProperty("os.arch"));
+
+  // The first version of struct sched_attr.
+  private static final int ATTRIBUTES_BYTES = 48;
+  private static final int POLICY_OFFSET = 4;
+  private static final int FLAGS_OFFSET = 8;
+  private static final int NICE_OFFSET = 16;
+  private static final int SLICE_OFFSET = 24;
+  private static final long RESET_ON_FORK = 1;
+
+  /** The system call getpriority returns this minus the niceness. */
+  private static final int PRIORITY_BIAS = 20;
+
+  private LinuxScheduler() {}
+
+  static boolean isSupported() {
+    return CALL_NUMBERS != null;
+  }
+
+  static long getThreadId() {
+    return callKernel(Objects.requireNonNull(CALL_NUMBERS).getThreadId(), 0, 0);
+  }
+
+  /**
+   * Returns false if the kernel refuses, or the thread has ended.
+   *
+   * @param addedNiceness is added to the niceness of the process's first thread
+   * @param sliceNanos 0 for the default
+   */
+  static boolean setPolicy(long threadId, int policy, int addedNiceness, long sliceNanos) {
+    CallNumbers numbers = Objects.requireNonNull(CALL_NUMBERS);
+    long priority = callKernel(numbers.getPriority(), 0, ProcessHandle.current().pid());
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
+      attributes.set(JAVA_INT, 0, ATTRIBUTES_BYTES);
+      attributes.set(JAVA_INT, POLICY_OFFSET, policy);
+      attributes.set(JAVA_LONG, FLAGS_OFFSET, RESET_ON_FORK);
+      attributes.set(JAVA_INT, NICE_OFFSET, PRIORITY_BIAS - (int) priority + addedNiceness);
+      attributes.set(JAVA_LONG, SLICE_OFFSET, sliceNanos);
+      return callKernel(numbers.setAttributes(), threadId, attributes.address()) == 0;
+    }
+  }
+
+  @SuppressWarnings("restricted") // The launchers pass --enable-native-access.
+  private static long callKernel(long number, long firstArgument, long secondArgument) {
+    Linker linker = Linker.nativeLinker();
+    try {
+      return (long)
+          linker
+              .downcallHandle(
+                  linker.defaultLookup().findOrThrow("syscall"),
+                  FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
+                  Linker.Option.firstVariadicArg(1))
+              .invokeExact(number, firstArgument, secondArgument, 0L);
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot make system call " + number, e);
+    }
+  }
+}
