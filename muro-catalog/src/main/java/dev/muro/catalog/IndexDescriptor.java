@@ -1,6 +1,7 @@
 package dev.muro.catalog;
 
 import dev.muro.common.Span;
+import dev.muro.types.expr.Expression;
 import java.util.BitSet;
 import java.util.List;
 
@@ -44,7 +45,12 @@ public record IndexDescriptor(
     return kind != Kind.CLUSTERED;
   }
 
-  /** Returns all keys of this index. */
+  /** Returns the value of each key column, as an expression over a row of {@code table}. */
+public List<Expression> listKeys(TableDescriptor table) {
+return columns.stream().<Expression>map(column -> new Expression.ColumnReference(column, table.columns().get(column).type())).toList();
+}
+
+/** Returns all keys of this index. */
   public Span getSpan() {
     return StorageKeys.createSpan(keySpaceId);
   }

@@ -141,44 +141,7 @@ public final class QueryEngine implements AutoCloseable {
       Catalog catalog,
       boolean inReadWriteTransaction,
       EvaluationContext evaluation) {
-    BoundStatement.Action action = statement.action();
-    StatementPlan.Output output = StatementPlan.Output.ROWS;
-    if (action instanceof BoundStatement.Explain(var target, var analyze)) {
-      action = target;
-      output = analyze ? StatementPlan.Output.EXPLAIN_ANALYZE : StatementPlan.Output.EXPLAIN;
-    }
-    record Parts(LogicalPlan source, @Nullable RowModifier modifier, boolean needsLocks) {}
-    Parts parts =
-        switch (action) {
-          case BoundStatement.Query query -> new Parts(query.plan(), null, query.locksRows());
-          case BoundStatement.Insert insert ->
-              new Parts(insert.source(), RowModifier.of(insert), true);
-          case BoundStatement.Update update -> {
-            UpdateProjection projection = UpdateProjection.of(update);
-            yield new Parts(
-                projection.source(), RowModifier.of(update, projection.loadedColumns()), true);
-          }
-          case BoundStatement.Delete delete ->
-              new Parts(delete.source(), RowModifier.of(delete), true);
-          default -> throw new IllegalArgumentException("statement has no plan: " + action);
-        };
-    PlanningEnvironment environment = createEnvironment(catalog);
-    boolean mayDistribute = !inReadWriteTransaction && !parts.needsLocks();
-    PhysicalPlan physical =
-        PhysicalPlanner.plan(parts.source(), environment, mayDistribute, evaluation);
-    // The statement's own action, since EXPLAIN must show and measure the ordinary execution.
-    DeferredUpdate deferredUpdate =
-        statement.action() instanceof BoundStatement.Update update
-            ? UpdateDeferral.compileUpdate(
-                catalog,
-                update,
-                (update.source().equals(parts.source())
-                        ? physical
-                        : PhysicalPlanner.plan(update.source(), environment, false, evaluation))
-                    .root())
-            : null;
-    return new StatementPlan(
-        environment, physical, parts.modifier(), deferredUpdate, output, evaluation);
+    return new StatementPlanner(createEnvironment(catalog), evaluation).planStatement(statement, !inReadWriteTransaction);
   }
 
   /**

@@ -6,6 +6,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
 import dev.muro.common.SqlState;
 import dev.muro.exec.ResultCursor;
+import dev.muro.exec.RowChanges;
 import dev.muro.exec.RowModifier;
 import dev.muro.exec.distributed.DistributedExecution;
 import dev.muro.exec.distributed.ExecutionActuals;
@@ -16,6 +17,7 @@ import dev.muro.exec.operator.MemoryAccount;
 import dev.muro.exec.operator.Operator;
 import dev.muro.exec.operator.PlanCounters;
 import dev.muro.exec.operator.RowBatch;
+import dev.muro.exec.operator.Rows;
 import dev.muro.exec.operator.TaskContext;
 import dev.muro.exec.schedule.Schedule;
 import dev.muro.planner.physical.PlanningEnvironment;
@@ -110,19 +112,20 @@ final class StatementExecution {
           Invariants.check(
               !plan.isDistributed(), "the plan was not made for a read-write transaction");
           TaskContext context = createContext(transaction);
-          Operator source = plan.getRoot().createOperator(context);
+          StepPlans steps = plan.getSteps();
+if (steps != null) {
+return new StepExecution(steps, context, deferChecks, modifier -> createWriter(modifier, transaction, deferChecks),
+ (pointPlan, arguments) -> runPointUpdate(pointPlan, arguments, transaction, deferChecks)).runSteps();
+}
+Operator source = plan.getRoot().createOperator(context);
           RowModifier modifier = plan.getModifier();
           if (modifier == null) {
-            return ResultCursor.ofRows(readAllRows(source), 0, memory::close);
+            return ResultCursor.ofRows(Rows.readAll(source, memory), 0, memory::close);
           }
-          TableWriter writer =
-              new TableWriter(
-                  plan.getCatalog(),
-                  transaction,
-                  node.hints(),
-                  evaluation,
-                  deferChecks && modifier.isInsert() ? DeferredChecks.ALL : DeferredChecks.NONE);
-          return modifier.modifyRows(source, context, writer);
+          TableWriter writer = createWriter(modifier, transaction, deferChecks);
+RowChanges changes = modifier.computeChanges(source, context, writer, null);
+changes.writeRows(writer);
+return ResultCursor.ofRows(changes.getReturnedRows(), changes.getRowCount(), memory::close);
         });
   }
 
@@ -205,14 +208,13 @@ final class StatementExecution {
         evaluation, reader, node.systemViews(), memory, cancellationCheck::run, counters);
   }
 
-  private List<@Nullable Object[]> readAllRows(Operator source) {
-    List<@Nullable Object[]> rows = new ArrayList<>();
-    for (RowBatch batch = source.nextBatch(); batch != null; batch = source.nextBatch()) {
-      for (@Nullable Object[] row : batch) {
-        memory.allocate(MemoryAccount.estimateRowBytes(row));
-        rows.add(row);
-      }
-    }
-    return rows;
-  }
+  private TableWriter createWriter(RowModifier modifier, KvTransaction transaction, boolean deferChecks) {
+return new TableWriter(plan.getCatalog(), transaction, node.hints(), evaluation, deferChecks && modifier.isInsertOnly() ? DeferredChecks.ALL : DeferredChecks.NONE);
+}
+
+private boolean runPointUpdate(StatementPlan pointPlan, EvaluationContext arguments, KvTransaction transaction, boolean deferChecks) {
+try (ResultCursor result = new StatementExecution(pointPlan, node, tasks, environments, arguments, cancellationCheck).runInTransaction(transaction, deferChecks)) {
+return result.getAffectedRowCount() == 1;
+}
+}
 }

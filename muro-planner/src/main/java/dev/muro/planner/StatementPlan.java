@@ -37,7 +37,8 @@ public final class StatementPlan {
   private final OperatorFactory root;
   private final @Nullable RowModifier modifier;
   private final @Nullable DeferredUpdate deferredUpdate;
-  private final Output output;
+  private final @Nullable StepPlans steps;
+private final Output output;
   private final boolean isDistributed;
   private final boolean locksRows;
   private final long layoutVersion;
@@ -51,8 +52,9 @@ public final class StatementPlan {
       PhysicalPlan physical,
       @Nullable RowModifier modifier,
       @Nullable DeferredUpdate deferredUpdate,
-      Output output,
+      @Nullable StepPlans steps, Output output,
       EvaluationContext evaluation) {
+this.steps = steps;
     this.plannedEvaluation = physical.isShort() ? null : evaluation;
     this.deferredUpdate = deferredUpdate;
     this.catalog = environment.catalog();
@@ -74,7 +76,7 @@ public final class StatementPlan {
             default -> false;
           };
     }
-    this.locksRows = hasLockingRead;
+    this.locksRows = hasLockingRead || steps != null;
     this.readSpans =
         keySpaceIds.stream()
             .map(id -> StorageKeys.createSpan(id, StorageKeys.ALL_SUFFIXES))
@@ -130,7 +132,10 @@ public final class StatementPlan {
     return deferredUpdate;
   }
 
-  Output getOutput() {
+  /** Returns the steps that run in place of the root, if it has any. */
+@Nullable StepPlans getSteps() { return steps; }
+
+Output getOutput() {
     return output;
   }
 

@@ -68,7 +68,9 @@ public final class TableWriter {
     this.evaluation = evaluation;
   }
 
-  /** Returns the 23505 error for the duplicate storage key {@code key}. */
+  public boolean defersChecks() { return deferredChecks != DeferredChecks.NONE; }
+
+/** Returns the 23505 error for the duplicate storage key {@code key}. */
   public MuroException createUniqueViolation(Bytes key) {
     return violations.createUniqueViolation(key);
   }

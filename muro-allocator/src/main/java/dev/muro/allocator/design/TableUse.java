@@ -1,5 +1,6 @@
 package dev.muro.allocator.design;
 
+import dev.muro.allocator.search.Action;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rate at which one short statement uses {@code columns} of a table's rows.
@@ -78,7 +80,12 @@ record TableUse(
 
   private static Stream<TableUse> analyzeStatement(
       PlanningEnvironment environment, StatementRate rate) {
-    return switch (WhatIfPlanner.bindAction(rate.statement(), environment.catalog()).orElse(null)) {
+    return analyzeAction(environment, rate, WhatIfPlanner.bindAction(rate.statement(), environment.catalog()).orElse(null));
+}
+
+private static Stream<TableUse> analyzeAction(PlanningEnvironment environment, StatementRate rate, BoundStatement.@Nullable Action action) {
+return switch (action) {
+case BoundStatement.ModifyingWith with -> with.writeOrder().stream().flatMap(index -> analyzeAction(environment, rate, with.steps().get(index).action()));
       case BoundStatement.Insert insert ->
           Stream.of(
               useAllColumns(

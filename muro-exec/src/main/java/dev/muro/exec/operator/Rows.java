@@ -1,6 +1,7 @@
 package dev.muro.exec.operator;
 
 import dev.muro.types.Values;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -51,7 +52,7 @@ public final class Rows {
   }
 
   /** Returns the next batch of {@code rows}, or null if there is none. */
-  static @Nullable RowBatch takeBatch(Iterator<@Nullable Object[]> rows) {
+  public static @Nullable RowBatch takeBatch(Iterator<@Nullable Object[]> rows) {
     if (!rows.hasNext()) {
       return null;
     }
@@ -77,7 +78,16 @@ public final class Rows {
     return batch.isEmpty() ? null : batch;
   }
 
-  static Object toKeyElement(@Nullable Object value) {
+  /** Returns all rows of {@code source}, which stay charged to {@code memory}. */
+public static List<@Nullable Object[]> readAll(Operator source, MemoryAccount memory) {
+List<@Nullable Object[]> rows = new ArrayList<>();
+for (RowBatch batch = source.nextBatch(); batch != null; batch = source.nextBatch()) {
+for (@Nullable Object[] row : batch) { memory.allocate(MemoryAccount.estimateRowBytes(row)); rows.add(row); }
+}
+return rows;
+}
+
+static Object toKeyElement(@Nullable Object value) {
     return Objects.requireNonNullElse(Values.toEqualityKey(value), NULL_KEY);
   }
 }

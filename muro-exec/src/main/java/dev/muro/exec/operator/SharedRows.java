@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * The rows of a {@link PlanNode.With}. The scan that is furthest ahead computes them; they spill if
  * memory runs out.
  */
-final class SharedRows {
+public final class SharedRows {
   private final TaskContext context;
   private final List<Supplier<List<@Nullable Object[]>>> batches = new ArrayList<>();
   private final MemoryReservation memory;
@@ -31,13 +31,13 @@ final class SharedRows {
 
   static OperatorFactory compileWith(
       PlanNode.With node, OperatorFactory definition, OperatorFactory body) {
-    return context ->
-        body.createOperator(
-            context.withEvaluation(
-                context
-                    .evaluation()
-                    .bindParameter(node.parameterIndex(), new SharedRows(context, definition))));
-  }
+    return context -> body.createOperator(bindRows(context, node.parameterIndex(), definition));
+}
+
+/** Returns a context in which the scans of {@code parameterIndex} read the rows of {@code definition}. */
+public static TaskContext bindRows(TaskContext context, int parameterIndex, OperatorFactory definition) {
+return context.withEvaluation(context.evaluation().bindParameter(parameterIndex, new SharedRows(context, definition)));
+}
 
   static OperatorFactory compileScan(PlanNode.SharedScan node) {
     int[] columns = Rows.toIntArray(node.columns());

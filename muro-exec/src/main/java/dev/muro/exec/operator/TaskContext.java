@@ -26,7 +26,10 @@ public record TaskContext(
     return new TaskContext(newEvaluation, tableReader, systemViews, memory, host, counters);
   }
 
-  /** Called once per batch by every operator that produces rows without reading an input. */
+  /** Returns this context for a plan other than the counted one. */
+public TaskContext withoutCounters() { return new TaskContext(evaluation, tableReader, systemViews, memory, host, null); }
+
+/** Called once per batch by every operator that produces rows without reading an input. */
   void checkpoint() {
     host.checkCancellation();
     host.yieldCpu();

@@ -86,7 +86,11 @@ public final class RelationBuilder {
       result = new SharedResult(convertInScope(shared.input(), owner), parameterIndex);
       owner.results().put(parameterIndex, result);
     }
-    List<Integer> outputs = createOutputs(shared, 0);
+    return createSharedScan(shared, result);
+}
+
+private Projection createSharedScan(LogicalPlan plan, SharedResult result) {
+List<Integer> outputs = createOutputs(plan, 0);
     return new Projection(new Relation.SharedScan(result, outputs), outputs);
   }
 
@@ -129,6 +133,7 @@ public final class RelationBuilder {
       }
       case LogicalPlan.Window window -> convertWindow(window);
       case LogicalPlan.Shared shared -> convertShared(shared);
+case LogicalPlan.ReturnedRows rows -> createSharedScan(rows, SharedResult.ofReturnedRows(rows));
       case LogicalPlan.Apply apply -> {
         Projection input = convert(apply.input());
         Projection subquery = convertScope(apply.subquery(), apply.parameterIndexes());

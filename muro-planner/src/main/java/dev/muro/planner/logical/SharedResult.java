@@ -1,20 +1,34 @@
 package dev.muro.planner.logical;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.muro.sql.plan.LogicalPlan;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /** The rows of a {@link LogicalPlan.Shared} node, and what the planner learns about them. */
 public final class SharedResult {
-  private final Projection definition;
+  private static final double DEFAULT_RETURNED_ROW_COUNT = 10;
+
+private final @Nullable Projection definition;
   private final int parameterIndex;
   private final BitSet readColumns = new BitSet();
   private double expectedRowCount;
 
-  SharedResult(Projection definition, int parameterIndex) {
+  SharedResult(@Nullable Projection definition, int parameterIndex) {
     this.definition = definition;
     this.parameterIndex = parameterIndex;
   }
 
-  public int getParameterIndex() {
+  /** Returns the result of a data-modifying WITH item, which has all its columns before the plan runs. */
+static SharedResult ofReturnedRows(LogicalPlan.ReturnedRows rows) {
+SharedResult result = new SharedResult(null, rows.parameterIndex());
+result.readColumns.set(0, rows.outputTypes().size());
+result.expectedRowCount = DEFAULT_RETURNED_ROW_COUNT;
+return result;
+}
+
+public int getParameterIndex() {
     return parameterIndex;
   }
 
@@ -33,8 +47,8 @@ public final class SharedResult {
 
   /** Returns the definition with only the outputs that a scan reads. */
   public Projection getStoredProjection() {
-    return new Projection(
-        definition.relation(), readColumns.stream().mapToObj(definition.outputs()::get).toList());
+    Projection query = requireNonNull(definition, "definition");
+return new Projection(query.relation(), readColumns.stream().mapToObj(query.outputs()::get).toList());
   }
 
   /** Returns the index in {@link #getStoredProjection} of the output at {@code columnIndex}. */

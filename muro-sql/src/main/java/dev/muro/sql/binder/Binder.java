@@ -71,10 +71,7 @@ public final class Binder {
 
   private static BoundStatement bindStatement(Statement statement, BindContext context) {
     return switch (statement) {
-      case Statement.Select select -> bindSelect(select, context);
-      case Statement.Insert insert -> new ModificationBinder(context).bindInsert(insert);
-      case Statement.Update update -> new ModificationBinder(context).bindUpdate(update);
-      case Statement.Delete delete -> new ModificationBinder(context).bindDelete(delete);
+      case Statement.Select _, Statement.Insert _, Statement.Update _, Statement.Delete _ -> new DataStatementBinder(context).bindStatement(statement);
       case Statement.CopyFrom copy -> new ModificationBinder(context).bindCopy(copy);
       case Statement.Explain explain -> {
         BoundStatement target = bindStatement(explain.statement(), context);
@@ -98,19 +95,5 @@ public final class Binder {
     };
   }
 
-  private static BoundStatement bindSelect(Statement.Select select, BindContext context) {
-    QueryBlock block = new QueryBinder(context).bindQuery(select.query(), Scope.EMPTY);
-    Relation relation = new BlockPlanner(context).planBlock(block);
-    List<ResultColumn> columns =
-        IntStream.range(0, block.outputs().size())
-            .mapToObj(
-                i ->
-                    new ResultColumn(
-                        block.outputs().get(i).name(), relation.columns().get(i).type()))
-            .toList();
-    return new BoundStatement(
-        new BoundStatement.Query(relation.plan(), context.locksRows()),
-        context.getParameterTypes(),
-        columns);
-  }
+  
 }

@@ -1,5 +1,7 @@
 package dev.muro.sql.binder;
 
+import dev.muro.sql.SqlErrors;
+import dev.muro.sql.plan.LogicalPlan;
 import java.util.List;
 
 /** A bound common table expression. Each reference repeats its plan, which is repeatable. */
@@ -24,7 +26,10 @@ final class CommonTable {
 
   /** Returns the plan with new column ids. */
   Relation createReference(BindContext context) {
-    referenceCount++;
+    if (relation.plan() instanceof LogicalPlan.ReturnedRows && columnNames.isEmpty()) {
+throw SqlErrors.createUnsupported("reading a WITH query that has no RETURNING clause");
+}
+referenceCount++;
     return relation.rename(context.createColumnsFor(relation.columns()));
   }
 }

@@ -77,7 +77,7 @@ final class FromBinder {
     return source;
   }
 
-  private static Scope mergeScopes(Source left, Source right) {
+  static Scope mergeScopes(Source left, Source right) {
     return left.scope()
         .merge(
             right.scope(), Relation.concatenate(left.scope().columns(), right.scope().columns()));

@@ -1,6 +1,7 @@
 package dev.muro.sql.binder;
 
 import dev.muro.catalog.ColumnDescriptor;
+import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
@@ -12,10 +13,14 @@ import dev.muro.sql.ast.SelectItem;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.BoundStatement.Assignment;
+import dev.muro.sql.plan.LogicalPlan;
 import dev.muro.sql.plan.ResultColumn;
 import dev.muro.types.expr.Expression;
+import dev.muro.types.expr.Expressions;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +30,14 @@ final class ModificationBinder {
   private final QueryBinder queries;
   private final BlockPlanner planner;
 
-  /** A RETURNING list: its expressions by column index, and its result columns. */
+  /**
+ * The rows of an UPDATE or DELETE.
+ *
+ * @param joined the join of {@code scan} and {@code otherItems} on {@code conjuncts}
+ */
+private record TargetRows(Relation scan, Relation otherItems, List<Expression> conjuncts, Relation joined, Scope scope) {}
+
+/** A RETURNING list: its expressions over column ids, and its result columns. */
   private record Returning(List<Expression> values, List<ResultColumn> columns) {}
 
   ModificationBinder(BindContext context) {
@@ -34,8 +46,7 @@ final class ModificationBinder {
     this.planner = new BlockPlanner(context);
   }
 
-  BoundStatement bindInsert(Statement.Insert insert) {
-    Scope scope = queries.bindWith(insert.with(), Scope.EMPTY);
+  BoundStatement bindInsert(Statement.Insert insert, Scope scope) {
     TableDescriptor table = context.getRelations().resolveTable(insert.table().name());
     Query query = insert.source();
     Relation source;
@@ -50,13 +61,25 @@ final class ModificationBinder {
           queries.planConverted(block, (value, i) -> coerceToColumn(table, targets.get(i), value));
       source = planner.project(rows, completeRow(table, targets, rows.columns()));
     }
-    Returning returning =
-        bindReturning(
-            insert.returning(),
-            new FromBinder(context, scope, null).bindTable(table, insert.table().alias(), false));
-    return createStatement(
-        new BoundStatement.Insert(table, source.plan(), returning.values()), returning.columns());
-  }
+    FromBinder from = new FromBinder(context, scope, null);
+FromBinder.Source target = from.bindTable(table, insert.table().alias(), false);
+BoundStatement.OnConflict onConflict = insert.onConflict() == null ? null : bindOnConflict(table, insert.onConflict(), target, from);
+Returning returning = bindReturning(insert.returning(), target.scope());
+return createStatement(new BoundStatement.Insert(table, source.plan(), onConflict, target.relation().resolveAll(returning.values())), returning.columns());
+}
+
+private BoundStatement.OnConflict bindOnConflict(TableDescriptor table, Statement.OnConflict clause, FromBinder.Source target, FromBinder from) {
+List<IndexDescriptor> arbiters = new ConflictTargetBinder(context, table, target).findArbiters(clause);
+FromBinder.Source excluded = from.bindTable(table, new FromItem.Alias("excluded", List.of()), false);
+Relation rows = target.relation().crossJoin(excluded.relation());
+ExpressionBinder binder = new ExpressionBinder(context, FromBinder.mergeScopes(target, excluded), "ON CONFLICT");
+List<Assignment> assignments = bindAssignments(table, clause.assignments(), binder);
+Expression condition = Expressions.combineConjuncts(binder.bindConjuncts(clause.where()));
+if (context.hasDeferredValue(condition) || assignments.stream().map(Assignment::value).anyMatch(context::hasDeferredValue)) {
+throw SqlErrors.createUnsupported("subquery in ON CONFLICT DO UPDATE");
+}
+return new BoundStatement.OnConflict(arbiters, resolveAssignments(assignments, rows), rows.resolve(condition));
+}
 
   /** Unlike VALUES elsewhere, each value takes its target column's type and may be DEFAULT. */
   private Relation bindInsertValues(
@@ -95,62 +118,57 @@ final class ModificationBinder {
         .toList();
   }
 
-  BoundStatement bindUpdate(Statement.Update update) {
-    Scope scope = queries.bindWith(update.with(), Scope.EMPTY);
-    TableDescriptor table = context.getRelations().resolveTable(update.table().name());
-    FromBinder.Source source =
-        bindTargetRows(table, update.table(), update.from(), update.where(), scope);
-    ExpressionBinder binder = new ExpressionBinder(context, source.scope(), "UPDATE");
-    List<Integer> targets = new ArrayList<>();
-    List<Expression> values = new ArrayList<>();
-    for (Statement.Assignment assignment : update.assignments()) {
+  BoundStatement bindUpdate(Statement.Update update, Scope scope, boolean hasOtherSteps) {
+TableDescriptor table = context.getRelations().resolveTable(update.table().name());
+TargetRows source = bindTargetRows(table, update.table(), update.from(), update.where(), scope);
+List<Assignment> assignments = bindAssignments(table, update.assignments(), new ExpressionBinder(context, source.scope(), "UPDATE"));
+Relation rows = planner.addDeferredValues(source.joined(), assignments.stream().map(Assignment::value).toList());
+Returning returning = bindReturning(update.returning(), source.scope());
+// The planner recognizes a plain point update by itself.
+boolean isPlain = !hasOtherSteps && returning.values().isEmpty() && rows.plan() instanceof LogicalPlan.Filter(LogicalPlan.Scan _, var _);
+BoundStatement.PointUpdates points = isPlain ? null : new PointUpdateBinder(context, table, source.scan()).bindPoints(source.otherItems(), source.conjuncts(), assignments, returning.values());
+return createStatement(new BoundStatement.Update(table, rows.plan(), resolveAssignments(assignments, rows), rows.resolveAll(returning.values()), !update.from().isEmpty(), points), returning.columns());
+}
+
+static List<Assignment> resolveAssignments(List<Assignment> assignments, Relation rows) {
+return assignments.stream().map(assignment -> new Assignment(assignment.columnIndex(), rows.resolve(assignment.value()))).toList();
+}
+
+/** Returns the assignments over column ids. */
+private List<Assignment> bindAssignments(TableDescriptor table, List<Statement.Assignment> clauses, ExpressionBinder binder) {
+Set<Integer> targets = new HashSet<>();
+List<Assignment> assignments = new ArrayList<>();
+for (Statement.Assignment assignment : clauses) {
       int target = resolveColumn(table, assignment.column());
-      if (targets.contains(target)) {
+      if (!targets.add(target)) {
         throw SqlErrors.createSyntaxError(
             "multiple assignments to same column \"" + assignment.column() + "\"");
       }
-      targets.add(target);
-      values.add(bindColumnValue(table, target, assignment.value(), binder));
-    }
-    Relation rows = planner.addDeferredValues(source.relation(), values);
-    List<Assignment> assignments =
-        IntStream.range(0, targets.size())
-            .mapToObj(i -> new Assignment(targets.get(i), rows.resolve(values.get(i))))
-            .toList();
-    Returning returning = bindReturning(update.returning(), source);
-    return createStatement(
-        new BoundStatement.Update(
-            table, rows.plan(), assignments, returning.values(), !update.from().isEmpty()),
-        returning.columns());
-  }
+      assignments.add(new Assignment(target, bindColumnValue(table, target, assignment.value(), binder)));
+}
+return assignments;
+}
 
-  BoundStatement bindDelete(Statement.Delete delete) {
-    Scope scope = queries.bindWith(delete.with(), Scope.EMPTY);
-    TableDescriptor table = context.getRelations().resolveTable(delete.table().name());
-    FromBinder.Source source =
-        bindTargetRows(table, delete.table(), delete.using(), delete.where(), scope);
-    Returning returning = bindReturning(delete.returning(), source);
-    return createStatement(
-        new BoundStatement.Delete(
-            table, source.relation().plan(), returning.values(), !delete.using().isEmpty()),
-        returning.columns());
-  }
+BoundStatement bindDelete(Statement.Delete delete, Scope scope) {
+TableDescriptor table = context.getRelations().resolveTable(delete.table().name());
+TargetRows source = bindTargetRows(table, delete.table(), delete.using(), delete.where(), scope);
+Returning returning = bindReturning(delete.returning(), source.scope());
+return createStatement(new BoundStatement.Delete(table, source.joined().plan(), source.joined().resolveAll(returning.values()), !delete.using().isEmpty()), returning.columns());
+}
 
-  private FromBinder.Source bindTargetRows(
-      TableDescriptor table,
-      FromItem.Table target,
-      List<FromItem> otherItems,
-      @Nullable Expr where,
-      Scope scope) {
-    FromBinder from = new FromBinder(context, scope, null);
-    FromBinder.Source source =
-        from.addItems(from.bindTable(table, target.alias(), true), otherItems);
-    List<Expression> conjuncts =
-        new ExpressionBinder(context, source.scope(), "WHERE").bindConjuncts(where);
-    return new FromBinder.Source(planner.filter(source.relation(), conjuncts), source.scope());
-  }
+private TargetRows bindTargetRows(TableDescriptor table, FromItem.Table target, List<FromItem> otherItems, @Nullable Expr where, Scope scope) {
+FromBinder from = new FromBinder(context, scope, null);
+FromBinder.Source scan = from.bindTable(table, target.alias(), true);
+FromBinder.Source others = from.addItems(new FromBinder.Source(Relation.SINGLE_ROW, scan.scope()), otherItems);
+if (!scan.relation().findColumnsReadBy(others.relation()).isEmpty()) {
+throw new MuroException(SqlState.INVALID_COLUMN_REFERENCE, "invalid reference to FROM-clause entry for table \"" + table.name() + "\"");
+}
+List<Expression> conjuncts = new ExpressionBinder(context, others.scope(), "WHERE").bindConjuncts(where);
+Relation rows = otherItems.isEmpty() ? scan.relation() : scan.relation().crossJoin(others.relation());
+return new TargetRows(scan.relation(), others.relation(), conjuncts, planner.filter(rows, conjuncts), others.scope());
+}
 
-  BoundStatement bindCopy(Statement.CopyFrom copy) {
+BoundStatement bindCopy(Statement.CopyFrom copy) {
     TableDescriptor table = context.getRelations().resolveTable(copy.table());
     List<Integer> targets = resolveColumns(table, copy.columns());
     List<Assignment> defaults =
@@ -162,16 +180,16 @@ final class ModificationBinder {
         new BoundStatement.CopyFrom(table, targets, defaults, copy.options()), List.of());
   }
 
-  private Returning bindReturning(List<SelectItem> items, FromBinder.Source source) {
-    ExpressionBinder binder = new ExpressionBinder(context, source.scope(), "RETURNING");
+  private Returning bindReturning(List<SelectItem> items, Scope scope) {
+    ExpressionBinder binder = new ExpressionBinder(context, scope, "RETURNING");
     List<Expression> values = new ArrayList<>();
     List<ResultColumn> columns = new ArrayList<>();
-    for (NamedValue output : new SelectBinder(context).bindItems(items, source.scope(), binder)) {
+    for (NamedValue output : new SelectBinder(context).bindItems(items, scope, binder)) {
       if (context.hasDeferredValue(output.value())) {
         throw SqlErrors.createUnsupported("subquery in RETURNING");
       }
       Expression value = context.getBuilder().resolveUnknown(output.value());
-      values.add(source.relation().resolve(value));
+      values.add(value);
       columns.add(new ResultColumn(output.name(), value.type()));
     }
     return new Returning(List.copyOf(values), List.copyOf(columns));

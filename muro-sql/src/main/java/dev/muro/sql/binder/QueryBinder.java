@@ -5,6 +5,7 @@ import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.Query;
+import dev.muro.sql.ast.Statement;
 import dev.muro.sql.plan.LogicalPlan;
 import dev.muro.sql.plan.LogicalPlans;
 import dev.muro.types.SqlType;
@@ -83,6 +84,11 @@ final class QueryBinder {
 
   /** Returns {@code outer} extended by the common tables {@code with}. */
   Scope bindWith(List<Query.CommonTable> with, Scope outer) {
+return bindWith(with, outer, (_, _) -> { throw SqlErrors.createUnsupported("a data-modifying statement in a WITH clause below the top level"); });
+}
+
+/** As above; {@code modificationBinder} binds a data-modifying item in its scope. */
+Scope bindWith(List<Query.CommonTable> with, Scope outer, BiFunction<Query.CommonTable, Scope, CommonTable> modificationBinder) {
     if (with.size() > MAX_COMMON_TABLE_COUNT) {
       throw SqlErrors.createTooComplex("WITH has more than " + MAX_COMMON_TABLE_COUNT + " queries");
     }
@@ -95,10 +101,11 @@ final class QueryBinder {
             "WITH query name \"" + table.name() + "\" specified more than once");
       }
 
-      QueryBlock block =
-          table.recursive()
-              ? new RecursionBinder(context, table).bindTable(scope)
-              : bindQuery(table.query(), scope);
+      if (!(table.statement() instanceof Statement.Select(Query query))) {
+scope = scope.addCommonTable(table.name(), modificationBinder.apply(table, scope));
+continue;
+}
+QueryBlock block = table.recursive() ? new RecursionBinder(context, table).bindTable(query, scope) : bindQuery(query, scope);
       Relation rows = planner.planBlock(block);
       CommonTable bound =
           new CommonTable(

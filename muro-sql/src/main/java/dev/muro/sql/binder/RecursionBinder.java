@@ -25,8 +25,7 @@ final class RecursionBinder {
   }
 
   /** Returns the rows of the table, whether or not it refers to itself. */
-  QueryBlock bindTable(Scope outer) {
-    Query query = table.query();
+  QueryBlock bindTable(Query query, Scope outer) {
     Scope withoutSelf = outer.addCommonTable(table.name(), null);
     if (!(query.body() instanceof Query.SetOperation union)
         || union.operator() != Query.SetOperator.UNION) {

@@ -10,7 +10,7 @@ import dev.muro.sql.ast.Statement;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Parses INSERT, UPDATE and DELETE, each after its first keyword. */
+/** Parses INSERT, UPDATE and DELETE. */
 final class ModificationParser {
   private final TokenStream tokens;
   private final QueryParser queries;
@@ -20,7 +20,15 @@ final class ModificationParser {
     this.queries = queries;
   }
 
-  Statement parseInsert(List<Query.CommonTable> with) {
+  Statement parseQueryOrModification() {
+List<Query.CommonTable> with = queries.parseWith();
+tokens.rejectUnsupported("merge");
+if (tokens.accept("insert")) { return parseInsert(with); }
+if (tokens.accept("update")) { return parseUpdate(with); }
+return tokens.accept("delete") ? parseDelete(with) : new Statement.Select(queries.parseQuery(with));
+}
+
+private Statement parseInsert(List<Query.CommonTable> with) {
     tokens.expect("into");
     FromItem.Table table = parseTarget(false);
     List<String> columns =
@@ -30,21 +38,35 @@ final class ModificationParser {
         columns.isEmpty() && tokens.accept("default", "values")
             ? null
             : queries.parseQuery(queries.parseWith());
-    tokens.rejectUnsupported("on", "conflict");
-    return new Statement.Insert(with, table, columns, source, parseReturning());
-  }
+    Statement.OnConflict onConflict = tokens.accept("on", "conflict") ? parseOnConflict() : null;
+return new Statement.Insert(with, table, columns, source, onConflict, parseReturning());
+}
 
-  Statement parseUpdate(List<Query.CommonTable> with) {
+private Statement.OnConflict parseOnConflict() {
+List<Expr> keys = tokens.isAt("(") ? tokens.parseParenthesizedList(queries.getExpressionParser()::parseExpression) : List.of();
+Expr keyPredicate = keys.isEmpty() ? null : queries.parseWhere();
+String constraintName = keys.isEmpty() && tokens.accept("on", "constraint") ? tokens.parseIdentifier() : null;
+tokens.expect("do");
+if (tokens.accept("nothing")) { return new Statement.OnConflict(keys, keyPredicate, constraintName, List.of(), null); }
+tokens.expect("update");
+if (keys.isEmpty() && constraintName == null) { throw SqlErrors.createSyntaxError("ON CONFLICT DO UPDATE requires inference specification or constraint name"); }
+return new Statement.OnConflict(keys, keyPredicate, constraintName, parseSetClause(), queries.parseWhere());
+}
+
+private List<Statement.Assignment> parseSetClause() {
+tokens.expect("set");
+return tokens.parseList(this::parseAssignments).stream().flatMap(List::stream).toList();
+}
+
+private Statement parseUpdate(List<Query.CommonTable> with) {
     FromItem.Table table = parseTarget(true);
-    tokens.expect("set");
-    List<Statement.Assignment> assignments =
-        tokens.parseList(this::parseAssignments).stream().flatMap(List::stream).toList();
+    List<Statement.Assignment> assignments = parseSetClause();
     List<FromItem> from = tokens.accept("from") ? queries.parseFromList() : List.of();
     Expr where = queries.parseWhere();
     return new Statement.Update(with, table, assignments, from, where, parseReturning());
   }
 
-  Statement parseDelete(List<Query.CommonTable> with) {
+  private Statement parseDelete(List<Query.CommonTable> with) {
     tokens.expect("from");
     FromItem.Table table = parseTarget(true);
     List<FromItem> using = tokens.accept("using") ? queries.parseFromList() : List.of();

@@ -8,6 +8,7 @@ import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.ast.Query;
 import dev.muro.sql.ast.Query.SetOperator;
 import dev.muro.sql.ast.SelectItem;
+import dev.muro.sql.ast.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -31,9 +32,7 @@ final class QueryParser {
     int previousDepth = tokens.increaseDepth();
     tokens.expect("(");
     List<Query.CommonTable> with = parseWith();
-    if (tokens.isAt("insert") || tokens.isAt("update") || tokens.isAt("delete")) {
-      throw SqlErrors.createUnsupported("data-modifying statement in a subquery or WITH clause");
-    }
+    
     Query query = parseQuery(with);
     tokens.expect(")");
     tokens.restoreDepth(previousDepth);
@@ -57,10 +56,14 @@ final class QueryParser {
     if (!materialized) {
       tokens.accept("not", "materialized");
     }
-    Query query = parseParenthesizedQuery();
-    tokens.rejectUnsupported("search");
+    int previousDepth = tokens.increaseDepth();
+tokens.expect("(");
+Statement statement = new ModificationParser(tokens, this).parseQueryOrModification();
+tokens.expect(")");
+tokens.restoreDepth(previousDepth);
+tokens.rejectUnsupported("search");
     tokens.rejectUnsupported("cycle");
-    return new Query.CommonTable(name, columns, query, recursive, materialized);
+    return new Query.CommonTable(name, columns, statement, recursive, materialized);
   }
 
   /** Parses the query that follows the WITH clause {@code with}. */

@@ -126,18 +126,6 @@ public final class SqlParser {
   }
 
   private Statement parseExplainable() {
-    List<Query.CommonTable> with = queries.parseWith();
-    tokens.rejectUnsupported("merge");
-    ModificationParser modifications = new ModificationParser(tokens, queries);
-    if (tokens.accept("insert")) {
-      return modifications.parseInsert(with);
-    }
-    if (tokens.accept("update")) {
-      return modifications.parseUpdate(with);
-    }
-    if (tokens.accept("delete")) {
-      return modifications.parseDelete(with);
-    }
-    return new Statement.Select(queries.parseQuery(with));
+    return new ModificationParser(tokens, queries).parseQueryOrModification();
   }
 }

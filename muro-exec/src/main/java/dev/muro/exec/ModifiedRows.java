@@ -1,0 +1,64 @@
+package dev.muro.exec;
+
+import dev.muro.catalog.IndexDescriptor;
+import dev.muro.catalog.StorageKeys;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.Bytes;
+import dev.muro.exec.operator.MemoryAccount;
+import dev.muro.table.UniqueKeys;
+import dev.muro.types.KeyCodec;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The rows that one statement has decided to change and has not yet written. */
+public final class ModifiedRows {
+  private static final long ENTRY_HEAP_BYTES = 96;
+
+  private final MemoryAccount memory;
+  private final Set<Integer> conflictTableIds;
+  private final Set<Bytes> replacedRows = new HashSet<>();
+  private final Set<Bytes> newUniqueKeys = new HashSet<>();
+
+  /** Creates an empty set, which records new unique keys only for the tables {@code conflictTableIds}. */
+  public ModifiedRows(MemoryAccount memory, Set<Integer> conflictTableIds) {
+    this.memory = memory;
+    this.conflictTableIds = conflictTableIds;
+  }
+
+  /** Records that the stored row with {@code primaryKey} is updated or deleted. Returns false if it already was. */
+  public boolean claimKey(TableDescriptor table, @Nullable Object[] primaryKey) {
+    return addEntry(replacedRows, encodeIdentity(table, primaryKey));
+  }
+
+  boolean claimRow(TableDescriptor table, @Nullable Object[] row) { return claimKey(table, selectPrimaryKey(table, row)); }
+
+  boolean isReplaced(TableDescriptor table, @Nullable Object[] row) { return replacedRows.contains(encodeIdentity(table, selectPrimaryKey(table, row))); }
+
+  void addNewRow(TableDescriptor table, @Nullable Object[] row) {
+    if (conflictTableIds.contains(table.id())) {
+      for (IndexDescriptor index : table.indexes()) {
+        Bytes key = index.unique() ? UniqueKeys.encodeKey(index, row) : null;
+        if (key != null) { addEntry(newUniqueKeys, key); }
+      }
+    }
+  }
+
+  boolean hasNewKey(Bytes uniqueKey) { return newUniqueKeys.contains(uniqueKey); }
+
+  private boolean addEntry(Set<Bytes> set, Bytes entry) {
+    boolean isNew = set.add(entry);
+    memory.allocate(isNew ? ENTRY_HEAP_BYTES + entry.length() : 0);
+    return isNew;
+  }
+
+  private static @Nullable Object[] selectPrimaryKey(TableDescriptor table, @Nullable Object[] row) {
+    @Nullable Object[] values = new Object[table.primaryKey().size()];
+    for (int index = 0; index < values.length; index++) { values[index] = row[table.primaryKey().get(index)]; }
+    return values;
+  }
+
+  private static Bytes encodeIdentity(TableDescriptor table, @Nullable Object[] primaryKey) {
+    return StorageKeys.createKey(table.id(), KeyCodec.encode(primaryKey));
+  }
+}

@@ -1,0 +1,100 @@
+package dev.muro.exec;
+
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.exec.operator.MemoryAccount;
+import dev.muro.exec.operator.RowProjector;
+import dev.muro.exec.operator.RowSpool;
+import dev.muro.exec.operator.TaskContext;
+import dev.muro.table.TableWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The changes of one INSERT, UPDATE or DELETE. They are written only after the statement's last read, so that it never reads its own writes. */
+public final class RowChanges {
+  /** The rows that are written at once. Their checks share round trips. */
+  private static final long GROUP_HEAP_BYTES = 2 << 20;
+
+  private final TableDescriptor table;
+  private final int[] assignedColumns;
+  private final @Nullable BitSet loadedColumns;
+private final RowProjector returning;
+  private final TaskContext context;
+
+  /** Each stored row, followed by its assigned values unless it is deleted. */
+  private final RowSpool replacedRows;
+  private final RowSpool insertedRows;
+  private final List<@Nullable Object[]> returnedRows = new ArrayList<>();
+  private long rowCount;
+
+  RowChanges(TableDescriptor table, int[] assignedColumns, @Nullable BitSet loadedColumns, RowProjector returning, TaskContext context) {
+this.loadedColumns = loadedColumns;
+    this.table = table;
+    this.assignedColumns = assignedColumns;
+    this.returning = returning;
+    this.context = context;
+    // A row of a self-referencing table may depend on a later one, so all form one group.
+    long groupBytes = table.isSelfReferencing() ? Long.MAX_VALUE : GROUP_HEAP_BYTES;
+    this.replacedRows = new RowSpool(context, groupBytes);
+    this.insertedRows = new RowSpool(context, groupBytes);
+  }
+
+  public long getRowCount() { return rowCount; }
+
+  public List<@Nullable Object[]> getReturnedRows() { return returnedRows; }
+
+  /** Writes the changes and checks their constraints. */
+  public void writeRows(TableWriter writer) {
+    for (var rows = replacedRows.takeGroup(); rows != null; rows = replacedRows.takeGroup()) {
+      context.host().checkCancellation();
+      if (assignedColumns.length == 0) {
+        writer.deleteRows(table, rows);
+        continue;
+      }
+      List<@Nullable Object[]> oldRows = new ArrayList<>(rows.size());
+      List<@Nullable Object[]> newRows = new ArrayList<>(rows.size());
+      for (@Nullable Object[] row : rows) {
+        oldRows.add(Arrays.copyOf(row, getRowWidth()));
+        newRows.add(assignValues(oldRows.getLast(), row, getRowWidth()));
+      }
+      writer.updateRows(table, oldRows, newRows, loadedColumns);
+    }
+    for (var rows = insertedRows.takeGroup(); rows != null; rows = insertedRows.takeGroup()) {
+      context.host().checkCancellation();
+      writer.insertRows(table, rows);
+    }
+  }
+
+  void addInsertion(@Nullable Object[] row) {
+    insertedRows.addRow(Arrays.copyOf(row, getRowWidth()));
+    addResult(row);
+  }
+
+  /** Updates the table row at the start of {@code sourceRow}, or deletes it if there are no {@code values}. Returns the source row with those values. */
+  @Nullable Object[] addReplacement(@Nullable Object[] sourceRow, @Nullable Object[] values) {
+    @Nullable Object[] entry = Arrays.copyOf(sourceRow, getRowWidth() + values.length);
+    System.arraycopy(values, 0, entry, getRowWidth(), values.length);
+    replacedRows.addRow(entry);
+    @Nullable Object[] newRow = assignValues(sourceRow, values, 0);
+    addResult(newRow);
+    return newRow;
+  }
+
+  private void addResult(@Nullable Object[] row) {
+    rowCount++;
+    if (returning.getWidth() > 0) {
+      returnedRows.add(returning.project(row, context.evaluation()));
+      context.memory().allocate(MemoryAccount.estimateRowBytes(returnedRows.getLast()));
+    }
+  }
+
+  private @Nullable Object[] assignValues(@Nullable Object[] row, @Nullable Object[] values, int valueOffset) {
+    @Nullable Object[] updated = row.clone();
+    for (int index = 0; index < assignedColumns.length; index++) { updated[assignedColumns[index]] = values[valueOffset + index]; }
+    return updated;
+  }
+
+  private int getRowWidth() { return table.columns().size() + 1; }
+}

@@ -1,0 +1,131 @@
+package dev.muro.planner;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.Bytes;
+import dev.muro.exec.ModifiedRows;
+import dev.muro.exec.ResultCursor;
+import dev.muro.exec.RowChanges;
+import dev.muro.exec.RowModifier;
+import dev.muro.exec.operator.Operator;
+import dev.muro.exec.operator.RowBatch;
+import dev.muro.exec.operator.Rows;
+import dev.muro.exec.operator.SharedRows;
+import dev.muro.exec.operator.TaskContext;
+import dev.muro.table.TableWriter;
+import dev.muro.txn.api.ConditionFailedException;
+import dev.muro.types.EvaluationContext;
+import dev.muro.types.KeyCodec;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One execution of {@link StepPlans}: every step reads and computes its changes, and then every step writes. */
+final class StepExecution {
+  /** A transaction defers about this many updates. Each further one would take a round of its own. */
+  private static final int MAX_POINT_UPDATE_COUNT = 64;
+
+  private final StepPlans plans;
+  private final boolean deferChecks;
+  private final Function<RowModifier, TableWriter> writers;
+  private final BiPredicate<StatementPlan, EvaluationContext> pointUpdater;
+  private final ModifiedRows modified;
+  private TaskContext context;
+
+  private record StepResult(List<@Nullable Object[]> rows, long affectedRowCount, Runnable writer) {}
+
+  /** Creates an execution. {@code pointUpdater} runs an update by primary key, and returns whether it has, or is assumed to have, a row. */
+  StepExecution(StepPlans plans, TaskContext context, boolean deferChecks, Function<RowModifier, TableWriter> writers, BiPredicate<StatementPlan, EvaluationContext> pointUpdater) {
+    this.plans = plans;
+    this.context = context;
+    this.deferChecks = deferChecks;
+    this.writers = writers;
+    this.pointUpdater = pointUpdater;
+    this.modified = new ModifiedRows(context.memory(), plans.conflictTableIds());
+  }
+
+  ResultCursor runSteps() {
+    List<StepResult> results = new ArrayList<>();
+    StepResult mainResult = null;
+    for (StepPlans.Step step : plans.steps()) {
+      StepResult result = evaluateStep(step);
+      results.add(result);
+      if (step.bound().isMain()) {
+        mainResult = result;
+      } else {
+        context = SharedRows.bindRows(context, step.bound().parameterIndex(), _ -> {
+          Iterator<@Nullable Object[]> rows = result.rows().iterator();
+          return () -> Rows.takeBatch(rows);
+        });
+      }
+    }
+    plans.writeOrder().forEach(index -> results.get(index).writer().run());
+    return ResultCursor.ofRows(requireNonNull(mainResult).rows(), mainResult.affectedRowCount(), context.memory()::close);
+  }
+
+  private StepResult evaluateStep(StepPlans.Step step) {
+    StepPlans.Points points = step.points();
+    boolean isOnlyStep = plans.steps().size() == 1;
+    // EXPLAIN ANALYZE has counters, and must measure the plan that it shows.
+    if (points != null && (deferChecks || isOnlyStep) && context.counters() == null) {
+      List<EvaluationContext> arguments = readArguments(points);
+      if (arguments != null) { return isOnlyStep ? updatePoints(points, arguments) : predictPoints(points, arguments); }
+    }
+    Operator source = step.plan().getRoot().createOperator(step.bound().isMain() ? context : context.withoutCounters());
+    RowModifier modifier = step.plan().getModifier();
+    if (modifier == null) { return new StepResult(Rows.readAll(source, context.memory()), 0, () -> {}); }
+    TableWriter writer = writers.apply(modifier);
+    RowChanges changes = modifier.computeChanges(source, context, writer, modified);
+    return new StepResult(changes.getReturnedRows(), changes.getRowCount(), () -> changes.writeRows(writer));
+  }
+
+  /** Returns the parameters of each update, or null if they are too many or repeat a key. */
+  private @Nullable List<EvaluationContext> readArguments(StepPlans.Points points) {
+    List<EvaluationContext> arguments = new ArrayList<>();
+    Set<Bytes> keys = new HashSet<>();
+    Operator source = points.arguments().createOperator(context);
+    for (RowBatch batch = source.nextBatch(); batch != null; batch = source.nextBatch()) {
+      for (@Nullable Object[] row : batch) {
+        EvaluationContext evaluation = context.evaluation();
+        for (int index = 0; index < row.length; index++) { evaluation = evaluation.bindParameter(points.parameterIndexes().get(index), row[index]); }
+        if (arguments.size() == (deferChecks ? MAX_POINT_UPDATE_COUNT : 1) || !keys.add(KeyCodec.encode(points.primaryKey().project(Rows.EMPTY, evaluation)))) {
+          return null;
+        }
+        arguments.add(evaluation);
+      }
+    }
+    return arguments;
+  }
+
+  private StepResult updatePoints(StepPlans.Points points, List<EvaluationContext> arguments) {
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    for (EvaluationContext evaluation : arguments) {
+      if (pointUpdater.test(points.update(), evaluation)) { rows.add(points.returning().project(Rows.EMPTY, evaluation)); }
+    }
+    return new StepResult(points.returning().getWidth() == 0 ? List.of() : rows, rows.size(), () -> {});
+  }
+
+  /** Assumes that each update finds its row. If one does not, the transaction is replayed without assumptions. */
+  private StepResult predictPoints(StepPlans.Points points, List<EvaluationContext> arguments) {
+    TableDescriptor table = requireNonNull(points.update().getModifier()).getTable();
+    List<EvaluationContext> claimed = new ArrayList<>();
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    for (EvaluationContext evaluation : arguments) {
+      if (modified.claimKey(table, points.primaryKey().project(Rows.EMPTY, evaluation))) {
+        claimed.add(evaluation);
+        if (points.returning().getWidth() > 0) { rows.add(points.returning().project(Rows.EMPTY, evaluation)); }
+      }
+    }
+    return new StepResult(rows, claimed.size(), () -> {
+      if (!claimed.stream().allMatch(evaluation -> pointUpdater.test(points.update(), evaluation))) {
+        throw new ConditionFailedException(table.getClusteredIndex().getSpan().start());
+      }
+    });
+  }
+}

@@ -1,0 +1,35 @@
+CREATE TABLE banks (id int PRIMARY KEY)
+CREATE TABLE cards (id int PRIMARY KEY, bank int NOT NULL REFERENCES banks, code text UNIQUE, slot numeric, uses int DEFAULT 0 CHECK (uses < 5), UNIQUE (bank, slot))
+CREATE TABLE notes (body text, tag char(3) UNIQUE)
+INSERT INTO banks VALUES (1), (2), (1) ON CONFLICT DO NOTHING RETURNING *
+INSERT INTO cards VALUES (1, 1, 'a', 1), (2, 1, 'b', 2), (3, 2, NULL, NULL), (4, 2, NULL, NULL) ON CONFLICT DO NOTHING
+INSERT INTO cards VALUES (1, 2, 'x', 1), (5, 1, 'a', 9), (6, 1, 'y', 2.00), (7, 1, 'y', 3), (8, 1, 'y', 4) ON CONFLICT DO NOTHING RETURNING id
+INSERT INTO cards VALUES (1, 9) ON CONFLICT DO NOTHING
+INSERT INTO cards VALUES (20, 9) ON CONFLICT DO NOTHING
+INSERT INTO cards VALUES (1, NULL) ON CONFLICT DO NOTHING
+INSERT INTO cards VALUES (1, 1, 'a', 1, 7) ON CONFLICT DO NOTHING
+INSERT INTO cards VALUES (9, 1, 'a') ON CONFLICT (id) DO NOTHING
+INSERT INTO cards VALUES (9, 1, 'a') ON CONFLICT ON CONSTRAINT cards_code_key DO NOTHING
+INSERT INTO cards VALUES (9, 1, 'q', 1) ON CONFLICT (slot, bank) DO UPDATE SET uses = cards.uses + 1, code = excluded.code RETURNING *
+INSERT INTO cards AS c VALUES ({{1}}, 2), ({{10}}, 2) ON CONFLICT (id) DO UPDATE SET bank = excluded.bank, uses = c.uses + {{2}} RETURNING c.id, bank, uses
+INSERT INTO cards AS c VALUES (1, 1), (2, 1), (2, 1) ON CONFLICT (id) DO UPDATE SET uses = DEFAULT WHERE c.uses > 0 RETURNING id
+INSERT INTO cards VALUES (1, 1), (1, 1) ON CONFLICT (id) DO UPDATE SET uses = 1
+INSERT INTO cards VALUES (30, 1), (30, 1) ON CONFLICT (id) DO UPDATE SET uses = 1
+INSERT INTO cards VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET uses = 5
+INSERT INTO cards VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET code = 'b'
+INSERT INTO cards VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET bank = 3
+INSERT INTO cards VALUES (40, 1, 'b'), (41, 1, 'b') ON CONFLICT (code) DO UPDATE SET (code, uses) = ('moved', 4) RETURNING *
+INSERT INTO cards VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET uses = uses + 1
+INSERT INTO cards VALUES (1, 1) ON CONFLICT (uses) DO NOTHING
+INSERT INTO cards VALUES (1, 1) ON CONFLICT (bank, id) DO NOTHING
+INSERT INTO cards VALUES (1, 1) ON CONFLICT (missing) DO NOTHING
+INSERT INTO cards VALUES (1, 1) ON CONFLICT ON CONSTRAINT missing DO NOTHING
+INSERT INTO cards VALUES (1, 1) ON CONFLICT DO UPDATE SET uses = 1
+INSERT INTO cards VALUES (50, 1); INSERT INTO cards VALUES (50, 2) ON CONFLICT DO NOTHING; DELETE FROM cards WHERE id = 50; INSERT INTO cards VALUES (50, 2) ON CONFLICT DO NOTHING
+SELECT * FROM cards
+INSERT INTO cards SELECT i % 1500, 1 FROM generate_series(1, 4000) i ON CONFLICT DO NOTHING
+INSERT INTO cards SELECT id + 1000, 2 FROM cards ON CONFLICT (id) DO UPDATE SET uses = 3
+SELECT bank, count(*), sum(uses) FROM cards GROUP BY 1
+INSERT INTO notes VALUES ('a', 'x'), ('a', 'x '), ('a', NULL), ('a', NULL) ON CONFLICT DO NOTHING
+INSERT INTO notes VALUES ('b', 'x') ON CONFLICT (tag) DO UPDATE SET body = notes.body || excluded.body RETURNING *
+DROP TABLE cards, banks, notes

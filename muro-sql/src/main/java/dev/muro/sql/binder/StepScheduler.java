@@ -1,0 +1,90 @@
+package dev.muro.sql.binder;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.sql.SqlErrors;
+import dev.muro.sql.plan.BoundStatement;
+import dev.muro.sql.plan.BoundStatement.Modification;
+import dev.muro.sql.plan.BoundStatement.Step;
+import dev.muro.sql.plan.LogicalPlan;
+import dev.muro.sql.plan.LogicalPlans;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Orders the evaluation and the writes of a statement with data-modifying WITH items. */
+final class StepScheduler {
+  private final Catalog catalog;
+  private final Map<Integer, Step> unscheduledItems = new LinkedHashMap<>();
+  private final List<Step> steps = new ArrayList<>();
+
+  StepScheduler(Catalog catalog, List<Step> items) {
+    this.catalog = catalog;
+    items.forEach(item -> unscheduledItems.put(item.parameterIndex(), item));
+  }
+
+  /** Follows PostgreSQL, since the first of two changes to a row wins: {@code main} first, then the other items from last to first, each after those that it reads. */
+  BoundStatement.ModifyingWith scheduleSteps(BoundStatement.Action main) {
+    addStep(new Step(main, 0));
+    List.copyOf(unscheduledItems.keySet()).reversed().forEach(this::addItem);
+    List<Integer> remaining = new ArrayList<>();
+    for (int index = 0; index < steps.size(); index++) {
+      if (steps.get(index).action() instanceof Modification) { remaining.add(index); }
+    }
+    remaining.forEach(first -> remaining.forEach(second -> checkKeysStay(getModification(first), getModification(second))));
+    List<Integer> writeOrder = new ArrayList<>();
+    while (!remaining.isEmpty()) {
+      Integer next = remaining.stream().filter(index -> remaining.stream().noneMatch(other -> mustPrecede(other, index))).findFirst().orElse(remaining.getFirst());
+      remaining.remove(next);
+      writeOrder.add(next);
+    }
+    return new BoundStatement.ModifyingWith(List.copyOf(steps), List.copyOf(writeOrder));
+  }
+
+  private void addItem(int parameterIndex) {
+    Step item = unscheduledItems.remove(parameterIndex);
+    if (item != null) { addStep(item); }
+  }
+
+  private void addStep(Step step) {
+    addInputs(step.action() instanceof Modification modification ? modification.source() : ((BoundStatement.Query) step.action()).plan());
+    steps.add(step);
+  }
+
+  private void addInputs(LogicalPlan plan) {
+    if (plan instanceof LogicalPlan.ReturnedRows rows) { addItem(rows.parameterIndex()); }
+    for (LogicalPlan input : LogicalPlans.getInputs(plan)) { addInputs(input); }
+  }
+
+  private Modification getModification(int stepIndex) { return (Modification) steps.get(stepIndex).action(); }
+
+  private boolean mustPrecede(int firstIndex, int secondIndex) {
+    Modification first = getModification(firstIndex);
+    Modification second = getModification(secondIndex);
+    if (first.table().id() == second.table().id()) { return firstIndex < secondIndex; }
+    return first instanceof BoundStatement.Insert
+        ? !(second instanceof BoundStatement.Delete) && hasForeignKey(second.table(), first.table())
+        : second instanceof BoundStatement.Delete && hasForeignKey(first.table(), second.table());
+  }
+
+  private static boolean hasForeignKey(TableDescriptor source, TableDescriptor target) {
+    return source.foreignKeys().stream().anyMatch(key -> key.referencedTableId() == target.id());
+  }
+
+  /** Fails if {@code mover} can change the storage keys under which {@code other} has read its rows. */
+  private void checkKeysStay(Modification mover, Modification other) {
+    List<Integer> keyColumns = mover.table().getClusteredIndex().columns();
+    if (mover.assignments().stream().noneMatch(assignment -> keyColumns.contains(assignment.columnIndex()))
+        || (other instanceof BoundStatement.Insert && other.assignments().isEmpty())) {
+      return;
+    }
+    for (TableDescriptor ancestor = catalog.findParent(other.table()); ancestor != null; ancestor = catalog.findParent(ancestor)) {
+      if (ancestor.id() == mover.table().id()) {
+        throw SqlErrors.createUnsupported("changing a key of table %s and rows of table %s, which is stored with it, in one statement".formatted(ancestor.name(), other.table().name()));
+      }
+    }
+  }
+
+  
+}
