@@ -46,11 +46,14 @@ public record IndexDescriptor(
   }
 
   /** Returns the value of each key column, as an expression over a row of {@code table}. */
-public List<Expression> listKeys(TableDescriptor table) {
-return columns.stream().<Expression>map(column -> new Expression.ColumnReference(column, table.columns().get(column).type())).toList();
-}
+  public List<Expression> listKeys(TableDescriptor table) {
+    return columns.stream()
+        .<Expression>map(
+            column -> new Expression.ColumnReference(column, table.columns().get(column).type()))
+        .toList();
+  }
 
-/** Returns all keys of this index. */
+  /** Returns all keys of this index. */
   public Span getSpan() {
     return StorageKeys.createSpan(keySpaceId);
   }

@@ -19,13 +19,20 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
-/** Decides for each row of INSERT ... ON CONFLICT whether it is inserted, skipped or updates a stored row. Thread-safe. */
+/**
+ * Decides for each row of INSERT ... ON CONFLICT whether it is inserted, skipped or updates a
+ * stored row. Thread-safe.
+ */
 final class ConflictResolver {
   /** A larger batch looks its keys up, since its replay would cost more than that round. */
   private static final int MAX_ASSUMED_ROW_COUNT = 128;
 
-  /** A batch with a conflict adds this to the score, and any other subtracts 1. So a statement stops assuming absence if more than about a third of its executions conflict. */
+  /**
+   * A batch with a conflict adds this to the score, and any other subtracts 1. So a statement stops
+   * assuming absence if more than about a third of its executions conflict.
+   */
   private static final int CONFLICT_PENALTY = 3;
+
   private static final int MAX_SCORE = 16;
 
   private final TableDescriptor table;
@@ -34,30 +41,50 @@ final class ConflictResolver {
   private final Evaluator condition;
   private final AtomicInteger conflictScore = new AtomicInteger();
 
-  ConflictResolver(TableDescriptor table, BoundStatement.OnConflict clause, RowProjector assignedValues) {
+  ConflictResolver(
+      TableDescriptor table, BoundStatement.OnConflict clause, RowProjector assignedValues) {
     this.table = table;
     this.arbiters = clause.arbiters();
     this.assignedValues = assignedValues;
     this.condition = ExpressionCompiler.compile(clause.condition());
   }
 
-  /** Locks and returns the stored rows with the keys of {@code rows}. With {@code deferChecks}, DO NOTHING may assume that there are none, which the commit then verifies. */
-  Map<Bytes, @Nullable Object[]> findStoredRows(List<@Nullable Object[]> rows, TableReader reader, boolean deferChecks) {
+  /**
+   * Locks and returns the stored rows with the keys of {@code rows}. With {@code deferChecks}, DO
+   * NOTHING may assume that there are none, which the commit then verifies.
+   */
+  Map<Bytes, @Nullable Object[]> findStoredRows(
+      List<@Nullable Object[]> rows, TableReader reader, boolean deferChecks) {
     Map<Bytes, @Nullable Object[]> storedRows = new HashMap<>();
     int score = conflictScore.get();
-    if (!deferChecks || isUpdate() || rows.size() > MAX_ASSUMED_ROW_COUNT || score > MAX_SCORE / 2) {
+    if (!deferChecks
+        || isUpdate()
+        || rows.size() > MAX_ASSUMED_ROW_COUNT
+        || score > MAX_SCORE / 2) {
       arbiters.forEach(index -> storedRows.putAll(UniqueKeys.lockRows(reader, table, index, rows)));
     }
-    conflictScore.compareAndSet(score, Math.clamp(score + (storedRows.isEmpty() ? -1L : CONFLICT_PENALTY), 0, MAX_SCORE));
+    conflictScore.compareAndSet(
+        score, Math.clamp(score + (storedRows.isEmpty() ? -1L : CONFLICT_PENALTY), 0, MAX_SCORE));
     return storedRows;
   }
 
-  void resolveRow(@Nullable Object[] row, Map<Bytes, @Nullable Object[]> storedRows, EvaluationContext evaluation, ModifiedRows modified, RowChanges changes) {
+  void resolveRow(
+      @Nullable Object[] row,
+      Map<Bytes, @Nullable Object[]> storedRows,
+      EvaluationContext evaluation,
+      ModifiedRows modified,
+      RowChanges changes) {
     for (IndexDescriptor index : arbiters) {
       Bytes key = UniqueKeys.encodeKey(index, row);
-      if (key == null) { continue; }
+      if (key == null) {
+        continue;
+      }
       if (modified.hasNewKey(key)) {
-        if (isUpdate()) { throw new MuroException(SqlState.CARDINALITY_VIOLATION, "ON CONFLICT DO UPDATE command cannot affect row a second time"); }
+        if (isUpdate()) {
+          throw new MuroException(
+              SqlState.CARDINALITY_VIOLATION,
+              "ON CONFLICT DO UPDATE command cannot affect row a second time");
+        }
         return;
       }
       @Nullable Object[] stored = storedRows.get(key);
@@ -66,7 +93,8 @@ final class ConflictResolver {
         System.arraycopy(row, 0, pair, stored.length, row.length);
         if (isUpdate() && condition.isTrue(pair, evaluation)) {
           modified.claimRow(table, stored);
-          modified.addNewRow(table, changes.addReplacement(stored, assignedValues.project(pair, evaluation)));
+          modified.addNewRow(
+              table, changes.addReplacement(stored, assignedValues.project(pair, evaluation)));
         }
         return;
       }
@@ -75,5 +103,7 @@ final class ConflictResolver {
     changes.addInsertion(row);
   }
 
-  private boolean isUpdate() { return assignedValues.getWidth() > 0; }
+  private boolean isUpdate() {
+    return assignedValues.getWidth() > 0;
+  }
 }

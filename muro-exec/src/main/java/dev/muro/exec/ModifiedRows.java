@@ -20,31 +20,45 @@ public final class ModifiedRows {
   private final Set<Bytes> replacedRows = new HashSet<>();
   private final Set<Bytes> newUniqueKeys = new HashSet<>();
 
-  /** Creates an empty set, which records new unique keys only for the tables {@code conflictTableIds}. */
+  /**
+   * Creates an empty set, which records new unique keys only for the tables {@code
+   * conflictTableIds}.
+   */
   public ModifiedRows(MemoryAccount memory, Set<Integer> conflictTableIds) {
     this.memory = memory;
     this.conflictTableIds = conflictTableIds;
   }
 
-  /** Records that the stored row with {@code primaryKey} is updated or deleted. Returns false if it already was. */
+  /**
+   * Records that the stored row with {@code primaryKey} is updated or deleted. Returns false if it
+   * already was.
+   */
   public boolean claimKey(TableDescriptor table, @Nullable Object[] primaryKey) {
     return addEntry(replacedRows, encodeIdentity(table, primaryKey));
   }
 
-  boolean claimRow(TableDescriptor table, @Nullable Object[] row) { return claimKey(table, selectPrimaryKey(table, row)); }
+  boolean claimRow(TableDescriptor table, @Nullable Object[] row) {
+    return claimKey(table, selectPrimaryKey(table, row));
+  }
 
-  boolean isReplaced(TableDescriptor table, @Nullable Object[] row) { return replacedRows.contains(encodeIdentity(table, selectPrimaryKey(table, row))); }
+  boolean isReplaced(TableDescriptor table, @Nullable Object[] row) {
+    return replacedRows.contains(encodeIdentity(table, selectPrimaryKey(table, row)));
+  }
 
   void addNewRow(TableDescriptor table, @Nullable Object[] row) {
     if (conflictTableIds.contains(table.id())) {
       for (IndexDescriptor index : table.indexes()) {
         Bytes key = index.unique() ? UniqueKeys.encodeKey(index, row) : null;
-        if (key != null) { addEntry(newUniqueKeys, key); }
+        if (key != null) {
+          addEntry(newUniqueKeys, key);
+        }
       }
     }
   }
 
-  boolean hasNewKey(Bytes uniqueKey) { return newUniqueKeys.contains(uniqueKey); }
+  boolean hasNewKey(Bytes uniqueKey) {
+    return newUniqueKeys.contains(uniqueKey);
+  }
 
   private boolean addEntry(Set<Bytes> set, Bytes entry) {
     boolean isNew = set.add(entry);
@@ -52,9 +66,12 @@ public final class ModifiedRows {
     return isNew;
   }
 
-  private static @Nullable Object[] selectPrimaryKey(TableDescriptor table, @Nullable Object[] row) {
+  private static @Nullable Object[] selectPrimaryKey(
+      TableDescriptor table, @Nullable Object[] row) {
     @Nullable Object[] values = new Object[table.primaryKey().size()];
-    for (int index = 0; index < values.length; index++) { values[index] = row[table.primaryKey().get(index)]; }
+    for (int index = 0; index < values.length; index++) {
+      values[index] = row[table.primaryKey().get(index)];
+    }
     return values;
   }
 

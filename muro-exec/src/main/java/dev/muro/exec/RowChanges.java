@@ -12,7 +12,10 @@ import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The changes of one INSERT, UPDATE or DELETE. They are written only after the statement's last read, so that it never reads its own writes. */
+/**
+ * The changes of one INSERT, UPDATE or DELETE. They are written only after the statement's last
+ * read, so that it never reads its own writes.
+ */
 public final class RowChanges {
   /** The rows that are written at once. Their checks share round trips. */
   private static final long GROUP_HEAP_BYTES = 2 << 20;
@@ -20,17 +23,23 @@ public final class RowChanges {
   private final TableDescriptor table;
   private final int[] assignedColumns;
   private final @Nullable BitSet loadedColumns;
-private final RowProjector returning;
+  private final RowProjector returning;
   private final TaskContext context;
 
   /** Each stored row, followed by its assigned values unless it is deleted. */
   private final RowSpool replacedRows;
+
   private final RowSpool insertedRows;
   private final List<@Nullable Object[]> returnedRows = new ArrayList<>();
   private long rowCount;
 
-  RowChanges(TableDescriptor table, int[] assignedColumns, @Nullable BitSet loadedColumns, RowProjector returning, TaskContext context) {
-this.loadedColumns = loadedColumns;
+  RowChanges(
+      TableDescriptor table,
+      int[] assignedColumns,
+      @Nullable BitSet loadedColumns,
+      RowProjector returning,
+      TaskContext context) {
+    this.loadedColumns = loadedColumns;
     this.table = table;
     this.assignedColumns = assignedColumns;
     this.returning = returning;
@@ -41,9 +50,13 @@ this.loadedColumns = loadedColumns;
     this.insertedRows = new RowSpool(context, groupBytes);
   }
 
-  public long getRowCount() { return rowCount; }
+  public long getRowCount() {
+    return rowCount;
+  }
 
-  public List<@Nullable Object[]> getReturnedRows() { return returnedRows; }
+  public List<@Nullable Object[]> getReturnedRows() {
+    return returnedRows;
+  }
 
   /** Writes the changes and checks their constraints. */
   public void writeRows(TableWriter writer) {
@@ -72,7 +85,10 @@ this.loadedColumns = loadedColumns;
     addResult(row);
   }
 
-  /** Updates the table row at the start of {@code sourceRow}, or deletes it if there are no {@code values}. Returns the source row with those values. */
+  /**
+   * Updates the table row at the start of {@code sourceRow}, or deletes it if there are no {@code
+   * values}. Returns the source row with those values.
+   */
   @Nullable Object[] addReplacement(@Nullable Object[] sourceRow, @Nullable Object[] values) {
     @Nullable Object[] entry = Arrays.copyOf(sourceRow, getRowWidth() + values.length);
     System.arraycopy(values, 0, entry, getRowWidth(), values.length);
@@ -90,11 +106,16 @@ this.loadedColumns = loadedColumns;
     }
   }
 
-  private @Nullable Object[] assignValues(@Nullable Object[] row, @Nullable Object[] values, int valueOffset) {
+  private @Nullable Object[] assignValues(
+      @Nullable Object[] row, @Nullable Object[] values, int valueOffset) {
     @Nullable Object[] updated = row.clone();
-    for (int index = 0; index < assignedColumns.length; index++) { updated[assignedColumns[index]] = values[valueOffset + index]; }
+    for (int index = 0; index < assignedColumns.length; index++) {
+      updated[assignedColumns[index]] = values[valueOffset + index];
+    }
     return updated;
   }
 
-  private int getRowWidth() { return table.columns().size() + 1; }
+  private int getRowWidth() {
+    return table.columns().size() + 1;
+  }
 }

@@ -20,7 +20,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the rows of a plan into the changes of an INSERT, UPDATE or DELETE. Thread-safe. */
 public final class RowModifier {
-  private enum Kind { INSERT, UPDATE, DELETE }
+  private enum Kind {
+    INSERT,
+    UPDATE,
+    DELETE
+  }
 
   private final Kind kind;
   private final TableDescriptor table;
@@ -31,31 +35,46 @@ public final class RowModifier {
   private final @Nullable BitSet loadedColumns;
   private final @Nullable ConflictResolver conflicts;
 
-  /** Compiles {@code modification}, whose source has only {@code loadedColumns} unless that is null. */
+  /**
+   * Compiles {@code modification}, whose source has only {@code loadedColumns} unless that is null.
+   */
   public RowModifier(BoundStatement.Modification modification, @Nullable BitSet loadedColumns) {
     this.table = modification.table();
     this.loadedColumns = loadedColumns;
-    this.kind = switch (modification) {
-      case BoundStatement.Insert _ -> Kind.INSERT;
-      case BoundStatement.Update _ -> Kind.UPDATE;
-      case BoundStatement.Delete _ -> Kind.DELETE;
-    };
+    this.kind =
+        switch (modification) {
+          case BoundStatement.Insert _ -> Kind.INSERT;
+          case BoundStatement.Update _ -> Kind.UPDATE;
+          case BoundStatement.Delete _ -> Kind.DELETE;
+        };
     List<BoundStatement.Assignment> assignments = modification.assignments();
-    this.assignedColumns = assignments.stream().mapToInt(BoundStatement.Assignment::columnIndex).toArray();
-    this.assignedValues = new RowProjector(assignments.stream().map(BoundStatement.Assignment::value).toList());
+    this.assignedColumns =
+        assignments.stream().mapToInt(BoundStatement.Assignment::columnIndex).toArray();
+    this.assignedValues =
+        new RowProjector(assignments.stream().map(BoundStatement.Assignment::value).toList());
     this.returning = new RowProjector(modification.returning());
     this.mayRepeatRows = modification.mayRepeatRows();
-    this.conflicts = modification instanceof BoundStatement.Insert insert && insert.onConflict() != null ? new ConflictResolver(table, insert.onConflict(), assignedValues) : null;
+    this.conflicts =
+        modification instanceof BoundStatement.Insert insert && insert.onConflict() != null
+            ? new ConflictResolver(table, insert.onConflict(), assignedValues)
+            : null;
   }
 
-  public TableDescriptor getTable() { return table; }
+  public TableDescriptor getTable() {
+    return table;
+  }
 
   /** Returns whether it changes no stored row, so that its checks can wait for the commit. */
-  public boolean isInsertOnly() { return kind == Kind.INSERT && assignedColumns.length == 0; }
+  public boolean isInsertOnly() {
+    return kind == Kind.INSERT && assignedColumns.length == 0;
+  }
 
   /** Returns the EXPLAIN line, such as {@code Update accounts}. */
   public String getDescription() {
-    return kind.name().charAt(0) + kind.name().substring(1).toLowerCase(Locale.ROOT) + " " + table.name();
+    return kind.name().charAt(0)
+        + kind.name().substring(1).toLowerCase(Locale.ROOT)
+        + " "
+        + table.name();
   }
 
   /**
@@ -63,9 +82,16 @@ public final class RowModifier {
    *
    * @param otherChanges those of the statement's other steps, if it has any
    */
-  public RowChanges computeChanges(Operator source, TaskContext context, TableWriter writer, @Nullable ModifiedRows otherChanges) {
+  public RowChanges computeChanges(
+      Operator source,
+      TaskContext context,
+      TableWriter writer,
+      @Nullable ModifiedRows otherChanges) {
     RowChanges changes = new RowChanges(table, assignedColumns, loadedColumns, returning, context);
-    ModifiedRows modified = otherChanges == null && mayRepeatRows ? new ModifiedRows(context.memory(), conflicts == null ? Set.of() : Set.of(table.id())) : otherChanges;
+    ModifiedRows modified =
+        otherChanges == null && mayRepeatRows
+            ? new ModifiedRows(context.memory(), conflicts == null ? Set.of() : Set.of(table.id()))
+            : otherChanges;
     for (RowBatch batch = source.nextBatch(); batch != null; batch = source.nextBatch()) {
       if (conflicts == null) {
         batch.forEach(row -> addChange(row, context.evaluation(), modified, changes));
@@ -73,13 +99,21 @@ public final class RowModifier {
       }
       // As in PostgreSQL, even a row that conflicts must satisfy NOT NULL and CHECK.
       batch.forEach(row -> writer.checkRow(table, row));
-      Map<Bytes, @Nullable Object[]> storedRows = conflicts.findStoredRows(batch.getRows(), context.tableReader(), writer.defersChecks());
-      for (@Nullable Object[] row : batch) { conflicts.resolveRow(row, storedRows, context.evaluation(), requireNonNull(modified), changes); }
+      Map<Bytes, @Nullable Object[]> storedRows =
+          conflicts.findStoredRows(batch.getRows(), context.tableReader(), writer.defersChecks());
+      for (@Nullable Object[] row : batch) {
+        conflicts.resolveRow(
+            row, storedRows, context.evaluation(), requireNonNull(modified), changes);
+      }
     }
     return changes;
   }
 
-  private void addChange(@Nullable Object[] row, EvaluationContext evaluation, @Nullable ModifiedRows modified, RowChanges changes) {
+  private void addChange(
+      @Nullable Object[] row,
+      EvaluationContext evaluation,
+      @Nullable ModifiedRows modified,
+      RowChanges changes) {
     @Nullable Object[] newRow = row;
     if (kind == Kind.INSERT) {
       changes.addInsertion(row);
@@ -88,6 +122,8 @@ public final class RowModifier {
     } else {
       return;
     }
-    if (modified != null && kind != Kind.DELETE) { modified.addNewRow(table, newRow); }
+    if (modified != null && kind != Kind.DELETE) {
+      modified.addNewRow(table, newRow);
+    }
   }
 }

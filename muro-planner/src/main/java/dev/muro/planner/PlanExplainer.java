@@ -28,8 +28,12 @@ final class PlanExplainer {
 
   private PlanExplainer() {}
 
-  private static List<String> formatOperators(StatementPlan plan, PlanningEnvironment environment, Map<Integer, List<NodeId>> nodesByStage, @Nullable Actuals actuals) {
-List<String> lines = new ArrayList<>();
+  private static List<String> formatOperators(
+      StatementPlan plan,
+      PlanningEnvironment environment,
+      Map<Integer, List<NodeId>> nodesByStage,
+      @Nullable Actuals actuals) {
+    List<String> lines = new ArrayList<>();
     RowModifier modifier = plan.getModifier();
     if (modifier != null) {
       lines.add(modifier.getDescription());
@@ -53,19 +57,24 @@ List<String> lines = new ArrayList<>();
       lines.add(line.toString());
     }
     return lines;
-}
+  }
 
-/** Returns one row per line; {@code nodesByStage} locates each exchange's input. */
-static List<@Nullable Object[]> explain(StatementPlan plan, PlanningEnvironment environment, Map<Integer, List<NodeId>> nodesByStage, @Nullable Actuals actuals) {
-List<String> lines = formatOperators(plan, environment, nodesByStage, actuals);
-StepPlans steps = plan.getSteps();
-for (StepPlans.Step step : steps == null ? List.<StepPlans.Step>of() : steps.steps()) {
-if (!step.bound().isMain()) {
-lines.add("With result" + -step.bound().parameterIndex());
-formatOperators(step.plan(), environment, Map.of(), null).forEach(line -> lines.add("  " + line));
-}
-}
-lines.add("Gateway: " + environment.topology().getNode(environment.gateway()).name());
+  /** Returns one row per line; {@code nodesByStage} locates each exchange's input. */
+  static List<@Nullable Object[]> explain(
+      StatementPlan plan,
+      PlanningEnvironment environment,
+      Map<Integer, List<NodeId>> nodesByStage,
+      @Nullable Actuals actuals) {
+    List<String> lines = formatOperators(plan, environment, nodesByStage, actuals);
+    StepPlans steps = plan.getSteps();
+    for (StepPlans.Step step : steps == null ? List.<StepPlans.Step>of() : steps.steps()) {
+      if (!step.bound().isMain()) {
+        lines.add("With result" + -step.bound().parameterIndex());
+        formatOperators(step.plan(), environment, Map.of(), null)
+            .forEach(line -> lines.add("  " + line));
+      }
+    }
+    lines.add("Gateway: " + environment.topology().getNode(environment.gateway()).name());
     if (actuals != null) {
       ExecutionActuals execution = actuals.execution();
       lines.add(

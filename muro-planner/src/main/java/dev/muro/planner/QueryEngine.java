@@ -7,7 +7,6 @@ import dev.muro.common.Futures;
 import dev.muro.cost.CostModel;
 import dev.muro.exec.ExecutionLimits;
 import dev.muro.exec.ResultCursor;
-import dev.muro.exec.RowModifier;
 import dev.muro.exec.distributed.LocalStorage;
 import dev.muro.exec.distributed.NodeServices;
 import dev.muro.exec.distributed.RpcTaskTransport;
@@ -16,7 +15,6 @@ import dev.muro.exec.operator.SystemViewSource;
 import dev.muro.exec.schedule.SpanSampler;
 import dev.muro.net.Transport;
 import dev.muro.planner.physical.PhysicalPlan;
-import dev.muro.planner.physical.PhysicalPlanner;
 import dev.muro.planner.physical.PlannerOptions;
 import dev.muro.planner.physical.PlanningEnvironment;
 import dev.muro.planner.shipping.ReadShipper;
@@ -28,8 +26,6 @@ import dev.muro.planner.statistics.StatisticsSource;
 import dev.muro.planner.statistics.TableStatistics;
 import dev.muro.replica.Layout;
 import dev.muro.sql.plan.BoundStatement;
-import dev.muro.sql.plan.LogicalPlan;
-import dev.muro.table.DeferredUpdate;
 import dev.muro.table.KeyHints;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
@@ -141,7 +137,8 @@ public final class QueryEngine implements AutoCloseable {
       Catalog catalog,
       boolean inReadWriteTransaction,
       EvaluationContext evaluation) {
-    return new StatementPlanner(createEnvironment(catalog), evaluation).planStatement(statement, !inReadWriteTransaction);
+    return new StatementPlanner(createEnvironment(catalog), evaluation)
+        .planStatement(statement, !inReadWriteTransaction);
   }
 
   /**

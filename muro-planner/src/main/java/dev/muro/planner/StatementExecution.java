@@ -16,7 +16,6 @@ import dev.muro.exec.distributed.TaskService;
 import dev.muro.exec.operator.MemoryAccount;
 import dev.muro.exec.operator.Operator;
 import dev.muro.exec.operator.PlanCounters;
-import dev.muro.exec.operator.RowBatch;
 import dev.muro.exec.operator.Rows;
 import dev.muro.exec.operator.TaskContext;
 import dev.muro.exec.schedule.Schedule;
@@ -29,7 +28,6 @@ import dev.muro.txn.api.KvReader;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.types.EvaluationContext;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -113,19 +111,26 @@ final class StatementExecution {
               !plan.isDistributed(), "the plan was not made for a read-write transaction");
           TaskContext context = createContext(transaction);
           StepPlans steps = plan.getSteps();
-if (steps != null) {
-return new StepExecution(steps, context, deferChecks, modifier -> createWriter(modifier, transaction, deferChecks),
- (pointPlan, arguments) -> runPointUpdate(pointPlan, arguments, transaction, deferChecks)).runSteps();
-}
-Operator source = plan.getRoot().createOperator(context);
+          if (steps != null) {
+            return new StepExecution(
+                    steps,
+                    context,
+                    deferChecks,
+                    modifier -> createWriter(modifier, transaction, deferChecks),
+                    (pointPlan, arguments) ->
+                        runPointUpdate(pointPlan, arguments, transaction, deferChecks))
+                .runSteps();
+          }
+          Operator source = plan.getRoot().createOperator(context);
           RowModifier modifier = plan.getModifier();
           if (modifier == null) {
             return ResultCursor.ofRows(Rows.readAll(source, memory), 0, memory::close);
           }
           TableWriter writer = createWriter(modifier, transaction, deferChecks);
-RowChanges changes = modifier.computeChanges(source, context, writer, null);
-changes.writeRows(writer);
-return ResultCursor.ofRows(changes.getReturnedRows(), changes.getRowCount(), memory::close);
+          RowChanges changes = modifier.computeChanges(source, context, writer, null);
+          changes.writeRows(writer);
+          return ResultCursor.ofRows(
+              changes.getReturnedRows(), changes.getRowCount(), memory::close);
         });
   }
 
@@ -208,13 +213,25 @@ return ResultCursor.ofRows(changes.getReturnedRows(), changes.getRowCount(), mem
         evaluation, reader, node.systemViews(), memory, cancellationCheck::run, counters);
   }
 
-  private TableWriter createWriter(RowModifier modifier, KvTransaction transaction, boolean deferChecks) {
-return new TableWriter(plan.getCatalog(), transaction, node.hints(), evaluation, deferChecks && modifier.isInsertOnly() ? DeferredChecks.ALL : DeferredChecks.NONE);
-}
+  private TableWriter createWriter(
+      RowModifier modifier, KvTransaction transaction, boolean deferChecks) {
+    return new TableWriter(
+        plan.getCatalog(),
+        transaction,
+        node.hints(),
+        evaluation,
+        deferChecks && modifier.isInsertOnly() ? DeferredChecks.ALL : DeferredChecks.NONE);
+  }
 
-private boolean runPointUpdate(StatementPlan pointPlan, EvaluationContext arguments, KvTransaction transaction, boolean deferChecks) {
-try (ResultCursor result = new StatementExecution(pointPlan, node, tasks, environments, arguments, cancellationCheck).runInTransaction(transaction, deferChecks)) {
-return result.getAffectedRowCount() == 1;
-}
-}
+  private boolean runPointUpdate(
+      StatementPlan pointPlan,
+      EvaluationContext arguments,
+      KvTransaction transaction,
+      boolean deferChecks) {
+    try (ResultCursor result =
+        new StatementExecution(pointPlan, node, tasks, environments, arguments, cancellationCheck)
+            .runInTransaction(transaction, deferChecks)) {
+      return result.getAffectedRowCount() == 1;
+    }
+  }
 }

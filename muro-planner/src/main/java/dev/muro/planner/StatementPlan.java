@@ -38,7 +38,7 @@ public final class StatementPlan {
   private final @Nullable RowModifier modifier;
   private final @Nullable DeferredUpdate deferredUpdate;
   private final @Nullable StepPlans steps;
-private final Output output;
+  private final Output output;
   private final boolean isDistributed;
   private final boolean locksRows;
   private final long layoutVersion;
@@ -52,9 +52,10 @@ private final Output output;
       PhysicalPlan physical,
       @Nullable RowModifier modifier,
       @Nullable DeferredUpdate deferredUpdate,
-      @Nullable StepPlans steps, Output output,
+      @Nullable StepPlans steps,
+      Output output,
       EvaluationContext evaluation) {
-this.steps = steps;
+    this.steps = steps;
     this.plannedEvaluation = physical.isShort() ? null : evaluation;
     this.deferredUpdate = deferredUpdate;
     this.catalog = environment.catalog();
@@ -133,9 +134,11 @@ this.steps = steps;
   }
 
   /** Returns the steps that run in place of the root, if it has any. */
-@Nullable StepPlans getSteps() { return steps; }
+  @Nullable StepPlans getSteps() {
+    return steps;
+  }
 
-Output getOutput() {
+  Output getOutput() {
     return output;
   }
 

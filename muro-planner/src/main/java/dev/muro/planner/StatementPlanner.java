@@ -12,7 +12,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Plans one statement, for the parameters and settings of {@code evaluation}. */
 record StatementPlanner(PlanningEnvironment environment, EvaluationContext evaluation) {
-  /** Plans a query, a modification or EXPLAIN. Only with {@code mayDistribute} do operators leave the gateway. */
+  /**
+   * Plans a query, a modification or EXPLAIN. Only with {@code mayDistribute} do operators leave
+   * the gateway.
+   */
   StatementPlan planStatement(BoundStatement statement, boolean mayDistribute) {
     BoundStatement.Action action = statement.action();
     StatementPlan.Output output = StatementPlan.Output.ROWS;
@@ -20,27 +23,67 @@ record StatementPlanner(PlanningEnvironment environment, EvaluationContext evalu
       action = target;
       output = analyze ? StatementPlan.Output.EXPLAIN_ANALYZE : StatementPlan.Output.EXPLAIN;
     }
-    return createPlan(action instanceof BoundStatement.ModifyingWith with ? with.getMainAction() : action, output, mayDistribute, false, StepPlans.create(action, this));
+    return createPlan(
+        action instanceof BoundStatement.ModifyingWith with ? with.getMainAction() : action,
+        output,
+        mayDistribute,
+        false,
+        StepPlans.create(action, this));
   }
 
-  /** Plans a part of a statement. With {@code loadsWholeRows}, an update also reads the column groups that it leaves unchanged. */
+  /**
+   * Plans a part of a statement. With {@code loadsWholeRows}, an update also reads the column
+   * groups that it leaves unchanged.
+   */
   StatementPlan planStep(BoundStatement.Action action, boolean loadsWholeRows) {
     return createPlan(action, StatementPlan.Output.ROWS, false, loadsWholeRows, null);
   }
 
-  private StatementPlan createPlan(BoundStatement.Action action, StatementPlan.Output output, boolean mayDistribute, boolean loadsWholeRows, @Nullable StepPlans steps) {
+  private StatementPlan createPlan(
+      BoundStatement.Action action,
+      StatementPlan.Output output,
+      boolean mayDistribute,
+      boolean loadsWholeRows,
+      @Nullable StepPlans steps) {
     if (action instanceof BoundStatement.Query query) {
-      PhysicalPlan physical = PhysicalPlanner.plan(query.plan(), environment, mayDistribute && !query.locksRows() && steps == null, evaluation);
+      PhysicalPlan physical =
+          PhysicalPlanner.plan(
+              query.plan(),
+              environment,
+              mayDistribute && !query.locksRows() && steps == null,
+              evaluation);
       return new StatementPlan(environment, physical, null, null, steps, output, evaluation);
     }
     BoundStatement.Modification modification = (BoundStatement.Modification) action;
-    UpdateProjection projection = action instanceof BoundStatement.Update update && !loadsWholeRows ? UpdateProjection.of(update) : new UpdateProjection(modification.source(), null);
+    UpdateProjection projection =
+        action instanceof BoundStatement.Update update && !loadsWholeRows
+            ? UpdateProjection.of(update)
+            : new UpdateProjection(modification.source(), null);
     PhysicalPlan physical = planAtGateway(projection.source());
     // EXPLAIN must show and measure the ordinary execution.
-    DeferredUpdate deferredUpdate = action instanceof BoundStatement.Update update && output == StatementPlan.Output.ROWS && steps == null
-        ? UpdateDeferral.compileUpdate(environment.catalog(), update, (update.source().equals(projection.source()) ? physical : planAtGateway(update.source())).root()) : null;
-    return new StatementPlan(environment, physical, new RowModifier(modification, projection.loadedColumns()), deferredUpdate, steps, output, evaluation);
+    DeferredUpdate deferredUpdate =
+        action instanceof BoundStatement.Update update
+                && output == StatementPlan.Output.ROWS
+                && steps == null
+            ? UpdateDeferral.compileUpdate(
+                environment.catalog(),
+                update,
+                (update.source().equals(projection.source())
+                        ? physical
+                        : planAtGateway(update.source()))
+                    .root())
+            : null;
+    return new StatementPlan(
+        environment,
+        physical,
+        new RowModifier(modification, projection.loadedColumns()),
+        deferredUpdate,
+        steps,
+        output,
+        evaluation);
   }
 
-  private PhysicalPlan planAtGateway(LogicalPlan plan) { return PhysicalPlanner.plan(plan, environment, false, evaluation); }
+  private PhysicalPlan planAtGateway(LogicalPlan plan) {
+    return PhysicalPlanner.plan(plan, environment, false, evaluation);
+  }
 }

@@ -26,9 +26,14 @@ import java.util.function.BiPredicate;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** One execution of {@link StepPlans}: every step reads and computes its changes, and then every step writes. */
+/**
+ * One execution of {@link StepPlans}: every step reads and computes its changes, and then every
+ * step writes.
+ */
 final class StepExecution {
-  /** A transaction defers about this many updates. Each further one would take a round of its own. */
+  /**
+   * A transaction defers about this many updates. Each further one would take a round of its own.
+   */
   private static final int MAX_POINT_UPDATE_COUNT = 64;
 
   private final StepPlans plans;
@@ -38,10 +43,19 @@ final class StepExecution {
   private final ModifiedRows modified;
   private TaskContext context;
 
-  private record StepResult(List<@Nullable Object[]> rows, long affectedRowCount, Runnable writer) {}
+  private record StepResult(
+      List<@Nullable Object[]> rows, long affectedRowCount, Runnable writer) {}
 
-  /** Creates an execution. {@code pointUpdater} runs an update by primary key, and returns whether it has, or is assumed to have, a row. */
-  StepExecution(StepPlans plans, TaskContext context, boolean deferChecks, Function<RowModifier, TableWriter> writers, BiPredicate<StatementPlan, EvaluationContext> pointUpdater) {
+  /**
+   * Creates an execution. {@code pointUpdater} runs an update by primary key, and returns whether
+   * it has, or is assumed to have, a row.
+   */
+  StepExecution(
+      StepPlans plans,
+      TaskContext context,
+      boolean deferChecks,
+      Function<RowModifier, TableWriter> writers,
+      BiPredicate<StatementPlan, EvaluationContext> pointUpdater) {
     this.plans = plans;
     this.context = context;
     this.deferChecks = deferChecks;
@@ -59,14 +73,19 @@ final class StepExecution {
       if (step.bound().isMain()) {
         mainResult = result;
       } else {
-        context = SharedRows.bindRows(context, step.bound().parameterIndex(), _ -> {
-          Iterator<@Nullable Object[]> rows = result.rows().iterator();
-          return () -> Rows.takeBatch(rows);
-        });
+        context =
+            SharedRows.bindRows(
+                context,
+                step.bound().parameterIndex(),
+                _ -> {
+                  Iterator<@Nullable Object[]> rows = result.rows().iterator();
+                  return () -> Rows.takeBatch(rows);
+                });
       }
     }
     plans.writeOrder().forEach(index -> results.get(index).writer().run());
-    return ResultCursor.ofRows(requireNonNull(mainResult).rows(), mainResult.affectedRowCount(), context.memory()::close);
+    return ResultCursor.ofRows(
+        requireNonNull(mainResult).rows(), mainResult.affectedRowCount(), context.memory()::close);
   }
 
   private StepResult evaluateStep(StepPlans.Step step) {
@@ -75,14 +94,22 @@ final class StepExecution {
     // EXPLAIN ANALYZE has counters, and must measure the plan that it shows.
     if (points != null && (deferChecks || isOnlyStep) && context.counters() == null) {
       List<EvaluationContext> arguments = readArguments(points);
-      if (arguments != null) { return isOnlyStep ? updatePoints(points, arguments) : predictPoints(points, arguments); }
+      if (arguments != null) {
+        return isOnlyStep ? updatePoints(points, arguments) : predictPoints(points, arguments);
+      }
     }
-    Operator source = step.plan().getRoot().createOperator(step.bound().isMain() ? context : context.withoutCounters());
+    Operator source =
+        step.plan()
+            .getRoot()
+            .createOperator(step.bound().isMain() ? context : context.withoutCounters());
     RowModifier modifier = step.plan().getModifier();
-    if (modifier == null) { return new StepResult(Rows.readAll(source, context.memory()), 0, () -> {}); }
+    if (modifier == null) {
+      return new StepResult(Rows.readAll(source, context.memory()), 0, () -> {});
+    }
     TableWriter writer = writers.apply(modifier);
     RowChanges changes = modifier.computeChanges(source, context, writer, modified);
-    return new StepResult(changes.getReturnedRows(), changes.getRowCount(), () -> changes.writeRows(writer));
+    return new StepResult(
+        changes.getReturnedRows(), changes.getRowCount(), () -> changes.writeRows(writer));
   }
 
   /** Returns the parameters of each update, or null if they are too many or repeat a key. */
@@ -93,8 +120,11 @@ final class StepExecution {
     for (RowBatch batch = source.nextBatch(); batch != null; batch = source.nextBatch()) {
       for (@Nullable Object[] row : batch) {
         EvaluationContext evaluation = context.evaluation();
-        for (int index = 0; index < row.length; index++) { evaluation = evaluation.bindParameter(points.parameterIndexes().get(index), row[index]); }
-        if (arguments.size() == (deferChecks ? MAX_POINT_UPDATE_COUNT : 1) || !keys.add(KeyCodec.encode(points.primaryKey().project(Rows.EMPTY, evaluation)))) {
+        for (int index = 0; index < row.length; index++) {
+          evaluation = evaluation.bindParameter(points.parameterIndexes().get(index), row[index]);
+        }
+        if (arguments.size() == (deferChecks ? MAX_POINT_UPDATE_COUNT : 1)
+            || !keys.add(KeyCodec.encode(points.primaryKey().project(Rows.EMPTY, evaluation)))) {
           return null;
         }
         arguments.add(evaluation);
@@ -106,12 +136,18 @@ final class StepExecution {
   private StepResult updatePoints(StepPlans.Points points, List<EvaluationContext> arguments) {
     List<@Nullable Object[]> rows = new ArrayList<>();
     for (EvaluationContext evaluation : arguments) {
-      if (pointUpdater.test(points.update(), evaluation)) { rows.add(points.returning().project(Rows.EMPTY, evaluation)); }
+      if (pointUpdater.test(points.update(), evaluation)) {
+        rows.add(points.returning().project(Rows.EMPTY, evaluation));
+      }
     }
-    return new StepResult(points.returning().getWidth() == 0 ? List.of() : rows, rows.size(), () -> {});
+    return new StepResult(
+        points.returning().getWidth() == 0 ? List.of() : rows, rows.size(), () -> {});
   }
 
-  /** Assumes that each update finds its row. If one does not, the transaction is replayed without assumptions. */
+  /**
+   * Assumes that each update finds its row. If one does not, the transaction is replayed without
+   * assumptions.
+   */
   private StepResult predictPoints(StepPlans.Points points, List<EvaluationContext> arguments) {
     TableDescriptor table = requireNonNull(points.update().getModifier()).getTable();
     List<EvaluationContext> claimed = new ArrayList<>();
@@ -119,13 +155,19 @@ final class StepExecution {
     for (EvaluationContext evaluation : arguments) {
       if (modified.claimKey(table, points.primaryKey().project(Rows.EMPTY, evaluation))) {
         claimed.add(evaluation);
-        if (points.returning().getWidth() > 0) { rows.add(points.returning().project(Rows.EMPTY, evaluation)); }
+        if (points.returning().getWidth() > 0) {
+          rows.add(points.returning().project(Rows.EMPTY, evaluation));
+        }
       }
     }
-    return new StepResult(rows, claimed.size(), () -> {
-      if (!claimed.stream().allMatch(evaluation -> pointUpdater.test(points.update(), evaluation))) {
-        throw new ConditionFailedException(table.getClusteredIndex().getSpan().start());
-      }
-    });
+    return new StepResult(
+        rows,
+        claimed.size(),
+        () -> {
+          if (!claimed.stream()
+              .allMatch(evaluation -> pointUpdater.test(points.update(), evaluation))) {
+            throw new ConditionFailedException(table.getClusteredIndex().getSpan().start());
+          }
+        });
   }
 }

@@ -10,7 +10,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The plans of a statement that runs in steps: one with data-modifying WITH items, or an UPDATE with {@link BoundStatement.PointUpdates}.
+ * The plans of a statement that runs in steps: one with data-modifying WITH items, or an UPDATE
+ * with {@link BoundStatement.PointUpdates}.
  *
  * @param writeOrder indexes into {@code steps}
  * @param conflictTableIds the tables with an ON CONFLICT clause
@@ -20,40 +21,70 @@ record StepPlans(List<Step> steps, List<Integer> writeOrder, Set<Integer> confli
   record Step(BoundStatement.Step bound, StatementPlan plan, @Nullable Points points) {}
 
   /** The plans of point updates, whose {@code update} can be deferred. */
-  record Points(OperatorFactory arguments, List<Integer> parameterIndexes, RowProjector primaryKey, StatementPlan update, RowProjector returning) {}
+  record Points(
+      OperatorFactory arguments,
+      List<Integer> parameterIndexes,
+      RowProjector primaryKey,
+      StatementPlan update,
+      RowProjector returning) {}
 
   /** Returns null if {@code action} needs no steps. */
   static @Nullable StepPlans create(BoundStatement.Action action, StatementPlanner planner) {
     if (action instanceof BoundStatement.Update update) {
       Points points = planPoints(update, planner);
-      return points == null ? null : new StepPlans(List.of(new Step(new BoundStatement.Step(update, 0), planner.planStep(update, false), points)), List.of(0), Set.of());
+      return points == null
+          ? null
+          : new StepPlans(
+              List.of(
+                  new Step(
+                      new BoundStatement.Step(update, 0), planner.planStep(update, false), points)),
+              List.of(0),
+              Set.of());
     }
-    if (!(action instanceof BoundStatement.ModifyingWith with)) { return null; }
+    if (!(action instanceof BoundStatement.ModifyingWith with)) {
+      return null;
+    }
     Set<Integer> insertedTableIds = new HashSet<>();
     Set<Integer> conflictTableIds = new HashSet<>();
     for (BoundStatement.Step step : with.steps()) {
       if (step.action() instanceof BoundStatement.Insert insert) {
         insertedTableIds.add(insert.table().id());
-        if (insert.onConflict() != null) { conflictTableIds.add(insert.table().id()); }
+        if (insert.onConflict() != null) {
+          conflictTableIds.add(insert.table().id());
+        }
       }
     }
     List<Step> steps = new ArrayList<>();
     for (BoundStatement.Step step : with.steps()) {
-      BoundStatement.Update update = step.action() instanceof BoundStatement.Update found ? found : null;
+      BoundStatement.Update update =
+          step.action() instanceof BoundStatement.Update found ? found : null;
       // A point update finds its row only when it is written, and so would see an inserted one.
-      steps.add(new Step(step,
-          planner.planStep(step.action(), update != null && conflictTableIds.contains(update.table().id())),
-          update == null || insertedTableIds.contains(update.table().id()) ? null : planPoints(update, planner)));
+      steps.add(
+          new Step(
+              step,
+              planner.planStep(
+                  step.action(), update != null && conflictTableIds.contains(update.table().id())),
+              update == null || insertedTableIds.contains(update.table().id())
+                  ? null
+                  : planPoints(update, planner)));
     }
     return new StepPlans(steps, with.writeOrder(), conflictTableIds);
   }
 
-  private static @Nullable Points planPoints(BoundStatement.Update update, StatementPlanner planner) {
+  private static @Nullable Points planPoints(
+      BoundStatement.Update update, StatementPlanner planner) {
     BoundStatement.PointUpdates points = update.points();
-    if (points == null) { return null; }
+    if (points == null) {
+      return null;
+    }
     StatementPlan plan = planner.planStep(points.update(), false);
-    return plan.getDeferredUpdate() == null ? null : new Points(
-        planner.planStep(new BoundStatement.Query(points.arguments(), true), false).getRoot(),
-        points.parameterIndexes(), new RowProjector(points.primaryKey()), plan, new RowProjector(points.returning()));
+    return plan.getDeferredUpdate() == null
+        ? null
+        : new Points(
+            planner.planStep(new BoundStatement.Query(points.arguments(), true), false).getRoot(),
+            points.parameterIndexes(),
+            new RowProjector(points.primaryKey()),
+            plan,
+            new RowProjector(points.returning()));
   }
 }

@@ -19,23 +19,37 @@ class TellerSqlTest extends ClusterTestBase {
   private static PostgresServer server;
 
   @BeforeAll
-  static void startPostgres() throws IOException { server = PostgresServer.start(); }
+  static void startPostgres() throws IOException {
+    server = PostgresServer.start();
+  }
 
   @AfterAll
-  static void stopPostgres() throws IOException { server.close(); }
+  static void stopPostgres() throws IOException {
+    server.close();
+  }
 
-  /** Runs each request as a transaction that is known whole, and then as an interactive one. A script drops what it creates. */
+  /**
+   * Runs each request as a transaction that is known whole, and then as an interactive one. A
+   * script drops what it creates.
+   */
   @ParameterizedTest
   @ValueSource(strings = {"conflicts", "modifying-with"})
   void agreesWithAndWithoutDeferredChecks(String name) throws Exception {
-    List<String> script = RecordedAnswersTest.readResource("teller-" + name + ".sql").replace("\n  ", " ").lines().toList();
+    List<String> script =
+        RecordedAnswersTest.readResource("teller-" + name + ".sql")
+            .replace("\n  ", " ")
+            .lines()
+            .toList();
     List<String> requests = new ArrayList<>(script);
-    script.stream().filter(line -> !line.startsWith("#")).forEach(line -> requests.addAll(List.of("BEGIN", line, "COMMIT")));
+    script.stream()
+        .filter(line -> !line.startsWith("#"))
+        .forEach(line -> requests.addAll(List.of("BEGIN", line, "COMMIT")));
     assertAgreement(requests);
   }
 
   private static void assertAgreement(List<String> requests) throws SQLException {
-    try (SqlClient postgres = new SqlClient(server.getPort(), ""); SqlClient muro = cluster.connectClient(3)) {
+    try (SqlClient postgres = new SqlClient(server.getPort(), "");
+        SqlClient muro = cluster.connectClient(3)) {
       assertThat(SqlScript.compareServers(requests, postgres, muro)).isEmpty();
     }
   }

@@ -68,9 +68,11 @@ public final class TableWriter {
     this.evaluation = evaluation;
   }
 
-  public boolean defersChecks() { return deferredChecks != DeferredChecks.NONE; }
+  public boolean defersChecks() {
+    return deferredChecks != DeferredChecks.NONE;
+  }
 
-/** Returns the 23505 error for the duplicate storage key {@code key}. */
+  /** Returns the 23505 error for the duplicate storage key {@code key}. */
   public MuroException createUniqueViolation(Bytes key) {
     return violations.createUniqueViolation(key);
   }

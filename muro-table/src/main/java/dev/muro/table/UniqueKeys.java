@@ -17,20 +17,35 @@ import org.jspecify.annotations.Nullable;
 public final class UniqueKeys {
   private UniqueKeys() {}
 
-  /** Returns a value that is equal for two rows exactly if they conflict in the unique {@code index}, or null if {@code row} conflicts with none. */
+  /**
+   * Returns a value that is equal for two rows exactly if they conflict in the unique {@code
+   * index}, or null if {@code row} conflicts with none.
+   */
   public static @Nullable Bytes encodeKey(IndexDescriptor index, @Nullable Object[] row) {
     List<Object> values = selectKey(index, row);
-    return values == null ? null : StorageKeys.createKey(index.keySpaceId(), KeyCodec.encode(values.toArray()));
+    return values == null
+        ? null
+        : StorageKeys.createKey(index.keySpaceId(), KeyCodec.encode(values.toArray()));
   }
 
-  /** Locks the keys of {@code rows} in {@code index} exclusively, and returns the stored rows by {@link #encodeKey}. */
-  public static Map<Bytes, @Nullable Object[]> lockRows(TableReader reader, TableDescriptor table, IndexDescriptor index, List<@Nullable Object[]> rows) {
+  /**
+   * Locks the keys of {@code rows} in {@code index} exclusively, and returns the stored rows by
+   * {@link #encodeKey}.
+   */
+  public static Map<Bytes, @Nullable Object[]> lockRows(
+      TableReader reader,
+      TableDescriptor table,
+      IndexDescriptor index,
+      List<@Nullable Object[]> rows) {
     List<IndexRange> ranges = new ArrayList<>();
     for (@Nullable Object[] row : rows) {
       List<Object> values = selectKey(index, row);
-      if (values != null) { ranges.add(IndexRange.of(values)); }
+      if (values != null) {
+        ranges.add(IndexRange.of(values));
+      }
     }
-    TableScan scan = new TableScan(table, index, TableScan.ofWholeRows(table, true).projection(), false, true);
+    TableScan scan =
+        new TableScan(table, index, TableScan.ofWholeRows(table, true).projection(), false, true);
     Map<Bytes, @Nullable Object[]> storedRows = new HashMap<>();
     for (@Nullable Object[] stored : reader.seek(scan, ranges).readAllRows()) {
       storedRows.put(requireNonNull(encodeKey(index, stored)), stored);
@@ -41,7 +56,9 @@ public final class UniqueKeys {
   private static @Nullable List<Object> selectKey(IndexDescriptor index, @Nullable Object[] row) {
     List<Object> values = new ArrayList<>();
     for (Object value : IndexKeys.selectValues(row, index.columns())) {
-      if (value == null) { return null; }
+      if (value == null) {
+        return null;
+      }
       values.add(value);
     }
     return values;

@@ -1,6 +1,5 @@
 package dev.muro.allocator.design;
 
-import dev.muro.allocator.search.Action;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
@@ -80,12 +79,18 @@ record TableUse(
 
   private static Stream<TableUse> analyzeStatement(
       PlanningEnvironment environment, StatementRate rate) {
-    return analyzeAction(environment, rate, WhatIfPlanner.bindAction(rate.statement(), environment.catalog()).orElse(null));
-}
+    return analyzeAction(
+        environment,
+        rate,
+        WhatIfPlanner.bindAction(rate.statement(), environment.catalog()).orElse(null));
+  }
 
-private static Stream<TableUse> analyzeAction(PlanningEnvironment environment, StatementRate rate, BoundStatement.@Nullable Action action) {
-return switch (action) {
-case BoundStatement.ModifyingWith with -> with.writeOrder().stream().flatMap(index -> analyzeAction(environment, rate, with.steps().get(index).action()));
+  private static Stream<TableUse> analyzeAction(
+      PlanningEnvironment environment, StatementRate rate, BoundStatement.@Nullable Action action) {
+    return switch (action) {
+      case BoundStatement.ModifyingWith with ->
+          with.writeOrder().stream()
+              .flatMap(index -> analyzeAction(environment, rate, with.steps().get(index).action()));
       case BoundStatement.Insert insert ->
           Stream.of(
               useAllColumns(

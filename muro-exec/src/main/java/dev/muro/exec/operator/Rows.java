@@ -79,15 +79,18 @@ public final class Rows {
   }
 
   /** Returns all rows of {@code source}, which stay charged to {@code memory}. */
-public static List<@Nullable Object[]> readAll(Operator source, MemoryAccount memory) {
-List<@Nullable Object[]> rows = new ArrayList<>();
-for (RowBatch batch = source.nextBatch(); batch != null; batch = source.nextBatch()) {
-for (@Nullable Object[] row : batch) { memory.allocate(MemoryAccount.estimateRowBytes(row)); rows.add(row); }
-}
-return rows;
-}
+  public static List<@Nullable Object[]> readAll(Operator source, MemoryAccount memory) {
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    for (RowBatch batch = source.nextBatch(); batch != null; batch = source.nextBatch()) {
+      for (@Nullable Object[] row : batch) {
+        memory.allocate(MemoryAccount.estimateRowBytes(row));
+        rows.add(row);
+      }
+    }
+    return rows;
+  }
 
-static Object toKeyElement(@Nullable Object value) {
+  static Object toKeyElement(@Nullable Object value) {
     return Objects.requireNonNullElse(Values.toEqualityKey(value), NULL_KEY);
   }
 }

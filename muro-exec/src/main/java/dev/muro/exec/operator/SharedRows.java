@@ -32,12 +32,17 @@ public final class SharedRows {
   static OperatorFactory compileWith(
       PlanNode.With node, OperatorFactory definition, OperatorFactory body) {
     return context -> body.createOperator(bindRows(context, node.parameterIndex(), definition));
-}
+  }
 
-/** Returns a context in which the scans of {@code parameterIndex} read the rows of {@code definition}. */
-public static TaskContext bindRows(TaskContext context, int parameterIndex, OperatorFactory definition) {
-return context.withEvaluation(context.evaluation().bindParameter(parameterIndex, new SharedRows(context, definition)));
-}
+  /**
+   * Returns a context in which the scans of {@code parameterIndex} read the rows of {@code
+   * definition}.
+   */
+  public static TaskContext bindRows(
+      TaskContext context, int parameterIndex, OperatorFactory definition) {
+    return context.withEvaluation(
+        context.evaluation().bindParameter(parameterIndex, new SharedRows(context, definition)));
+  }
 
   static OperatorFactory compileScan(PlanNode.SharedScan node) {
     int[] columns = Rows.toIntArray(node.columns());

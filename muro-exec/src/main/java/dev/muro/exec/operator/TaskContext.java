@@ -27,9 +27,11 @@ public record TaskContext(
   }
 
   /** Returns this context for a plan other than the counted one. */
-public TaskContext withoutCounters() { return new TaskContext(evaluation, tableReader, systemViews, memory, host, null); }
+  public TaskContext withoutCounters() {
+    return new TaskContext(evaluation, tableReader, systemViews, memory, host, null);
+  }
 
-/** Called once per batch by every operator that produces rows without reading an input. */
+  /** Called once per batch by every operator that produces rows without reading an input. */
   void checkpoint() {
     host.checkCancellation();
     host.yieldCpu();

@@ -87,10 +87,10 @@ public final class RelationBuilder {
       owner.results().put(parameterIndex, result);
     }
     return createSharedScan(shared, result);
-}
+  }
 
-private Projection createSharedScan(LogicalPlan plan, SharedResult result) {
-List<Integer> outputs = createOutputs(plan, 0);
+  private Projection createSharedScan(LogicalPlan plan, SharedResult result) {
+    List<Integer> outputs = createOutputs(plan, 0);
     return new Projection(new Relation.SharedScan(result, outputs), outputs);
   }
 
@@ -133,7 +133,8 @@ List<Integer> outputs = createOutputs(plan, 0);
       }
       case LogicalPlan.Window window -> convertWindow(window);
       case LogicalPlan.Shared shared -> convertShared(shared);
-case LogicalPlan.ReturnedRows rows -> createSharedScan(rows, SharedResult.ofReturnedRows(rows));
+      case LogicalPlan.ReturnedRows rows ->
+          createSharedScan(rows, SharedResult.ofReturnedRows(rows));
       case LogicalPlan.Apply apply -> {
         Projection input = convert(apply.input());
         Projection subquery = convertScope(apply.subquery(), apply.parameterIndexes());

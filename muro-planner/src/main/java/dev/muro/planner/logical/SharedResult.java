@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 public final class SharedResult {
   private static final double DEFAULT_RETURNED_ROW_COUNT = 10;
 
-private final @Nullable Projection definition;
+  private final @Nullable Projection definition;
   private final int parameterIndex;
   private final BitSet readColumns = new BitSet();
   private double expectedRowCount;
@@ -20,15 +20,18 @@ private final @Nullable Projection definition;
     this.parameterIndex = parameterIndex;
   }
 
-  /** Returns the result of a data-modifying WITH item, which has all its columns before the plan runs. */
-static SharedResult ofReturnedRows(LogicalPlan.ReturnedRows rows) {
-SharedResult result = new SharedResult(null, rows.parameterIndex());
-result.readColumns.set(0, rows.outputTypes().size());
-result.expectedRowCount = DEFAULT_RETURNED_ROW_COUNT;
-return result;
-}
+  /**
+   * Returns the result of a data-modifying WITH item, which has all its columns before the plan
+   * runs.
+   */
+  static SharedResult ofReturnedRows(LogicalPlan.ReturnedRows rows) {
+    SharedResult result = new SharedResult(null, rows.parameterIndex());
+    result.readColumns.set(0, rows.outputTypes().size());
+    result.expectedRowCount = DEFAULT_RETURNED_ROW_COUNT;
+    return result;
+  }
 
-public int getParameterIndex() {
+  public int getParameterIndex() {
     return parameterIndex;
   }
 
@@ -48,7 +51,8 @@ public int getParameterIndex() {
   /** Returns the definition with only the outputs that a scan reads. */
   public Projection getStoredProjection() {
     Projection query = requireNonNull(definition, "definition");
-return new Projection(query.relation(), readColumns.stream().mapToObj(query.outputs()::get).toList());
+    return new Projection(
+        query.relation(), readColumns.stream().mapToObj(query.outputs()::get).toList());
   }
 
   /** Returns the index in {@link #getStoredProjection} of the output at {@code columnIndex}. */

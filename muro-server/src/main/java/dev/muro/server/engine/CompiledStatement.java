@@ -184,7 +184,8 @@ final class CompiledStatement implements PreparedStatement {
 
   /** Returns the command tag. The session appends the row count of a query. */
   String formatCommandTag(long affectedRowCount) {
-    return switch (bound.getMainAction()) { case BoundStatement.Insert _ -> "INSERT 0 " + affectedRowCount;
+    return switch (bound.getMainAction()) {
+      case BoundStatement.Insert _ -> "INSERT 0 " + affectedRowCount;
       case BoundStatement.Update _ -> "UPDATE " + affectedRowCount;
       case BoundStatement.Delete _ -> "DELETE " + affectedRowCount;
       case BoundStatement.Explain _ -> "EXPLAIN";

@@ -19,11 +19,16 @@ public record Query(
   }
 
   /**
- * One item of a WITH clause; it may refer to itself if the clause is {@code recursive}.
- *
- * @param statement a SELECT, INSERT, UPDATE or DELETE
- */
-public record CommonTable(String name, List<String> columns, Statement statement, boolean recursive, boolean materialized) {}
+   * One item of a WITH clause; it may refer to itself if the clause is {@code recursive}.
+   *
+   * @param statement a SELECT, INSERT, UPDATE or DELETE
+   */
+  public record CommonTable(
+      String name,
+      List<String> columns,
+      Statement statement,
+      boolean recursive,
+      boolean materialized) {}
 
   /** One key of ORDER BY, with the default position of nulls filled in. */
   public record OrderItem(Expr expression, boolean descending, boolean nullsFirst) {}

@@ -26,16 +26,24 @@ public sealed interface Statement {
       List<Query.CommonTable> with,
       FromItem.Table table,
       List<String> columns,
-      @Nullable Query source, @Nullable OnConflict onConflict, List<SelectItem> returning) implements Statement {}
+      @Nullable Query source,
+      @Nullable OnConflict onConflict,
+      List<SelectItem> returning)
+      implements Statement {}
 
-/**
- * ON CONFLICT.
- *
- * @param keys the columns and expressions of the conflict target; empty if it has none
- * @param keyPredicate the conflict target's WHERE, which selects partial indexes
- * @param assignments empty for DO NOTHING
- */
-record OnConflict(List<Expr> keys, @Nullable Expr keyPredicate, @Nullable String constraintName, List<Assignment> assignments, @Nullable Expr where) {}
+  /**
+   * ON CONFLICT.
+   *
+   * @param keys the columns and expressions of the conflict target; empty if it has none
+   * @param keyPredicate the conflict target's WHERE, which selects partial indexes
+   * @param assignments empty for DO NOTHING
+   */
+  record OnConflict(
+      List<Expr> keys,
+      @Nullable Expr keyPredicate,
+      @Nullable String constraintName,
+      List<Assignment> assignments,
+      @Nullable Expr where) {}
 
   /** UPDATE. */
   record Update(

@@ -10,7 +10,6 @@ import dev.muro.sql.plan.SystemView;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.SqlType;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** The binder's entry point. Binding reads only its arguments and is thread-safe. */
 public final class Binder {
@@ -71,7 +70,8 @@ public final class Binder {
 
   private static BoundStatement bindStatement(Statement statement, BindContext context) {
     return switch (statement) {
-      case Statement.Select _, Statement.Insert _, Statement.Update _, Statement.Delete _ -> new DataStatementBinder(context).bindStatement(statement);
+      case Statement.Select _, Statement.Insert _, Statement.Update _, Statement.Delete _ ->
+          new DataStatementBinder(context).bindStatement(statement);
       case Statement.CopyFrom copy -> new ModificationBinder(context).bindCopy(copy);
       case Statement.Explain explain -> {
         BoundStatement target = bindStatement(explain.statement(), context);
@@ -94,6 +94,4 @@ public final class Binder {
           throw new IllegalArgumentException("statement needs no binding: " + statement);
     };
   }
-
-  
 }

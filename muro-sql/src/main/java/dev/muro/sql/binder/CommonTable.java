@@ -27,9 +27,9 @@ final class CommonTable {
   /** Returns the plan with new column ids. */
   Relation createReference(BindContext context) {
     if (relation.plan() instanceof LogicalPlan.ReturnedRows && columnNames.isEmpty()) {
-throw SqlErrors.createUnsupported("reading a WITH query that has no RETURNING clause");
-}
-referenceCount++;
+      throw SqlErrors.createUnsupported("reading a WITH query that has no RETURNING clause");
+    }
+    referenceCount++;
     return relation.rename(context.createColumnsFor(relation.columns()));
   }
 }

@@ -9,25 +9,53 @@ import dev.muro.types.expr.Expression;
 import java.util.List;
 import java.util.Set;
 
-/** Selects the unique indexes of an ON CONFLICT clause; {@code target} is the scan of {@code table}. */
+/**
+ * Selects the unique indexes of an ON CONFLICT clause; {@code target} is the scan of {@code table}.
+ */
 record ConflictTargetBinder(BindContext context, TableDescriptor table, FromBinder.Source target) {
   List<IndexDescriptor> findArbiters(Statement.OnConflict clause) {
     // A clustered index that extends the primary key, or has a generated one, adds no constraint.
-    List<IndexDescriptor> candidates = table.indexes().stream().filter(index -> index.unique()
-        && (index.kind() != IndexDescriptor.Kind.CLUSTERED || index.columns().size() == table.primaryKey().size())
-        && !(table.hasGeneratedKey() && index.columns().containsAll(table.primaryKey()))).toList();
+    List<IndexDescriptor> candidates =
+        table.indexes().stream()
+            .filter(
+                index ->
+                    index.unique()
+                        && (index.kind() != IndexDescriptor.Kind.CLUSTERED
+                            || index.columns().size() == table.primaryKey().size())
+                        && !(table.hasGeneratedKey()
+                            && index.columns().containsAll(table.primaryKey())))
+            .toList();
     String name = clause.constraintName();
     if (name != null) {
-      return List.of(candidates.stream().filter(index -> index.constraint() && index.name().equals(name)).findFirst().orElseThrow(
-          () -> new MuroException(SqlState.UNDEFINED_OBJECT, "unique constraint \"%s\" for table \"%s\" does not exist".formatted(name, table.name()))));
+      return List.of(
+          candidates.stream()
+              .filter(index -> index.constraint() && index.name().equals(name))
+              .findFirst()
+              .orElseThrow(
+                  () ->
+                      new MuroException(
+                          SqlState.UNDEFINED_OBJECT,
+                          "unique constraint \"%s\" for table \"%s\" does not exist"
+                              .formatted(name, table.name()))));
     }
-    if (clause.keys().isEmpty()) { return candidates; }
+    if (clause.keys().isEmpty()) {
+      return candidates;
+    }
     ExpressionBinder binder = new ExpressionBinder(context, target.scope(), "index expressions");
-    Set<Expression> keys = Set.copyOf(target.relation().resolveAll(clause.keys().stream().map(binder::bindWithoutSubquery).toList()));
+    Set<Expression> keys =
+        Set.copyOf(
+            target
+                .relation()
+                .resolveAll(clause.keys().stream().map(binder::bindWithoutSubquery).toList()));
     binder.bindConjuncts(clause.keyPredicate());
-    List<IndexDescriptor> arbiters = candidates.stream().filter(index -> keys.equals(Set.copyOf(index.listKeys(table)))).toList();
+    List<IndexDescriptor> arbiters =
+        candidates.stream()
+            .filter(index -> keys.equals(Set.copyOf(index.listKeys(table))))
+            .toList();
     if (arbiters.isEmpty()) {
-      throw new MuroException(SqlState.INVALID_COLUMN_REFERENCE, "there is no unique or exclusion constraint matching the ON CONFLICT specification");
+      throw new MuroException(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "there is no unique or exclusion constraint matching the ON CONFLICT specification");
     }
     return arbiters;
   }

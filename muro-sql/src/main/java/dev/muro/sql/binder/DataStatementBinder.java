@@ -10,29 +10,43 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Binds a top-level SELECT, INSERT, UPDATE or DELETE with the data-modifying items of its WITH clause. */
+/**
+ * Binds a top-level SELECT, INSERT, UPDATE or DELETE with the data-modifying items of its WITH
+ * clause.
+ */
 final class DataStatementBinder {
   private final BindContext context;
   private final List<BoundStatement.Step> items = new ArrayList<>();
 
-  DataStatementBinder(BindContext context) { this.context = context; }
+  DataStatementBinder(BindContext context) {
+    this.context = context;
+  }
 
   BoundStatement bindStatement(Statement statement) {
-    Scope scope = new QueryBinder(context).bindWith(getWith(statement), Scope.EMPTY, this::bindItem);
+    Scope scope =
+        new QueryBinder(context).bindWith(getWith(statement), Scope.EMPTY, this::bindItem);
     BoundStatement main = bindBody(statement, scope, !items.isEmpty());
-    return items.isEmpty() ? main : new BoundStatement(
-        new StepScheduler(context.getRelations().catalog(), items).scheduleSteps(main.action()), main.parameterTypes(), main.resultColumns());
+    return items.isEmpty()
+        ? main
+        : new BoundStatement(
+            new StepScheduler(context.getRelations().catalog(), items).scheduleSteps(main.action()),
+            main.parameterTypes(),
+            main.resultColumns());
   }
 
   private CommonTable bindItem(Query.CommonTable item, Scope outer) {
     Statement statement = item.statement();
-    BoundStatement bound = bindBody(statement, new QueryBinder(context).bindWith(getWith(statement), outer), true);
+    BoundStatement bound =
+        bindBody(statement, new QueryBinder(context).bindWith(getWith(statement), outer), true);
     int parameterIndex = OuterReferences.toParameter(context.createColumn(SqlType.RECORD)).index();
     items.add(new BoundStatement.Step(bound.action(), parameterIndex));
     List<ResultColumn> columns = bound.resultColumns();
     return new CommonTable(
-        context.createRelation(new LogicalPlan.ReturnedRows(parameterIndex, columns.stream().map(ResultColumn::type).toList())),
-        FromBinder.applyColumnAliases(item.name(), columns.stream().map(ResultColumn::name).toList(), item.columns()));
+        context.createRelation(
+            new LogicalPlan.ReturnedRows(
+                parameterIndex, columns.stream().map(ResultColumn::type).toList())),
+        FromBinder.applyColumnAliases(
+            item.name(), columns.stream().map(ResultColumn::name).toList(), item.columns()));
   }
 
   private static List<Query.CommonTable> getWith(Statement statement) {
@@ -48,16 +62,36 @@ final class DataStatementBinder {
   private BoundStatement bindBody(Statement statement, Scope scope, boolean hasOtherSteps) {
     return switch (statement) {
       case Statement.Insert insert -> new ModificationBinder(context).bindInsert(insert, scope);
-      case Statement.Update update -> new ModificationBinder(context).bindUpdate(update, scope, hasOtherSteps);
+      case Statement.Update update ->
+          new ModificationBinder(context).bindUpdate(update, scope, hasOtherSteps);
       case Statement.Delete delete -> new ModificationBinder(context).bindDelete(delete, scope);
       default -> bindSelect(((Statement.Select) statement).query(), scope);
     };
   }
 
   private BoundStatement bindSelect(Query query, Scope scope) {
-    QueryBlock block = new QueryBinder(context).bindQuery(new Query(List.of(), query.body(), query.orderBy(), query.limit(), query.offset(), query.locking()), scope);
+    QueryBlock block =
+        new QueryBinder(context)
+            .bindQuery(
+                new Query(
+                    List.of(),
+                    query.body(),
+                    query.orderBy(),
+                    query.limit(),
+                    query.offset(),
+                    query.locking()),
+                scope);
     Relation relation = new BlockPlanner(context).planBlock(block);
-    List<ResultColumn> columns = IntStream.range(0, block.outputs().size()).mapToObj(i -> new ResultColumn(block.outputs().get(i).name(), relation.columns().get(i).type())).toList();
-    return new BoundStatement(new BoundStatement.Query(relation.plan(), context.locksRows()), context.getParameterTypes(), columns);
+    List<ResultColumn> columns =
+        IntStream.range(0, block.outputs().size())
+            .mapToObj(
+                i ->
+                    new ResultColumn(
+                        block.outputs().get(i).name(), relation.columns().get(i).type()))
+            .toList();
+    return new BoundStatement(
+        new BoundStatement.Query(relation.plan(), context.locksRows()),
+        context.getParameterTypes(),
+        columns);
   }
 }

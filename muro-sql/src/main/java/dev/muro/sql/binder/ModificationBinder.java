@@ -31,13 +31,18 @@ final class ModificationBinder {
   private final BlockPlanner planner;
 
   /**
- * The rows of an UPDATE or DELETE.
- *
- * @param joined the join of {@code scan} and {@code otherItems} on {@code conjuncts}
- */
-private record TargetRows(Relation scan, Relation otherItems, List<Expression> conjuncts, Relation joined, Scope scope) {}
+   * The rows of an UPDATE or DELETE.
+   *
+   * @param joined the join of {@code scan} and {@code otherItems} on {@code conjuncts}
+   */
+  private record TargetRows(
+      Relation scan,
+      Relation otherItems,
+      List<Expression> conjuncts,
+      Relation joined,
+      Scope scope) {}
 
-/** A RETURNING list: its expressions over column ids, and its result columns. */
+  /** A RETURNING list: its expressions over column ids, and its result columns. */
   private record Returning(List<Expression> values, List<ResultColumn> columns) {}
 
   ModificationBinder(BindContext context) {
@@ -62,24 +67,39 @@ private record TargetRows(Relation scan, Relation otherItems, List<Expression> c
       source = planner.project(rows, completeRow(table, targets, rows.columns()));
     }
     FromBinder from = new FromBinder(context, scope, null);
-FromBinder.Source target = from.bindTable(table, insert.table().alias(), false);
-BoundStatement.OnConflict onConflict = insert.onConflict() == null ? null : bindOnConflict(table, insert.onConflict(), target, from);
-Returning returning = bindReturning(insert.returning(), target.scope());
-return createStatement(new BoundStatement.Insert(table, source.plan(), onConflict, target.relation().resolveAll(returning.values())), returning.columns());
-}
+    FromBinder.Source target = from.bindTable(table, insert.table().alias(), false);
+    BoundStatement.OnConflict onConflict =
+        insert.onConflict() == null
+            ? null
+            : bindOnConflict(table, insert.onConflict(), target, from);
+    Returning returning = bindReturning(insert.returning(), target.scope());
+    return createStatement(
+        new BoundStatement.Insert(
+            table, source.plan(), onConflict, target.relation().resolveAll(returning.values())),
+        returning.columns());
+  }
 
-private BoundStatement.OnConflict bindOnConflict(TableDescriptor table, Statement.OnConflict clause, FromBinder.Source target, FromBinder from) {
-List<IndexDescriptor> arbiters = new ConflictTargetBinder(context, table, target).findArbiters(clause);
-FromBinder.Source excluded = from.bindTable(table, new FromItem.Alias("excluded", List.of()), false);
-Relation rows = target.relation().crossJoin(excluded.relation());
-ExpressionBinder binder = new ExpressionBinder(context, FromBinder.mergeScopes(target, excluded), "ON CONFLICT");
-List<Assignment> assignments = bindAssignments(table, clause.assignments(), binder);
-Expression condition = Expressions.combineConjuncts(binder.bindConjuncts(clause.where()));
-if (context.hasDeferredValue(condition) || assignments.stream().map(Assignment::value).anyMatch(context::hasDeferredValue)) {
-throw SqlErrors.createUnsupported("subquery in ON CONFLICT DO UPDATE");
-}
-return new BoundStatement.OnConflict(arbiters, resolveAssignments(assignments, rows), rows.resolve(condition));
-}
+  private BoundStatement.OnConflict bindOnConflict(
+      TableDescriptor table,
+      Statement.OnConflict clause,
+      FromBinder.Source target,
+      FromBinder from) {
+    List<IndexDescriptor> arbiters =
+        new ConflictTargetBinder(context, table, target).findArbiters(clause);
+    FromBinder.Source excluded =
+        from.bindTable(table, new FromItem.Alias("excluded", List.of()), false);
+    Relation rows = target.relation().crossJoin(excluded.relation());
+    ExpressionBinder binder =
+        new ExpressionBinder(context, FromBinder.mergeScopes(target, excluded), "ON CONFLICT");
+    List<Assignment> assignments = bindAssignments(table, clause.assignments(), binder);
+    Expression condition = Expressions.combineConjuncts(binder.bindConjuncts(clause.where()));
+    if (context.hasDeferredValue(condition)
+        || assignments.stream().map(Assignment::value).anyMatch(context::hasDeferredValue)) {
+      throw SqlErrors.createUnsupported("subquery in ON CONFLICT DO UPDATE");
+    }
+    return new BoundStatement.OnConflict(
+        arbiters, resolveAssignments(assignments, rows), rows.resolve(condition));
+  }
 
   /** Unlike VALUES elsewhere, each value takes its target column's type and may be DEFAULT. */
   private Relation bindInsertValues(
@@ -119,56 +139,104 @@ return new BoundStatement.OnConflict(arbiters, resolveAssignments(assignments, r
   }
 
   BoundStatement bindUpdate(Statement.Update update, Scope scope, boolean hasOtherSteps) {
-TableDescriptor table = context.getRelations().resolveTable(update.table().name());
-TargetRows source = bindTargetRows(table, update.table(), update.from(), update.where(), scope);
-List<Assignment> assignments = bindAssignments(table, update.assignments(), new ExpressionBinder(context, source.scope(), "UPDATE"));
-Relation rows = planner.addDeferredValues(source.joined(), assignments.stream().map(Assignment::value).toList());
-Returning returning = bindReturning(update.returning(), source.scope());
-// The planner recognizes a plain point update by itself.
-boolean isPlain = !hasOtherSteps && returning.values().isEmpty() && rows.plan() instanceof LogicalPlan.Filter(LogicalPlan.Scan _, var _);
-BoundStatement.PointUpdates points = isPlain ? null : new PointUpdateBinder(context, table, source.scan()).bindPoints(source.otherItems(), source.conjuncts(), assignments, returning.values());
-return createStatement(new BoundStatement.Update(table, rows.plan(), resolveAssignments(assignments, rows), rows.resolveAll(returning.values()), !update.from().isEmpty(), points), returning.columns());
-}
+    TableDescriptor table = context.getRelations().resolveTable(update.table().name());
+    TargetRows source = bindTargetRows(table, update.table(), update.from(), update.where(), scope);
+    List<Assignment> assignments =
+        bindAssignments(
+            table, update.assignments(), new ExpressionBinder(context, source.scope(), "UPDATE"));
+    Relation rows =
+        planner.addDeferredValues(
+            source.joined(), assignments.stream().map(Assignment::value).toList());
+    Returning returning = bindReturning(update.returning(), source.scope());
+    // The planner recognizes a plain point update by itself.
+    boolean isPlain =
+        !hasOtherSteps
+            && returning.values().isEmpty()
+            && rows.plan() instanceof LogicalPlan.Filter(LogicalPlan.Scan _, var _);
+    BoundStatement.PointUpdates points =
+        isPlain
+            ? null
+            : new PointUpdateBinder(context, table, source.scan())
+                .bindPoints(
+                    source.otherItems(), source.conjuncts(), assignments, returning.values());
+    return createStatement(
+        new BoundStatement.Update(
+            table,
+            rows.plan(),
+            resolveAssignments(assignments, rows),
+            rows.resolveAll(returning.values()),
+            !update.from().isEmpty(),
+            points),
+        returning.columns());
+  }
 
-static List<Assignment> resolveAssignments(List<Assignment> assignments, Relation rows) {
-return assignments.stream().map(assignment -> new Assignment(assignment.columnIndex(), rows.resolve(assignment.value()))).toList();
-}
+  static List<Assignment> resolveAssignments(List<Assignment> assignments, Relation rows) {
+    return assignments.stream()
+        .map(
+            assignment ->
+                new Assignment(assignment.columnIndex(), rows.resolve(assignment.value())))
+        .toList();
+  }
 
-/** Returns the assignments over column ids. */
-private List<Assignment> bindAssignments(TableDescriptor table, List<Statement.Assignment> clauses, ExpressionBinder binder) {
-Set<Integer> targets = new HashSet<>();
-List<Assignment> assignments = new ArrayList<>();
-for (Statement.Assignment assignment : clauses) {
+  /** Returns the assignments over column ids. */
+  private List<Assignment> bindAssignments(
+      TableDescriptor table, List<Statement.Assignment> clauses, ExpressionBinder binder) {
+    Set<Integer> targets = new HashSet<>();
+    List<Assignment> assignments = new ArrayList<>();
+    for (Statement.Assignment assignment : clauses) {
       int target = resolveColumn(table, assignment.column());
       if (!targets.add(target)) {
         throw SqlErrors.createSyntaxError(
             "multiple assignments to same column \"" + assignment.column() + "\"");
       }
-      assignments.add(new Assignment(target, bindColumnValue(table, target, assignment.value(), binder)));
-}
-return assignments;
-}
+      assignments.add(
+          new Assignment(target, bindColumnValue(table, target, assignment.value(), binder)));
+    }
+    return assignments;
+  }
 
-BoundStatement bindDelete(Statement.Delete delete, Scope scope) {
-TableDescriptor table = context.getRelations().resolveTable(delete.table().name());
-TargetRows source = bindTargetRows(table, delete.table(), delete.using(), delete.where(), scope);
-Returning returning = bindReturning(delete.returning(), source.scope());
-return createStatement(new BoundStatement.Delete(table, source.joined().plan(), source.joined().resolveAll(returning.values()), !delete.using().isEmpty()), returning.columns());
-}
+  BoundStatement bindDelete(Statement.Delete delete, Scope scope) {
+    TableDescriptor table = context.getRelations().resolveTable(delete.table().name());
+    TargetRows source =
+        bindTargetRows(table, delete.table(), delete.using(), delete.where(), scope);
+    Returning returning = bindReturning(delete.returning(), source.scope());
+    return createStatement(
+        new BoundStatement.Delete(
+            table,
+            source.joined().plan(),
+            source.joined().resolveAll(returning.values()),
+            !delete.using().isEmpty()),
+        returning.columns());
+  }
 
-private TargetRows bindTargetRows(TableDescriptor table, FromItem.Table target, List<FromItem> otherItems, @Nullable Expr where, Scope scope) {
-FromBinder from = new FromBinder(context, scope, null);
-FromBinder.Source scan = from.bindTable(table, target.alias(), true);
-FromBinder.Source others = from.addItems(new FromBinder.Source(Relation.SINGLE_ROW, scan.scope()), otherItems);
-if (!scan.relation().findColumnsReadBy(others.relation()).isEmpty()) {
-throw new MuroException(SqlState.INVALID_COLUMN_REFERENCE, "invalid reference to FROM-clause entry for table \"" + table.name() + "\"");
-}
-List<Expression> conjuncts = new ExpressionBinder(context, others.scope(), "WHERE").bindConjuncts(where);
-Relation rows = otherItems.isEmpty() ? scan.relation() : scan.relation().crossJoin(others.relation());
-return new TargetRows(scan.relation(), others.relation(), conjuncts, planner.filter(rows, conjuncts), others.scope());
-}
+  private TargetRows bindTargetRows(
+      TableDescriptor table,
+      FromItem.Table target,
+      List<FromItem> otherItems,
+      @Nullable Expr where,
+      Scope scope) {
+    FromBinder from = new FromBinder(context, scope, null);
+    FromBinder.Source scan = from.bindTable(table, target.alias(), true);
+    FromBinder.Source others =
+        from.addItems(new FromBinder.Source(Relation.SINGLE_ROW, scan.scope()), otherItems);
+    if (!scan.relation().findColumnsReadBy(others.relation()).isEmpty()) {
+      throw new MuroException(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "invalid reference to FROM-clause entry for table \"" + table.name() + "\"");
+    }
+    List<Expression> conjuncts =
+        new ExpressionBinder(context, others.scope(), "WHERE").bindConjuncts(where);
+    Relation rows =
+        otherItems.isEmpty() ? scan.relation() : scan.relation().crossJoin(others.relation());
+    return new TargetRows(
+        scan.relation(),
+        others.relation(),
+        conjuncts,
+        planner.filter(rows, conjuncts),
+        others.scope());
+  }
 
-BoundStatement bindCopy(Statement.CopyFrom copy) {
+  BoundStatement bindCopy(Statement.CopyFrom copy) {
     TableDescriptor table = context.getRelations().resolveTable(copy.table());
     List<Integer> targets = resolveColumns(table, copy.columns());
     List<Assignment> defaults =

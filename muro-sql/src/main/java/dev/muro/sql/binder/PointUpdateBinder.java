@@ -20,50 +20,90 @@ import org.jspecify.annotations.Nullable;
  */
 record PointUpdateBinder(BindContext context, TableDescriptor table, Relation target) {
   /**
-   * Returns null unless {@code conjuncts} give the primary key, and neither RETURNING nor a subquery needs the stored row.
+   * Returns null unless {@code conjuncts} give the primary key, and neither RETURNING nor a
+   * subquery needs the stored row.
    *
    * @param otherItems the FROM clause
    * @param assignments over column ids, as are the other expressions
    */
-  BoundStatement.@Nullable PointUpdates bindPoints(Relation otherItems, List<Expression> conjuncts, List<BoundStatement.Assignment> assignments, List<Expression> returning) {
+  BoundStatement.@Nullable PointUpdates bindPoints(
+      Relation otherItems,
+      List<Expression> conjuncts,
+      List<BoundStatement.Assignment> assignments,
+      List<Expression> returning) {
     List<Expression> primaryKey = new ArrayList<>();
     Map<ColumnReference, Expression> knownValues = new HashMap<>();
     for (int columnIndex : table.primaryKey()) {
       ColumnReference column = target.columns().get(columnIndex);
       Expression value = findEqualValue(column, conjuncts);
-      if (value == null) { return null; }
+      if (value == null) {
+        return null;
+      }
       primaryKey.add(value);
-      if (column.type().hasOneFormPerValue()) { knownValues.put(column, context.getBuilder().cast(value, column.type())); }
+      if (column.type().hasOneFormPerValue()) {
+        knownValues.put(column, context.getBuilder().cast(value, column.type()));
+      }
     }
-    List<Expression> outputs = returning.stream().map(value -> Expressions.replaceColumns(value, column -> knownValues.getOrDefault(column, column))).toList();
+    List<Expression> outputs =
+        returning.stream()
+            .map(
+                value ->
+                    Expressions.replaceColumns(
+                        value, column -> knownValues.getOrDefault(column, column)))
+            .toList();
     List<Expression> rowConjuncts = conjuncts.stream().filter(this::readsTarget).toList();
-    List<Expression> rowValues = Relation.concatenate(rowConjuncts, assignments.stream().map(BoundStatement.Assignment::value).toList());
-    if (outputs.stream().anyMatch(this::readsTarget) || BindContext.collectColumns(rowValues).stream().anyMatch(column -> context.hasDeferredValue(column) && readsTarget(column))) {
+    List<Expression> rowValues =
+        Relation.concatenate(
+            rowConjuncts, assignments.stream().map(BoundStatement.Assignment::value).toList());
+    if (outputs.stream().anyMatch(this::readsTarget)
+        || BindContext.collectColumns(rowValues).stream()
+            .anyMatch(column -> context.hasDeferredValue(column) && readsTarget(column))) {
       return null;
     }
     BlockPlanner planner = new BlockPlanner(context);
-    Relation rows = planner.addDeferredValues(planner.filter(otherItems, conjuncts.stream().filter(conjunct -> !readsTarget(conjunct)).toList()), rowValues);
+    Relation rows =
+        planner.addDeferredValues(
+            planner.filter(
+                otherItems, conjuncts.stream().filter(conjunct -> !readsTarget(conjunct)).toList()),
+            rowValues);
     // The general form evaluates these rows again if they are too many.
-    if (LogicalPlans.isVolatile(rows.plan())) { return null; }
-    List<ColumnReference> arguments = BindContext.collectColumns(Relation.concatenate(rowValues, outputs)).stream().filter(rows.columns()::contains).toList();
-    return new BoundStatement.PointUpdates(rows.project(arguments, arguments).plan(),
+    if (LogicalPlans.isVolatile(rows.plan())) {
+      return null;
+    }
+    List<ColumnReference> arguments =
+        BindContext.collectColumns(Relation.concatenate(rowValues, outputs)).stream()
+            .filter(rows.columns()::contains)
+            .toList();
+    return new BoundStatement.PointUpdates(
+        rows.project(arguments, arguments).plan(),
         arguments.stream().map(column -> OuterReferences.toParameter(column).index()).toList(),
         target.resolveAll(primaryKey),
-        new BoundStatement.Update(table, target.filter(rowConjuncts).plan(), ModificationBinder.resolveAssignments(assignments, target), List.of(), false, null),
+        new BoundStatement.Update(
+            table,
+            target.filter(rowConjuncts).plan(),
+            ModificationBinder.resolveAssignments(assignments, target),
+            List.of(),
+            false,
+            null),
         target.resolveAll(outputs));
   }
 
   private @Nullable Expression findEqualValue(ColumnReference column, List<Expression> conjuncts) {
     for (Expression conjunct : conjuncts) {
-      if (conjunct instanceof Expression.Comparison(var operator, var left, var right) && operator == ComparisonOperator.EQUAL && (left.equals(column) || right.equals(column))) {
+      if (conjunct instanceof Expression.Comparison(var operator, var left, var right)
+          && operator == ComparisonOperator.EQUAL
+          && (left.equals(column) || right.equals(column))) {
         Expression value = left.equals(column) ? right : left;
-        if (!readsTarget(value) && !Expressions.isVolatile(value)) { return value; }
+        if (!readsTarget(value) && !Expressions.isVolatile(value)) {
+          return value;
+        }
       }
     }
     return null;
   }
 
   private boolean readsTarget(Expression expression) {
-    return context.collectInputColumns(List.of(expression)).stream().anyMatch(target.columns()::contains);
+    return context.collectInputColumns(List.of(expression)).stream()
+        .anyMatch(target.columns()::contains);
   }
 }

@@ -84,11 +84,20 @@ final class QueryBinder {
 
   /** Returns {@code outer} extended by the common tables {@code with}. */
   Scope bindWith(List<Query.CommonTable> with, Scope outer) {
-return bindWith(with, outer, (_, _) -> { throw SqlErrors.createUnsupported("a data-modifying statement in a WITH clause below the top level"); });
-}
+    return bindWith(
+        with,
+        outer,
+        (_, _) -> {
+          throw SqlErrors.createUnsupported(
+              "a data-modifying statement in a WITH clause below the top level");
+        });
+  }
 
-/** As above; {@code modificationBinder} binds a data-modifying item in its scope. */
-Scope bindWith(List<Query.CommonTable> with, Scope outer, BiFunction<Query.CommonTable, Scope, CommonTable> modificationBinder) {
+  /** As above; {@code modificationBinder} binds a data-modifying item in its scope. */
+  Scope bindWith(
+      List<Query.CommonTable> with,
+      Scope outer,
+      BiFunction<Query.CommonTable, Scope, CommonTable> modificationBinder) {
     if (with.size() > MAX_COMMON_TABLE_COUNT) {
       throw SqlErrors.createTooComplex("WITH has more than " + MAX_COMMON_TABLE_COUNT + " queries");
     }
@@ -102,10 +111,13 @@ Scope bindWith(List<Query.CommonTable> with, Scope outer, BiFunction<Query.Commo
       }
 
       if (!(table.statement() instanceof Statement.Select(Query query))) {
-scope = scope.addCommonTable(table.name(), modificationBinder.apply(table, scope));
-continue;
-}
-QueryBlock block = table.recursive() ? new RecursionBinder(context, table).bindTable(query, scope) : bindQuery(query, scope);
+        scope = scope.addCommonTable(table.name(), modificationBinder.apply(table, scope));
+        continue;
+      }
+      QueryBlock block =
+          table.recursive()
+              ? new RecursionBinder(context, table).bindTable(query, scope)
+              : bindQuery(query, scope);
       Relation rows = planner.planBlock(block);
       CommonTable bound =
           new CommonTable(

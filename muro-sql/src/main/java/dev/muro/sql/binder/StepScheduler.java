@@ -24,19 +24,31 @@ final class StepScheduler {
     items.forEach(item -> unscheduledItems.put(item.parameterIndex(), item));
   }
 
-  /** Follows PostgreSQL, since the first of two changes to a row wins: {@code main} first, then the other items from last to first, each after those that it reads. */
+  /**
+   * Follows PostgreSQL, since the first of two changes to a row wins: {@code main} first, then the
+   * other items from last to first, each after those that it reads.
+   */
   BoundStatement.ModifyingWith scheduleSteps(BoundStatement.Action main) {
     addStep(new Step(main, 0));
     List.copyOf(unscheduledItems.keySet()).reversed().forEach(this::addItem);
     List<Integer> remaining = new ArrayList<>();
     for (int index = 0; index < steps.size(); index++) {
-      if (steps.get(index).action() instanceof Modification) { remaining.add(index); }
+      if (steps.get(index).action() instanceof Modification) {
+        remaining.add(index);
+      }
     }
-    remaining.forEach(first -> remaining.forEach(second -> checkKeysStay(getModification(first), getModification(second))));
+    remaining.forEach(
+        first ->
+            remaining.forEach(
+                second -> checkKeysStay(getModification(first), getModification(second))));
     List<Integer> writeOrder = new ArrayList<>();
     while (!remaining.isEmpty()) {
-      Integer next = remaining.stream().filter(index -> remaining.stream().noneMatch(other -> mustPrecede(other, index))).findFirst().orElse(remaining.getFirst());
-      remaining.remove(next);
+      Integer next =
+          remaining.stream()
+              .filter(index -> remaining.stream().noneMatch(other -> mustPrecede(other, index)))
+              .findFirst()
+              .orElse(remaining.getFirst());
+      remaining.removeIf(next::equals);
       writeOrder.add(next);
     }
     return new BoundStatement.ModifyingWith(List.copyOf(steps), List.copyOf(writeOrder));
@@ -44,25 +56,38 @@ final class StepScheduler {
 
   private void addItem(int parameterIndex) {
     Step item = unscheduledItems.remove(parameterIndex);
-    if (item != null) { addStep(item); }
+    if (item != null) {
+      addStep(item);
+    }
   }
 
   private void addStep(Step step) {
-    addInputs(step.action() instanceof Modification modification ? modification.source() : ((BoundStatement.Query) step.action()).plan());
+    addInputs(
+        step.action() instanceof Modification modification
+            ? modification.source()
+            : ((BoundStatement.Query) step.action()).plan());
     steps.add(step);
   }
 
   private void addInputs(LogicalPlan plan) {
-    if (plan instanceof LogicalPlan.ReturnedRows rows) { addItem(rows.parameterIndex()); }
-    for (LogicalPlan input : LogicalPlans.getInputs(plan)) { addInputs(input); }
+    if (plan instanceof LogicalPlan.ReturnedRows rows) {
+      addItem(rows.parameterIndex());
+    }
+    for (LogicalPlan input : LogicalPlans.getInputs(plan)) {
+      addInputs(input);
+    }
   }
 
-  private Modification getModification(int stepIndex) { return (Modification) steps.get(stepIndex).action(); }
+  private Modification getModification(int stepIndex) {
+    return (Modification) steps.get(stepIndex).action();
+  }
 
   private boolean mustPrecede(int firstIndex, int secondIndex) {
     Modification first = getModification(firstIndex);
     Modification second = getModification(secondIndex);
-    if (first.table().id() == second.table().id()) { return firstIndex < secondIndex; }
+    if (first.table().id() == second.table().id()) {
+      return firstIndex < secondIndex;
+    }
     return first instanceof BoundStatement.Insert
         ? !(second instanceof BoundStatement.Delete) && hasForeignKey(second.table(), first.table())
         : second instanceof BoundStatement.Delete && hasForeignKey(first.table(), second.table());
@@ -72,19 +97,24 @@ final class StepScheduler {
     return source.foreignKeys().stream().anyMatch(key -> key.referencedTableId() == target.id());
   }
 
-  /** Fails if {@code mover} can change the storage keys under which {@code other} has read its rows. */
+  /**
+   * Fails if {@code mover} can change the storage keys under which {@code other} has read its rows.
+   */
   private void checkKeysStay(Modification mover, Modification other) {
     List<Integer> keyColumns = mover.table().getClusteredIndex().columns();
-    if (mover.assignments().stream().noneMatch(assignment -> keyColumns.contains(assignment.columnIndex()))
+    if (mover.assignments().stream()
+            .noneMatch(assignment -> keyColumns.contains(assignment.columnIndex()))
         || (other instanceof BoundStatement.Insert && other.assignments().isEmpty())) {
       return;
     }
-    for (TableDescriptor ancestor = catalog.findParent(other.table()); ancestor != null; ancestor = catalog.findParent(ancestor)) {
+    for (TableDescriptor ancestor = catalog.findParent(other.table());
+        ancestor != null;
+        ancestor = catalog.findParent(ancestor)) {
       if (ancestor.id() == mover.table().id()) {
-        throw SqlErrors.createUnsupported("changing a key of table %s and rows of table %s, which is stored with it, in one statement".formatted(ancestor.name(), other.table().name()));
+        throw SqlErrors.createUnsupported(
+            "changing a key of table %s and rows of table %s, which is stored with it, in one statement"
+                .formatted(ancestor.name(), other.table().name()));
       }
     }
   }
-
-  
 }

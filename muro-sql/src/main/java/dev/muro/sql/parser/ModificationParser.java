@@ -21,14 +21,20 @@ final class ModificationParser {
   }
 
   Statement parseQueryOrModification() {
-List<Query.CommonTable> with = queries.parseWith();
-tokens.rejectUnsupported("merge");
-if (tokens.accept("insert")) { return parseInsert(with); }
-if (tokens.accept("update")) { return parseUpdate(with); }
-return tokens.accept("delete") ? parseDelete(with) : new Statement.Select(queries.parseQuery(with));
-}
+    List<Query.CommonTable> with = queries.parseWith();
+    tokens.rejectUnsupported("merge");
+    if (tokens.accept("insert")) {
+      return parseInsert(with);
+    }
+    if (tokens.accept("update")) {
+      return parseUpdate(with);
+    }
+    return tokens.accept("delete")
+        ? parseDelete(with)
+        : new Statement.Select(queries.parseQuery(with));
+  }
 
-private Statement parseInsert(List<Query.CommonTable> with) {
+  private Statement parseInsert(List<Query.CommonTable> with) {
     tokens.expect("into");
     FromItem.Table table = parseTarget(false);
     List<String> columns =
@@ -39,26 +45,36 @@ private Statement parseInsert(List<Query.CommonTable> with) {
             ? null
             : queries.parseQuery(queries.parseWith());
     Statement.OnConflict onConflict = tokens.accept("on", "conflict") ? parseOnConflict() : null;
-return new Statement.Insert(with, table, columns, source, onConflict, parseReturning());
-}
+    return new Statement.Insert(with, table, columns, source, onConflict, parseReturning());
+  }
 
-private Statement.OnConflict parseOnConflict() {
-List<Expr> keys = tokens.isAt("(") ? tokens.parseParenthesizedList(queries.getExpressionParser()::parseExpression) : List.of();
-Expr keyPredicate = keys.isEmpty() ? null : queries.parseWhere();
-String constraintName = keys.isEmpty() && tokens.accept("on", "constraint") ? tokens.parseIdentifier() : null;
-tokens.expect("do");
-if (tokens.accept("nothing")) { return new Statement.OnConflict(keys, keyPredicate, constraintName, List.of(), null); }
-tokens.expect("update");
-if (keys.isEmpty() && constraintName == null) { throw SqlErrors.createSyntaxError("ON CONFLICT DO UPDATE requires inference specification or constraint name"); }
-return new Statement.OnConflict(keys, keyPredicate, constraintName, parseSetClause(), queries.parseWhere());
-}
+  private Statement.OnConflict parseOnConflict() {
+    List<Expr> keys =
+        tokens.isAt("(")
+            ? tokens.parseParenthesizedList(queries.getExpressionParser()::parseExpression)
+            : List.of();
+    Expr keyPredicate = keys.isEmpty() ? null : queries.parseWhere();
+    String constraintName =
+        keys.isEmpty() && tokens.accept("on", "constraint") ? tokens.parseIdentifier() : null;
+    tokens.expect("do");
+    if (tokens.accept("nothing")) {
+      return new Statement.OnConflict(keys, keyPredicate, constraintName, List.of(), null);
+    }
+    tokens.expect("update");
+    if (keys.isEmpty() && constraintName == null) {
+      throw SqlErrors.createSyntaxError(
+          "ON CONFLICT DO UPDATE requires inference specification or constraint name");
+    }
+    return new Statement.OnConflict(
+        keys, keyPredicate, constraintName, parseSetClause(), queries.parseWhere());
+  }
 
-private List<Statement.Assignment> parseSetClause() {
-tokens.expect("set");
-return tokens.parseList(this::parseAssignments).stream().flatMap(List::stream).toList();
-}
+  private List<Statement.Assignment> parseSetClause() {
+    tokens.expect("set");
+    return tokens.parseList(this::parseAssignments).stream().flatMap(List::stream).toList();
+  }
 
-private Statement parseUpdate(List<Query.CommonTable> with) {
+  private Statement parseUpdate(List<Query.CommonTable> with) {
     FromItem.Table table = parseTarget(true);
     List<Statement.Assignment> assignments = parseSetClause();
     List<FromItem> from = tokens.accept("from") ? queries.parseFromList() : List.of();

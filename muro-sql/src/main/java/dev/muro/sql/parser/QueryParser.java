@@ -32,7 +32,7 @@ final class QueryParser {
     int previousDepth = tokens.increaseDepth();
     tokens.expect("(");
     List<Query.CommonTable> with = parseWith();
-    
+
     Query query = parseQuery(with);
     tokens.expect(")");
     tokens.restoreDepth(previousDepth);
@@ -57,11 +57,11 @@ final class QueryParser {
       tokens.accept("not", "materialized");
     }
     int previousDepth = tokens.increaseDepth();
-tokens.expect("(");
-Statement statement = new ModificationParser(tokens, this).parseQueryOrModification();
-tokens.expect(")");
-tokens.restoreDepth(previousDepth);
-tokens.rejectUnsupported("search");
+    tokens.expect("(");
+    Statement statement = new ModificationParser(tokens, this).parseQueryOrModification();
+    tokens.expect(")");
+    tokens.restoreDepth(previousDepth);
+    tokens.rejectUnsupported("search");
     tokens.rejectUnsupported("cycle");
     return new Query.CommonTable(name, columns, statement, recursive, materialized);
   }

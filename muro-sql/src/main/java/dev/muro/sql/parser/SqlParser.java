@@ -3,7 +3,6 @@ package dev.muro.sql.parser;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.QualifiedName;
-import dev.muro.sql.ast.Query;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.parser.Token.Kind;
 import java.util.ArrayList;

@@ -35,10 +35,13 @@ public record BoundStatement(
 
   /** Returns whether the statement has a result set, which may have no columns. */
   public boolean returnsRows() {
-    return getMainAction() instanceof Query || !resultColumns.isEmpty(); }
+    return getMainAction() instanceof Query || !resultColumns.isEmpty();
+  }
 
-/** Returns the action without the data-modifying items of its WITH clause. */
-public Action getMainAction() { return action instanceof ModifyingWith with ? with.getMainAction() : action; }
+  /** Returns the action without the data-modifying items of its WITH clause. */
+  public Action getMainAction() {
+    return action instanceof ModifyingWith with ? with.getMainAction() : action;
+  }
 
   /** What the statement does. */
   public sealed interface Action {}
@@ -74,62 +77,88 @@ public Action getMainAction() { return action instanceof ModifyingWith with ? wi
    *     defaults filled in and cast to the column's type; a column without a default is NULL
    * @param returning expressions over the inserted row; empty without RETURNING
    */
-  public record Insert(TableDescriptor table, LogicalPlan source, @Nullable OnConflict onConflict, List<Expression> returning) implements Modification {
-@Override public List<Assignment> assignments() { return onConflict == null ? List.of() : onConflict.assignments(); }
+  public record Insert(
+      TableDescriptor table,
+      LogicalPlan source,
+      @Nullable OnConflict onConflict,
+      List<Expression> returning)
+      implements Modification {
+    @Override
+    public List<Assignment> assignments() {
+      return onConflict == null ? List.of() : onConflict.assignments();
+    }
 
-@Override public boolean mayRepeatRows() { return onConflict != null; }}
+    @Override
+    public boolean mayRepeatRows() {
+      return onConflict != null;
+    }
+  }
 
-/** INSERT, UPDATE or DELETE. */
-public sealed interface Modification extends Action {
-  TableDescriptor table();
+  /** INSERT, UPDATE or DELETE. */
+  public sealed interface Modification extends Action {
+    TableDescriptor table();
 
-  LogicalPlan source();
+    LogicalPlan source();
 
-/** Returns the new values of a stored row. */
-List<Assignment> assignments();
+    /** Returns the new values of a stored row. */
+    List<Assignment> assignments();
 
-List<Expression> returning();
+    List<Expression> returning();
 
-/** Returns whether two rows of the source may name one stored row. */
-boolean mayRepeatRows();
-}
+    /** Returns whether two rows of the source may name one stored row. */
+    boolean mayRepeatRows();
+  }
 
-/**
- * ON CONFLICT. The expressions read the stored row and then the proposed one, each followed by its storage key.
- *
- * @param arbiters the unique indexes whose conflicts it handles
- * @param assignments empty for DO NOTHING
- */
-public record OnConflict(List<IndexDescriptor> arbiters, List<Assignment> assignments, Expression condition) {}
+  /**
+   * ON CONFLICT. The expressions read the stored row and then the proposed one, each followed by
+   * its storage key.
+   *
+   * @param arbiters the unique indexes whose conflicts it handles
+   * @param assignments empty for DO NOTHING
+   */
+  public record OnConflict(
+      List<IndexDescriptor> arbiters, List<Assignment> assignments, Expression condition) {}
 
-/**
- * A statement with data-modifying WITH items. No step reads the writes of another.
- *
- * @param steps in order of evaluation
- * @param writeOrder the indexes of {@code steps}, in an order that satisfies the foreign keys between their tables
- */
-public record ModifyingWith(List<Step> steps, List<Integer> writeOrder) implements Action {
-  public Action getMainAction() { return steps.stream().filter(Step::isMain).findFirst().orElseThrow().action(); }
-}
+  /**
+   * A statement with data-modifying WITH items. No step reads the writes of another.
+   *
+   * @param steps in order of evaluation
+   * @param writeOrder the indexes of {@code steps}, in an order that satisfies the foreign keys
+   *     between their tables
+   */
+  public record ModifyingWith(List<Step> steps, List<Integer> writeOrder) implements Action {
+    public Action getMainAction() {
+      return steps.stream().filter(Step::isMain).findFirst().orElseThrow().action();
+    }
+  }
 
-/**
- * A {@link Modification}, or the main {@link Query}, of a {@link ModifyingWith}.
- *
- * @param parameterIndex that of the {@link LogicalPlan.ReturnedRows} which read it; 0 for the main statement
- */
-public record Step(Action action, int parameterIndex) {
-  public boolean isMain() { return parameterIndex == 0; }
-}
+  /**
+   * A {@link Modification}, or the main {@link Query}, of a {@link ModifyingWith}.
+   *
+   * @param parameterIndex that of the {@link LogicalPlan.ReturnedRows} which read it; 0 for the
+   *     main statement
+   */
+  public record Step(Action action, int parameterIndex) {
+    public boolean isMain() {
+      return parameterIndex == 0;
+    }
+  }
 
-/**
- * An UPDATE as one update by primary key per row of {@code arguments}. That is equivalent if the keys are distinct and no update changes a key.
- *
- * @param parameterIndexes the parameter for each column of {@code arguments}
- * @param primaryKey the key of the updated row, over the parameters
- * @param update has no FROM, subquery or RETURNING
- * @param returning over the parameters
- */
-public record PointUpdates(LogicalPlan arguments, List<Integer> parameterIndexes, List<Expression> primaryKey, Update update, List<Expression> returning) {}
+  /**
+   * An UPDATE as one update by primary key per row of {@code arguments}. That is equivalent if the
+   * keys are distinct and no update changes a key.
+   *
+   * @param parameterIndexes the parameter for each column of {@code arguments}
+   * @param primaryKey the key of the updated row, over the parameters
+   * @param update has no FROM, subquery or RETURNING
+   * @param returning over the parameters
+   */
+  public record PointUpdates(
+      LogicalPlan arguments,
+      List<Integer> parameterIndexes,
+      List<Expression> primaryKey,
+      Update update,
+      List<Expression> returning) {}
 
   /**
    * UPDATE.
@@ -144,15 +173,24 @@ public record PointUpdates(LogicalPlan arguments, List<Integer> parameterIndexes
   public record Update(
       TableDescriptor table,
       LogicalPlan source,
-      List<Assignment> assignments, List<Expression> returning, boolean mayRepeatRows, @Nullable PointUpdates points) implements Modification {}
+      List<Assignment> assignments,
+      List<Expression> returning,
+      boolean mayRepeatRows,
+      @Nullable PointUpdates points)
+      implements Modification {}
 
   /** The new value of the column at {@code columnIndex}, cast to that column's type. */
   public record Assignment(int columnIndex, Expression value) {}
 
   /** DELETE. The components are those of {@link Update}. */
   public record Delete(
-      TableDescriptor table, LogicalPlan source, List<Expression> returning, boolean mayRepeatRows) implements Modification {
-@Override public List<Assignment> assignments() { return List.of(); }}
+      TableDescriptor table, LogicalPlan source, List<Expression> returning, boolean mayRepeatRows)
+      implements Modification {
+    @Override
+    public List<Assignment> assignments() {
+      return List.of();
+    }
+  }
 
   /**
    * COPY FROM STDIN.

@@ -195,10 +195,12 @@ public sealed interface LogicalPlan {
     }
   }
 
-  /** The rows of a data-modifying WITH item, which are bound to the negative {@code parameterIndex}. */
-record ReturnedRows(int parameterIndex, List<SqlType> outputTypes) implements LogicalPlan {}
+  /**
+   * The rows of a data-modifying WITH item, which are bound to the negative {@code parameterIndex}.
+   */
+  record ReturnedRows(int parameterIndex, List<SqlType> outputTypes) implements LogicalPlan {}
 
-/** The rows of all inputs, which have the same output types. */
+  /** The rows of all inputs, which have the same output types. */
   record UnionAll(List<LogicalPlan> inputs) implements LogicalPlan {
     @Override
     public List<SqlType> outputTypes() {

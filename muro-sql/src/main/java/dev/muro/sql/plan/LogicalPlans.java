@@ -20,7 +20,8 @@ public final class LogicalPlans {
   /** Returns the direct inputs of {@code plan}. */
   public static List<LogicalPlan> getInputs(LogicalPlan plan) {
     return switch (plan) {
-      case LogicalPlan.Scan _, LogicalPlan.ReturnedRows _,
+      case LogicalPlan.Scan _,
+          LogicalPlan.ReturnedRows _,
           LogicalPlan.SystemViewScan _,
           LogicalPlan.Values _,
           LogicalPlan.GenerateSeries _ ->
@@ -43,7 +44,8 @@ public final class LogicalPlans {
   /** Returns the expressions of the root operator of {@code plan}. */
   public static Stream<Expression> streamExpressions(LogicalPlan plan) {
     return switch (plan) {
-      case LogicalPlan.Scan _, LogicalPlan.ReturnedRows _,
+      case LogicalPlan.Scan _,
+          LogicalPlan.ReturnedRows _,
           LogicalPlan.SystemViewScan _,
           LogicalPlan.Sort _,
           LogicalPlan.UnionAll _,

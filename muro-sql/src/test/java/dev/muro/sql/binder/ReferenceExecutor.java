@@ -45,7 +45,8 @@ record ReferenceExecutor(Map<String, List<Object[]>> tables) {
           execute(input).stream().map(row -> evaluateAll(expressions, row)).toList();
       case LogicalPlan.Join join -> executeJoin(join);
       case LogicalPlan.Shared shared -> execute(shared.input());
-      case LogicalPlan.Unnest _, LogicalPlan.ReturnedRows _,
+      case LogicalPlan.Unnest _,
+          LogicalPlan.ReturnedRows _,
           LogicalPlan.Window _,
           LogicalPlan.Apply _,
           LogicalPlan.Recursion _ ->

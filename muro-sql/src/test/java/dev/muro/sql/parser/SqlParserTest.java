@@ -92,7 +92,7 @@ class SqlParserTest {
           """
           SELECT rank() OVER (ROWS 1 PRECEDING EXCLUDE TIES)      | EXCLUDE
           WITH RECURSIVE x AS (SELECT 1) CYCLE a SET b SELECT 1   | CYCLE
-          INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING         | ON CONFLICT
+          MERGE INTO t USING u ON true | MERGE
           SELECT * FROM t FOR UPDATE SKIP LOCKED                  | SKIP LOCKED
           CREATE TABLE t (a int REFERENCES u ON DELETE CASCADE)   | ON DELETE CASCADE
           CREATE TABLE t (a int UNIQUE DEFERRABLE)                | DEFERRABLE
