@@ -21,4 +21,7 @@ public interface EventLoop extends Executor {
   <T extends @Nullable Object> CompletableFuture<T> offload(WorkClass workClass, Callable<T> work);
 
   boolean isInLoop();
+
+/** Runs {@code step} on the calling thread. The simulator may first let the loop run for any time, as a preemption of that thread would. */
+default void runOnCaller(Runnable step) { step.run(); }
 }

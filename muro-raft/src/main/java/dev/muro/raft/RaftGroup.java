@@ -1,5 +1,6 @@
 package dev.muro.raft;
 
+import java.util.function.BooleanSupplier;
 import dev.muro.common.Bytes;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.GroupId;
@@ -32,6 +33,9 @@ public interface RaftGroup {
    * reads the monotonic clock, so call it after the read that it protects.
    */
   boolean hasLease();
+
+/** Returns a thread-safe {@link #hasLease} for the present term, in which this replica must lead. */
+BooleanSupplier createLeaseCheck();
 
   /**
    * Returns the most disk space that a quorum has, as a lease holder knows it. {@link #propose}

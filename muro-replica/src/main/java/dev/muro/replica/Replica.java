@@ -1,5 +1,6 @@
 package dev.muro.replica;
 
+import java.util.function.BooleanSupplier;
 import dev.muro.common.Bytes;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.GroupId;
@@ -26,6 +27,9 @@ public interface Replica {
    * monotonic clock, so call it after the read that it protects.
    */
   boolean hasLease();
+
+/** Returns a thread-safe {@link #hasLease} for the present term, in which this replica must lead. */
+BooleanSupplier createLeaseCheck();
 
   /** Returns the most disk space that a quorum of voters has. Valid while {@link #hasLease()}. */
   DiskSpace getQuorumDiskSpace();

@@ -104,7 +104,7 @@ class BankSimulationTest {
     fixture.cluster.runFor(SETTLING_TIME);
   }
 
-  private static List<Fault> listFaultsWithoutDiskLoss() {
+  static List<Fault> listFaultsWithoutDiskLoss() {
     return Arrays.stream(Fault.values())
         .filter(fault -> fault != Fault.WIPE_DISK && fault != Fault.ROLL_BACK_DISK)
         .toList();

@@ -1,5 +1,6 @@
 package dev.muro.simenv;
 
+import java.util.function.LongSupplier;
 import dev.muro.common.Environment;
 import dev.muro.common.Invariants;
 import dev.muro.common.NodeId;
@@ -21,6 +22,7 @@ public final class SimulatedNode {
   private final SimulatedClock clock;
   private @Nullable SimulatedLoop loop;
   private boolean rebooted = true;
+private LongSupplier preemptionNanos = () -> 0;
   private long maxOffloadNanos = Duration.ofMillis(2).toNanos();
 
   SimulatedNode(NodeId id, Scheduler scheduler, SimulatedNetwork network, SplittableRandom random) {
@@ -63,9 +65,11 @@ public final class SimulatedNode {
     loop =
         new SimulatedLoop(
             scheduler, clock, () -> random.nextLong(maxOffloadNanos / 20, maxOffloadNanos + 1));
+loop.setPreemption(() -> preemptionNanos.getAsLong());
     return boot.apply(
         new Environment(id, clock, loop, disk, random.split(), ResourceControls.createUnlimited()),
         network.attachNode(id, loop));
+
   }
 
   /**
@@ -112,4 +116,7 @@ public final class SimulatedNode {
   public void setMaxOffloadTime(Duration duration) {
     maxOffloadNanos = duration.toNanos();
   }
+
+/** Sets how long a thread beside the loop is preempted before each of its steps. The default is 0. */
+public void setPreemption(LongSupplier delayNanos) { preemptionNanos = delayNanos; }
 }

@@ -51,7 +51,7 @@ public final class TxnNode {
     clock = environment.clock();
     caller = new GroupCaller(node);
     resolver = new CommitResolver(caller);
-    server = new TxnServer(node, environment, resolver, transformer);
+    server = new TxnServer(node, environment, store, resolver, transformer);
     gateway =
         new Gateway(
             node,

@@ -36,9 +36,10 @@ public final class Leader implements RoleState {
   /** Every other member, and recently removed ones. */
   private final Map<NodeId, Replicator> replicators = new LinkedHashMap<>();
 
-  private long leaseStartNanos = Long.MIN_VALUE;
+  private volatile long leaseStartNanos = Long.MIN_VALUE;
   private long quorumDeadlineNanos;
-  private @Nullable NodeId transferTarget;
+  private volatile boolean isClosed;
+private volatile @Nullable NodeId transferTarget;
   private long transferDeadlineNanos;
 
   /** The commit index two and one heartbeats ago; a follower at the older one is caught up. */
@@ -61,7 +62,7 @@ public final class Leader implements RoleState {
     append(new Payload.NoOp());
   }
 
-  void close() {
+  void close() { isClosed = true;
     replicators.values().forEach(Replicator::close);
   }
 
@@ -93,14 +94,14 @@ public final class Leader implements RoleState {
     return replica.getAppliedIndex() >= termStartIndex;
   }
 
-  public boolean isTransferring() {
+  /** Thread-safe. */
+public boolean isTransferring() {
     return transferTarget != null;
   }
 
-  public boolean isLeaseValid() {
-    return replica.getContext().getMonotonicUpperBoundNanos(leaseStartNanos)
-        < leaseStartNanos + Timing.LEASE_NANOS;
-  }
+  /** Thread-safe. */
+public boolean isLeaseValid() { long startNanos = leaseStartNanos;
+return replica.getContext().getMonotonicUpperBoundNanos(startNanos) < startNanos + Timing.LEASE_NANOS && !isClosed; }
 
   /**
    * Returns the most disk space that a quorum of responsive voters has. Without such a quorum the

@@ -1,5 +1,7 @@
 package dev.muro.raft.host;
 
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import dev.muro.common.Bytes;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.GroupId;
@@ -380,6 +382,10 @@ final class HostedGroup implements RaftGroup {
   }
 
   @Override
+public BooleanSupplier createLeaseCheck() { Leader leader = Objects.requireNonNull(replica.getLeaderRole(), "the replica does not lead");
+return () -> !leader.isTransferring() && leader.isLeaseValid(); }
+
+@Override
   public Role getRole() {
     return replica.getRole();
   }

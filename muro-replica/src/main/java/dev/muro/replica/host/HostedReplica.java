@@ -1,5 +1,6 @@
 package dev.muro.replica.host;
 
+import java.util.function.BooleanSupplier;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
 import dev.muro.common.DiskSpace;
@@ -77,6 +78,9 @@ final class HostedReplica implements Replica, StateMachine {
 
   /** The index of a freeze that this replica proposed in its current leadership, or 0. */
   private long freezeIndex;
+
+/** For other threads: true whenever {@link #isFrozen} is, at a leader. */
+private volatile boolean mayBeFrozen;
 
   /** The source of the merge at the next index, if this node does not have it. */
   private @Nullable GroupDescriptor missingSource;
@@ -271,7 +275,7 @@ final class HostedReplica implements Replica, StateMachine {
     StoredReplica.writePosition(batch, positionKey, new AppliedPosition(index, term));
     context.store().write(batch);
     writtenIndex = index;
-    descriptor = next;
+    descriptor = next; mayBeFrozen = isFrozen();
     if (changed) {
       // The directory goes first, so that the state machine's rejections carry the new routes.
       publishRoutes(children);
@@ -371,7 +375,7 @@ final class HostedReplica implements Replica, StateMachine {
   Proposal proposeFreeze(Command.Freeze command) {
     Proposal proposal = proposeCommand(command);
     if (proposal instanceof Proposal.Accepted accepted) {
-      freezeIndex = accepted.index();
+      freezeIndex = accepted.index(); mayBeFrozen = true;
     }
     return proposal;
   }
@@ -436,6 +440,10 @@ final class HostedReplica implements Replica, StateMachine {
   }
 
   @Override
+public BooleanSupplier createLeaseCheck() { BooleanSupplier raftLease = getRaftGroup().createLeaseCheck();
+return () -> !mayBeFrozen && raftLease.getAsBoolean(); }
+
+@Override
   public DiskSpace getQuorumDiskSpace() {
     return getRaftGroup().getQuorumDiskSpace();
   }

@@ -12,8 +12,15 @@ public sealed interface ReadRequest {
    * Reads a span in key order, descending if {@code reverse}. The result has at most {@code
    * maxRows} rows and ends with the row that reaches {@code maxBytes}. It may end earlier, even
    * with no rows: only a null {@link ReadResult#resumeSpan()} means that the span is exhausted.
-   */
-  record Scan(Span span, boolean reverse, int maxRows, int maxBytes) implements ReadRequest {
+ *
+ * @param rowKeySpaceId the key space in which the caller will next read each value as a suffix, or {@link #NO_ROWS}. A snapshot may fetch those rows in the same round
+ */
+record Scan(Span span, boolean reverse, int maxRows, int maxBytes, int rowKeySpaceId) implements ReadRequest {
+public static final int NO_ROWS = 0;
+
+/** Creates a scan that names no further rows. */
+public Scan(Span span, boolean reverse, int maxRows, int maxBytes) { this(span, reverse, maxRows, maxBytes, NO_ROWS); }
+
     /** Rejects limits that would allow no progress. */
     public Scan {
       if (maxRows < 1 || maxBytes < 1) {
@@ -24,7 +31,7 @@ public sealed interface ReadRequest {
 
     /** Returns this scan with its span replaced, typically by a resume span. */
     public Scan withSpan(Span newSpan) {
-      return new Scan(newSpan, reverse, maxRows, maxBytes);
+      return new Scan(newSpan, reverse, maxRows, maxBytes, rowKeySpaceId);
     }
   }
 }

@@ -1,5 +1,9 @@
 package dev.muro.txn.gateway;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.replica.GroupRoute;
@@ -23,7 +27,11 @@ final class ActivityRegistry {
 
   private final NodeServices node;
   private final Set<TransactionId> runningTransactions = new HashSet<>();
-  private final List<OpenSnapshot> snapshots = new ArrayList<>();
+  private final Queue<OpenSnapshot> snapshots = new ConcurrentLinkedQueue<>();
+
+/** Most snapshots are closed before the next one reads, and so never enter {@link #snapshots}. */
+private final AtomicReference<@Nullable Snapshot> newestSnapshot = new AtomicReference<>();
+
   private final Map<GroupId, Long> unavailableUntilNanos = new LinkedHashMap<>();
   private long lastSequence;
   private long lastPinNanos;
@@ -48,10 +56,12 @@ final class ActivityRegistry {
     return runningTransactions.contains(id);
   }
 
-  /** Pins the versions of {@code snapshot} until it is closed. */
-  void addSnapshot(Snapshot snapshot) {
-    snapshots.add(new OpenSnapshot(snapshot, node.getMonotonicNanos()));
-  }
+  /** Pins the versions of {@code snapshot} until it is closed. Thread-safe. */
+void addSnapshot(Snapshot snapshot) { retainIfOpen(newestSnapshot.getAndSet(snapshot)); }
+
+private void retainIfOpen(@Nullable Snapshot snapshot) {
+ if (snapshot != null && !snapshot.isClosed()) { snapshots.add(new OpenSnapshot(snapshot, node.getMonotonicNanos())); }
+}
 
   void recordAvailability(GroupId group, boolean available) {
     if (available) {
@@ -81,7 +91,8 @@ final class ActivityRegistry {
   /** Drops closed snapshots, and tells every node about the oldest long-running one. */
   void runTick() {
     long nowNanos = node.getMonotonicNanos();
-    snapshots.removeIf(open -> open.snapshot().isClosed());
+    retainIfOpen(newestSnapshot.getAndSet(null));
+snapshots.removeIf(open -> open.snapshot().isClosed());
     unavailableUntilNanos.values().removeIf(untilNanos -> nowNanos >= untilNanos);
     if (nowNanos - lastPinNanos < Timeouts.PIN_INTERVAL_NANOS) {
       return;

@@ -17,7 +17,7 @@ abstract sealed class Snapshot implements KvSnapshot permits AdaptiveSnapshot, F
   final long schemaVersion;
   private final boolean analytic;
 
-  /** Created on the node loop at the first read. */
+  /** Created at the first read. */
   private volatile @Nullable SampleRecorder recorder;
 
   private volatile boolean closed;
@@ -32,7 +32,7 @@ abstract sealed class Snapshot implements KvSnapshot permits AdaptiveSnapshot, F
   abstract CompletableFuture<List<ReadResult>> readRound(List<ReadRequest> requests);
 
   @Override
-  public final CompletableFuture<List<ReadResult>> read(List<ReadRequest> requests) {
+public CompletableFuture<List<ReadResult>> read(List<ReadRequest> requests) {
     List<ReadRequest> copy = List.copyOf(requests);
     return gateway.submit(
         () -> {
@@ -49,7 +49,7 @@ abstract sealed class Snapshot implements KvSnapshot permits AdaptiveSnapshot, F
         });
   }
 
-  /** Makes the snapshot known to the registry, once. Confined to the node loop. */
+  /** Makes the snapshot known to the registry, once. Calls must not overlap. */
   final SampleRecorder register() {
     SampleRecorder sample = recorder;
     if (sample == null) {

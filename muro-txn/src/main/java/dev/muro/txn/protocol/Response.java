@@ -1,5 +1,6 @@
 package dev.muro.txn.protocol;
 
+import dev.muro.txn.api.KeyValue;
 import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
 import dev.muro.replica.GroupRoute;
@@ -11,8 +12,13 @@ public sealed interface Response {
   /** The request succeeded and has no result. */
   record Done() implements Response {}
 
-  /** The results of a snapshot read at {@code timestamp}. */
-  record SnapshotRows(long timestamp, List<ReadResult> results) implements Response {}
+  /** The results of a snapshot read at {@code timestamp}.
+ *
+ * @param prefetchedRows the rows that the scanned index entries name, which are fresh too; or none
+ */
+record SnapshotRows(long timestamp, List<ReadResult> results, List<KeyValue> prefetchedRows) implements Response {
+ public SnapshotRows(long timestamp, List<ReadResult> results) { this(timestamp, results, List.of()); }
+}
 
   /**
    * The read met a version that may predate the snapshot; {@code freshTimestamp} includes it.

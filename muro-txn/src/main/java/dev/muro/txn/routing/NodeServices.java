@@ -65,7 +65,8 @@ public final class NodeServices {
   private final Map<NodeId, LinkStatistics> links = new HashMap<>();
   private long linksExpireNanos;
   private @Nullable GroupDirectory directory;
-  private LocalViewOpener localViewOpener =
+  private DirectReader directReader = (_, _, _, callback) -> callback.accept(null);
+private LocalViewOpener localViewOpener =
       (_, _, callback) -> callback.accept(new LocalView.Absent());
 
   /** Registers the transaction service with {@code transport}. */
@@ -107,11 +108,20 @@ public final class NodeServices {
     localViewOpener = opener;
   }
 
+
   public ResourceControls getControls() {
     return environment.controls();
   }
 
-  public NodeId getSelf() {
+  
+  /** Thread-safe. */
+public DirectReader getDirectReader() { return directReader; }
+
+/** Must precede {@link #start}. */
+public void setDirectReader(DirectReader reader) { directReader = reader; }
+
+public NodeId getSelf() {
+
     return environment.nodeId();
   }
 

@@ -24,7 +24,7 @@ final class FollowerSnapshots {
   /** Serves {@code request} in {@code mode}, which is not {@code STALE}, or redirects it. */
   void readSnapshot(Request.SnapshotRead request, SnapshotMode mode, Call call) {
     long leaseBound = copy.getLeaseBound();
-    long timestamp = mode == SnapshotMode.PICK ? pickTimestamp(leaseBound) : request.timestamp();
+    long timestamp = mode == SnapshotMode.PICK ? copy.pickTimestamp(leaseBound) : request.timestamp();
     boolean leased = leaseBound > 0 && timestamp <= leaseBound;
     if (leased || (mode == SnapshotMode.EXACT && timestamp <= copy.getClosedTimestamp())) {
       executeReads(request, mode, timestamp, call);
@@ -84,15 +84,9 @@ final class FollowerSnapshots {
     long leaseBound = copy.getLeaseBound();
     call.sendReply(
         leaseBound > 0
-            ? new Response.Uncertain(
-                pickTimestamp(leaseBound), group.replica().getDescriptor().generation())
+            ? new Response.Uncertain(copy.pickTimestamp(leaseBound), group.replica().getDescriptor().generation())
             : group.createNotLeader());
   }
 
-  private long pickTimestamp(long leaseBound) {
-    GroupLimits limits = group.getLimits();
-    return Math.max(
-        Math.max(limits.lastCommitTimestamp(), limits.collectionThreshold()),
-        Math.min(group.node().getClock().getTimestamp(), leaseBound));
-  }
+  
 }

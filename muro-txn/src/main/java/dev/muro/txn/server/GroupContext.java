@@ -27,7 +27,7 @@ record GroupContext(
     WaitList waitList,
     CommitResolver resolver,
     RetentionTracker retention,
-    ClockHandoffs handoffs,
+    ClockHandoffs handoffs, DirectReads directReads,
     ValueTransformer transformer) {
 
   GroupId getGroupId() {

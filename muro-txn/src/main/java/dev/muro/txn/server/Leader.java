@@ -35,7 +35,7 @@ final class Leader {
     this.group = group;
     this.term = term;
     gate = new LeaderGate(group, new CeilingWait(group, term, wakeListener));
-    log = new LeaderLog(group);
+    log = new LeaderLog(group, gate.getPendingWrites());
     prepares = new PrepareTracker(group, gate, log, wakeListener);
     leases = new ReadLeaseGranter(group, wakeListener);
     advancer = new LimitAdvancer(group, log, leases, copy);
@@ -112,10 +112,13 @@ final class Leader {
       advancer.advanceIfDue();
       prepares.runTick();
     }
+gate.updatePermit(advancer.pickReadTimestamp());
   }
 
   /** Reacts to applied entries and ended leases. */
   void advanceWork() {
+// First, since a client that is answered below may read at once.
+gate.updatePermit(advancer.pickReadTimestamp());
     log.completeAppliedEntries();
     gate.reopenIfApplied();
     CompletableFuture<Void> future = drainFuture;

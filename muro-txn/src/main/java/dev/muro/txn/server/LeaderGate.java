@@ -1,5 +1,6 @@
 package dev.muro.txn.server;
 
+import java.util.function.BooleanSupplier;
 import dev.muro.common.Span;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.Response;
@@ -13,7 +14,9 @@ import org.jspecify.annotations.Nullable;
 final class LeaderGate {
   private final GroupContext group;
   private final CeilingWait ceilingWait;
-  private SchemaFences appendedFences;
+  private final DirectReadPermit permit;
+private final BooleanSupplier leaseCheck;
+private SchemaFences appendedFences;
   private long fenceCount;
   private boolean closed;
 
@@ -33,7 +36,21 @@ final class LeaderGate {
     this.ceilingWait = ceilingWait;
     this.group = group;
     appendedFences = group.state().getFences();
-  }
+permit = new DirectReadPermit(group);
+leaseCheck = group.replica().createLeaseCheck();
+group.state().getPrepares().forEach(prepare -> getPendingWrites().addEntry(0, prepare.getCommand()));
+}
+
+PendingWrites getPendingWrites() { return permit.getPendingWrites(); }
+
+/** Lets other threads read at {@code readTimestamp}, if this leader may serve all its keys. */
+void updatePermit(long readTimestamp) {
+ if (closed || drained || !group.replica().isLeader()) {
+   permit.revokeTerms();
+ } else {
+   permit.publishTerms(appendedFences, readTimestamp, group.getLimits().ceiling(), leaseCheck);
+ }
+}
 
   /** Returns whether this leader's term goes on and it holds the lease. */
   boolean hasLease() {
@@ -50,7 +67,7 @@ final class LeaderGate {
   }
 
   void close() {
-    closed = true;
+    closed = true; permit.revokeTerms();
   }
 
   /** Returns why a request for {@code ranges} can't be served here, or null if it can. */
@@ -82,7 +99,7 @@ final class LeaderGate {
   }
 
   void addFences(List<SchemaFences.Fence> fences) {
-    appendedFences = appendedFences.addFences(fences);
+    appendedFences = appendedFences.addFences(fences); permit.revokeTerms();
     fenceCount++;
   }
 
@@ -120,7 +137,7 @@ final class LeaderGate {
   }
 
   void markDrained() {
-    drained = true;
+    drained = true; permit.revokeTerms();
   }
 
   /** Ends the drain once the log is applied up to its end, which may hold the split. */

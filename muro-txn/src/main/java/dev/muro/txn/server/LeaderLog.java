@@ -62,6 +62,7 @@ final class LeaderLog {
       @Nullable Response reply) {}
 
   private final GroupContext group;
+private final PendingWrites pendingWrites;
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
   private final WrittenKeys<Entry> writtenKeys = new WrittenKeys<>();
 
@@ -72,7 +73,7 @@ final class LeaderLog {
   private long lastIndex;
   private long highestVisibleTimestamp;
 
-  LeaderLog(GroupContext group) {
+  LeaderLog(GroupContext group, PendingWrites pendingWrites) { this.pendingWrites = pendingWrites;
     this.group = group;
   }
 
@@ -186,6 +187,7 @@ final class LeaderLog {
       return false;
     }
     lastIndex = accepted.index();
+pendingWrites.addEntry(lastIndex, command);
     unappliedBytes += encoded.length();
     List<StagedSpan> stagedSpans =
         command instanceof Command.Prepare prepared ? prepared.stagedSpans() : List.of();
@@ -224,6 +226,7 @@ final class LeaderLog {
 
   /** Drops the applied entries and answers their calls. */
   void completeAppliedEntries() {
+pendingWrites.removeApplied(group.replica().getAppliedIndex());
     while (!entries.isEmpty() && isApplied(entries.getFirst().index())) {
       Entry entry = entries.removeFirst();
       unappliedBytes -= entry.sizeBytes();

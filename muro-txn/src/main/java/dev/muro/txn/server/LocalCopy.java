@@ -1,5 +1,6 @@
 package dev.muro.txn.server;
 
+import dev.muro.txn.state.GroupLimits;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.routing.NodeServices;
@@ -32,6 +33,7 @@ final class LocalCopy {
 
   private final GroupContext group;
   private final NodeServices node;
+private final DirectReadPermit permit;
 
   /** Oldest first. Old samples are thinned, so that they reach far back. */
   private final List<FreshnessSample> samples = new ArrayList<>();
@@ -48,7 +50,7 @@ final class LocalCopy {
 
   LocalCopy(GroupContext group) {
     this.group = group;
-    this.node = group.node();
+    this.node = group.node(); this.permit = new DirectReadPermit(group);
   }
 
   /** Returns the handler for the answer to a poll that is sent now. */
@@ -60,7 +62,10 @@ final class LocalCopy {
         pendingSample = new PendingSample(sentNanos, answer.index());
       }
       if (answer.leaseBound() > 0 && revocationCount == revocationCountAtSend) {
-        lease = new ReadLease(sentNanos, answer.index(), answer.leaseBound());
+        if (getLeaseBound() == 0) {
+// Writes may have passed between the two leases.
+permit.revokeTerms(); }
+lease = new ReadLease(sentNanos, answer.index(), answer.leaseBound());
       }
       recordClosed(answer);
     };
@@ -77,7 +82,7 @@ final class LocalCopy {
   }
 
   /** Puts into effect what waited for the applied index. */
-  void catchUp() {
+  void catchUp() { updatePermit();
     long appliedIndex = group.replica().getAppliedIndex();
     if (pendingClosed != null && appliedIndex >= pendingClosed.index()) {
       closedTimestamp = Math.max(closedTimestamp, pendingClosed.timestamp());
@@ -140,14 +145,13 @@ final class LocalCopy {
 
   void revokeLease() {
     revocationCount++;
-    lease = null;
+    lease = null; permit.revokeTerms();
   }
 
   /** Returns the highest timestamp that a valid read lease covers, or 0 without one. */
   long getLeaseBound() {
     return lease != null
-            && node.getMonotonicUpperBoundNanos(lease.sentNanos())
-                < lease.sentNanos() + Timeouts.READ_LEASE_NANOS
+            && isUnexpired(lease)
             && group.replica().getAppliedIndex() >= lease.index()
         ? lease.bound()
         : 0;
@@ -182,4 +186,21 @@ final class LocalCopy {
     // The limit keeps the margin from overflowing after extreme jumps of the wall clock.
     return Timeouts.addDriftMargin(Math.min(nowNanos, Long.MAX_VALUE / 2) - sample.sentNanos());
   }
+
+/** Returns a fresh timestamp under a read lease that covers {@code leaseBound}. */
+long pickTimestamp(long leaseBound) {
+GroupLimits limits = group.getLimits();
+return Math.max(Math.max(limits.lastCommitTimestamp(), limits.collectionThreshold()), Math.min(node.getClock().getTimestamp(), leaseBound));
+}
+
+private void updatePermit() {
+ ReadLease held = lease;
+ if (held == null || discarded || getLeaseBound() == 0) { permit.revokeTerms(); }
+ else { permit.publishTerms(group.state().getFences(), pickTimestamp(held.bound()), held.bound(), () -> isUnexpired(held)); }
+}
+
+/** Thread-safe. */
+private boolean isUnexpired(ReadLease held) {
+ return node.getMonotonicUpperBoundNanos(held.sentNanos()) < held.sentNanos() + Timeouts.READ_LEASE_NANOS;
+}
 }

@@ -15,9 +15,9 @@ import java.util.function.BiConsumer;
 /** Reads the store at a timestamp that is already closed: small reads inline, others offloaded. */
 final class SnapshotExecutor {
   /** The inline limits keep one request below about half a millisecond of the node loop. */
-  private static final int MAX_INLINE_READ_COUNT = 64;
+  static final int MAX_INLINE_READ_COUNT = 64;
 
-  private static final int MAX_INLINE_SCAN_BYTES = 32 << 10;
+  static final int MAX_INLINE_SCAN_BYTES = 32 << 10;
 
   /** The limit on the scanned rows in one answer. */
   private static final int MAX_SCAN_BYTES = 8 << 20;

@@ -1,5 +1,6 @@
 package dev.muro.txn.server;
 
+import dev.muro.storage.Store;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Environment;
@@ -30,6 +31,7 @@ public final class TxnServer implements ReplicaStateMachine.Factory {
   private final CommitResolver resolver;
   private final ValueTransformer transformer;
   private final RetentionTracker retention;
+private final DirectReads directReads;
   private final FreshnessArchive freshnessArchive;
   private final ClockHandoffs handoffs = new ClockHandoffs();
   private final Map<GroupId, GroupServer> servers = new LinkedHashMap<>();
@@ -37,13 +39,14 @@ public final class TxnServer implements ReplicaStateMachine.Factory {
   /** Creates a server without replicas. */
   public TxnServer(
       NodeServices node,
-      Environment environment,
-      CommitResolver resolver,
+      Environment environment, Store store, CommitResolver resolver,
       ValueTransformer transformer) {
     this.transformer = transformer;
     this.node = node;
     this.resolver = resolver;
     retention = new RetentionTracker(node);
+directReads = new DirectReads(store, environment.loop());
+node.setDirectReader(directReads);
     freshnessArchive = new FreshnessArchive(node, environment, servers);
   }
 
@@ -66,8 +69,7 @@ public final class TxnServer implements ReplicaStateMachine.Factory {
                 new WaitList(node),
                 resolver,
                 retention,
-                handoffs,
-                transformer),
+                handoffs, directReads, transformer),
             closed -> servers.remove(groupId, closed));
     servers.put(groupId, server);
     return server;

@@ -1,0 +1,23 @@
+package dev.muro.txn.routing;
+
+import dev.muro.txn.api.ReadRequest;
+import dev.muro.txn.protocol.Response;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Lets a gateway read the keys whose lease its own node holds, without the node loop. */
+@FunctionalInterface
+public interface DirectReader {
+  /**
+   * Reads on the calling thread, which may be any.
+   *
+   * @param timestamp one that this node's clock has reached, or 0 to pick one
+   * @param callback gets rows that are fresh at their timestamp, or null if the reads need a request
+   */
+  void readOnCaller(
+      List<ReadRequest> reads,
+      long schemaVersion,
+      long timestamp,
+      Consumer<Response.@Nullable SnapshotRows> callback);
+}

@@ -1,0 +1,129 @@
+package dev.muro.txn.server;
+
+import dev.muro.common.BytesWriter;
+import dev.muro.storage.StoreReader;
+import dev.muro.storage.mvcc.Mvcc;
+import dev.muro.txn.api.KeyValue;
+import dev.muro.txn.api.ReadRequest;
+import dev.muro.txn.api.ReadResult;
+import dev.muro.txn.protocol.KeyRange;
+import dev.muro.txn.protocol.Response;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One round of a fresh snapshot that runs beside the node loop, without a lock. The loop may do
+ * anything between its three steps:
+ *
+ * <ol>
+ *   <li>Admission takes a timestamp that the node's clock has reached, and then finds no pending
+ *       write to the keys. So the store has each write that is acknowledged, or at or below it.
+ *   <li>The read takes the newest versions. One above the timestamp makes it give up.
+ *   <li>Validation finds that each permit is unbroken and its lease valid. So no other node has
+ *       written the keys, and this node has neither fenced nor dropped them.
+ * </ol>
+ */
+final class DirectRead {
+  /** A larger answer would delay other foreground messages. */
+private static final int MAX_PREFETCHED_BYTES = 64 << 10;
+
+private final DirectReads permits;
+  private final List<ReadRequest> reads;
+  private final long schemaVersion;
+  private final List<DirectReads.PermittedSpan> admitted = new ArrayList<>(2);
+
+  /** 0 until it is picked. */
+  private long timestamp;
+
+  private @Nullable List<ReadResult> results;
+  private List<KeyValue> prefetchedRows = List.of();
+
+  /** {@code timestamp} is 0 to pick one, and must otherwise not be above the node's clock. */
+  DirectRead(DirectReads permits, List<ReadRequest> reads, long schemaVersion, long timestamp) {
+    this.permits = permits;
+    this.reads = reads;
+    this.schemaVersion = schemaVersion;
+    this.timestamp = timestamp;
+  }
+
+  boolean admitReads() {
+    if (reads.isEmpty() || reads.size() > SnapshotExecutor.MAX_INLINE_READ_COUNT) {
+      return false;
+    }
+    long pickedTimestamp = 0;
+    for (ReadRequest read : reads) {
+      KeyRange range = KeyRange.ofRead(read);
+      DirectReads.PermittedSpan span = permits.findSpan(range);
+      DirectReadPermit.Terms terms = span == null ? null : span.findTerms();
+      if (span == null || terms == null || terms.fences().findRejection(List.of(range), schemaVersion) != null) {
+        return false;
+      }
+      admitted.add(span);
+      pickedTimestamp = Math.max(pickedTimestamp, terms.readTimestamp());
+    }
+    timestamp = timestamp == 0 ? pickedTimestamp : timestamp;
+    // Only now: a write that an earlier check missed could lie below a later permit's timestamp.
+    for (int index = 0; index < reads.size(); index++) {
+      PendingWrites pending = admitted.get(index).permit().getPendingWrites();
+      if (pending.overlapsRange(KeyRange.ofRead(reads.get(index)))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  void readStore(StoreReader store) {
+    VersionReader reader =
+        new VersionReader(store, Mvcc.MAX_TIMESTAMP, SnapshotExecutor.MAX_INLINE_SCAN_BYTES);
+    List<ReadResult> newest = reader.readAll(reads);
+    if (reader.getNewestTimestamp() <= timestamp && !reader.isTruncated() && !reader.isOversized()) {
+      results = newest;
+    }
+  }
+
+  /** Also reads the rows that the scanned index entries name, if a direct read can serve them. */
+  void prefetchRows(StoreReader store) {
+    List<ReadRequest> rowReads = new ArrayList<>(0);
+    for (int index = 0; results != null && index < reads.size(); index++) {
+      if (reads.get(index) instanceof ReadRequest.Scan scan
+          && scan.rowKeySpaceId() != ReadRequest.Scan.NO_ROWS) {
+        for (KeyValue entry : results.get(index).rows()) {
+          BytesWriter key = new BytesWriter(Integer.BYTES + entry.value().length());
+          rowReads.add(new ReadRequest.Get(key.writeInt(scan.rowKeySpaceId()).writeRaw(entry.value()).toBytes()));
+        }
+      }
+    }
+    DirectRead next = new DirectRead(permits, rowReads, schemaVersion, timestamp);
+    if (!next.admitReads()) {
+      return;
+    }
+    next.readStore(store);
+    Response.SnapshotRows answer = next.validateResults();
+    List<KeyValue> rows = new ArrayList<>(rowReads.size());
+    long byteCount = 0;
+    for (ReadResult result : answer == null ? List.<ReadResult>of() : answer.results()) {
+      for (KeyValue row : result.rows()) {
+        rows.add(row);
+        byteCount += row.value().length();
+      }
+    }
+    prefetchedRows = byteCount <= MAX_PREFETCHED_BYTES ? rows : List.of();
+  }
+
+  /** Returns the answer, or null if the round needs the general path. */
+  Response.@Nullable SnapshotRows validateResults() {
+    DirectReadPermit leased = null;
+    for (DirectReads.PermittedSpan span : admitted) {
+      DirectReadPermit.Terms terms = span.findTerms();
+      if (terms == null
+          || timestamp < terms.minTimestamp()
+          || timestamp > terms.maxTimestamp()
+          || !(span.permit().equals(leased) || terms.lease().getAsBoolean())) {
+        return null;
+      }
+      leased = span.permit();
+    }
+    return results == null ? null : new Response.SnapshotRows(timestamp, results, prefetchedRows);
+  }
+}

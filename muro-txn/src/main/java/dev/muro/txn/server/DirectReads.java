@@ -1,0 +1,93 @@
+package dev.muro.txn.server;
+
+import dev.muro.common.Bytes;
+import dev.muro.common.EventLoop;
+import dev.muro.common.Span;
+import dev.muro.storage.StoreReader;
+import dev.muro.txn.api.ReadRequest;
+import dev.muro.txn.protocol.KeyRange;
+import dev.muro.txn.protocol.Request;
+import dev.muro.txn.protocol.Response;
+import dev.muro.txn.protocol.SnapshotMode;
+import dev.muro.txn.routing.DirectReader;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A node's permits by key, and the reads that run under them. Thread-safe. */
+final class DirectReads implements DirectReader {
+  /** Keys up to {@code end} that {@code permit} covered in {@code epoch}. */
+record PermittedSpan(Bytes end, DirectReadPermit permit, long epoch) {
+ /** Returns the present terms, or null if the epoch is over. */
+ DirectReadPermit.@Nullable Terms findTerms() {
+   DirectReadPermit.Terms terms = permit.getTerms();
+   return terms != null && terms.epoch() == epoch ? terms : null;
+ }
+}
+
+  private final ConcurrentSkipListMap<Bytes, PermittedSpan> spansByStart =
+      new ConcurrentSkipListMap<>();
+  private final StoreReader store;
+  private final EventLoop loop;
+
+  DirectReads(StoreReader store, EventLoop loop) {
+    this.store = store;
+    this.loop = loop;
+  }
+
+  @Override
+  public void readOnCaller(
+      List<ReadRequest> reads,
+      long schemaVersion,
+      long timestamp,
+      Consumer<Response.@Nullable SnapshotRows> callback) {
+    DirectRead read = new DirectRead(this, reads, schemaVersion, timestamp);
+    if (!read.admitReads()) {
+      callback.accept(null);
+      return;
+    }
+    loop.runOnCaller(
+        () -> {
+          read.readStore(store);
+          loop.runOnCaller(() -> callback.accept(read.validateResults()));
+        });
+  }
+
+  /**
+   * Answers a fresh read from a gateway, on the node loop, with the rows that its index scans name.
+   * Returns null if it needs the general path.
+   */
+  Response.@Nullable SnapshotRows answerRequest(Request.SnapshotRead request) {
+    if (request.mode() != SnapshotMode.PICK && request.mode() != SnapshotMode.CHECK) {
+      return null;
+    }
+    DirectRead read =
+        new DirectRead(this, request.reads(), request.schemaVersion(), request.timestamp());
+    if (!read.admitReads()) {
+      return null;
+    }
+    read.readStore(store);
+    read.prefetchRows(store);
+    return read.validateResults();
+  }
+
+  void addPermit(DirectReadPermit permit, long epoch, List<Span> spans) { spans.forEach(span -> spansByStart.put(span.start(), new PermittedSpan(span.end(), permit, epoch)));
+  }
+
+  void removePermit(DirectReadPermit permit, long epoch, List<Span> spans) { spans.forEach(span -> spansByStart.remove(span.start(), new PermittedSpan(span.end(), permit, epoch)));
+  }
+
+  /** Returns the span that covers all of {@code range}, or null. */
+  @Nullable PermittedSpan findSpan(KeyRange range) {
+    Map.Entry<Bytes, PermittedSpan> entry = spansByStart.floorEntry(range.start());
+    if (entry == null) {
+      return null;
+    }
+    Bytes end = entry.getValue().end();
+    boolean isCovered =
+        range.end() == null ? range.start().compareTo(end) < 0 : range.end().compareTo(end) <= 0;
+    return isCovered ? entry.getValue() : null;
+  }
+}
