@@ -22,6 +22,11 @@ public interface EventLoop extends Executor {
 
   boolean isInLoop();
 
-/** Runs {@code step} on the calling thread. The simulator may first let the loop run for any time, as a preemption of that thread would. */
-default void runOnCaller(Runnable step) { step.run(); }
+  /**
+   * Runs {@code step} on the calling thread. The simulator may first let the loop run for any time,
+   * as a preemption of that thread would.
+   */
+  default void runOnCaller(Runnable step) {
+    step.run();
+  }
 }

@@ -1,11 +1,11 @@
 package dev.muro.raft;
 
-import java.util.function.BooleanSupplier;
 import dev.muro.common.Bytes;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** This node's replica of one Raft group. Confined to the node loop. */
@@ -34,8 +34,10 @@ public interface RaftGroup {
    */
   boolean hasLease();
 
-/** Returns a thread-safe {@link #hasLease} for the present term, in which this replica must lead. */
-BooleanSupplier createLeaseCheck();
+  /**
+   * Returns a thread-safe {@link #hasLease} for the present term, in which this replica must lead.
+   */
+  BooleanSupplier createLeaseCheck();
 
   /**
    * Returns the most disk space that a quorum has, as a lease holder knows it. {@link #propose}

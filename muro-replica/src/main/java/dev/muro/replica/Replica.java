@@ -1,12 +1,12 @@
 package dev.muro.replica;
 
-import java.util.function.BooleanSupplier;
 import dev.muro.common.Bytes;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.raft.Proposal;
 import dev.muro.storage.Store;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** This node's copy of a group, as its state machine sees it. Confined to the node loop. */
@@ -28,8 +28,10 @@ public interface Replica {
    */
   boolean hasLease();
 
-/** Returns a thread-safe {@link #hasLease} for the present term, in which this replica must lead. */
-BooleanSupplier createLeaseCheck();
+  /**
+   * Returns a thread-safe {@link #hasLease} for the present term, in which this replica must lead.
+   */
+  BooleanSupplier createLeaseCheck();
 
   /** Returns the most disk space that a quorum of voters has. Valid while {@link #hasLease()}. */
   DiskSpace getQuorumDiskSpace();

@@ -16,7 +16,6 @@ import dev.muro.common.BytesReader;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.replica.GroupAdmin;
-import dev.muro.sim.FaultInjector.Fault;
 import dev.muro.sim.bank.BankKeys;
 import dev.muro.sim.bank.BankWorkload;
 import dev.muro.txn.api.KvSnapshot;
@@ -87,7 +86,10 @@ class DirectReadTest {
   void readThatOutlastsAMoveFindsTheRow(int step) {
     CompletableFuture<List<ReadResult>> read = startPreemptedRead(step);
     List<NodeId> voters = List.of(HOME_NEIGHBOR, KvCluster.getNode(1, 0), KvCluster.getNode(2, 0));
-    cluster.await(cluster.getAdmin(HOME_NEIGHBOR).changeReplicas(fixture.homeGroup, GroupAdmin.ANY_GENERATION, voters));
+    cluster.await(
+        cluster
+            .getAdmin(HOME_NEIGHBOR)
+            .changeReplicas(fixture.homeGroup, GroupAdmin.ANY_GENERATION, voters));
 
     assertThat(cluster.await(read).getFirst().rows()).hasSize(1);
   }
@@ -113,23 +115,31 @@ class DirectReadTest {
     KvSnapshot snapshot = cluster.getClient(HOME_NEIGHBOR).beginAdaptiveSnapshot(1);
     int rowKeySpaceId = new BytesReader(rowKey).readInt();
 
-    cluster.await(snapshot.read(List.of(new ReadRequest.Scan(Span.ofPrefix(entryKey), false, 10, 4096, rowKeySpaceId))));
+    cluster.await(
+        snapshot.read(
+            List.of(
+                new ReadRequest.Scan(Span.ofPrefix(entryKey), false, 10, 4096, rowKeySpaceId))));
 
     assertThat(snapshot.read(HOME_READ))
-        .isCompletedWithValue(cluster.getClient(HOME_LEADER).beginAdaptiveSnapshot(1).read(HOME_READ).getNow(null));
+        .isCompletedWithValue(
+            cluster.getClient(HOME_LEADER).beginAdaptiveSnapshot(1).read(HOME_READ).getNow(null));
   }
 
   @Test
   void preemptedReadsAreFreshAndConsistentUnderFaultsAndLayoutChanges() {
     for (NodeId node : cluster.getNodeIds()) {
       // From 1 microsecond to 4 s, evenly over the orders of magnitude.
-      cluster.getSimulation().getNode(node).setPreemption(() -> random.nextBoolean() ? 0 : 1L << random.nextInt(10, 33));
+      cluster
+          .getSimulation()
+          .getNode(node)
+          .setPreemption(() -> random.nextBoolean() ? 0 : 1L << random.nextInt(10, 33));
     }
     LayoutShuffler shuffler = new LayoutShuffler(cluster, SEED);
     bank.start();
     shuffler.start();
     readAtLeaders();
-    new FaultInjector(cluster, SEED).runFaults(BankSimulationTest.listFaultsWithoutDiskLoss(), Duration.ofSeconds(30));
+    new FaultInjector(cluster, SEED)
+        .runFaults(BankSimulationTest.listFaultsWithoutDiskLoss(), Duration.ofSeconds(30));
     isReading = false;
     shuffler.stop();
     bank.stop();
@@ -153,8 +163,11 @@ class DirectReadTest {
 
   private CompletableFuture<List<ReadResult>> startPreemptedRead(int step) {
     AtomicInteger nextStep = new AtomicInteger();
-    cluster.getSimulation().getNode(HOME_LEADER)
-        .setPreemption(() -> nextStep.getAndIncrement() == step ? Duration.ofSeconds(30).toNanos() : 0);
+    cluster
+        .getSimulation()
+        .getNode(HOME_LEADER)
+        .setPreemption(
+            () -> nextStep.getAndIncrement() == step ? Duration.ofSeconds(30).toNanos() : 0);
     return cluster.getClient(HOME_LEADER).beginAdaptiveSnapshot(1).read(HOME_READ);
   }
 }

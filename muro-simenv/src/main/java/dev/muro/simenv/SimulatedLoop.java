@@ -22,7 +22,7 @@ final class SimulatedLoop implements EventLoop {
   private boolean stopped;
   private boolean paused;
   private boolean inOffloadedWork;
-private LongSupplier preemptionNanos = () -> 0;
+  private LongSupplier preemptionNanos = () -> 0;
 
   SimulatedLoop(Scheduler scheduler, SimulatedClock clock, LongSupplier offloadDelayNanos) {
     this.scheduler = scheduler;
@@ -39,14 +39,20 @@ private LongSupplier preemptionNanos = () -> 0;
   }
 
   @Override
-public void runOnCaller(Runnable step) {
- long delayNanos = preemptionNanos.getAsLong();
- if (delayNanos > 0 || paused || stopped) { executeAfter(delayNanos, step); } else { step.run(); }
-}
+  public void runOnCaller(Runnable step) {
+    long delayNanos = preemptionNanos.getAsLong();
+    if (delayNanos > 0 || paused || stopped) {
+      executeAfter(delayNanos, step);
+    } else {
+      step.run();
+    }
+  }
 
-void setPreemption(LongSupplier delayNanos) { preemptionNanos = delayNanos; }
+  void setPreemption(LongSupplier delayNanos) {
+    preemptionNanos = delayNanos;
+  }
 
-private void runReadyTask() {
+  private void runReadyTask() {
     if (!stopped && !paused && !readyTasks.isEmpty()) {
       readyTasks.remove().run();
     }

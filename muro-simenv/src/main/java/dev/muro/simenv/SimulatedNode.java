@@ -1,6 +1,5 @@
 package dev.muro.simenv;
 
-import java.util.function.LongSupplier;
 import dev.muro.common.Environment;
 import dev.muro.common.Invariants;
 import dev.muro.common.NodeId;
@@ -10,6 +9,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One machine: a disk and clocks, and at most one running process. */
@@ -22,7 +22,7 @@ public final class SimulatedNode {
   private final SimulatedClock clock;
   private @Nullable SimulatedLoop loop;
   private boolean rebooted = true;
-private LongSupplier preemptionNanos = () -> 0;
+  private LongSupplier preemptionNanos = () -> 0;
   private long maxOffloadNanos = Duration.ofMillis(2).toNanos();
 
   SimulatedNode(NodeId id, Scheduler scheduler, SimulatedNetwork network, SplittableRandom random) {
@@ -65,11 +65,10 @@ private LongSupplier preemptionNanos = () -> 0;
     loop =
         new SimulatedLoop(
             scheduler, clock, () -> random.nextLong(maxOffloadNanos / 20, maxOffloadNanos + 1));
-loop.setPreemption(() -> preemptionNanos.getAsLong());
+    loop.setPreemption(() -> preemptionNanos.getAsLong());
     return boot.apply(
         new Environment(id, clock, loop, disk, random.split(), ResourceControls.createUnlimited()),
         network.attachNode(id, loop));
-
   }
 
   /**
@@ -117,6 +116,10 @@ loop.setPreemption(() -> preemptionNanos.getAsLong());
     maxOffloadNanos = duration.toNanos();
   }
 
-/** Sets how long a thread beside the loop is preempted before each of its steps. The default is 0. */
-public void setPreemption(LongSupplier delayNanos) { preemptionNanos = delayNanos; }
+  /**
+   * Sets how long a thread beside the loop is preempted before each of its steps. The default is 0.
+   */
+  public void setPreemption(LongSupplier delayNanos) {
+    preemptionNanos = delayNanos;
+  }
 }

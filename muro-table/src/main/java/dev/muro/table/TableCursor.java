@@ -183,8 +183,13 @@ public final class TableCursor {
   private List<ReadRequest> buildRequests(int rowCount) {
     int maxRows = Math.max(Math.min(rowCount, MIN_SCAN_ROWS), rowCount / pending.size());
     int maxBytes = Math.max(MIN_SCAN_BYTES, ROUND_BYTES / pending.size());
-    int rowKeySpaceId = scan.index().kind() == IndexDescriptor.Kind.CLUSTERED || scan.readsParts() || scan.index().coversColumns(scan.table(), scan.projection()) ? ReadRequest.Scan.NO_ROWS : scan.table().id();
-List<ReadRequest> requests = new ArrayList<>(pending.size());
+    int rowKeySpaceId =
+        scan.index().kind() == IndexDescriptor.Kind.CLUSTERED
+                || scan.readsParts()
+                || scan.index().coversColumns(scan.table(), scan.projection())
+            ? ReadRequest.Scan.NO_ROWS
+            : scan.table().id();
+    List<ReadRequest> requests = new ArrayList<>(pending.size());
     for (Pending range : pending) {
       if (range.parts() != null) {
         range.parts().appendRequests(requests, maxRows, maxBytes);
@@ -193,7 +198,8 @@ List<ReadRequest> requests = new ArrayList<>(pending.size());
       requests.add(
           range.isPoint()
               ? new ReadRequest.Get(range.span().start())
-              : new ReadRequest.Scan(range.span(), scan.reverse(), maxRows, maxBytes, rowKeySpaceId));
+              : new ReadRequest.Scan(
+                  range.span(), scan.reverse(), maxRows, maxBytes, rowKeySpaceId));
     }
     return requests;
   }

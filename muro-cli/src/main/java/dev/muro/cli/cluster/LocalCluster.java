@@ -240,7 +240,7 @@ public final class LocalCluster {
           getProcess(node)
               .start(
                   JvmOptions.createForNode(
-                      directory, getProcess(node), description.listNodes().size()),
+                      directory, getProcess(node), description.listLocalNodes().size()),
                   directory.getClassPathArgumentFile(),
                   detached));
     }

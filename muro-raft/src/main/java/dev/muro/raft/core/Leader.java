@@ -39,7 +39,7 @@ public final class Leader implements RoleState {
   private volatile long leaseStartNanos = Long.MIN_VALUE;
   private long quorumDeadlineNanos;
   private volatile boolean isClosed;
-private volatile @Nullable NodeId transferTarget;
+  private volatile @Nullable NodeId transferTarget;
   private long transferDeadlineNanos;
 
   /** The commit index two and one heartbeats ago; a follower at the older one is caught up. */
@@ -62,7 +62,8 @@ private volatile @Nullable NodeId transferTarget;
     append(new Payload.NoOp());
   }
 
-  void close() { isClosed = true;
+  void close() {
+    isClosed = true;
     replicators.values().forEach(Replicator::close);
   }
 
@@ -95,13 +96,17 @@ private volatile @Nullable NodeId transferTarget;
   }
 
   /** Thread-safe. */
-public boolean isTransferring() {
+  public boolean isTransferring() {
     return transferTarget != null;
   }
 
   /** Thread-safe. */
-public boolean isLeaseValid() { long startNanos = leaseStartNanos;
-return replica.getContext().getMonotonicUpperBoundNanos(startNanos) < startNanos + Timing.LEASE_NANOS && !isClosed; }
+  public boolean isLeaseValid() {
+    long startNanos = leaseStartNanos;
+    return replica.getContext().getMonotonicUpperBoundNanos(startNanos)
+            < startNanos + Timing.LEASE_NANOS
+        && !isClosed;
+  }
 
   /**
    * Returns the most disk space that a quorum of responsive voters has. Without such a quorum the

@@ -1,7 +1,5 @@
 package dev.muro.raft.host;
 
-import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import dev.muro.common.Bytes;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.GroupId;
@@ -26,7 +24,9 @@ import dev.muro.raft.log.Payload;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -382,10 +382,12 @@ final class HostedGroup implements RaftGroup {
   }
 
   @Override
-public BooleanSupplier createLeaseCheck() { Leader leader = Objects.requireNonNull(replica.getLeaderRole(), "the replica does not lead");
-return () -> !leader.isTransferring() && leader.isLeaseValid(); }
+  public BooleanSupplier createLeaseCheck() {
+    Leader leader = Objects.requireNonNull(replica.getLeaderRole(), "the replica does not lead");
+    return () -> !leader.isTransferring() && leader.isLeaseValid();
+  }
 
-@Override
+  @Override
   public Role getRole() {
     return replica.getRole();
   }

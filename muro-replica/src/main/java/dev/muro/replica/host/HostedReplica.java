@@ -1,6 +1,5 @@
 package dev.muro.replica.host;
 
-import java.util.function.BooleanSupplier;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
 import dev.muro.common.DiskSpace;
@@ -26,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -79,8 +79,8 @@ final class HostedReplica implements Replica, StateMachine {
   /** The index of a freeze that this replica proposed in its current leadership, or 0. */
   private long freezeIndex;
 
-/** For other threads: true whenever {@link #isFrozen} is, at a leader. */
-private volatile boolean mayBeFrozen;
+  /** For other threads: true whenever {@link #isFrozen} is, at a leader. */
+  private volatile boolean mayBeFrozen;
 
   /** The source of the merge at the next index, if this node does not have it. */
   private @Nullable GroupDescriptor missingSource;
@@ -275,7 +275,8 @@ private volatile boolean mayBeFrozen;
     StoredReplica.writePosition(batch, positionKey, new AppliedPosition(index, term));
     context.store().write(batch);
     writtenIndex = index;
-    descriptor = next; mayBeFrozen = isFrozen();
+    descriptor = next;
+    mayBeFrozen = isFrozen();
     if (changed) {
       // The directory goes first, so that the state machine's rejections carry the new routes.
       publishRoutes(children);
@@ -375,7 +376,8 @@ private volatile boolean mayBeFrozen;
   Proposal proposeFreeze(Command.Freeze command) {
     Proposal proposal = proposeCommand(command);
     if (proposal instanceof Proposal.Accepted accepted) {
-      freezeIndex = accepted.index(); mayBeFrozen = true;
+      freezeIndex = accepted.index();
+      mayBeFrozen = true;
     }
     return proposal;
   }
@@ -440,10 +442,12 @@ private volatile boolean mayBeFrozen;
   }
 
   @Override
-public BooleanSupplier createLeaseCheck() { BooleanSupplier raftLease = getRaftGroup().createLeaseCheck();
-return () -> !mayBeFrozen && raftLease.getAsBoolean(); }
+  public BooleanSupplier createLeaseCheck() {
+    BooleanSupplier raftLease = getRaftGroup().createLeaseCheck();
+    return () -> !mayBeFrozen && raftLease.getAsBoolean();
+  }
 
-@Override
+  @Override
   public DiskSpace getQuorumDiskSpace() {
     return getRaftGroup().getQuorumDiskSpace();
   }

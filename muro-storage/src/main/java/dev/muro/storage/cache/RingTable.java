@@ -1,6 +1,5 @@
 package dev.muro.storage.cache;
 
-import dev.muro.common.PrefixHashes;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -12,8 +11,6 @@ import org.jspecify.annotations.Nullable;
  * A lossy map of byte strings outside the Java heap, so that its entries cost the garbage collector
  * nothing. Entries are appended to a ring of segments, which overwrites the oldest. A hit in the
  * oldest quarter appends its entry again, which approximates LRU. Not thread-safe.
- *
- * <p>A key is a kind and the first {@code keyLength} bytes of an array.
  */
 final class RingTable implements AutoCloseable {
   /** The largest sum of a key's and its value's length. */
@@ -50,9 +47,8 @@ final class RingTable implements AutoCloseable {
     slots = new long[Integer.highestOneBit((int) (capacityBytes / RING_BYTES_PER_SLOT))];
   }
 
-  byte @Nullable [] get(byte kind, byte[] key, int keyLength) {
-    long hash = PrefixHashes.computeHash(kind, key, keyLength);
-    int slot = findSlot(hash, kind, key, keyLength);
+  byte @Nullable [] get(CacheKey key) {
+    int slot = findSlot(key);
     if (slot < 0) {
       return null;
     }
@@ -60,28 +56,27 @@ final class RingTable implements AutoCloseable {
     ByteBuffer segment = getSegment(position);
     int offset = getOffset(position);
     byte[] value = new byte[segment.getShort(offset + 1 + Short.BYTES)];
-    segment.get(offset + HEADER_BYTES + keyLength, value);
+    segment.get(offset + HEADER_BYTES + key.length(), value);
     if (head - position > capacityBytes / 4 * 3) {
-      slots[slot] = (hash & ~POSITION_MASK) | appendEntry(kind, key, keyLength, value);
+      slots[slot] = (key.hash() & ~POSITION_MASK) | appendEntry(key, value);
     }
     return value;
   }
 
-  boolean contains(byte kind, byte[] key, int keyLength) {
-    return findSlot(PrefixHashes.computeHash(kind, key, keyLength), kind, key, keyLength) >= 0;
+  boolean contains(CacheKey key) {
+    return findSlot(key) >= 0;
   }
 
   /** Sets the key's value, or removes the key if the entry is too large. */
-  void put(byte kind, byte[] key, int keyLength, byte[] value) {
-    long hash = PrefixHashes.computeHash(kind, key, keyLength);
-    int slot = findSlot(hash, kind, key, keyLength);
-    if (keyLength + value.length > MAX_ENTRY_BYTES) {
+  void put(CacheKey key, byte[] value) {
+    int slot = findSlot(key);
+    if (key.length() + value.length > MAX_ENTRY_BYTES) {
       if (slot >= 0) {
         slots[slot] = 0;
       }
-    } else if (slot < 0 || !overwriteValue(slots[slot] & POSITION_MASK, keyLength, value)) {
-      slots[slot < 0 ? findOldestSlot(hash) : slot] =
-          (hash & ~POSITION_MASK) | appendEntry(kind, key, keyLength, value);
+    } else if (slot < 0 || !overwriteValue(slots[slot] & POSITION_MASK, key, value)) {
+      slots[slot < 0 ? findOldestSlot(key.hash()) : slot] =
+          (key.hash() & ~POSITION_MASK) | appendEntry(key, value);
     }
   }
 
@@ -96,37 +91,37 @@ final class RingTable implements AutoCloseable {
     arena.close();
   }
 
-  private boolean overwriteValue(long position, int keyLength, byte[] value) {
+  private boolean overwriteValue(long position, CacheKey key, byte[] value) {
     ByteBuffer segment = getSegment(position);
     int offset = getOffset(position);
     if (value.length != segment.getShort(offset + 1 + Short.BYTES)) {
       return false;
     }
-    segment.put(offset + HEADER_BYTES + keyLength, value);
+    segment.put(offset + HEADER_BYTES + key.length(), value);
     return true;
   }
 
-  private int findSlot(long hash, byte kind, byte[] key, int keyLength) {
-    int firstSlot = getFirstSlot(hash);
+  private int findSlot(CacheKey key) {
+    int firstSlot = getFirstSlot(key.hash());
     for (int slot = firstSlot; slot < firstSlot + SLOTS_PER_BUCKET; slot++) {
       long position = slots[slot] & POSITION_MASK;
-      if ((slots[slot] ^ hash) >>> POSITION_BITS == 0
+      if ((slots[slot] ^ key.hash()) >>> POSITION_BITS == 0
           && position >= tail
-          && hasKey(position, kind, key, keyLength)) {
+          && hasKey(position, key)) {
         return slot;
       }
     }
     return -1;
   }
 
-  private boolean hasKey(long position, byte kind, byte[] key, int keyLength) {
+  private boolean hasKey(long position, CacheKey key) {
     ByteBuffer segment = getSegment(position);
     int offset = getOffset(position);
-    if (segment.get(offset) != kind || segment.getShort(offset + 1) != keyLength) {
+    if (segment.get(offset) != key.kind() || segment.getShort(offset + 1) != key.length()) {
       return false;
     }
-    segment.get(offset + HEADER_BYTES, keyBuffer, 0, keyLength);
-    return Arrays.equals(keyBuffer, 0, keyLength, key, 0, keyLength);
+    segment.get(offset + HEADER_BYTES, keyBuffer, 0, key.length());
+    return Arrays.equals(keyBuffer, 0, key.length(), key.bytes().unwrap(), 0, key.length());
   }
 
   private int findOldestSlot(long hash) {
@@ -141,8 +136,8 @@ final class RingTable implements AutoCloseable {
   }
 
   /** Returns the position of the new entry. */
-  private long appendEntry(byte kind, byte[] key, int keyLength, byte[] value) {
-    int length = HEADER_BYTES + keyLength + value.length;
+  private long appendEntry(CacheKey key, byte[] value) {
+    int length = HEADER_BYTES + key.length() + value.length;
     if (getOffset(head) + length > SEGMENT_BYTES) {
       head += SEGMENT_BYTES - getOffset(head);
     }
@@ -155,11 +150,11 @@ final class RingTable implements AutoCloseable {
     }
     int offset = getOffset(position);
     getSegment(position)
-        .put(offset, kind)
-        .putShort(offset + 1, (short) keyLength)
+        .put(offset, key.kind())
+        .putShort(offset + 1, (short) key.length())
         .putShort(offset + 1 + Short.BYTES, (short) value.length)
-        .put(offset + HEADER_BYTES, key, 0, keyLength)
-        .put(offset + HEADER_BYTES + keyLength, value);
+        .put(offset + HEADER_BYTES, key.bytes().unwrap(), 0, key.length())
+        .put(offset + HEADER_BYTES + key.length(), value);
     return position;
   }
 

@@ -7,16 +7,21 @@ import dev.muro.storage.StoreIterator;
 import dev.muro.storage.StoreKeys;
 import dev.muro.storage.StoreReader;
 import dev.muro.storage.WriteBatch;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Caches point reads and short prefix scans of the newest versions. Writes update the cached
  * results instead of dropping them, because the rows that tellers read most are also written most.
  *
- * <p>Thread-safe, provided that no two threads write one key at once. The store is read outside the
- * lock, so a result is cached only if no write was reported meanwhile.
+ * <p>Thread-safe, provided that no two threads write one key at once. Each stripe has a lock of its
+ * own, which is held for one copy. The store is read outside it, so a result is cached only if no
+ * write was reported to its stripe meanwhile.
  */
 public final class RowCache implements StoreReader, AutoCloseable {
   private static final byte POINT_KIND = 0;
@@ -33,84 +38,116 @@ public final class RowCache implements StoreReader, AutoCloseable {
   private static final Span CACHED_SECTION =
       Span.ofPrefix(Bytes.of(StoreKeys.NEWEST_VERSION_SECTION));
 
+  private static final int MAX_STRIPE_COUNT = 64;
+  private static final long MIN_STRIPE_BYTES = 1 << 20;
+
+  /** The entries of some hashes. Guarded by its monitor. */
+  private static final class Stripe {
+    final RingTable table;
+    long writeCount;
+
+    Stripe(long maxBytes) {
+      table = new RingTable(maxBytes);
+    }
+  }
+
   private final StoreReader store;
-  private final RingTable table;
+  private final Stripe[] stripes;
 
   /**
-   * By direction and the low byte of the key space, a bit for each length that a cached prefix has
+   * By direction and the low byte of the key space, a bit for each length that a scanned prefix has
    * had. A write looks up only these prefixes of its key.
    */
-  private final long[][] prefixLengthMasks = new long[DIRECTIONS.size()][LENGTH_MASK_COUNT];
-
-  private long writeCount;
+  private final AtomicLongArray prefixLengthMasks =
+      new AtomicLongArray(DIRECTIONS.size() * LENGTH_MASK_COUNT);
 
   /** Creates a cache of {@code store} that grows to {@code maxBytes} of native memory. */
   public RowCache(StoreReader store, long maxBytes) {
     this.store = store;
-    this.table = new RingTable(maxBytes);
+    int stripeCount =
+        Integer.highestOneBit(Math.clamp(maxBytes / MIN_STRIPE_BYTES, 1, MAX_STRIPE_COUNT));
+    stripes = new Stripe[stripeCount];
+    Arrays.setAll(stripes, _ -> new Stripe(maxBytes / stripeCount));
   }
 
   @Override
   public @Nullable Bytes get(Bytes key) {
+    return get(key, store);
+  }
+
+  /** Like {@link #get(Bytes)}, with {@code source} as the reader of the store. */
+  public @Nullable Bytes get(Bytes key, StoreReader source) {
     if (!isCacheable(key)) {
-      return store.get(key);
+      return source.get(key);
     }
+    CacheKey point = CacheKey.of(POINT_KIND, key, key.length());
+    Stripe stripe = getStripe(point);
     long writeCountAtMiss;
-    synchronized (this) {
-      byte[] cached = table.get(POINT_KIND, key.unwrap(), key.length());
+    synchronized (stripe) {
+      byte[] cached = stripe.table.get(point);
       if (cached != null) {
         return cached.length == 0 ? null : Bytes.wrap(cached);
       }
-      writeCountAtMiss = writeCount;
+      writeCountAtMiss = stripe.writeCount;
     }
-    Bytes value = store.get(key);
-    synchronized (this) {
-      if (writeCount == writeCountAtMiss) {
-        putPoint(key, value);
-      }
-    }
+    Bytes value = source.get(key);
+    fillEntry(point, value == null ? ABSENT : value.unwrap(), writeCountAtMiss);
     return value;
   }
 
   /** Unlike the store's, this iterator may see writes that follow its opening. */
   @Override
   public StoreIterator openIterator(Span range, Direction direction) {
+    return openIterator(range, direction, store);
+  }
+
+  /**
+   * Like {@link #openIterator(Span, Direction)}, with {@code source} as the reader of the store.
+   */
+  public StoreIterator openIterator(Span range, Direction direction, StoreReader source) {
     Bytes prefix = range.start();
     if (!isCacheable(prefix)
         || prefix.length() >= Long.SIZE
         || !range.end().equals(prefix.prefixEnd())) {
-      return store.openIterator(range, direction);
+      return source.openIterator(range, direction);
     }
+    int maskIndex = getMaskIndex(direction, prefix);
+    long lengthBit = 1L << prefix.length();
+    // Before the store is read, so that a write which the scan misses reaches its stripe.
+    if ((prefixLengthMasks.get(maskIndex) & lengthBit) == 0) {
+      prefixLengthMasks.updateAndGet(maskIndex, mask -> mask | lengthBit);
+    }
+    CacheKey scanKey = CacheKey.of(getKind(direction), prefix, prefix.length());
+    Stripe stripe = getStripe(scanKey);
     byte[] encoded;
     long writeCountAtOpen;
-    synchronized (this) {
-      encoded = table.get(getKind(direction), prefix.unwrap(), prefix.length());
-      writeCountAtOpen = writeCount;
+    synchronized (stripe) {
+      encoded = stripe.table.get(scanKey);
+      writeCountAtOpen = stripe.writeCount;
     }
     return new ReplayingIterator(
-        store,
+        source,
         range,
         direction,
         encoded == null
             ? CachedScan.UNKNOWN
             : CachedScan.decode(encoded, prefix.unwrap(), prefix.length()),
-        scan -> addScan(prefix, direction, scan, writeCountAtOpen));
+        scan -> fillEntry(scanKey, scan.encode(prefix.length()), writeCountAtOpen));
   }
 
   /** Updates the cache after {@code batch} was written to the store. */
-  public synchronized void recordWrite(WriteBatch batch) {
-    writeCount++;
+  public void recordWrite(WriteBatch batch) {
+    // Orders the store's write before the reads of the masks.
+    VarHandle.fullFence();
     for (Span range : batch.getDeletedRanges()) {
       if (range.overlaps(CACHED_SECTION)) {
-        table.clear();
+        clear();
       }
     }
     for (Map.Entry<Bytes, @Nullable Bytes> write : batch.getPointWrites().entrySet()) {
       Bytes key = write.getKey();
       if (isCacheable(key)) {
-        if (table.contains(POINT_KIND, key.unwrap(), key.length())) {
-          putPoint(key, write.getValue());
-        }
+        updatePoint(key, write.getValue());
         for (Direction direction : DIRECTIONS) {
           updateScans(direction, key, write.getValue());
         }
@@ -119,50 +156,74 @@ public final class RowCache implements StoreReader, AutoCloseable {
   }
 
   /** Empties the cache after the store was changed by anything but a batch. */
-  public synchronized void clear() {
-    writeCount++;
-    table.clear();
+  public void clear() {
+    changeTables(RingTable::clear);
   }
 
   @Override
-  public synchronized void close() {
-    writeCount++;
-    table.close();
+  public void close() {
+    changeTables(RingTable::close);
   }
 
-  private void putPoint(Bytes key, @Nullable Bytes value) {
-    table.put(POINT_KIND, key.unwrap(), key.length(), value == null ? ABSENT : value.unwrap());
+  private void changeTables(Consumer<RingTable> change) {
+    for (Stripe stripe : stripes) {
+      synchronized (stripe) {
+        stripe.writeCount++;
+        change.accept(stripe.table);
+      }
+    }
   }
 
-  private synchronized void addScan(
-      Bytes prefix, Direction direction, CachedScan scan, long writeCountAtOpen) {
-    if (writeCount == writeCountAtOpen) {
-      prefixLengthMasks[direction.ordinal()][getMaskIndex(prefix)] |= 1L << prefix.length();
-      table.put(getKind(direction), prefix.unwrap(), prefix.length(), scan.encode(prefix.length()));
+  private void fillEntry(CacheKey key, byte[] value, long writeCountAtMiss) {
+    Stripe stripe = getStripe(key);
+    synchronized (stripe) {
+      if (stripe.writeCount == writeCountAtMiss) {
+        stripe.table.put(key, value);
+      }
+    }
+  }
+
+  private void updatePoint(Bytes key, @Nullable Bytes value) {
+    CacheKey point = CacheKey.of(POINT_KIND, key, key.length());
+    Stripe stripe = getStripe(point);
+    synchronized (stripe) {
+      stripe.writeCount++;
+      if (stripe.table.contains(point)) {
+        stripe.table.put(point, value == null ? ABSENT : value.unwrap());
+      }
     }
   }
 
   private void updateScans(Direction direction, Bytes key, @Nullable Bytes value) {
-    long lengths = prefixLengthMasks[direction.ordinal()][getMaskIndex(key)];
+    long lengths = prefixLengthMasks.get(getMaskIndex(direction, key));
     for (; lengths != 0; lengths &= lengths - 1) {
       int length = Long.numberOfTrailingZeros(lengths);
-      byte[] encoded =
-          length > key.length() ? null : table.get(getKind(direction), key.unwrap(), length);
-      if (encoded != null) {
-        CachedScan scan = CachedScan.decode(encoded, key.unwrap(), length);
-        if (scan.applyWrite(direction, key, value)) {
-          table.put(getKind(direction), key.unwrap(), length, scan.encode(length));
+      if (length > key.length()) {
+        return;
+      }
+      CacheKey scanKey = CacheKey.of(getKind(direction), key, length);
+      Stripe stripe = getStripe(scanKey);
+      synchronized (stripe) {
+        stripe.writeCount++;
+        byte[] encoded = stripe.table.get(scanKey);
+        CachedScan scan = encoded == null ? null : CachedScan.decode(encoded, key.unwrap(), length);
+        if (scan != null && scan.applyWrite(direction, key, value)) {
+          stripe.table.put(scanKey, scan.encode(length));
         }
       }
     }
+  }
+
+  private Stripe getStripe(CacheKey key) {
+    return stripes[(int) key.hash() & (stripes.length - 1)];
   }
 
   private static boolean isCacheable(Bytes key) {
     return key.length() > KEY_SPACE_END && key.get(0) == StoreKeys.NEWEST_VERSION_SECTION;
   }
 
-  private static int getMaskIndex(Bytes key) {
-    return key.get(KEY_SPACE_END - 1) & 0xFF;
+  private static int getMaskIndex(Direction direction, Bytes key) {
+    return direction.ordinal() * LENGTH_MASK_COUNT + (key.get(KEY_SPACE_END - 1) & 0xFF);
   }
 
   private static byte getKind(Direction direction) {

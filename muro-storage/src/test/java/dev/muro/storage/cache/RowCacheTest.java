@@ -16,6 +16,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -82,6 +84,35 @@ final class RowCacheTest {
         store.write(batch);
       }
       assertThat(scanPrefix(store, createKey(7), Direction.FORWARD, 10)).hasSize(2);
+    }
+  }
+
+  @Test
+  void concurrentFillsNeverHideAWrite() {
+    try (Store store = RocksStore.open(directory)) {
+      AtomicInteger step = new AtomicInteger();
+      int stepCount = 20_000;
+      CompletableFuture<Void> reader =
+          CompletableFuture.runAsync(
+              () -> {
+                for (int seen = 0; seen < stepCount; seen = step.get()) {
+                  store.get(createKey(seen >> 8, seen & 0xFF, 1));
+                  scanPrefix(store, createKey(seen >> 8, seen & 0xFF), Direction.FORWARD, 10);
+                }
+              },
+              Thread.ofPlatform()::start);
+      for (int written = 0; written < stepCount; written = step.incrementAndGet()) {
+        WriteBatch batch = store.createBatch();
+        batch.put(createKey(written >> 8, written & 0xFF, 1), Bytes.of(9));
+        store.write(batch);
+      }
+      reader.join();
+      for (int written = 0; written < stepCount; written++) {
+        assertThat(store.get(createKey(written >> 8, written & 0xFF, 1))).isNotNull();
+        assertThat(
+                scanPrefix(store, createKey(written >> 8, written & 0xFF), Direction.FORWARD, 10))
+            .hasSize(2);
+      }
     }
   }
 

@@ -12,14 +12,18 @@ public sealed interface ReadRequest {
    * Reads a span in key order, descending if {@code reverse}. The result has at most {@code
    * maxRows} rows and ends with the row that reaches {@code maxBytes}. It may end earlier, even
    * with no rows: only a null {@link ReadResult#resumeSpan()} means that the span is exhausted.
- *
- * @param rowKeySpaceId the key space in which the caller will next read each value as a suffix, or {@link #NO_ROWS}. A snapshot may fetch those rows in the same round
- */
-record Scan(Span span, boolean reverse, int maxRows, int maxBytes, int rowKeySpaceId) implements ReadRequest {
-public static final int NO_ROWS = 0;
+   *
+   * @param rowKeySpaceId the key space in which the caller will next read each value as a suffix,
+   *     or {@link #NO_ROWS}. A snapshot may fetch those rows in the same round
+   */
+  record Scan(Span span, boolean reverse, int maxRows, int maxBytes, int rowKeySpaceId)
+      implements ReadRequest {
+    public static final int NO_ROWS = 0;
 
-/** Creates a scan that names no further rows. */
-public Scan(Span span, boolean reverse, int maxRows, int maxBytes) { this(span, reverse, maxRows, maxBytes, NO_ROWS); }
+    /** Creates a scan that names no further rows. */
+    public Scan(Span span, boolean reverse, int maxRows, int maxBytes) {
+      this(span, reverse, maxRows, maxBytes, NO_ROWS);
+    }
 
     /** Rejects limits that would allow no progress. */
     public Scan {

@@ -15,7 +15,7 @@ public interface WorkloadObserver {
       };
 
   /**
-   * Decides whether to sample a transaction or snapshot. Called once for each, on the node loop.
+   * Decides whether to sample a transaction or snapshot. Called once for each, on any thread.
    *
    * @param analytic see {@link WorkloadSample#analytic()}
    * @return the number of operations that the sample stands for, or 0 to skip it

@@ -1,9 +1,5 @@
 package dev.muro.txn.gateway;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.replica.GroupRoute;
@@ -11,12 +7,15 @@ import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.protocol.TransactionId;
 import dev.muro.txn.routing.NodeServices;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /** The transactions and snapshots that are running at this gateway. */
 final class ActivityRegistry {
@@ -29,8 +28,8 @@ final class ActivityRegistry {
   private final Set<TransactionId> runningTransactions = new HashSet<>();
   private final Queue<OpenSnapshot> snapshots = new ConcurrentLinkedQueue<>();
 
-/** Most snapshots are closed before the next one reads, and so never enter {@link #snapshots}. */
-private final AtomicReference<@Nullable Snapshot> newestSnapshot = new AtomicReference<>();
+  /** Most snapshots are closed before the next one reads, and so never enter {@link #snapshots}. */
+  private final AtomicReference<@Nullable Snapshot> newestSnapshot = new AtomicReference<>();
 
   private final Map<GroupId, Long> unavailableUntilNanos = new LinkedHashMap<>();
   private long lastSequence;
@@ -57,11 +56,15 @@ private final AtomicReference<@Nullable Snapshot> newestSnapshot = new AtomicRef
   }
 
   /** Pins the versions of {@code snapshot} until it is closed. Thread-safe. */
-void addSnapshot(Snapshot snapshot) { retainIfOpen(newestSnapshot.getAndSet(snapshot)); }
+  void addSnapshot(Snapshot snapshot) {
+    retainIfOpen(newestSnapshot.getAndSet(snapshot));
+  }
 
-private void retainIfOpen(@Nullable Snapshot snapshot) {
- if (snapshot != null && !snapshot.isClosed()) { snapshots.add(new OpenSnapshot(snapshot, node.getMonotonicNanos())); }
-}
+  private void retainIfOpen(@Nullable Snapshot snapshot) {
+    if (snapshot != null && !snapshot.isClosed()) {
+      snapshots.add(new OpenSnapshot(snapshot, node.getMonotonicNanos()));
+    }
+  }
 
   void recordAvailability(GroupId group, boolean available) {
     if (available) {
@@ -92,7 +95,7 @@ private void retainIfOpen(@Nullable Snapshot snapshot) {
   void runTick() {
     long nowNanos = node.getMonotonicNanos();
     retainIfOpen(newestSnapshot.getAndSet(null));
-snapshots.removeIf(open -> open.snapshot().isClosed());
+    snapshots.removeIf(open -> open.snapshot().isClosed());
     unavailableUntilNanos.values().removeIf(untilNanos -> nowNanos >= untilNanos);
     if (nowNanos - lastPinNanos < Timeouts.PIN_INTERVAL_NANOS) {
       return;

@@ -1,11 +1,10 @@
 package dev.muro.txn.gateway;
 
 import static java.util.Objects.requireNonNull;
-import dev.muro.txn.api.KeyValue;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Consumer;
+
 import dev.muro.common.GroupId;
 import dev.muro.replica.GroupRoute;
+import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
 import dev.muro.txn.api.SnapshotRestartException;
@@ -19,6 +18,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A fresh snapshot that spends no round on its timestamp. A read is fresh if its keys have no
@@ -47,12 +48,15 @@ final class AdaptiveSnapshot extends Snapshot {
   private boolean hasReturnedRows;
 
   /** The last answer that brought rows along for the next round. */
-private Response.@Nullable SnapshotRows prefetch;
+  private Response.@Nullable SnapshotRows prefetch;
 
-/** The node loop owns the fields above while this is positive, and otherwise whoever holds the monitor. A failed round stays counted, since its other calls go on. */
-private int loopRoundCount;
+  /**
+   * The node loop owns the fields above while this is positive, and otherwise whoever holds the
+   * monitor. A failed round stays counted, since its other calls go on.
+   */
+  private int loopRoundCount;
 
-AdaptiveSnapshot(GatewayContext gateway, long schemaVersion) {
+  AdaptiveSnapshot(GatewayContext gateway, long schemaVersion) {
     super(gateway, schemaVersion, false);
   }
 
@@ -67,66 +71,86 @@ AdaptiveSnapshot(GatewayContext gateway, long schemaVersion) {
   }
 
   @Override
-public CompletableFuture<List<ReadResult>> read(List<ReadRequest> requests) {
-  List<ReadRequest> reads = List.copyOf(requests);
-  CompletableFuture<List<ReadResult>> result = new CompletableFuture<>();
-  Consumer<Response.@Nullable SnapshotRows> finish = rows -> {
-    if (acceptDirectRead(reads, rows)) {
-      result.complete(requireNonNull(rows).results());
+  public CompletableFuture<List<ReadResult>> read(List<ReadRequest> requests) {
+    List<ReadRequest> reads = List.copyOf(requests);
+    CompletableFuture<List<ReadResult>> result = new CompletableFuture<>();
+    Consumer<Response.@Nullable SnapshotRows> finish =
+        rows -> {
+          if (acceptDirectRead(reads, rows)) {
+            result.complete(requireNonNull(rows).results());
+          } else {
+            GatewayContext.forwardResult(super.read(reads), result);
+          }
+        };
+    Response.SnapshotRows prefetched = takePrefetchedRows(reads);
+    if (prefetched != null) {
+      finish.accept(prefetched);
     } else {
-      GatewayContext.forwardResult(super.read(reads), result);
+      gateway.node().getDirectReader().readOnCaller(reads, schemaVersion, timestamp, finish);
     }
-  };
-  Response.SnapshotRows prefetched = takePrefetchedRows(reads);
-  if (prefetched != null) {
-    finish.accept(prefetched);
-  } else {
-    gateway.node().getDirectReader().readOnCaller(reads, schemaVersion, timestamp, finish);
+    return result;
   }
-  return result;
-}
 
-/** Returns whether {@code rows} belong to this snapshot. If not, it counts a round on the loop. */
-private synchronized boolean acceptDirectRead(List<ReadRequest> reads, Response.@Nullable SnapshotRows rows) {
-  if (rows == null || loopRoundCount > 0 || isClosed() || (timestamp != 0 && timestamp != rows.timestamp())) {
-    loopRoundCount++;
-    return false;
+  /**
+   * Returns whether {@code rows} belong to this snapshot. If not, it counts a round on the loop.
+   */
+  private synchronized boolean acceptDirectRead(
+      List<ReadRequest> reads, Response.@Nullable SnapshotRows rows) {
+    if (rows == null
+        || loopRoundCount > 0
+        || isClosed()
+        || (timestamp != 0 && timestamp != rows.timestamp())) {
+      loopRoundCount++;
+      return false;
+    }
+    timestamp = rows.timestamp();
+    hasReturnedRows = true;
+    recordAnswer(reads, rows);
+    register().recordRound(reads, rows.results());
+    return true;
   }
-  timestamp = rows.timestamp();
-  hasReturnedRows = true;
-  recordAnswer(reads, rows);
-  register().recordRound(reads, rows.results());
-  return true;
-}
 
-private synchronized void endLoopRound() { loopRoundCount--; }
-
-/** Returns the answer to {@code reads} if the previous round brought exactly their rows. */
-private synchronized Response.@Nullable SnapshotRows takePrefetchedRows(List<ReadRequest> reads) {
-  Response.SnapshotRows previous = loopRoundCount == 0 ? prefetch : null;
-  if (previous == null) { return null; }
-  prefetch = null;
-  if (previous.prefetchedRows().size() != reads.size()) { return null; }
-  List<ReadResult> results = new ArrayList<>(reads.size());
-  for (KeyValue row : previous.prefetchedRows()) {
-    if (!reads.get(results.size()).equals(new ReadRequest.Get(row.key()))) { return null; }
-    results.add(new ReadResult(List.of(row), null));
+  private synchronized void endLoopRound() {
+    loopRoundCount--;
   }
-  return new Response.SnapshotRows(previous.timestamp(), results);
-}
 
-private void recordAnswer(List<ReadRequest> reads, Response.SnapshotRows rows) {
-  for (ReadResult result : rows.results()) {
-    // At a higher timestamp, a scan that stopped at a limit may reach unchecked keys.
-    if (result.resumeSpan() != null) { return; }
+  /** Returns the answer to {@code reads} if the previous round brought exactly their rows. */
+  private synchronized Response.@Nullable SnapshotRows takePrefetchedRows(List<ReadRequest> reads) {
+    Response.SnapshotRows previous = loopRoundCount == 0 ? prefetch : null;
+    if (previous == null) {
+      return null;
+    }
+    prefetch = null;
+    if (previous.prefetchedRows().size() != reads.size()) {
+      return null;
+    }
+    List<ReadResult> results = new ArrayList<>(reads.size());
+    for (KeyValue row : previous.prefetchedRows()) {
+      if (!reads.get(results.size()).equals(new ReadRequest.Get(row.key()))) {
+        return null;
+      }
+      results.add(new ReadResult(List.of(row), null));
+    }
+    return new Response.SnapshotRows(previous.timestamp(), results);
   }
-  recordFresh(reads, rows.timestamp());
-}
 
-private void recordFresh(List<ReadRequest> reads, long freshTimestamp) {
-if (freshTimestamp <= timestamp && freshRequests.size() < MAX_FRESH_REQUESTS) { freshRequests.add(reads); } }
+  private void recordAnswer(List<ReadRequest> reads, Response.SnapshotRows rows) {
+    for (ReadResult result : rows.results()) {
+      // At a higher timestamp, a scan that stopped at a limit may reach unchecked keys.
+      if (result.resumeSpan() != null) {
+        return;
+      }
+    }
+    recordFresh(reads, rows.timestamp());
+  }
 
-@Override
+  private void recordFresh(List<ReadRequest> reads, long freshTimestamp) {
+    if (freshTimestamp <= timestamp && freshRequests.size() < MAX_FRESH_REQUESTS) {
+      freshRequests.add(reads);
+    }
+  }
+
+  @Override
   CompletableFuture<List<ReadResult>> readRound(List<ReadRequest> requests) {
     Round round = new Round();
     return ReadFanOut.readAll(gateway.node(), requests, round)
@@ -134,13 +158,15 @@ if (freshTimestamp <= timestamp && freshRequests.size() < MAX_FRESH_REQUESTS) { 
             results -> {
               if (!round.uncertain && round.readTimestamp == timestamp) {
                 hasReturnedRows = true;
-                endLoopRound(); return CompletableFuture.completedFuture(results);
+                endLoopRound();
+                return CompletableFuture.completedFuture(results);
               }
               if (!hasReturnedRows) {
                 return readRound(requests);
               }
               hasReturnedRows = false;
-              register().discardRounds(); endLoopRound();
+              register().discardRounds();
+              endLoopRound();
               return CompletableFuture.failedFuture(new SnapshotRestartException(timestamp));
             });
   }
@@ -191,10 +217,16 @@ if (freshTimestamp <= timestamp && freshRequests.size() < MAX_FRESH_REQUESTS) { 
 
       return switch (response) {
         case Response.SnapshotRows rows -> {
-          adoptTimestamp(rows.timestamp()); recordAnswer(reads, rows); if (!rows.prefetchedRows().isEmpty()) { prefetch = rows; } yield rows.results();
+          adoptTimestamp(rows.timestamp());
+          recordAnswer(reads, rows);
+          if (!rows.prefetchedRows().isEmpty()) {
+            prefetch = rows;
+          }
+          yield rows.results();
         }
         case Response.Uncertain answer -> {
-          uncertain = true; gateway.node().getClock().observeTimestamp(answer.freshTimestamp());
+          uncertain = true;
+          gateway.node().getClock().observeTimestamp(answer.freshTimestamp());
           timestamp = Math.max(timestamp, answer.freshTimestamp());
           restartCounts.merge(group, 1, Integer::sum);
           recordFresh(reads, answer.freshTimestamp());
@@ -207,12 +239,10 @@ if (freshTimestamp <= timestamp && freshRequests.size() < MAX_FRESH_REQUESTS) { 
       };
     }
 
-    
-
     private void adoptTimestamp(long picked) {
       // A direct read relies on this.
-gateway.node().getClock().observeTimestamp(picked);
-readTimestamp = picked;
+      gateway.node().getClock().observeTimestamp(picked);
+      readTimestamp = picked;
       if (timestamp == 0) {
         timestamp = picked;
       }

@@ -127,7 +127,8 @@ final class ReadFanOut {
       int maxBytes =
           pieces.isEmpty() ? scan.maxBytes() : Math.max(1, scan.maxBytes() / (2 * pieceCount));
       ReadRequest read =
-          new ReadRequest.Scan(segment.span(), scan.reverse(), scan.maxRows(), maxBytes, scan.rowKeySpaceId());
+          new ReadRequest.Scan(
+              segment.span(), scan.reverse(), scan.maxRows(), maxBytes, scan.rowKeySpaceId());
       pieces.add(addPiece(segment.route(), read));
     }
     return pieces;

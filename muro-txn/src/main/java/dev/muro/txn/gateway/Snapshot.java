@@ -32,7 +32,7 @@ abstract sealed class Snapshot implements KvSnapshot permits AdaptiveSnapshot, F
   abstract CompletableFuture<List<ReadResult>> readRound(List<ReadRequest> requests);
 
   @Override
-public CompletableFuture<List<ReadResult>> read(List<ReadRequest> requests) {
+  public CompletableFuture<List<ReadResult>> read(List<ReadRequest> requests) {
     List<ReadRequest> copy = List.copyOf(requests);
     return gateway.submit(
         () -> {

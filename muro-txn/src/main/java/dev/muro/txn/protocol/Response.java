@@ -1,9 +1,9 @@
 package dev.muro.txn.protocol;
 
-import dev.muro.txn.api.KeyValue;
 import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
 import dev.muro.replica.GroupRoute;
+import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.ReadResult;
 import java.util.List;
 
@@ -12,13 +12,18 @@ public sealed interface Response {
   /** The request succeeded and has no result. */
   record Done() implements Response {}
 
-  /** The results of a snapshot read at {@code timestamp}.
- *
- * @param prefetchedRows the rows that the scanned index entries name, which are fresh too; or none
- */
-record SnapshotRows(long timestamp, List<ReadResult> results, List<KeyValue> prefetchedRows) implements Response {
- public SnapshotRows(long timestamp, List<ReadResult> results) { this(timestamp, results, List.of()); }
-}
+  /**
+   * The results of a snapshot read at {@code timestamp}.
+   *
+   * @param prefetchedRows the rows that the scanned index entries name, which are fresh too; or
+   *     none
+   */
+  record SnapshotRows(long timestamp, List<ReadResult> results, List<KeyValue> prefetchedRows)
+      implements Response {
+    public SnapshotRows(long timestamp, List<ReadResult> results) {
+      this(timestamp, results, List.of());
+    }
+  }
 
   /**
    * The read met a version that may predate the snapshot; {@code freshTimestamp} includes it.

@@ -13,7 +13,8 @@ public interface DirectReader {
    * Reads on the calling thread, which may be any.
    *
    * @param timestamp one that this node's clock has reached, or 0 to pick one
-   * @param callback gets rows that are fresh at their timestamp, or null if the reads need a request
+   * @param callback gets rows that are fresh at their timestamp, or null if the reads need a
+   *     request
    */
   void readOnCaller(
       List<ReadRequest> reads,

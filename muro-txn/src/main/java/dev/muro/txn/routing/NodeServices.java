@@ -66,7 +66,7 @@ public final class NodeServices {
   private long linksExpireNanos;
   private @Nullable GroupDirectory directory;
   private DirectReader directReader = (_, _, _, callback) -> callback.accept(null);
-private LocalViewOpener localViewOpener =
+  private LocalViewOpener localViewOpener =
       (_, _, callback) -> callback.accept(new LocalView.Absent());
 
   /** Registers the transaction service with {@code transport}. */
@@ -108,19 +108,21 @@ private LocalViewOpener localViewOpener =
     localViewOpener = opener;
   }
 
-
   public ResourceControls getControls() {
     return environment.controls();
   }
 
-  
   /** Thread-safe. */
-public DirectReader getDirectReader() { return directReader; }
+  public DirectReader getDirectReader() {
+    return directReader;
+  }
 
-/** Must precede {@link #start}. */
-public void setDirectReader(DirectReader reader) { directReader = reader; }
+  /** Must precede {@link #start}. */
+  public void setDirectReader(DirectReader reader) {
+    directReader = reader;
+  }
 
-public NodeId getSelf() {
+  public NodeId getSelf() {
 
     return environment.nodeId();
   }

@@ -26,9 +26,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class DirectRead {
   /** A larger answer would delay other foreground messages. */
-private static final int MAX_PREFETCHED_BYTES = 64 << 10;
+  private static final int MAX_PREFETCHED_BYTES = 64 << 10;
 
-private final DirectReads permits;
+  private final DirectReads permits;
   private final List<ReadRequest> reads;
   private final long schemaVersion;
   private final List<DirectReads.PermittedSpan> admitted = new ArrayList<>(2);
@@ -56,7 +56,9 @@ private final DirectReads permits;
       KeyRange range = KeyRange.ofRead(read);
       DirectReads.PermittedSpan span = permits.findSpan(range);
       DirectReadPermit.Terms terms = span == null ? null : span.findTerms();
-      if (span == null || terms == null || terms.fences().findRejection(List.of(range), schemaVersion) != null) {
+      if (span == null
+          || terms == null
+          || terms.fences().findRejection(List.of(range), schemaVersion) != null) {
         return false;
       }
       admitted.add(span);
@@ -77,7 +79,9 @@ private final DirectReads permits;
     VersionReader reader =
         new VersionReader(store, Mvcc.MAX_TIMESTAMP, SnapshotExecutor.MAX_INLINE_SCAN_BYTES);
     List<ReadResult> newest = reader.readAll(reads);
-    if (reader.getNewestTimestamp() <= timestamp && !reader.isTruncated() && !reader.isOversized()) {
+    if (reader.getNewestTimestamp() <= timestamp
+        && !reader.isTruncated()
+        && !reader.isOversized()) {
       results = newest;
     }
   }
@@ -90,7 +94,9 @@ private final DirectReads permits;
           && scan.rowKeySpaceId() != ReadRequest.Scan.NO_ROWS) {
         for (KeyValue entry : results.get(index).rows()) {
           BytesWriter key = new BytesWriter(Integer.BYTES + entry.value().length());
-          rowReads.add(new ReadRequest.Get(key.writeInt(scan.rowKeySpaceId()).writeRaw(entry.value()).toBytes()));
+          rowReads.add(
+              new ReadRequest.Get(
+                  key.writeInt(scan.rowKeySpaceId()).writeRaw(entry.value()).toBytes()));
         }
       }
     }

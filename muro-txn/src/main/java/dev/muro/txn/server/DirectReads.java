@@ -19,13 +19,13 @@ import org.jspecify.annotations.Nullable;
 /** A node's permits by key, and the reads that run under them. Thread-safe. */
 final class DirectReads implements DirectReader {
   /** Keys up to {@code end} that {@code permit} covered in {@code epoch}. */
-record PermittedSpan(Bytes end, DirectReadPermit permit, long epoch) {
- /** Returns the present terms, or null if the epoch is over. */
- DirectReadPermit.@Nullable Terms findTerms() {
-   DirectReadPermit.Terms terms = permit.getTerms();
-   return terms != null && terms.epoch() == epoch ? terms : null;
- }
-}
+  record PermittedSpan(Bytes end, DirectReadPermit permit, long epoch) {
+    /** Returns the present terms, or null if the epoch is over. */
+    DirectReadPermit.@Nullable Terms findTerms() {
+      DirectReadPermit.Terms terms = permit.getTerms();
+      return terms != null && terms.epoch() == epoch ? terms : null;
+    }
+  }
 
   private final ConcurrentSkipListMap<Bytes, PermittedSpan> spansByStart =
       new ConcurrentSkipListMap<>();
@@ -73,10 +73,14 @@ record PermittedSpan(Bytes end, DirectReadPermit permit, long epoch) {
     return read.validateResults();
   }
 
-  void addPermit(DirectReadPermit permit, long epoch, List<Span> spans) { spans.forEach(span -> spansByStart.put(span.start(), new PermittedSpan(span.end(), permit, epoch)));
+  void addPermit(DirectReadPermit permit, long epoch, List<Span> spans) {
+    spans.forEach(
+        span -> spansByStart.put(span.start(), new PermittedSpan(span.end(), permit, epoch)));
   }
 
-  void removePermit(DirectReadPermit permit, long epoch, List<Span> spans) { spans.forEach(span -> spansByStart.remove(span.start(), new PermittedSpan(span.end(), permit, epoch)));
+  void removePermit(DirectReadPermit permit, long epoch, List<Span> spans) {
+    spans.forEach(
+        span -> spansByStart.remove(span.start(), new PermittedSpan(span.end(), permit, epoch)));
   }
 
   /** Returns the span that covers all of {@code range}, or null. */

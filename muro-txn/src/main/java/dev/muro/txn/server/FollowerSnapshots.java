@@ -6,7 +6,6 @@ import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.SnapshotMode;
 import dev.muro.txn.routing.KeyOwnership;
 import dev.muro.txn.routing.NodeServices;
-import dev.muro.txn.state.GroupLimits;
 import java.util.List;
 
 /** Serves lock-free reads without the leader's lease: under a read lease, or when closed. */
@@ -24,7 +23,8 @@ final class FollowerSnapshots {
   /** Serves {@code request} in {@code mode}, which is not {@code STALE}, or redirects it. */
   void readSnapshot(Request.SnapshotRead request, SnapshotMode mode, Call call) {
     long leaseBound = copy.getLeaseBound();
-    long timestamp = mode == SnapshotMode.PICK ? copy.pickTimestamp(leaseBound) : request.timestamp();
+    long timestamp =
+        mode == SnapshotMode.PICK ? copy.pickTimestamp(leaseBound) : request.timestamp();
     boolean leased = leaseBound > 0 && timestamp <= leaseBound;
     if (leased || (mode == SnapshotMode.EXACT && timestamp <= copy.getClosedTimestamp())) {
       executeReads(request, mode, timestamp, call);
@@ -84,9 +84,8 @@ final class FollowerSnapshots {
     long leaseBound = copy.getLeaseBound();
     call.sendReply(
         leaseBound > 0
-            ? new Response.Uncertain(copy.pickTimestamp(leaseBound), group.replica().getDescriptor().generation())
+            ? new Response.Uncertain(
+                copy.pickTimestamp(leaseBound), group.replica().getDescriptor().generation())
             : group.createNotLeader());
   }
-
-  
 }

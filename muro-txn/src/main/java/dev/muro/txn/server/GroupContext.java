@@ -27,7 +27,8 @@ record GroupContext(
     WaitList waitList,
     CommitResolver resolver,
     RetentionTracker retention,
-    ClockHandoffs handoffs, DirectReads directReads,
+    ClockHandoffs handoffs,
+    DirectReads directReads,
     ValueTransformer transformer) {
 
   GroupId getGroupId() {

@@ -62,8 +62,10 @@ final class GroupServer implements ReplicaStateMachine {
     Leader leaseholder = leader != null && leader.hasLease() ? leader : null;
     if (request instanceof Request.SnapshotRead read) {
       SnapshotMode mode = resolveMode(read);
-Response rows = group.directReads().answerRequest(read);
-if (rows != null) { call.sendReply(rows); } else if (leaseholder != null) {
+      Response rows = group.directReads().answerRequest(read);
+      if (rows != null) {
+        call.sendReply(rows);
+      } else if (leaseholder != null) {
         leaseholder.readSnapshot(read, mode, call);
       } else {
         followerSnapshots.readSnapshot(read, mode, call);

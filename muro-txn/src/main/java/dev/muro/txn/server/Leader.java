@@ -112,13 +112,13 @@ final class Leader {
       advancer.advanceIfDue();
       prepares.runTick();
     }
-gate.updatePermit(advancer.pickReadTimestamp());
+    gate.updatePermit(advancer.pickReadTimestamp());
   }
 
   /** Reacts to applied entries and ended leases. */
   void advanceWork() {
-// First, since a client that is answered below may read at once.
-gate.updatePermit(advancer.pickReadTimestamp());
+    // First, since a client that is answered below may read at once.
+    gate.updatePermit(advancer.pickReadTimestamp());
     log.completeAppliedEntries();
     gate.reopenIfApplied();
     CompletableFuture<Void> future = drainFuture;

@@ -1,6 +1,5 @@
 package dev.muro.txn.server;
 
-import java.util.function.BooleanSupplier;
 import dev.muro.common.Span;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.Response;
@@ -8,6 +7,7 @@ import dev.muro.txn.routing.KeyOwnership;
 import dev.muro.txn.state.SchemaFences;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a leader may serve a request now: lease, ownership, schema fence and splits. */
@@ -15,8 +15,8 @@ final class LeaderGate {
   private final GroupContext group;
   private final CeilingWait ceilingWait;
   private final DirectReadPermit permit;
-private final BooleanSupplier leaseCheck;
-private SchemaFences appendedFences;
+  private final BooleanSupplier leaseCheck;
+  private SchemaFences appendedFences;
   private long fenceCount;
   private boolean closed;
 
@@ -36,21 +36,26 @@ private SchemaFences appendedFences;
     this.ceilingWait = ceilingWait;
     this.group = group;
     appendedFences = group.state().getFences();
-permit = new DirectReadPermit(group);
-leaseCheck = group.replica().createLeaseCheck();
-group.state().getPrepares().forEach(prepare -> getPendingWrites().addEntry(0, prepare.getCommand()));
-}
+    permit = new DirectReadPermit(group);
+    leaseCheck = group.replica().createLeaseCheck();
+    group
+        .state()
+        .getPrepares()
+        .forEach(prepare -> getPendingWrites().addEntry(0, prepare.getCommand()));
+  }
 
-PendingWrites getPendingWrites() { return permit.getPendingWrites(); }
+  PendingWrites getPendingWrites() {
+    return permit.getPendingWrites();
+  }
 
-/** Lets other threads read at {@code readTimestamp}, if this leader may serve all its keys. */
-void updatePermit(long readTimestamp) {
- if (closed || drained || !group.replica().isLeader()) {
-   permit.revokeTerms();
- } else {
-   permit.publishTerms(appendedFences, readTimestamp, group.getLimits().ceiling(), leaseCheck);
- }
-}
+  /** Lets other threads read at {@code readTimestamp}, if this leader may serve all its keys. */
+  void updatePermit(long readTimestamp) {
+    if (closed || drained || !group.replica().isLeader()) {
+      permit.revokeTerms();
+    } else {
+      permit.publishTerms(appendedFences, readTimestamp, group.getLimits().ceiling(), leaseCheck);
+    }
+  }
 
   /** Returns whether this leader's term goes on and it holds the lease. */
   boolean hasLease() {
@@ -67,7 +72,8 @@ void updatePermit(long readTimestamp) {
   }
 
   void close() {
-    closed = true; permit.revokeTerms();
+    closed = true;
+    permit.revokeTerms();
   }
 
   /** Returns why a request for {@code ranges} can't be served here, or null if it can. */
@@ -99,7 +105,8 @@ void updatePermit(long readTimestamp) {
   }
 
   void addFences(List<SchemaFences.Fence> fences) {
-    appendedFences = appendedFences.addFences(fences); permit.revokeTerms();
+    appendedFences = appendedFences.addFences(fences);
+    permit.revokeTerms();
     fenceCount++;
   }
 
@@ -137,7 +144,8 @@ void updatePermit(long readTimestamp) {
   }
 
   void markDrained() {
-    drained = true; permit.revokeTerms();
+    drained = true;
+    permit.revokeTerms();
   }
 
   /** Ends the drain once the log is applied up to its end, which may hold the split. */

@@ -62,7 +62,7 @@ final class LeaderLog {
       @Nullable Response reply) {}
 
   private final GroupContext group;
-private final PendingWrites pendingWrites;
+  private final PendingWrites pendingWrites;
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
   private final WrittenKeys<Entry> writtenKeys = new WrittenKeys<>();
 
@@ -73,7 +73,8 @@ private final PendingWrites pendingWrites;
   private long lastIndex;
   private long highestVisibleTimestamp;
 
-  LeaderLog(GroupContext group, PendingWrites pendingWrites) { this.pendingWrites = pendingWrites;
+  LeaderLog(GroupContext group, PendingWrites pendingWrites) {
+    this.pendingWrites = pendingWrites;
     this.group = group;
   }
 
@@ -187,7 +188,7 @@ private final PendingWrites pendingWrites;
       return false;
     }
     lastIndex = accepted.index();
-pendingWrites.addEntry(lastIndex, command);
+    pendingWrites.addEntry(lastIndex, command);
     unappliedBytes += encoded.length();
     List<StagedSpan> stagedSpans =
         command instanceof Command.Prepare prepared ? prepared.stagedSpans() : List.of();
@@ -226,7 +227,7 @@ pendingWrites.addEntry(lastIndex, command);
 
   /** Drops the applied entries and answers their calls. */
   void completeAppliedEntries() {
-pendingWrites.removeApplied(group.replica().getAppliedIndex());
+    pendingWrites.removeApplied(group.replica().getAppliedIndex());
     while (!entries.isEmpty() && isApplied(entries.getFirst().index())) {
       Entry entry = entries.removeFirst();
       unappliedBytes -= entry.sizeBytes();

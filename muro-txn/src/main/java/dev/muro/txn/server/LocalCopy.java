@@ -1,9 +1,9 @@
 package dev.muro.txn.server;
 
-import dev.muro.txn.state.GroupLimits;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.routing.NodeServices;
+import dev.muro.txn.state.GroupLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -33,7 +33,7 @@ final class LocalCopy {
 
   private final GroupContext group;
   private final NodeServices node;
-private final DirectReadPermit permit;
+  private final DirectReadPermit permit;
 
   /** Oldest first. Old samples are thinned, so that they reach far back. */
   private final List<FreshnessSample> samples = new ArrayList<>();
@@ -50,7 +50,8 @@ private final DirectReadPermit permit;
 
   LocalCopy(GroupContext group) {
     this.group = group;
-    this.node = group.node(); this.permit = new DirectReadPermit(group);
+    this.node = group.node();
+    this.permit = new DirectReadPermit(group);
   }
 
   /** Returns the handler for the answer to a poll that is sent now. */
@@ -63,9 +64,10 @@ private final DirectReadPermit permit;
       }
       if (answer.leaseBound() > 0 && revocationCount == revocationCountAtSend) {
         if (getLeaseBound() == 0) {
-// Writes may have passed between the two leases.
-permit.revokeTerms(); }
-lease = new ReadLease(sentNanos, answer.index(), answer.leaseBound());
+          // Writes may have passed between the two leases.
+          permit.revokeTerms();
+        }
+        lease = new ReadLease(sentNanos, answer.index(), answer.leaseBound());
       }
       recordClosed(answer);
     };
@@ -82,7 +84,8 @@ lease = new ReadLease(sentNanos, answer.index(), answer.leaseBound());
   }
 
   /** Puts into effect what waited for the applied index. */
-  void catchUp() { updatePermit();
+  void catchUp() {
+    updatePermit();
     long appliedIndex = group.replica().getAppliedIndex();
     if (pendingClosed != null && appliedIndex >= pendingClosed.index()) {
       closedTimestamp = Math.max(closedTimestamp, pendingClosed.timestamp());
@@ -145,14 +148,13 @@ lease = new ReadLease(sentNanos, answer.index(), answer.leaseBound());
 
   void revokeLease() {
     revocationCount++;
-    lease = null; permit.revokeTerms();
+    lease = null;
+    permit.revokeTerms();
   }
 
   /** Returns the highest timestamp that a valid read lease covers, or 0 without one. */
   long getLeaseBound() {
-    return lease != null
-            && isUnexpired(lease)
-            && group.replica().getAppliedIndex() >= lease.index()
+    return lease != null && isUnexpired(lease) && group.replica().getAppliedIndex() >= lease.index()
         ? lease.bound()
         : 0;
   }
@@ -187,20 +189,30 @@ lease = new ReadLease(sentNanos, answer.index(), answer.leaseBound());
     return Timeouts.addDriftMargin(Math.min(nowNanos, Long.MAX_VALUE / 2) - sample.sentNanos());
   }
 
-/** Returns a fresh timestamp under a read lease that covers {@code leaseBound}. */
-long pickTimestamp(long leaseBound) {
-GroupLimits limits = group.getLimits();
-return Math.max(Math.max(limits.lastCommitTimestamp(), limits.collectionThreshold()), Math.min(node.getClock().getTimestamp(), leaseBound));
-}
+  /** Returns a fresh timestamp under a read lease that covers {@code leaseBound}. */
+  long pickTimestamp(long leaseBound) {
+    GroupLimits limits = group.getLimits();
+    return Math.max(
+        Math.max(limits.lastCommitTimestamp(), limits.collectionThreshold()),
+        Math.min(node.getClock().getTimestamp(), leaseBound));
+  }
 
-private void updatePermit() {
- ReadLease held = lease;
- if (held == null || discarded || getLeaseBound() == 0) { permit.revokeTerms(); }
- else { permit.publishTerms(group.state().getFences(), pickTimestamp(held.bound()), held.bound(), () -> isUnexpired(held)); }
-}
+  private void updatePermit() {
+    ReadLease held = lease;
+    if (held == null || discarded || getLeaseBound() == 0) {
+      permit.revokeTerms();
+    } else {
+      permit.publishTerms(
+          group.state().getFences(),
+          pickTimestamp(held.bound()),
+          held.bound(),
+          () -> isUnexpired(held));
+    }
+  }
 
-/** Thread-safe. */
-private boolean isUnexpired(ReadLease held) {
- return node.getMonotonicUpperBoundNanos(held.sentNanos()) < held.sentNanos() + Timeouts.READ_LEASE_NANOS;
-}
+  /** Thread-safe. */
+  private boolean isUnexpired(ReadLease held) {
+    return node.getMonotonicUpperBoundNanos(held.sentNanos())
+        < held.sentNanos() + Timeouts.READ_LEASE_NANOS;
+  }
 }

@@ -51,7 +51,12 @@ final class PendingWrites {
         releases.add(new Release(index, footprint));
       }
       // These change no user key, or only those of an unresolved prepare.
-      case Command.Refuse _, Command.Advance _, Command.Fence _, Command.Stage _, Command.ApplyStaged _, Command.DiscardStaged _ -> {}
+      case Command.Refuse _,
+          Command.Advance _,
+          Command.Fence _,
+          Command.Stage _,
+          Command.ApplyStaged _,
+          Command.DiscardStaged _ -> {}
     }
   }
 

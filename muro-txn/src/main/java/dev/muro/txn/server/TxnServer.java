@@ -1,6 +1,5 @@
 package dev.muro.txn.server;
 
-import dev.muro.storage.Store;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Environment;
@@ -10,6 +9,7 @@ import dev.muro.common.Span;
 import dev.muro.replica.GroupRoute;
 import dev.muro.replica.Replica;
 import dev.muro.replica.ReplicaStateMachine;
+import dev.muro.storage.Store;
 import dev.muro.txn.api.LocalView;
 import dev.muro.txn.api.ValueTransformer;
 import dev.muro.txn.protocol.KeyRange;
@@ -31,7 +31,7 @@ public final class TxnServer implements ReplicaStateMachine.Factory {
   private final CommitResolver resolver;
   private final ValueTransformer transformer;
   private final RetentionTracker retention;
-private final DirectReads directReads;
+  private final DirectReads directReads;
   private final FreshnessArchive freshnessArchive;
   private final ClockHandoffs handoffs = new ClockHandoffs();
   private final Map<GroupId, GroupServer> servers = new LinkedHashMap<>();
@@ -39,14 +39,16 @@ private final DirectReads directReads;
   /** Creates a server without replicas. */
   public TxnServer(
       NodeServices node,
-      Environment environment, Store store, CommitResolver resolver,
+      Environment environment,
+      Store store,
+      CommitResolver resolver,
       ValueTransformer transformer) {
     this.transformer = transformer;
     this.node = node;
     this.resolver = resolver;
     retention = new RetentionTracker(node);
-directReads = new DirectReads(store, environment.loop());
-node.setDirectReader(directReads);
+    directReads = new DirectReads(store, environment.loop());
+    node.setDirectReader(directReads);
     freshnessArchive = new FreshnessArchive(node, environment, servers);
   }
 
@@ -69,7 +71,9 @@ node.setDirectReader(directReads);
                 new WaitList(node),
                 resolver,
                 retention,
-                handoffs, directReads, transformer),
+                handoffs,
+                directReads,
+                transformer),
             closed -> servers.remove(groupId, closed));
     servers.put(groupId, server);
     return server;
