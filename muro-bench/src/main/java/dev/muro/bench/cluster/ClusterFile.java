@@ -132,6 +132,9 @@ public record ClusterFile(
     source.setConnectTimeout(CONNECT_TIMEOUT_SECONDS);
     source.setSocketTimeout((int) socketTimeout.toSeconds());
     source.setPrepareThreshold(1);
+    source.setSocketFactory(LoopSocketFactory.class.getName());
+    // With this timeout pgjdbc authenticates on a thread of its own, so a client loop stays free.
+    source.setLoginTimeout(CONNECT_TIMEOUT_SECONDS + (int) socketTimeout.toSeconds());
     Connection connection = source.getConnection();
     try {
       connection.setTransactionIsolation(Connection.TRANSACTION_SERIALIZABLE);

@@ -2,7 +2,9 @@ package dev.muro.bench.driver;
 
 import dev.muro.bench.bank.Bank;
 import dev.muro.bench.check.Violations.Promise;
+import dev.muro.bench.cluster.ClientLoop;
 import dev.muro.bench.cluster.FailoverConnection;
+import dev.muro.bench.driver.Arrivals.Request;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,28 +12,30 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The open-loop teller traffic. One thread draws Poisson arrivals and queues them by site and pool;
- * each connection has a thread of its own. Arrivals never wait for answers, and time in a queue
- * counts as latency.
+ * The open-loop teller traffic. Poisson arrivals are queued by site and pool, and each connection
+ * has a virtual thread on a {@link ClientLoop}. Arrivals never wait for answers, and time in a
+ * queue counts as latency.
  */
 public final class TellerDriver implements AutoCloseable {
   /** Longer than the 5 s in which a node must report an unreachable majority. */
   private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(6);
 
-  private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(10);
+  /** Keeps a loop idle most of the time, so that few requests wait for it. */
+  private static final double OPERATIONS_PER_SECOND_PER_LOOP = 12_000;
 
-  /** Short, so that the backlog from before the layout converged does not outlast the warm-up. */
-  private static final Duration WARM_UP_OPERATION_TIMEOUT = Duration.ofSeconds(2);
+  /** With fewer cores, polling would take one from the nodes on the same machine. */
+  private static final int MIN_CORES_FOR_BUSY_POLLING = 8;
 
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration FAILBACK_INTERVAL = Duration.ofSeconds(1);
@@ -40,8 +44,6 @@ public final class TellerDriver implements AutoCloseable {
 
   /** Authentication costs a node milliseconds of CPU, so the pools do not all connect at once. */
   private static final int MAX_CONCURRENT_CONNECTS = 16;
-
-  private record Request(OperationGenerator.Draw draw, long intendedNanos, long timeoutNanos) {}
 
   private final RunContext context;
   private final TrafficPlan plan;
@@ -52,16 +54,22 @@ public final class TellerDriver implements AutoCloseable {
   /** Tellers share no lock: a preempted holder would delay all of them. */
   private final Queue<Completion> completions = new ConcurrentLinkedQueue<>();
 
-  private final Thread recorderThread = createThread("bench-recorder", this::recordCompletions);
+  private final Thread recorderThread =
+      Thread.ofPlatform().name("bench-recorder").daemon().unstarted(this::recordCompletions);
   private final Histogram sendLagMicros = new Histogram(2);
   private volatile boolean recording = true;
   private final List<Thread> tellerThreads = new ArrayList<>();
-  private final Thread dispatcherThread = createThread("bench-dispatcher", this::dispatchArrivals);
+  private final List<ClientLoop> loops = new ArrayList<>();
+  private final Arrivals arrivals;
+
+  /** This and the next field are confined to the first loop. */
+  private @Nullable Request nextRequest;
+
+  private long lastArrivalNanos;
   private final Semaphore connectPermits = new Semaphore(MAX_CONCURRENT_CONNECTS);
   private final Semaphore connectedTellers = new Semaphore(0);
   private final Histogram dispatchLagMicros = new Histogram(2);
-  private volatile long measurementStartNanos;
-  private volatile boolean measuring;
+
   private volatile boolean dispatching = true;
   private volatile boolean serving = true;
 
@@ -76,13 +84,26 @@ public final class TellerDriver implements AutoCloseable {
     this.context = context;
     this.plan = plan;
     this.listener = listener;
+    this.arrivals = new Arrivals(context, plan);
     this.lastUpdateId = new AtomicLong(Math.max(maxUpdateId, Bank.getMicrosBeforeHistoryEnd(0)));
   }
 
   /** Opens the connections and returns their number. */
   public int connect() throws InterruptedException {
-    PoolSizes.estimateSizes(context, plan)
-        .forEach((key, size) -> queues.put(key, startPool(key.site(), size)));
+    Map<PoolSizes.Key, PoolSizes.Size> sizes = PoolSizes.estimateSizes(context, plan);
+    double peakRate = sizes.values().stream().mapToDouble(PoolSizes.Size::peakRate).sum();
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    int loopCount =
+        Math.clamp(
+            (long) Math.ceil(peakRate / OPERATIONS_PER_SECOND_PER_LOOP),
+            1,
+            Math.max(1, coreCount / 2));
+    for (int index = 0; index < loopCount; index++) {
+      loops.add(
+          ClientLoop.start(
+              plan.generatorSite() != null || coreCount >= MIN_CORES_FOR_BUSY_POLLING));
+    }
+    sizes.forEach((key, size) -> queues.put(key, startPool(key.site(), size)));
     recorderThread.start();
     connectedTellers.acquire(tellerThreads.size());
     return tellerThreads.size();
@@ -90,24 +111,24 @@ public final class TellerDriver implements AutoCloseable {
 
   /** Starts the warm-up at even load. */
   public void startArrivals() {
-    dispatcherThread.start();
+    lastArrivalNanos = System.nanoTime();
+    loops.getFirst().setTimer(this::dispatchArrival);
   }
 
   /** Starts the schedule. Operations intended from {@code startNanos} on are the measured ones. */
   public void beginMeasurement(long startNanos) {
-    measurementStartNanos = startNanos;
-    measuring = true;
+    arrivals.setMeasurementStart(startNanos);
   }
 
   public void stopArrivals() {
     dispatching = false;
-    LockSupport.unpark(dispatcherThread);
   }
 
   /** Stops the arrivals and waits until every operation has an outcome. */
   public void stop() throws InterruptedException {
     stopArrivals();
-    dispatcherThread.join();
+    // Once a task has run on the first loop, its timer queues no further request.
+    loops.getFirst().startClient(() -> {}).join();
     serving = false;
     for (Thread thread : tellerThreads) {
       thread.join();
@@ -135,13 +156,15 @@ public final class TellerDriver implements AutoCloseable {
     serving = false;
     recording = false;
     tellerThreads.forEach(Thread::interrupt);
+    loops.forEach(ClientLoop::close);
   }
 
   /** Returns one queue for each node of the site, so that the nodes get equal shares. */
   private List<RequestQueue<Request>> startPool(int site, PoolSizes.Size size) {
     int queueCount =
         Math.min(size.connectionCount(), context.cluster().sites().get(site).nodes().size());
-    int capacity = 100 + (int) (size.peakRate() * OPERATION_TIMEOUT.toSeconds() / queueCount);
+    int capacity =
+        100 + (int) (size.peakRate() * Arrivals.OPERATION_TIMEOUT.toSeconds() / queueCount);
     List<RequestQueue<Request>> pool =
         Stream.generate(() -> new RequestQueue<Request>(capacity, plan.connectionCount() != null))
             .limit(queueCount)
@@ -150,49 +173,35 @@ public final class TellerDriver implements AutoCloseable {
       RequestQueue<Request> queue = pool.get(index % queueCount);
       FailoverConnection connection =
           context.routing().createConnection(context.cluster(), site, index, SOCKET_TIMEOUT);
-      Thread thread =
-          createThread("bench-teller-" + tellerThreads.size(), () -> runTeller(connection, queue));
-      tellerThreads.add(thread);
-      thread.start();
+      ClientLoop loop = loops.get(tellerThreads.size() % loops.size());
+      tellerThreads.add(loop.startClient(() -> runTeller(connection, queue)));
     }
     return pool;
   }
 
-  private static Thread createThread(String name, Runnable task) {
-    return Thread.ofPlatform().name(name).daemon().unstarted(task);
-  }
-
-  private void dispatchArrivals() {
-    SplittableRandom random = new SplittableRandom(~context.bank().getParameters().seed());
-    Workload workload = new Workload(context, plan);
-    long intendedNanos = System.nanoTime();
-    long elapsedNanos = -1;
-    while (dispatching) {
-      intendedNanos += (long) (random.nextExponential() * 1e9 / workload.getRate(elapsedNanos));
-      boolean measured = measuring && intendedNanos - measurementStartNanos >= 0;
-      elapsedNanos = measured ? intendedNanos - measurementStartNanos : -1;
-      OperationGenerator.Draw draw = workload.drawOperation(elapsedNanos);
-      int queueDraw = random.nextInt(Integer.MAX_VALUE);
-      if (!plan.hasClientsAt(draw.clientSite())) {
-        continue;
-      }
-      Request request =
-          new Request(
-              draw,
-              intendedNanos,
-              (measured ? OPERATION_TIMEOUT : WARM_UP_OPERATION_TIMEOUT).toNanos());
-      while (dispatching && intendedNanos - System.nanoTime() > 0) {
-        LockSupport.parkNanos(intendedNanos - System.nanoTime());
-      }
-      if (measured) {
-        dispatchLagMicros.recordValue(Math.max(0, System.nanoTime() - intendedNanos) / 1_000);
-      }
-      List<RequestQueue<Request>> pool =
-          queues.get(new PoolSizes.Key(draw.clientSite(), draw.operationClass().pool));
-      if (dispatching && (pool == null || !pool.get(queueDraw % pool.size()).offer(request))) {
-        completeRequest(request, intendedNanos, false);
-      }
+  /** Queues the next arrival if it is due. Returns the nanoseconds until the next call. */
+  private long dispatchArrival() {
+    if (!dispatching) {
+      return FAILBACK_INTERVAL.toNanos();
     }
+    Request request = nextRequest == null ? arrivals.drawRequest(lastArrivalNanos) : nextRequest;
+    lastArrivalNanos = request.intendedNanos();
+    long lagNanos = System.nanoTime() - lastArrivalNanos;
+    nextRequest = lagNanos < 0 ? request : null;
+    if (lagNanos < 0) {
+      return -lagNanos;
+    }
+    if (request.measured()) {
+      dispatchLagMicros.recordValue(lagNanos / 1_000);
+    }
+    List<RequestQueue<Request>> pool =
+        queues.get(
+            new PoolSizes.Key(request.draw().clientSite(), request.draw().operationClass().pool));
+    if (pool == null
+        || !pool.get(ThreadLocalRandom.current().nextInt(pool.size())).offer(request)) {
+      completeRequest(request, lastArrivalNanos, false);
+    }
+    return 0;
   }
 
   private void recordCompletions() {
@@ -201,7 +210,7 @@ public final class TellerDriver implements AutoCloseable {
       LockSupport.parkNanos(RECORD_INTERVAL_NANOS);
       lastPass = !recording;
       for (Completion completion; (completion = completions.poll()) != null; ) {
-        if (measuring && completion.intendedNanos() - measurementStartNanos >= 0) {
+        if (arrivals.getElapsedNanos(completion.intendedNanos()) >= 0) {
           sendLagMicros.recordValue(completion.sendLagNanos() / 1_000);
         }
         listener.accept(completion);
@@ -232,12 +241,12 @@ public final class TellerDriver implements AutoCloseable {
 
   private boolean runRequest(Teller teller, Request request) throws InterruptedException {
     // Like a pool's acquisition timeout: otherwise a backlog sends only requests about to expire.
-    if (System.nanoTime() - request.intendedNanos() > request.timeoutNanos() / 2) {
+    if (System.nanoTime() - request.intendedNanos() > request.getTimeoutNanos() / 2) {
       return false;
     }
     try {
       return teller.runOperation(
-          request.draw().operation(), request.intendedNanos() + request.timeoutNanos());
+          request.draw().operation(), request.intendedNanos() + request.getTimeoutNanos());
     } catch (RuntimeException e) {
       // Such as NULL in a NOT NULL column, or money with more than two decimals.
       context
@@ -277,13 +286,13 @@ public final class TellerDriver implements AutoCloseable {
 
   private void completeRequest(Request request, long sendNanos, boolean answered) {
     long elapsedNanos = System.nanoTime() - request.intendedNanos();
-    boolean missed = !answered || elapsedNanos > request.timeoutNanos();
+    boolean missed = !answered || elapsedNanos > request.getTimeoutNanos();
     completions.add(
         new Completion(
             request.draw().operationClass(),
             request.draw().region(),
             request.intendedNanos(),
-            missed ? Math.max(elapsedNanos, request.timeoutNanos()) : elapsedNanos,
+            missed ? Math.max(elapsedNanos, request.getTimeoutNanos()) : elapsedNanos,
             request.draw().baselineNanos(),
             Math.max(0, sendNanos - request.intendedNanos()),
             missed));

@@ -13,7 +13,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
-/** A reading of the wide-area byte counters in {@code muro.links}; empty if the view is absent. */
+/**
+ * A reading of the wide-area byte counters in {@code muro.local_links}; empty if the view is
+ * absent.
+ */
 public final class LinkCounters {
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(3);
 
@@ -36,8 +39,8 @@ public final class LinkCounters {
     try (Connection connection = cluster.connect(node, QUERY_TIMEOUT);
         PreparedStatement statement =
             connection.prepareStatement(
-                "SELECT to_node, traffic_class, bytes_sent FROM muro.links WHERE from_node = ? AND from_site <> to_site")) {
-      statement.setString(1, node.name());
+                "SELECT to_node, traffic_class, bytes_sent FROM muro.local_links WHERE from_site <> to_site")) {
+
       ResultSet rows = statement.executeQuery();
       while (rows.next()) {
         bytesSent.put(

@@ -1,0 +1,52 @@
+package dev.muro.bench.driver;
+
+import java.time.Duration;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/** Draws the Poisson arrivals of this process's sites. One thread polls; any may set the start. */
+final class Arrivals {
+  static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(10);
+
+  /** Short, so that the backlog from before the layout converged does not outlast the warm-up. */
+  private static final Duration WARM_UP_OPERATION_TIMEOUT = Duration.ofSeconds(2);
+
+  record Request(OperationGenerator.Draw draw, long intendedNanos, boolean measured) {
+    long getTimeoutNanos() {
+      return (measured ? OPERATION_TIMEOUT : WARM_UP_OPERATION_TIMEOUT).toNanos();
+    }
+  }
+
+  private final TrafficPlan plan;
+  private final Workload workload;
+  private final SplittableRandom random;
+  private volatile @Nullable Long measurementStartNanos;
+
+  Arrivals(RunContext context, TrafficPlan plan) {
+    this.plan = plan;
+    workload = new Workload(context, plan);
+    random = new SplittableRandom(~context.bank().getParameters().seed());
+  }
+
+  void setMeasurementStart(long startNanos) {
+    measurementStartNanos = startNanos;
+  }
+
+  /** Returns the time from the start of the measurement; negative in the warm-up. */
+  long getElapsedNanos(long intendedNanos) {
+    Long startNanos = measurementStartNanos;
+    return startNanos == null ? -1 : intendedNanos - startNanos;
+  }
+
+  /** Draws the arrivals of all sites after {@code previousNanos} until one is this process's. */
+  Request drawRequest(long previousNanos) {
+    for (long nanos = previousNanos; ; ) {
+      nanos += (long) (random.nextExponential() * 1e9 / workload.getRate(getElapsedNanos(nanos)));
+      long elapsedNanos = getElapsedNanos(nanos);
+      OperationGenerator.Draw draw = workload.drawOperation(elapsedNanos);
+      if (plan.hasClientsAt(draw.clientSite())) {
+        return new Request(draw, nanos, elapsedNanos >= 0);
+      }
+    }
+  }
+}
