@@ -1,5 +1,7 @@
 package dev.muro.allocator;
 
+import dev.muro.allocator.search.SizeSample;
+import org.jspecify.annotations.Nullable;
 import dev.muro.allocator.search.NodeResources;
 import dev.muro.allocator.workload.OperationSample;
 import dev.muro.common.GroupId;
@@ -10,13 +12,17 @@ import java.util.Map;
 
 /** The allocator's one-way messages. All are periodic, so none is retried. */
 sealed interface AllocatorMessage {
-  /** A group as its {@code leader} sees it. */
+  /**
+* A group as its {@code leader} sees it.
+*
+* @param sizeSamples null if those of an earlier report still hold
+*/
   record LedGroup(
       GroupId groupId,
       long generation,
       NodeId leader,
       long sizeBytes,
-      Map<Integer, Long> bytesByKeySpace) {}
+      Map<Integer, Long> bytesByKeySpace, @Nullable List<SizeSample> sizeSamples) {}
 
   /** From every node to its site's agent. It also shows that the node is alive. */
   record NodeReport(

@@ -50,7 +50,9 @@ public final class AllocatorNode {
   private final SiteAgent agent;
   private final StatementReporter statementReporter;
   private volatile @Nullable PlannerAccess planner;
-  private RoundTripTable roundTrips;
+  private final UtilizationMeter utilization = new UtilizationMeter();
+private long reportDueNanos = Long.MAX_VALUE;
+private RoundTripTable roundTrips;
   private volatile CostModel costModel;
   private @Nullable GlobalAllocator global;
 
@@ -119,6 +121,9 @@ public final class AllocatorNode {
   }
 
   private void reportNode(AllocatorDependencies dependencies, LedGroupReporter reporter) {
+    long nowNanos = environment.clock().getMonotonicNanos();
+    long loopDelayNanos = nowNanos - Math.min(nowNanos, reportDueNanos);
+    reportDueNanos = nowNanos + REPORT_INTERVAL_NANOS;
     environment.loop().schedule(REPORT_INTERVAL_NANOS, () -> reportNode(dependencies, reporter));
     environment.loop().schedule(FORWARD_DELAY_NANOS, () -> reportSite(dependencies));
     NodeId self = environment.nodeId();
@@ -130,7 +135,7 @@ public final class AllocatorNode {
             sampler.drain(),
             access == null ? List.of() : statementReporter.drainCounts(access.statements()),
             groups,
-            dependencies.resources().get(),
+            utilization.smoothResources(dependencies.resources().get(), loopDelayNanos),
             roundTrips.hashCode()));
     boolean leadsSystemGroup =
         groups.stream().anyMatch(group -> group.groupId().equals(GroupDescriptor.SYSTEM_GROUP));

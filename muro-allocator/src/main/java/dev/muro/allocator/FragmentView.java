@@ -1,5 +1,11 @@
 package dev.muro.allocator;
 
+import static java.util.Objects.requireNonNull;
+import java.util.Map;
+import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.time.Duration;
+import dev.muro.common.EventLoop;
 import dev.muro.catalog.Catalog;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Futures;
@@ -36,11 +42,16 @@ public final class FragmentView {
       GroupId groupId,
       List<String> readLeaseSites) {}
 
-  private final ClusterTopology topology;
+  /** Several round trips to the farthest site, and shorter than any failover. */
+private static final Duration SIZE_TIMEOUT = Duration.ofSeconds(1);
+
+private final ClusterTopology topology;
   private final GroupDirectory directory;
   private final GroupAdmin admin;
+private final EventLoop loop;
 
-  public FragmentView(ClusterTopology topology, GroupDirectory directory, GroupAdmin admin) {
+  public FragmentView(EventLoop loop, ClusterTopology topology, GroupDirectory directory, GroupAdmin admin) {
+this.loop = loop;
     this.topology = topology;
     this.directory = directory;
     this.admin = admin;
@@ -49,21 +60,25 @@ public final class FragmentView {
   /** Returns the fragments of every table and index of {@code catalog}, each in key order. */
   public CompletableFuture<List<Row>> listFragments(Catalog catalog) {
     Layout layout = directory.getLayout();
-    List<CompletableFuture<Row>> rows = new ArrayList<>();
+    record Fragment(StoredRelation relation, Layout.Segment segment, int indexInGroup) {}
+    List<Fragment> fragments = new ArrayList<>();
+    Map<GroupId, List<Span>> spansByGroup = new LinkedHashMap<>();
     for (StoredRelation relation : StoredRelation.listRelations(catalog)) {
       for (Layout.Segment segment : layout.partitionSpan(relation.getSpan())) {
-        rows.add(
-            admin
-                .estimateSizes(List.of(segment.span()))
-                .handle(
-                    (sizes, failure) ->
-                        createRow(relation, segment, failure == null ? sizes.getFirst() : null)));
+        List<Span> spans = spansByGroup.computeIfAbsent(segment.route().getGroupId(), _ -> new ArrayList<>());
+        fragments.add(new Fragment(relation, segment, spans.size()));
+        spans.add(segment.span());
       }
     }
-    return Futures.collectAll(rows);
+    Map<GroupId, CompletableFuture<List<Long>>> sizesByGroup = new HashMap<>();
+    spansByGroup.forEach((id, spans) -> sizesByGroup.put(id, admin.estimateSizes(spans)));
+    loop.schedule(SIZE_TIMEOUT.toNanos(), () -> spansByGroup.keySet().forEach(id -> requireNonNull(sizesByGroup.get(id)).cancel(false)));
+    return Futures.collectAll(fragments.stream().map(fragment ->
+        requireNonNull(sizesByGroup.get(fragment.segment().route().getGroupId()))
+            .handle((sizes, failure) -> createRow(fragment.relation(), fragment.segment(), failure == null ? sizes.get(fragment.indexInGroup()) : null))).toList());
   }
 
-  private Row createRow(StoredRelation relation, Layout.Segment segment, @Nullable Long sizeBytes) {
+private Row createRow(StoredRelation relation, Layout.Segment segment, @Nullable Long sizeBytes) {
     GroupRoute route = segment.route();
     return new Row(
         formatFragmentId(segment.span()),

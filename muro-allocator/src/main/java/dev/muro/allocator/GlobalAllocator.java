@@ -1,5 +1,7 @@
 package dev.muro.allocator;
 
+import dev.muro.allocator.search.SizeSample;
+import dev.muro.allocator.search.Action;
 import dev.muro.allocator.AllocatorMessage.LedGroup;
 import dev.muro.allocator.AllocatorMessage.SiteReport;
 import dev.muro.allocator.moves.MoveExecutor;
@@ -77,7 +79,8 @@ final class GlobalAllocator {
   private final DesignLoop design;
   private final SampleWindow window = new SampleWindow();
   private final Map<GroupId, LedGroup> reportedGroups = new HashMap<>();
-  private final Map<NodeId, Double> lastReportSeconds = new HashMap<>();
+  private final Map<GroupId, List<SizeSample>> sizeSamples = new HashMap<>();
+private final Map<NodeId, Double> lastReportSeconds = new HashMap<>();
   private final Map<NodeId, NodeResources> resources = new HashMap<>();
   private final HintMissFilter hintMisses = new HintMissFilter();
   private final Map<GroupId, Double> holdEndSeconds = new HashMap<>();
@@ -130,7 +133,10 @@ final class GlobalAllocator {
     design.addCounts(origin, report.statements());
     resources.putAll(report.liveNodes());
     report.liveNodes().keySet().forEach(node -> lastReportSeconds.put(node, nowSeconds));
-    report.groups().forEach(group -> reportedGroups.put(group.groupId(), group));
+    for (LedGroup group : report.groups()) {
+  reportedGroups.put(group.groupId(), group);
+  if (group.sizeSamples() != null) { sizeSamples.put(group.groupId(), group.sizeSamples()); }
+}
   }
 
   /** Called once per reporting interval. Starts a round of the search when one is due. */
@@ -223,13 +229,12 @@ final class GlobalAllocator {
     double nowSeconds = getNowSeconds();
     holdEndSeconds.values().removeIf(seconds -> seconds < nowSeconds);
     Set<NodeId> suspectNodes = findSuspectNodes();
-    return Optional.of(
-        new ClusterState(
+    Map<GroupId, Action> pendingMoves = executor.getPendingActions();
+return Optional.of( new ClusterState(
             topology,
             costModel,
             Families.of(dependencies.catalog().get(), policy.constraints()),
-            listCurrentGroups(suspectNodes),
-            executor.getPendingActions(),
+            listCurrentGroups(suspectNodes, pendingMoves), pendingMoves,
             suspectNodes,
             findSilentNodes(DEAD_AFTER_SECONDS, startSeconds),
             Map.copyOf(resources),
@@ -330,17 +335,16 @@ final class GlobalAllocator {
         .collect(Collectors.toSet());
   }
 
-  /** Returns the groups on which the directory and a responsive leader's report agree. */
-  private List<GroupState> listCurrentGroups(Set<NodeId> suspectNodes) {
+  /** Returns the groups on which the directory and a responsive leader's report agree, and those that are moving, whose load must count at their targets. */ private List<GroupState> listCurrentGroups(Set<NodeId> suspectNodes, Map<GroupId, Action> pendingMoves) {
     List<GroupState> groups = new ArrayList<>();
     Layout layout = dependencies.directory().getLayout();
     reportedGroups.keySet().removeIf(id -> layout.findGroup(id) == null);
+sizeSamples.keySet().retainAll(reportedGroups.keySet());
     for (GroupRoute route : layout.getRoutes()) {
       GroupDescriptor descriptor = route.descriptor();
       LedGroup report = reportedGroups.get(descriptor.groupId());
       if (report != null
-          && report.generation() == descriptor.generation()
-          && report.leader().equals(route.leader())
+          && (pendingMoves.get(descriptor.groupId()) instanceof Action.Reassign || (report.generation() == descriptor.generation() && report.leader().equals(route.leader())))
           && descriptor.voters().contains(route.leader())
           && !suspectNodes.contains(route.leader())) {
         groups.add(
@@ -349,7 +353,7 @@ final class GlobalAllocator {
                 descriptor.spans(),
                 Assignment.of(route),
                 report.sizeBytes(),
-                report.bytesByKeySpace()));
+                report.bytesByKeySpace(), sizeSamples.getOrDefault(descriptor.groupId(), List.of())));
       }
     }
     return groups;

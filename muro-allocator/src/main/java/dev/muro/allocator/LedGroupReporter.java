@@ -1,33 +1,54 @@
 package dev.muro.allocator;
 
-import dev.muro.allocator.search.Families;
+import java.util.Map;
 import dev.muro.catalog.Catalog;
-import dev.muro.catalog.StorageKeys;
+import dev.muro.allocator.search.SizeSample;
 import dev.muro.common.GroupId;
-import dev.muro.common.NodeId;
-import dev.muro.common.Span;
-import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupStatus;
+import dev.muro.catalog.StorageKeys;
+import dev.muro.allocator.search.Families;
+import dev.muro.common.NodeId;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
+import dev.muro.allocator.workload.WorkloadSampler;
+import dev.muro.common.Futures;
+import java.util.stream.IntStream;
+import dev.muro.replica.GroupDescriptor;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-
+import dev.muro.common.Span;
+import java.util.List;
+import dev.muro.allocator.search.GroupState;
 /** Describes the groups that this node leads, with their fragments' sizes. Confined to the loop. */
 final class LedGroupReporter {
-  /** Sizes change slowly, unless the group's spans or the catalog do. */
+  /** Sizes change slowly, unless the group is loaded, or its spans or the catalog change. */
   private static final int REFRESH_INTERVAL_REPORTS = 10;
 
-  private record Estimate(
-      List<Span> spans,
-      long catalogVersion,
-      long reportIndex,
-      CompletableFuture<Map<Integer, Long>> bytesByKeySpace,
-      Map<Integer, Long> previous) {
-    Map<Integer, Long> getLatest() {
-      return bytesByKeySpace.getNow(previous);
+  /** A group that has grown by this factor is estimated, and its keys are sampled, again. */
+  private static final double GROWTH_FACTOR = 1.2;
+
+  private static final int SIZE_SAMPLE_COUNT = 48;
+
+  private record Sizes(Map<Integer, Long> bytesByKeySpace, List<SizeSample> samples) {
+    static final Sizes UNKNOWN = new Sizes(Map.of(), List.of());
+
+    long sumBytes() {
+      return bytesByKeySpace.values().stream().mapToLong(Long::longValue).sum();
+    }
+  }
+
+  /** The estimates of a group for as long as it has {@code spans}. */
+  private static final class Estimate {
+    private final List<Span> spans;
+    private Sizes sizes = Sizes.UNKNOWN;
+    private long catalogVersion = -1;
+    private long reportIndex;
+    private long groupBytes;
+    private boolean isRunning;
+    private boolean isReported;
+
+    Estimate(List<Span> spans) {
+      this.spans = spans;
     }
   }
 
@@ -47,45 +68,67 @@ final class LedGroupReporter {
     List<AllocatorMessage.LedGroup> groups = new ArrayList<>();
     for (GroupStatus status : dependencies.admin().getLedGroups()) {
       GroupDescriptor group = status.descriptor();
-      Estimate estimate = refreshEstimate(group);
+      Estimate estimate = estimates.get(group.groupId());
+      if (estimate == null || !estimate.spans.equals(group.spans())) {
+        estimate = new Estimate(group.spans());
+      }
+      refreshIfDue(estimate, status.sizeBytes());
       refreshed.put(group.groupId(), estimate);
-      Map<Integer, Long> fragmentBytes = estimate.getLatest();
       groups.add(
           new AllocatorMessage.LedGroup(
-              group.groupId(), group.generation(), self, status.sizeBytes(), fragmentBytes));
+              group.groupId(), group.generation(), self, Math.max(status.sizeBytes(), estimate.sizes.sumBytes()),
+              estimate.sizes.bytesByKeySpace(), estimate.isReported ? null : estimate.sizes.samples()));
+      estimate.isReported = true;
     }
     estimates = refreshed;
     return groups;
   }
 
-  private Estimate refreshEstimate(GroupDescriptor group) {
+  private void refreshIfDue(Estimate estimate, long groupBytes) {
     Catalog catalog = dependencies.catalog().get();
-    Estimate old = estimates.get(group.groupId());
-    Map<Integer, Long> previous = Map.of();
-    if (old != null && old.spans().equals(group.spans())) {
-      if (old.catalogVersion() == catalog.version()
-          && reportIndex - old.reportIndex() < REFRESH_INTERVAL_REPORTS) {
-        return old;
-      }
-      previous = old.getLatest();
+    boolean isDue = estimate.catalogVersion != catalog.version()
+        || reportIndex - estimate.reportIndex >= REFRESH_INTERVAL_REPORTS
+        || groupBytes > GROWTH_FACTOR * estimate.groupBytes;
+    if (!isDue || estimate.isRunning) {
+      return;
     }
-    List<Span> spans =
-        Families.of(catalog, Map.of()).cutByKeySpace(group.spans()).values().stream()
-            .flatMap(List::stream)
-            .toList();
-    CompletableFuture<Map<Integer, Long>> sizes =
-        dependencies
-            .admin()
-            .estimateSizes(spans)
-            .handle(
-                (bytes, failure) -> {
-                  Map<Integer, Long> sums = new TreeMap<>();
-                  for (int i = 0; failure == null && i < spans.size(); i++) {
-                    sums.merge(
-                        StorageKeys.getKeySpaceId(spans.get(i).start()), bytes.get(i), Long::sum);
-                  }
-                  return sums;
-                });
-    return new Estimate(group.spans(), catalog.version(), reportIndex, sizes, previous);
+    estimate.isRunning = true;
+    estimate.catalogVersion = catalog.version();
+    estimate.reportIndex = reportIndex;
+    estimate.groupBytes = groupBytes;
+    List<Span> spans = Families.of(catalog, Map.of()).cutByKeySpace(estimate.spans).values().stream().flatMap(List::stream).toList();
+    var _ = dependencies.admin().estimateSizes(spans)
+        .thenCompose(bytes -> describeSizes(spans, bytes, estimate.sizes.samples()))
+        .whenComplete((sizes, failure) -> {
+          // An estimate fails if the group has lost its leader, and is repeated when next due.
+          estimate.sizes = failure == null ? sizes : estimate.sizes;
+          estimate.isRunning = false;
+          estimate.isReported = false;
+        });
+  }
+
+  private CompletableFuture<Sizes> describeSizes(List<Span> spans, List<Long> spanBytes, List<SizeSample> previousSamples) {
+    Map<Integer, Long> sums = new TreeMap<>();
+    for (int i = 0; i < spans.size(); i++) {
+      sums.merge(StorageKeys.getKeySpaceId(spans.get(i).start()), spanBytes.get(i), Long::sum);
+    }
+    long totalBytes = spanBytes.stream().mapToLong(Long::longValue).sum();
+    long sampledBytes = previousSamples.stream().mapToLong(SizeSample::sizeBytes).sum();
+    if (totalBytes < GroupState.MIN_SPLIT_BYTES) {
+      return CompletableFuture.completedFuture(new Sizes(sums, List.of()));
+    }
+    if (totalBytes < GROWTH_FACTOR * sampledBytes && sampledBytes < GROWTH_FACTOR * totalBytes) {
+      return CompletableFuture.completedFuture(new Sizes(sums, previousSamples));
+    }
+    return Futures.collectAll(IntStream.range(0, spans.size()).mapToObj(i -> sampleSpan(spans.get(i), spanBytes.get(i), totalBytes)).toList())
+        .thenApply(samples -> new Sizes(sums, samples.stream().flatMap(List::stream).toList()));
+  }
+
+  private CompletableFuture<List<SizeSample>> sampleSpan(Span span, long spanBytes, long totalBytes) {
+    int count = (int) Math.round((double) SIZE_SAMPLE_COUNT * spanBytes / totalBytes);
+    return count == 0
+        ? CompletableFuture.completedFuture(List.of())
+        : dependencies.admin().sampleKeys(span, count)
+            .thenApply(keys -> keys.stream().map(key -> new SizeSample(WorkloadSampler.truncateKey(key), spanBytes / keys.size())).toList());
   }
 }

@@ -80,7 +80,7 @@ class AllocatorNodeTest {
     assertAcknowledgedKeysExist();
     SimulatedDatabase.Node node = database.getNodeAt(CLIENT_SITE);
     FragmentView view =
-        new FragmentView(
+        new FragmentView(node.loop(),
             database.topology, node.replicas().getDirectory(), node.replicas().getAdmin());
     assertThat(database.await(view.listFragments(CATALOG)))
         .filteredOn(row -> row.tableName().equals("orders") && row.leaderSite().equals("r02"))

@@ -1,5 +1,6 @@
 package dev.muro.allocator;
 
+import dev.muro.common.EventLoop;
 import dev.muro.allocator.moves.AllocatorStore;
 import dev.muro.allocator.search.NodeResources;
 import dev.muro.catalog.Catalog;
@@ -32,7 +33,7 @@ final class SimulatedDatabase {
   private static final Bytes MOVE_KEY_PREFIX = Bytes.of(0, 0, 0, 9);
 
   /** The components of one running node. */
-  record Node(
+  record Node(EventLoop loop,
       ReplicaManager replicas,
       KvClient client,
       AllocatorNode allocator,
@@ -117,6 +118,6 @@ final class SimulatedDatabase {
                 () -> NodeResources.DEFAULT,
                 new FixedSchema(),
                 transactions.getClient()));
-    return new Node(replicas, transactions.getClient(), allocator, moves, control);
+    return new Node(environment.loop(),replicas, transactions.getClient(), allocator, moves, control);
   }
 }

@@ -164,7 +164,7 @@ public final class MuroNode implements AutoCloseable {
                         transport,
                         columns.getObservedStore(),
                         catalog,
-                        this::measureResources,
+                        new ResourceMeter(directory.getStoreDirectory())::measureResources,
                         this::executeUnlessClosed,
                         RewriteService.DEFAULT_BATCH_ROWS,
                         StagingLimits.DEFAULT),
@@ -227,13 +227,9 @@ public final class MuroNode implements AutoCloseable {
     }
   }
 
-  private NodeResources measureResources() {
-    return new NodeResources(
-        Runtime.getRuntime().availableProcessors(),
-        directory.getStoreDirectory().toFile().getUsableSpace());
-  }
+  
 
-  private void scheduleRefresh(String subject, Runnable refresh) {
+private void scheduleRefresh(String subject, Runnable refresh) {
     background.submit(
         () -> {
           while (!background.isShutdown()) {

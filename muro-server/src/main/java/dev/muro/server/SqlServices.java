@@ -76,7 +76,7 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
         new SystemViews(
             topology,
             catalog,
-            new FragmentView(topology, groups, admin),
+            new FragmentView(environment.loop(),topology, groups, admin),
             data.moves(),
             data.status(),
             new StatementView(environment, topology, transport, executor, statements));

@@ -74,7 +74,11 @@ public final class AllocatorStore {
 
   /** Returns the retained moves, oldest first. */
   public CompletableFuture<List<MoveRecord>> listMoves() {
-    Span span = new Span(toKey(0), toKey(Long.MAX_VALUE));
+    return listMovesFrom(0);
+  }
+
+  CompletableFuture<List<MoveRecord>> listMovesFrom(long firstMoveId) {
+    Span span = new Span(toKey(firstMoveId), toKey(Long.MAX_VALUE));
     return client
         .beginFixedSnapshot(KvClient.ANY_SCHEMA_VERSION, List.of(span))
         .thenCompose(

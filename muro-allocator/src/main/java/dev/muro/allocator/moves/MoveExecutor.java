@@ -1,5 +1,6 @@
 package dev.muro.allocator.moves;
 
+import dev.muro.common.Span;
 import dev.muro.allocator.search.Action;
 import dev.muro.allocator.search.Assignment;
 import dev.muro.allocator.search.Decision;
@@ -74,6 +75,9 @@ public final class MoveExecutor {
   private final List<FinishedMove> movesToEvaluate = new ArrayList<>();
   private long nextLoadNanos;
   private long nextMoveId = 1;
+
+/** The last load showed all earlier moves as finished. */
+private long firstUnfinishedMoveId;
   private boolean ready;
   private boolean stopped;
 
@@ -99,7 +103,7 @@ public final class MoveExecutor {
     if (ready && environment.clock().getMonotonicNanos() < nextLoadNanos) {
       retryLater(this::start);
     } else {
-      continueOnLoop(store.listMoves(), this::resumeMoves, _ -> retryLater(this::start));
+      continueOnLoop(store.listMovesFrom(firstUnfinishedMoveId), this::resumeMoves, _ -> retryLater(this::start));
     }
   }
 
@@ -115,7 +119,13 @@ public final class MoveExecutor {
 
   /** Returns the action of each group that is moving, or backing off after a failure. */
   public Map<GroupId, Action> getPendingActions() {
-    return Map.copyOf(pendingActions);
+    Map<GroupId, Action> actions = new HashMap<>(pendingActions);
+    for (Action action : pendingActions.values()) {
+      if (action instanceof Action.Split(List<List<Span>> parts)) {
+        MoveStep.groupUnsplitParts(parts, directory.getLayout()).keySet().forEach(group -> actions.putIfAbsent(group.groupId(), action));
+      }
+    }
+    return Map.copyOf(actions);
   }
 
   /**
@@ -234,13 +244,19 @@ public final class MoveExecutor {
       nextMoveId = Math.max(nextMoveId, move.moveId() + 1);
       Decision decision = move.decision();
       if (move.state() != MoveRecord.State.RUNNING) {
+        // A missing record may still commit, unless it has been deleted for its age.
+        if (move.moveId() == firstUnfinishedMoveId || (firstUnfinishedMoveId == 0 && move.equals(moves.getFirst()))) {
+          firstUnfinishedMoveId = move.moveId() + 1;
+        }
         ownedMoveIds.remove(move.moveId());
       } else if (!ownedMoveIds.contains(move.moveId()) && claimGroups(decision)) {
         ownedMoveIds.add(move.moveId());
         beginSteps(move);
       }
     }
-    ready = true;
+    
+
+ready = true;
     nextLoadNanos = environment.clock().getMonotonicNanos() + RELOAD_INTERVAL_NANOS;
     retryLater(this::start);
   }
@@ -274,7 +290,8 @@ public final class MoveExecutor {
     GroupId id = group.getGroupId();
     long generation = group.descriptor().generation();
     return switch (step) {
-      case MoveStep.SplitOff split -> admin.split(id, generation, split.spans()).thenApply(_ -> 0L);
+      case MoveStep.SplitOff split -> Futures.collectAll(split.spansByGroup().entrySet().stream()
+  .map(entry -> admin.split(entry.getKey().groupId(), entry.getKey().generation(), entry.getValue())).toList()).thenApply(_ -> 0L);
       case MoveStep.ChangeReplicas change ->
           admin
               .changeReplicas(id, generation, change.voters())

@@ -1,5 +1,8 @@
 package dev.muro.allocator.moves;
 
+import java.util.Map;
+import java.util.LinkedHashMap;
+import dev.muro.common.SpanSets;
 import dev.muro.allocator.search.Action;
 import dev.muro.allocator.search.Assignment;
 import dev.muro.common.ClusterTopology;
@@ -20,7 +23,8 @@ import java.util.Set;
  * the action and the group's present state, so any allocator can resume any move.
  */
 public sealed interface MoveStep {
-  record SplitOff(List<Span> spans) implements MoveStep {}
+  /** Splits each group of {@code spansByGroup}, all at once. */
+record SplitOff(Map<GroupDescriptor, List<Span>> spansByGroup) implements MoveStep {}
 
   record ChangeReplicas(List<NodeId> voters) implements MoveStep {}
 
@@ -40,21 +44,32 @@ public sealed interface MoveStep {
           layout.findGroup(sourceId) == null ? new Done() : new MergeFrom(sourceId);
       case Action.Rewrite _ ->
           throw new IllegalArgumentException("action " + action + " has no group steps");
-      case Action.Split(List<List<Span>> parts) -> findSplitStep(parts, group.descriptor());
+      case Action.Split(List<List<Span>> parts) -> findSplitStep(parts, layout);
       case Action.Reassign(Assignment target) -> findReassignStep(target, group, topology);
     };
   }
 
-  private static MoveStep findSplitStep(List<List<Span>> parts, GroupDescriptor group) {
-    for (List<Span> part : parts) {
-      if (part.stream().allMatch(group::containsSpan) && !part.equals(group.spans())) {
-        return new SplitOff(part);
-      }
-    }
-    return new Done();
+  /** Each group gives up half of its parts, so n parts take log n steps. */
+  private static MoveStep findSplitStep(List<List<Span>> parts, Layout layout) {
+    Map<GroupDescriptor, List<Span>> spansByGroup = new LinkedHashMap<>();
+    groupUnsplitParts(parts, layout).forEach((group, owned) ->
+        spansByGroup.put(group, SpanSets.normalize(owned.stream().skip(owned.size() / 2).flatMap(List::stream).toList())));
+    return spansByGroup.isEmpty() ? new Done() : new SplitOff(spansByGroup);
   }
 
-  /**
+  /** Groups the {@code parts} that lie within a larger group by that group. */
+  static Map<GroupDescriptor, List<List<Span>>> groupUnsplitParts(List<List<Span>> parts, Layout layout) {
+    Map<GroupDescriptor, List<List<Span>>> partsByGroup = new LinkedHashMap<>();
+    for (List<Span> part : parts) {
+      GroupDescriptor owner = layout.locateKey(part.getFirst().start()).descriptor();
+      if (part.stream().allMatch(owner::containsSpan) && !part.equals(owner.spans())) {
+        partsByGroup.computeIfAbsent(owner, _ -> new ArrayList<>()).add(part);
+      }
+    }
+    return partsByGroup;
+  }
+
+/**
    * The leader moves first, after at most one copy, because it brings most of the gain. The other
    * copies then come from the new leader, which is near them.
    */

@@ -29,7 +29,7 @@ public final class AllocationSearch {
 
   /**
    * Runs one round at the monotonic time {@code nowSeconds}. Repairs go first, then the busiest
-   * groups, then merges. A group gets at most one decision.
+   * groups, then loads and sizes, then merges. A group gets at most one decision.
    */
   public List<Decision> decide(ClusterState cluster, Workload workload, double nowSeconds) {
     double elapsedSeconds = Math.clamp(nowSeconds - lastRoundSeconds, 0, MAX_ELAPSED_SECONDS);
@@ -47,8 +47,28 @@ public final class AllocationSearch {
         new PlacementPlanner(round, group).planGroup();
       }
     }
-    new GroupMerger(round).planMerges();
-    return round.listDecisions();
+    planStorage(round, workload);
+    new GroupMerger(round).planMerges(); return round.listDecisions(); }
+
+  private void planStorage(RoundContext round, Workload workload) {
+    if (round.cluster.families().isRewriting()) {
+      return;
+    }
+    BulkLoadPlanner bulkLoads = new BulkLoadPlanner(round, workload);
+    SizePlanner sizes = new SizePlanner(round, workload);
+    for (GroupWorkload group : round.groups) {
+      GroupState state = group.state();
+      boolean hasClients = group.traffic().isSignificant() || histories.getHistory(state).hasProvenLeader();
+      if (round.isMovable(state) && !round.cluster.hasSuspectVoter(state.assignment())) {
+        if (!hasClients) {
+          bulkLoads.planGroup(state);
+        }
+        // A pending opportunity may cut the group by origin, which is the better cut.
+if (round.isIdle(state) && !histories.getHistory(state).hasNewOpportunity()) {
+          sizes.planGroup(state, hasClients);
+        }
+      }
+    }
   }
 
   /** Returns what a successor needs in order to keep backing off. */

@@ -54,6 +54,11 @@ public record ClusterState(
         wallNanos);
   }
 
+  /** Returns the assignment that {@code group} will have after its pending move. */
+  Assignment getPlannedAssignment(GroupState group) {
+    return pendingMoves.get(group.id()) instanceof Action.Reassign(Assignment target) ? target : group.assignment();
+  }
+
   /** Returns whether a node of {@code assignment} is suspect. */
   boolean hasSuspectVoter(Assignment assignment) {
     return assignment.voters().stream().anyMatch(suspectNodes::contains);

@@ -1,5 +1,6 @@
 package dev.muro.allocator.search;
 
+import java.util.function.Function;
 import dev.muro.allocator.policy.PlacementConstraint;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.Family;
@@ -97,17 +98,22 @@ public final class Families {
 
   /** Groups {@code observations} by family, without those of dropped tables. */
   Map<Family, List<Observation>> groupByFamily(List<Observation> observations) {
-    Map<Family, List<Observation>> result = new LinkedHashMap<>();
-    for (Observation observation : observations) {
-      Family family = familiesByKeySpace.get(observation.getKeySpaceId());
+    return groupByFamily(observations, observation -> observation.access().key());
+  }
+
+  /** Groups {@code items} by the family of their {@code keyOf}, without those of dropped tables. */
+  <T> Map<Family, List<T>> groupByFamily(List<T> items, Function<T, Bytes> keyOf) {
+    Map<Family, List<T>> result = new LinkedHashMap<>();
+    for (T item : items) {
+      Family family = familiesByKeySpace.get(StorageKeys.getKeySpaceId(keyOf.apply(item)));
       if (family != null) {
-        result.computeIfAbsent(family, _ -> new ArrayList<>()).add(observation);
+        result.computeIfAbsent(family, _ -> new ArrayList<>()).add(item);
       }
     }
     return result;
   }
 
-  /** Returns the family's spans from suffix {@code start} to {@code end}, null for no end. */
+/** Returns the family's spans from suffix {@code start} to {@code end}, null for no end. */
   public static List<Span> toSpans(Family family, Bytes start, @Nullable Bytes end) {
     return family.keySpaceIds().stream().map(id -> toSpan(id, start, end)).toList();
   }

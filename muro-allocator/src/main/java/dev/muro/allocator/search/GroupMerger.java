@@ -71,7 +71,7 @@ final class GroupMerger {
                 keySpaceIds);
         GroupState target = targets.putIfAbsent(key, state);
         if (target != null
-            && round.isIdle(target)
+            && round.isIdle(target) && fitsOneGroup(target, state)
             && round.loads.countLeaderShares(target) + round.loads.countLeaderShares(state)
                 < MAX_MERGED_LEADER_SHARES) {
           round.mergeGroups(
@@ -91,7 +91,7 @@ final class GroupMerger {
                     .readLeaseHolders()
                     .containsAll(state.assignment().readLeaseHolders()));
     if (isQuiet(anchor, REJOIN_QUIET_SECONDS)
-        && !hasOwnClients
+        && !hasOwnClients && (fitsOneGroup(anchor, state) || state.sizeBytes() <= MAX_FOLLOWING_BYTES)
         && round.getConstraint(state).equals(round.getConstraint(anchor))) {
       joinGroup(anchor, state, "join the group of the parent rows");
     }
@@ -130,5 +130,10 @@ final class GroupMerger {
 
   private SiteId getLeaderSite(GroupState group) {
     return round.topology.getSiteOf(group.assignment().leader());
+  }
+
+  /** Returns whether {@link SizePlanner} would leave the merged group whole for a long time. */
+  private static boolean fitsOneGroup(GroupState first, GroupState second) {
+    return first.sizeBytes() + second.sizeBytes() < SizePlanner.MAX_GROUP_BYTES * 7 / 8;
   }
 }

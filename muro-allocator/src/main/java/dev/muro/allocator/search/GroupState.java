@@ -9,10 +9,19 @@ import java.util.Map;
  * A replica group as its leader last reported it.
  *
  * @param bytesByKeySpace the stored bytes of each table part and index; empty until estimated
+ * @param sizeSamples the distribution of those bytes over the keys; empty for a small group
  */
 public record GroupState(
     GroupId id,
     List<Span> spans,
     Assignment assignment,
     long sizeBytes,
-    Map<Integer, Long> bytesByKeySpace) {}
+    Map<Integer, Long> bytesByKeySpace, List<SizeSample> sizeSamples) {
+  /** A smaller group is never split for its size, and so needs no {@code sizeSamples}. */
+  public static final long MIN_SPLIT_BYTES = 32L << 20;
+
+  /** Creates a state without {@code sizeSamples}. */
+  public GroupState(GroupId id, List<Span> spans, Assignment assignment, long sizeBytes, Map<Integer, Long> bytesByKeySpace) {
+    this(id, spans, assignment, sizeBytes, bytesByKeySpace, List.of());
+  }
+}

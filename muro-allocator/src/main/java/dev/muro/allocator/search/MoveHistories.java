@@ -1,5 +1,6 @@
 package dev.muro.allocator.search;
 
+import dev.muro.common.SpanSets;
 import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
 import dev.muro.common.Span;
@@ -17,10 +18,11 @@ final class MoveHistories {
   private final Map<GroupId, MoveHistory> histories = new TreeMap<>();
   private final Map<GroupId, Double> lastSeenSeconds = new HashMap<>();
 
-  /** By first key: the histories of parts whose split is running, and that have no identifier. */
-  private final Map<Bytes, MoveHistory> partHistories = new HashMap<>();
+  /** By spans: the histories of parts whose split is running, and that have no identifier. */
+  private final Map<List<Span>, MoveHistory> partHistories = new HashMap<>();
 
-  private double lastSplitSeconds;
+  final LoadCalibration calibration = new LoadCalibration();
+private double lastSplitSeconds;
   private double nowSeconds;
 
   MoveHistories(SearchMemory memory, double nowSeconds) {
@@ -52,18 +54,27 @@ final class MoveHistories {
   }
 
   MoveHistory getHistory(GroupState group) {
-    return histories.computeIfAbsent(
-        group.id(),
-        _ ->
-            Objects.requireNonNullElseGet(
-                partHistories.remove(group.spans().getFirst().start()), MoveHistory::new));
+    // A group can be seen while it still holds several parts.
+    MoveHistory inherited = partHistories.isEmpty() ? null : partHistories.remove(group.spans());
+    if (inherited != null) {
+      histories.put(group.id(), inherited);
+    }
+    return histories.computeIfAbsent(group.id(), _ -> new MoveHistory());
   }
 
-  /** Lets {@code parts} inherit {@code history}. */
+/** Lets {@code parts} inherit {@code history}. */
   void recordSplit(MoveHistory history, List<List<Span>> parts) {
     lastSplitSeconds = nowSeconds;
     parts.forEach(
-        part -> partHistories.put(part.getFirst().start(), history.copyForPart(nowSeconds)));
+        part -> partHistories.put(SpanSets.normalize(part), history.copyForPart(nowSeconds)));
+  }
+
+  /** Returns the empty history that the group of {@code part} will have. */
+  MoveHistory createPartHistory(List<Span> part) {
+    lastSplitSeconds = nowSeconds;
+    MoveHistory history = new MoveHistory();
+    partHistories.put(SpanSets.normalize(part), history);
+    return history;
   }
 
   SearchMemory saveMemory(double seconds) {

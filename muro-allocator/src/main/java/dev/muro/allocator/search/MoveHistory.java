@@ -94,6 +94,12 @@ final class MoveHistory {
   private boolean splitForRepair;
   private double lastSearchSeconds;
 
+  /** The site that first bulk-loaded the group's rows beside other sites. */
+  private @Nullable SiteId loaderSite;
+
+  /** Whether the group is a part of a load that has no site of its own. */
+  private boolean maySpread;
+
   static MoveHistory restoreFrom(SearchMemory.Entry entry, double nowSeconds) {
     MoveHistory history = new MoveHistory();
     history.provenLeader = entry.provenLeader();
@@ -129,9 +135,18 @@ final class MoveHistory {
   MoveHistory copyForPart(double nowSeconds) {
     MoveHistory copy = restoreFrom(saveEntry(nowSeconds), nowSeconds);
     copy.provenRequestsPerSecond = 0;
+copy.loaderSite = loaderSite;
     copy.recordLoadSplit();
     return copy;
   }
+
+  @Nullable SiteId getLoaderSite() { return loaderSite; }
+
+  void recordFirstLoader(SiteId site) { loaderSite = loaderSite == null ? site : loaderSite; }
+
+  boolean maySpread() { return maySpread; }
+
+  void allowSpreading() { maySpread = true; }
 
   void recordActivity() {
     quietSeconds = 0;
@@ -289,6 +304,11 @@ final class MoveHistory {
     opportunityShapes.clear();
     opportunitySeconds = 0;
     forgoneScore = 0;
+  }
+
+  /** Returns whether an opportunity is too young to have been confirmed. */
+  boolean hasNewOpportunity() {
+    return !opportunityShapes.isEmpty() && opportunitySeconds < MIN_CONFIRMATION_SECONDS;
   }
 
   double getOpportunitySeconds() {

@@ -32,7 +32,10 @@ final class NodeLoads {
    */
   private static final double REPLICA_CORE_FRACTION = 0.1;
 
-  /** The replicas share one event loop, so further cores do not raise the cap. */
+  /** The measured utilization of a node at its CPU cap. */
+private static final double CAP_UTILIZATION = 0.25;
+
+/** The replicas share one event loop, so further cores do not raise the cap. */
   private static final int MAX_USABLE_CORE_COUNT = 4;
 
   /** The load of an idle copy; it spreads groups without traffic. */
@@ -60,7 +63,8 @@ final class NodeLoads {
   private final ClusterState cluster;
   private final Map<GroupId, GroupLoad> groupLoads = new HashMap<>();
   private final Map<SiteId, Double> plannedLeaderCoresByHome = new HashMap<>();
-  private final Map<NodeId, NodeLoad> nodeLoads = new HashMap<>();
+  private final Map<SiteId, Double> calibrationFactors = new HashMap<>();
+private final Map<NodeId, NodeLoad> nodeLoads = new HashMap<>();
 
   NodeLoads(ClusterState cluster, List<GroupWorkload> groups) {
     this.cluster = cluster;
@@ -78,9 +82,7 @@ final class NodeLoads {
     for (GroupWorkload group : groups) {
       GroupState state = group.state();
       Assignment assignment =
-          cluster.pendingMoves().get(state.id()) instanceof Action.Reassign(Assignment target)
-              ? target
-              : state.assignment();
+          cluster.getPlannedAssignment(state);
       Placement placement = assignment.toPlacement(cluster.topology());
       Optional<SiteId> home = group.traffic().findHomeSite();
       double surgeFactor =
@@ -96,6 +98,16 @@ final class NodeLoads {
       groupLoads.put(state.id(), load);
       plannedLeaderCoresByHome.merge(load.home(), load.leaderCores() * surgeFactor, Double::sum);
       changeLoad(state, assignment, 1);
+    }
+  }
+
+  /** Lowers the CPU caps of the sites whose nodes are busier than the model predicts. */
+  void calibrateCaps(LoadCalibration calibration, double elapsedSeconds) {
+    for (SiteId site : cluster.topology().getSites()) {
+      List<NodeId> nodes = cluster.listResponsiveNodes(site);
+      double utilization = nodes.stream().mapToDouble(node -> cluster.getResources(node).utilization()).max().orElse(0);
+      double modelledLoad = nodes.stream().mapToDouble(this::getPresentLoad).max().orElse(0);
+      calibrationFactors.put(site, calibration.updateFactor(site, utilization / CAP_UTILIZATION, modelledLoad, elapsedSeconds));
     }
   }
 
@@ -178,7 +190,7 @@ final class NodeLoads {
 
   private double getCapCores(NodeId node) {
     return REPLICA_CORE_FRACTION
-        * Math.min(MAX_USABLE_CORE_COUNT, cluster.getResources(node).coreCount());
+        * Math.min(MAX_USABLE_CORE_COUNT, cluster.getResources(node).coreCount()) / calibrationFactors.getOrDefault(cluster.topology().getSiteOf(node), 1.0);
   }
 
   private GroupLoad getGroupLoad(GroupState group) {

@@ -205,6 +205,11 @@ final class PlacementSearch {
         .allMatch(site -> leasedScore < computeScore(placeNear(site, List.of()), demand));
   }
 
+  /** Returns the fewest copies, at {@code leader} and its nearest sites, if those are eligible. */
+  Optional<Placement> findNearestPlacement(SiteId leader) {
+    return eligibleSites.contains(leader) && eligibleSites.size() >= minCopyCount ? Optional.of(placeNear(leader, List.of())) : Optional.empty();
+  }
+
   /** Returns the eligible sites other than {@code site}, nearest first. */
   List<SiteId> listByDistance(SiteId site) {
     NetworkModel network = costs.model().network();

@@ -16,10 +16,9 @@ import java.util.Map;
 
 /** What the planners of one round share. It counts each decision against the next ones. */
 final class RoundContext {
-  /** The most moves that copy data at once, in the whole cluster. */
-  private static final int MAX_CONCURRENT_COPY_MOVES = 8;
+  
 
-  /**
+/**
    * The monotonic times of a round.
    *
    * @param elapsedSeconds since the previous round
@@ -38,7 +37,7 @@ final class RoundContext {
   private final Margins margins;
   private final Map<PlacementConstraint, PlacementSearch> searches = new HashMap<>();
   private final Map<GroupId, Decision> decisionsByGroup = new LinkedHashMap<>();
-  private int copyMoveCount;
+  private final CopyLimits copyLimits;
 
   RoundContext(
       ClusterState cluster,
@@ -53,17 +52,13 @@ final class RoundContext {
     this.margins = margins;
     this.groups = GroupWorkload.attributeWorkload(cluster, workload);
     this.loads = new NodeLoads(cluster, groups);
+loads.calibrateCaps(histories.calibration, times.elapsedSeconds());
     this.alignment = new FamilyAlignment(cluster);
     this.nodeChooser = new NodeChooser(cluster, loads, alignment);
-    for (GroupState group : cluster.groups()) {
-      if (cluster.pendingMoves().get(group.id()) instanceof Action.Reassign(Assignment target)
-          && !group.assignment().voters().containsAll(target.voters())) {
-        copyMoveCount++;
-      }
-    }
-  }
+    this.copyLimits = new CopyLimits(cluster);
+}
 
-  /** Returns the keys of {@code group} under each constraint. */
+/** Returns the keys of {@code group} under each constraint. */
   Map<PlacementConstraint, List<Span>> cutByConstraint(GroupState group) {
     Map<PlacementConstraint, List<Span>> spans = new LinkedHashMap<>();
     cluster
@@ -112,7 +107,7 @@ final class RoundContext {
   }
 
   void splitGroup(GroupState group, List<List<Span>> parts, String reason, double gain) {
-    Action split = new Action.Split(parts.stream().map(SpanSets::normalize).toList());
+    Action split = new Action.Split(parts.stream().filter(part -> !part.isEmpty()).map(SpanSets::normalize).toList());
     addDecision(group, new Decision(group.id(), Decision.Kind.SPLIT, split, reason, gain));
   }
 
@@ -125,13 +120,9 @@ final class RoundContext {
   /** Decides on {@code target}, unless it needs a copy and too many are running. */
   boolean reassignGroup(
       GroupState group, Assignment target, Decision.Kind kind, String reason, double gain) {
-    if (!group.assignment().voters().containsAll(target.voters())) {
-      if (copyMoveCount >= MAX_CONCURRENT_COPY_MOVES) {
-        return false;
-      }
-      copyMoveCount++;
-    }
-    loads.moveLoad(group, group.assignment(), target);
+    if (!copyLimits.tryReserve(group, target)) { return false; }
+
+loads.moveLoad(group, group.assignment(), target);
     addDecision(group, new Decision(group.id(), kind, new Action.Reassign(target), reason, gain));
     return true;
   }

@@ -124,7 +124,7 @@ record Traffic(List<Demand> demands, List<Demand> hotRowDemands, int sampleCount
       switch (access.kind()) {
         case SNAPSHOT_READ -> snapshotReads += requests;
         case LOCKING_READ -> lockingReads += requests;
-        case WRITE -> commits += requests;
+        case WRITE, BULK_WRITE -> commits += requests;
       }
       if (access.kind() == KeyAccess.Kind.WRITE) {
         writeBytes += bytes;

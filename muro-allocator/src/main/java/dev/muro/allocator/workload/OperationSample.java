@@ -7,4 +7,8 @@ public record OperationSample(double weight, List<KeyAccess> accesses) {
   OperationSample multiplyWeight(double factor) {
     return new OperationSample(weight * factor, accesses);
   }
+
+  boolean isBulkWrite() {
+    return !accesses.isEmpty() && accesses.getFirst().kind() == KeyAccess.Kind.BULK_WRITE;
+  }
 }

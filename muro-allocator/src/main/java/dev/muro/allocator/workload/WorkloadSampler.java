@@ -1,5 +1,8 @@
 package dev.muro.allocator.workload;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
@@ -11,11 +14,11 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
- * Samples one gateway's short operations at a bounded rate. Confined to the node loop.
+ * Samples one gateway's short operations at a bounded rate. Only {@link #drawSampleWeight} may be called off the node loop.
  *
- * <p>Analytic snapshots and bulk work are left out: they come from wherever a loader or an auditor
- * is connected, which says nothing about where the rows are needed.
- */
+ * <p>Analytic snapshots and large scans are left out, and bulk writes are marked: they come from wherever an auditor or a loader is connected, which is weak evidence of where the rows are needed.
+
+*/
 public final class WorkloadSampler implements WorkloadObserver {
   /** An operation that touches more keys, or reads or writes more bytes, is bulk work. */
   private static final int MAX_KEY_COUNT = 60;
@@ -25,13 +28,19 @@ public final class WorkloadSampler implements WorkloadObserver {
   /** Keys are truncated to this length, which bounds the size of reports and of the window. */
   private static final int MAX_KEY_LENGTH = 96;
 
-  private static final int COMMIT_ROUND = -1;
+  /** The keys that a sample keeps of a bulk write: several for each index of a table. */
+private static final int BULK_KEY_COUNT = 32;
+
+private static final int COMMIT_ROUND = -1;
 
   private final int targetCount;
   private final RandomGenerator random;
   private final SampleReservoir reservoir;
-  private long operationCount;
-  private long previousOperationCount;
+  private final AtomicLong operationCount = new AtomicLong();
+private volatile long previousOperationCount;
+
+/** With the number of an operation, it determines whether that operation is sampled. */
+private volatile long intervalSeed;
 
   /** Creates a sampler that yields about {@code targetCount} samples per {@link #drain}. */
   public WorkloadSampler(int targetCount, RandomGenerator random) {
@@ -45,18 +54,33 @@ public final class WorkloadSampler implements WorkloadObserver {
     if (analytic) {
       return 0;
     }
-    operationCount++;
+    long count = operationCount.incrementAndGet();
     // Taking the larger count lowers the sampling probability during a burst, not only after it.
     double weight =
-        Math.max(1, (double) Math.max(operationCount, previousOperationCount) / targetCount);
-    return random.nextDouble() * weight < 1 ? weight : 0;
+        Math.max(1, (double) Math.max(count, previousOperationCount) / targetCount);
+    return new SplittableRandom(intervalSeed + count).nextDouble() * weight < 1 ? weight : 0;
   }
 
   @Override
   public void recordSample(WorkloadSample sample) {
-    if (sample.analytic() || isBulk(sample)) {
-      return;
+    if (sample.analytic()) { return; }
+    List<KeyAccess> accesses = isBulk(sample) ? listBulkWrites(sample) : listAccesses(sample);
+    if (!accesses.isEmpty()) {
+      reservoir.add(new OperationSample(sample.weight(), accesses));
     }
+  }
+
+  private static List<KeyAccess> listBulkWrites(WorkloadSample sample) {
+    List<Bytes> keys = sample.writtenKeys();
+    List<KeyAccess> accesses = new ArrayList<>();
+    if (keys.size() > MAX_KEY_COUNT) {
+      List<Bytes> thinned = IntStream.range(0, BULK_KEY_COUNT).mapToObj(index -> keys.get(index * keys.size() / BULK_KEY_COUNT)).toList();
+      addAccesses(accesses, thinned, KeyAccess.Kind.BULK_WRITE, COMMIT_ROUND, sample.writtenBytes());
+    }
+    return List.copyOf(accesses);
+  }
+
+  private static List<KeyAccess> listAccesses(WorkloadSample sample) {
     List<KeyAccess> accesses = new ArrayList<>();
     KeyAccess.Kind readKind =
         sample.readOnly() ? KeyAccess.Kind.SNAPSHOT_READ : KeyAccess.Kind.LOCKING_READ;
@@ -68,15 +92,13 @@ public final class WorkloadSampler implements WorkloadObserver {
     }
     addAccesses(
         accesses, sample.writtenKeys(), KeyAccess.Kind.WRITE, COMMIT_ROUND, sample.writtenBytes());
-    if (!accesses.isEmpty()) {
-      reservoir.add(new OperationSample(sample.weight(), List.copyOf(accesses)));
-    }
+    return List.copyOf(accesses);
   }
 
   /** Ends the reporting interval and returns its samples. */
   public List<OperationSample> drain() {
-    previousOperationCount = operationCount;
-    operationCount = 0;
+    previousOperationCount = operationCount.getAndSet(0);
+intervalSeed = random.nextLong();
     return reservoir.drain();
   }
 
@@ -91,7 +113,7 @@ public final class WorkloadSampler implements WorkloadObserver {
   }
 
   /** Keeps only complete values, since any prefix of a sampled key can become a boundary. */
-  private static Bytes truncateKey(Bytes key) {
+  public static Bytes truncateKey(Bytes key) {
     int length = StorageKeys.KEY_SPACE_BYTES;
     int next = KeyCodec.skipValue(key, length);
     while (next >= 0 && next <= MAX_KEY_LENGTH) {

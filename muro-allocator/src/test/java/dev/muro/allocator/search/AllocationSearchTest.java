@@ -143,7 +143,7 @@ class AllocationSearchTest extends SyntheticClusterTestBase {
     cluster
         .topology
         .getNodeIds()
-        .forEach(node -> cluster.resources.put(node, new NodeResources(coreCount, 1L << 40)));
+        .forEach(node -> cluster.resources.put(node, new NodeResources(coreCount, 1L << 40, 0)));
 
     cluster.run(120, createEvenLoad(34_000));
 
@@ -173,7 +173,7 @@ class AllocationSearchTest extends SyntheticClusterTestBase {
   @Test
   void nodeWithoutDiskSpaceGetsNoCopy() {
     NodeId fullNode = cluster.topology.getNodesOf(new SiteId(5)).getFirst();
-    cluster.resources.put(fullNode, new NodeResources(2, 1_000));
+    cluster.resources.put(fullNode, new NodeResources(2, 1_000, 0));
     convergeUnderEvenLoad();
     assertThat(cluster.getGroups())
         .noneMatch(group -> group.assignment().voters().contains(fullNode));

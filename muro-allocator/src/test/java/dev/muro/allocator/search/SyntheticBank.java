@@ -65,6 +65,17 @@ final class SyntheticBank {
     return new OperationSample(1, accesses);
   }
 
+  /** Draws one COPY of accounts of {@code region}, with their scattered index entries. */
+  OperationSample drawBulkWrite(int region) {
+    List<KeyAccess> accesses = new ArrayList<>();
+    for (int i = 0; i < 16; i++) {
+      for (Bytes key : List.of(createKey(ACCOUNTS, (long) region, drawCustomer(1)), createKey(ACCOUNT_INDEX, random.nextLong(1_000_003)))) {
+        accesses.add(new KeyAccess(key, Kind.BULK_WRITE, COMMIT_ROUND, 100));
+      }
+    }
+    return new OperationSample(1, accesses);
+  }
+
   OperationSample drawProductRead() {
     return new OperationSample(1, List.of(read(drawProductKey(), 0)));
   }

@@ -85,7 +85,7 @@ final class SyntheticCluster {
   private final Map<GroupId, Action> pendingMoves = new HashMap<>();
   private final Random random = new Random(1);
   private final int siteCount;
-  private final long regionBytes;
+  private long regionBytes;
   private final double archiveShare;
   private int nowSecond;
   private long nextGroupId = 100;
@@ -121,7 +121,8 @@ final class SyntheticCluster {
     for (int second = 0; second < seconds; second++) {
       nowSecond++;
       moves.stream().filter(move -> move.finishSecond() == nowSecond).forEach(this::applyMove);
-      reportSamples(sourcesBySecond.apply(second));
+      moves.stream().filter(move -> move.finishSecond() > nowSecond).forEach(this::applyFirstCopy);
+reportSamples(sourcesBySecond.apply(second));
       if (nowSecond % ROUND_INTERVAL_SECONDS == 0) {
         long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         search.decide(describeCluster(), getWorkload(), nowSecond).forEach(this::startMove);
@@ -151,6 +152,12 @@ final class SyntheticCluster {
             new Assignment(leader, current.voters(), current.readLeaseHolders()));
       }
     }
+  }
+
+  /** Changes the size of every region, as a load does. */
+  void setRegionBytes(long bytes) {
+    regionBytes = bytes;
+    getGroups().forEach(group -> putGroup(group.id(), group.spans(), group.assignment()));
   }
 
   void restoreSites() {
@@ -206,6 +213,18 @@ final class SyntheticCluster {
     int finishSecond = nowSecond + 1 + (int) (copiedBytes / COPY_BYTES_PER_SECOND);
     decision.listGroups().forEach(id -> pendingMoves.put(id, decision.action()));
     moves.add(new Move(decision, nowSecond, finishSecond, copiedBytes));
+  }
+
+  /** A new leader takes over as soon as it has its own copy. */
+  private void applyFirstCopy(Move move) {
+    GroupState group = groups.get(move.decision().groupId());
+    Assignment current = group.assignment();
+    if (move.decision().action() instanceof Action.Reassign(Assignment target)
+        && !current.voters().contains(target.leader())
+        && !target.voters().contains(current.leader())
+        && nowSecond - move.startSecond() >= 1 + group.sizeBytes() / COPY_BYTES_PER_SECOND) {
+      putGroup(group.id(), group.spans(), current.replaceNode(current.leader(), target.leader()));
+    }
   }
 
   private void applyMove(Move move) {
@@ -271,7 +290,7 @@ final class SyntheticCluster {
   }
 
   private void putGroup(GroupId id, List<Span> spans, Assignment assignment) {
-    Map<Integer, Long> bytes = new TreeMap<>();
+    List<SizeSample> samples = new ArrayList<>();
     Map<Integer, Double> shares =
         Map.of(
             SyntheticBank.ACCOUNTS,
@@ -281,21 +300,18 @@ final class SyntheticCluster {
             SyntheticBank.ARCHIVE,
             archiveShare);
     for (long region = 0; region < siteCount; region++) {
-      for (long customer = 500; customer < 20_000; customer += 1_000) {
-        for (Map.Entry<Integer, Double> share : shares.entrySet()) {
-          if (SpanSets.findContaining(
-                  spans, SyntheticBank.createKey(share.getKey(), region, customer))
-              != null) {
-            bytes.merge(share.getKey(), (long) (share.getValue() * regionBytes / 20), Long::sum);
-          }
+      for (long customer = 50; customer < 20_000; customer += 100) {
+        for (Map.Entry<Integer, Double> share : new TreeMap<>(shares).entrySet()) {
+          samples.add(new SizeSample(SyntheticBank.createKey(share.getKey(), region, customer), (long) (share.getValue() * regionBytes / 200)));
         }
       }
     }
-    if (SpanSets.findContaining(spans, SyntheticBank.createKey(SyntheticBank.ACCOUNT_INDEX, 0L))
-        != null) {
-      bytes.put(SyntheticBank.ACCOUNT_INDEX, (long) (regionBytes * (1 - archiveShare) / 10));
-    }
-    long sizeBytes = 10_000 + bytes.values().stream().mapToLong(Long::longValue).sum();
-    groups.put(id, new GroupState(id, spans, assignment, sizeBytes, bytes));
+    samples.add(new SizeSample(SyntheticBank.createKey(SyntheticBank.ACCOUNT_INDEX, 0L), (long) (regionBytes * (1 - archiveShare) / 10)));
+    samples.removeIf(sample -> SpanSets.findContaining(spans, sample.key()) == null);
+    Map<Integer, Long> bytes = new TreeMap<>();
+    samples.forEach(sample -> bytes.merge(StorageKeys.getKeySpaceId(sample.key()), sample.sizeBytes(), Long::sum));
+
+long sizeBytes = 10_000 + bytes.values().stream().mapToLong(Long::longValue).sum();
+    groups.put(id, new GroupState(id, spans, assignment, sizeBytes, bytes, samples));
   }
 }

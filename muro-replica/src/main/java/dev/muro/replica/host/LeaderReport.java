@@ -13,7 +13,7 @@ import java.util.Map;
 
 /** Reports the groups that this node leads, with sizes that it refreshes in the background. */
 final class LeaderReport {
-  private static final long REFRESH_INTERVAL_NANOS = SECONDS.toNanos(5);
+  private static final long REFRESH_INTERVAL_NANOS = SECONDS.toNanos(2);
 
   private record Estimate(long generation, long sizeBytes, long timeNanos) {}
 

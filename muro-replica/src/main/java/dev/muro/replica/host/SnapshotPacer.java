@@ -31,6 +31,11 @@ final class SnapshotPacer {
   /** The estimate of the lateness averages about this many timers. */
   private static final int LATENESS_SMOOTHING = 8;
 
+  /** Bounds the queue that senders build if each takes that of the others for external delay. */
+  private static final long MAX_EXTERNAL_DELAY_NANOS = MILLISECONDS.toNanos(20);
+
+  private static final int EXTERNAL_DELAY_DECAY_INTERVALS = 1024;
+
   /** After this long without a chunk, the link's other traffic is unknown again. */
   private static final long IDLE_RESET_NANOS = MILLISECONDS.toNanos(5000);
 
@@ -61,6 +66,9 @@ final class SnapshotPacer {
    * no sign of a queue on the link, and moving data away is often what relieves it.
    */
   private long loopLatenessNanos;
+
+  /** The peak of the delay that remains near the minimum rate, such as that of a busy receiver. A lower rate does not remove it, so it is tolerated. */
+  private long externalDelayNanos;
 
   SnapshotPacer(long nowNanos) {
     nextSendNanos = nowNanos;
@@ -102,8 +110,9 @@ final class SnapshotPacer {
     if (elapsedNanos < INTERVAL_NANOS) {
       return;
     }
-    if (intervalMinRoundTripNanos - baseRoundTripNanos
-        > TARGET_DELAY_NANOS + 2 * loopLatenessNanos) {
+    long delayNanos = intervalMinRoundTripNanos - baseRoundTripNanos;
+    updateExternalDelay(delayNanos);
+    if (delayNanos > TARGET_DELAY_NANOS + Math.max(2 * loopLatenessNanos, externalDelayNanos)) {
       congestedBytesPerSecond = bytesPerSecond;
       bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, bytesPerSecond * DECREASE_FACTOR);
       lastDecreaseNanos = nowNanos;
@@ -115,7 +124,17 @@ final class SnapshotPacer {
     startInterval(nowNanos);
   }
 
-  private double getGrowthPerSecond() {
+  private void updateExternalDelay(long delayNanos) {
+    long errorNanos = Math.min(delayNanos, MAX_EXTERNAL_DELAY_NANOS) - externalDelayNanos;
+    if (errorNanos < 0) {
+      externalDelayNanos += errorNanos / EXTERNAL_DELAY_DECAY_INTERVALS;
+    } else if (bytesPerSecond < 2 * MIN_BYTES_PER_SECOND) {
+      // At a higher rate the delay may be this pacer's own.
+      externalDelayNanos += errorNanos / 2;
+    }
+  }
+
+private double getGrowthPerSecond() {
     double roundTripSeconds = baseRoundTripNanos / 1e9;
     double growth =
         Math.min(MAX_GROWTH_PER_SECOND, OVERSHOOT_SECONDS / (roundTripSeconds * roundTripSeconds));

@@ -1,0 +1,64 @@
+package dev.muro.allocator.search;
+
+import java.util.Map;
+import dev.muro.common.ClusterTopology;
+import dev.muro.common.NodeId;
+import java.util.ArrayList;
+import dev.muro.common.SiteId;
+import java.util.HashMap;
+import java.util.List;
+/** Counts the copies that each node sends and receives, and that each link carries. */
+final class CopyLimits {
+  /** A node runs no more snapshots at once, so further ones would wait and block their groups. */
+  private static final int MAX_COPY_COUNT = 4;
+
+  /** Such a copy takes a few round trips, and so does not wait behind large ones. */
+  private static final long MAX_UNCOUNTED_BYTES = 4L << 20;
+
+  private sealed interface Resource {}
+
+  private record Sender(NodeId node) implements Resource {}
+
+  private record Receiver(NodeId node) implements Resource {}
+
+  private record SiteLink(SiteId source, SiteId destination) implements Resource {}
+
+  private final ClusterTopology topology;
+  private final Map<Resource, Integer> copyCounts = new HashMap<>();
+
+  /** Creates limits that count the pending moves of {@code cluster}. */
+  CopyLimits(ClusterState cluster) {
+    this.topology = cluster.topology();
+    cluster.groups().forEach(group -> addCopies(listResources(group, cluster.getPlannedAssignment(group))));
+  }
+
+  /** Counts the copies that bring {@code group} to {@code target}, unless a limit is reached. */
+  boolean tryReserve(GroupState group, Assignment target) {
+    List<Resource> resources = listResources(group, target);
+    if (resources.stream().anyMatch(resource -> copyCounts.getOrDefault(resource, 0) >= MAX_COPY_COUNT)) {
+      return false;
+    }
+    addCopies(resources);
+    return true;
+  }
+
+  private void addCopies(List<Resource> resources) {
+    resources.forEach(resource -> copyCounts.merge(resource, 1, Integer::sum));
+  }
+
+  /** The present leader sends to the new one, and that to the other new voters. */
+  private List<Resource> listResources(GroupState group, Assignment target) {
+    List<Resource> resources = new ArrayList<>();
+    for (NodeId voter : target.voters()) {
+      if (group.sizeBytes() > MAX_UNCOUNTED_BYTES && !group.assignment().voters().contains(voter)) {
+        NodeId sender = voter.equals(target.leader()) ? group.assignment().leader() : target.leader();
+        resources.add(new Sender(sender));
+        resources.add(new Receiver(voter));
+        if (!topology.getSiteOf(sender).equals(topology.getSiteOf(voter))) {
+          resources.add(new SiteLink(topology.getSiteOf(sender), topology.getSiteOf(voter)));
+        }
+      }
+    }
+    return resources;
+  }
+}
