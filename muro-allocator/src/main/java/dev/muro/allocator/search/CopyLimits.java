@@ -1,5 +1,7 @@
 package dev.muro.allocator.search;
 
+import java.util.Comparator;
+import java.util.Collections;
 import java.util.Map;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.NodeId;
@@ -46,12 +48,12 @@ final class CopyLimits {
     resources.forEach(resource -> copyCounts.merge(resource, 1, Integer::sum));
   }
 
-  /** The present leader sends to the new one, and that to the other new voters. */
+  /** The least busy voter sends to the new leader, and that to the other new voters. */
   private List<Resource> listResources(GroupState group, Assignment target) {
     List<Resource> resources = new ArrayList<>();
     for (NodeId voter : target.voters()) {
       if (group.sizeBytes() > MAX_UNCOUNTED_BYTES && !group.assignment().voters().contains(voter)) {
-        NodeId sender = voter.equals(target.leader()) ? group.assignment().leader() : target.leader();
+        NodeId sender = voter.equals(target.leader()) ? Collections.min(group.assignment().voters(), Comparator.comparingInt(node -> copyCounts.getOrDefault(new Sender(node), 0))) : target.leader();
         resources.add(new Sender(sender));
         resources.add(new Receiver(voter));
         if (!topology.getSiteOf(sender).equals(topology.getSiteOf(voter))) {

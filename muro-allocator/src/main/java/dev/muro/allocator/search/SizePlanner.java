@@ -53,7 +53,7 @@ final class SizePlanner {
       } else if (!isUnplaced) { round.histories.recordSplit(history, parts);
       }
       round.splitGroup(group, parts, "the group has grown to " + group.sizeBytes() + " bytes", 0);
-    } else if (isUnplaced && history.maySpread() && group.sizeBytes() >= MIN_SPREAD_BYTES) {
+    } else if (isUnplaced && isLoading && history.maySpread() && group.sizeBytes() >= MIN_SPREAD_BYTES) {
       spreadGroup(group);
     }
   }

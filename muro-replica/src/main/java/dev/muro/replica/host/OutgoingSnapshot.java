@@ -48,7 +48,7 @@ final class OutgoingSnapshot {
   private final long transferId;
   private final long startNanos;
   private final ChunkSource source;
-  private final CompletableFuture<Void> completion = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
   private final Deque<ChunkSource.Piece> readChunks = new ArrayDeque<>();
   private long nextSequenceNumber;
   private long inFlightBytes;
@@ -80,8 +80,8 @@ final class OutgoingSnapshot {
     source = new ChunkSource(context, StoredReplica.getStoreRanges(descriptor), this::describePart);
   }
 
-  /** Starts the transfer. The future completes normally when it has succeeded or failed. */
-  CompletableFuture<Void> start() {
+  /** Starts the transfer. The result is whether it succeeded. */
+  CompletableFuture<Boolean> start() {
     call(
         new SnapshotProtocol.Offer(transferId, snapshot),
         REQUEST_TIMEOUT_NANOS,
@@ -226,8 +226,7 @@ final class OutgoingSnapshot {
         snapshot.metadata().index(),
         destination,
         sentBytes,
-        NANOSECONDS.toMillis(context.getNowNanos() - startNanos));
-    complete();
+        NANOSECONDS.toMillis(context.getNowNanos() - startNanos)); complete(true);
   }
 
   private void abort(String reason) {
@@ -241,15 +240,14 @@ final class OutgoingSnapshot {
         destination,
         sentBytes,
         reason);
-    rpc.send(destination, new SnapshotProtocol.Cancel(transferId), TrafficClass.BULK);
-    complete();
+    rpc.send(destination, new SnapshotProtocol.Cancel(transferId), TrafficClass.BULK); complete(false);
   }
 
-  private void complete() {
+  private void complete(boolean succeeded) {
     readChunks.clear();
     if (!reading) {
       source.close();
     }
-    completion.complete(null);
+    completion.complete(succeeded);
   }
 }

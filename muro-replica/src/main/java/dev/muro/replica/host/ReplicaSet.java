@@ -41,7 +41,7 @@ final class ReplicaSet implements HostedReplica.Host {
 
   private final NodeContext context;
   private final MultiRaft raft;
-  private final SnapshotSender snapshotSender;
+  private final SnapshotDelegator snapshots;
   private final MergeCoordinator mergeCoordinator;
   private final Map<GroupId, HostedReplica> replicas = new LinkedHashMap<>();
 
@@ -59,12 +59,12 @@ final class ReplicaSet implements HostedReplica.Host {
   ReplicaSet(
       NodeContext context,
       MultiRaft raft,
-      SnapshotSender snapshotSender,
+      SnapshotDelegator snapshots,
       MergeCoordinator mergeCoordinator) {
     this.mergeCoordinator = mergeCoordinator;
     this.context = context;
     this.raft = raft;
-    this.snapshotSender = snapshotSender;
+    this.snapshots = snapshots;
   }
 
   /** Opens the replicas that the store holds, and deletes the logs of all others. */
@@ -145,7 +145,7 @@ final class ReplicaSet implements HostedReplica.Host {
 
   @Override
   public CompletableFuture<?> sendSnapshot(HostedReplica replica, NodeId destination) {
-    return snapshotSender.send(replica, destination, replica::isLeaderRole);
+    return snapshots.deliverSnapshot(replica, destination);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.muro.replica.host;
 
+import dev.muro.common.NodeId;
 import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
 import java.util.List;
@@ -42,7 +43,20 @@ final class SnapshotProtocol {
    */
   record Solicit(GroupId groupId, long mergeIndex) implements Request {}
 
+  /** Asks a voter for the {@link SendCost} of a snapshot to {@code destination}. */
+  record EstimateSendCost(NodeId destination) implements Request {}
+
+  /** Asks a voter to send its state, once it has applied {@code minIndex}, to {@code destination}. The leader repeats it for as long as it needs the transfer. */
+  record Delegate(long delegationId, GroupId groupId, NodeId destination, long minIndex) implements Request {}
+
   sealed interface Response {}
+
+  /** The round trip to the destination, multiplied by the transfers that would share the node. */
+  record SendCost(long nanos) implements Response {}
+
+  record DelegationProgress(long sentBytes, DelegationState state) implements Response {}
+
+  enum DelegationState { WAITING, SENDING, SUCCEEDED, FAILED }
 
   record Accepted() implements Response {}
 

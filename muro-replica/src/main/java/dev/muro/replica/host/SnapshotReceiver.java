@@ -30,10 +30,12 @@ final class SnapshotReceiver {
   private final NodeContext context;
   private final ReplicaSet replicas;
   private final SnapshotSender sender;
+private final SnapshotDelegate delegate;
   private final SuspendedImports suspendedImports;
   private final Map<Long, IncomingSnapshot> transfers = new LinkedHashMap<>();
 
-  SnapshotReceiver(NodeContext context, ReplicaSet replicas, SnapshotSender sender) {
+  SnapshotReceiver(NodeContext context, ReplicaSet replicas, SnapshotSender sender, SnapshotDelegate delegate) {
+this.delegate = delegate;
     this.context = context;
     this.replicas = replicas;
     this.sender = sender;
@@ -50,7 +52,9 @@ final class SnapshotReceiver {
             : transfer.describePart(part);
       }
       case Solicit solicit -> CompletableFuture.completedFuture(handleSolicit(source, solicit));
-      case Chunk chunk -> {
+      case SnapshotProtocol.EstimateSendCost(NodeId destination) -> CompletableFuture.completedFuture(new SnapshotProtocol.SendCost(delegate.estimateCostNanos(destination)));
+case SnapshotProtocol.Delegate poll -> CompletableFuture.completedFuture(delegate.pollDelegation(poll, replicas.findActiveReplica(poll.groupId())));
+case Chunk chunk -> {
         IncomingSnapshot transfer = transfers.get(chunk.transferId());
         yield transfer == null ? refuseUnknown(chunk.transferId()) : transfer.receiveChunk(chunk);
       }

@@ -31,9 +31,9 @@ final class SnapshotSender {
 
   /**
    * Sends the applied state of {@code replica} for as long as {@code isNeeded} is true and {@code
-   * destination} is a member. The future completes normally whether or not the transfer succeeds.
+   * destination} is a member. The result is whether the transfer succeeded.
    */
-  CompletableFuture<Void> send(
+  CompletableFuture<Boolean> send(
       HostedReplica replica, NodeId destination, BooleanSupplier isNeeded) {
     TransferKey key = new TransferKey(replica.getGroupId(), destination);
     // A snapshot must name its receiver, or that replica would look removed from the start.
@@ -42,7 +42,7 @@ final class SnapshotSender {
         || !replica.isActive()
         || !(replica.getAppliedConfiguration().isMember(destination)
             || replica.getRaftGroup().getConfiguration().isVoter(destination))) {
-      return CompletableFuture.completedFuture(null);
+      return CompletableFuture.completedFuture(false);
     }
     SnapshotPacer pacer =
         pacers.computeIfAbsent(
@@ -58,12 +58,15 @@ final class SnapshotSender {
             () ->
                 isNeeded.getAsBoolean()
                     && replica.getRaftGroup().getConfiguration().isMember(destination),
-            byteCount -> sentBytesByGroup.merge(key.groupId(), byteCount, Long::sum));
+            byteCount -> addSentBytes(key.groupId(), byteCount));
     transfers.put(key, transfer);
-    return transfer.start().thenRun(() -> transfers.remove(key));
-  }
+    return transfer.start().whenComplete((_, _) -> transfers.remove(key)); }
 
-  /** Returns the acknowledged snapshot bytes of {@code groupId} since this node started. */
+  int getTransferCount() { return transfers.size(); }
+
+  void addSentBytes(GroupId groupId, long byteCount) { sentBytesByGroup.merge(groupId, byteCount, Long::sum); }
+
+  /** Returns the acknowledged snapshot bytes of {@code groupId} that this node has sent or delegated. */
   long getSentBytes(GroupId groupId) {
     return sentBytesByGroup.getOrDefault(groupId, 0L);
   }

@@ -1,0 +1,62 @@
+package dev.muro.replica.host;
+
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import dev.muro.common.NodeId;
+import java.util.LinkedHashMap;
+import org.jspecify.annotations.Nullable;
+import dev.muro.net.Transport;
+import dev.muro.replica.host.SnapshotProtocol.DelegationState;
+import dev.muro.replica.host.SnapshotProtocol.DelegationProgress;
+/** The follower's side of {@link SnapshotDelegator}: sends snapshots on behalf of leaders. */
+final class SnapshotDelegate {
+  /** Longer than a few lost polls. */
+  private static final long ABANDON_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final class Delegation {
+    private DelegationState state = DelegationState.WAITING;
+    private long initialSentBytes;
+    private long lastPollNanos;
+  }
+
+  private final NodeContext context;
+  private final Transport transport;
+  private final SnapshotSender sender;
+  private final Map<Long, Delegation> delegations = new LinkedHashMap<>();
+
+  SnapshotDelegate(NodeContext context, Transport transport, SnapshotSender sender) {
+    this.context = context;
+    this.transport = transport;
+    this.sender = sender;
+  }
+
+  /** Returns the {@link SnapshotProtocol.SendCost}, which is maximal if {@code destination} is unreachable. */
+  long estimateCostNanos(NodeId destination) {
+    return transport.getLinkStatistics().stream()
+        .filter(link -> link.peer().equals(destination) && link.reachable() && link.rttNanos() > 0)
+        .mapToLong(link -> link.rttNanos() * (1 + sender.getTransferCount()))
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** Starts the transfer of {@code request} from {@code replica}, or reports its progress. */
+  DelegationProgress pollDelegation(SnapshotProtocol.Delegate request, @Nullable HostedReplica replica) {
+    delegations.values().removeIf(this::isAbandoned);
+    Delegation delegation = delegations.computeIfAbsent(request.delegationId(), _ -> new Delegation());
+    delegation.lastPollNanos = context.getNowNanos();
+    long sentBytes = sender.getSentBytes(request.groupId());
+    if (delegation.state == DelegationState.WAITING) {
+      delegation.initialSentBytes = sentBytes;
+      if (replica != null && replica.getAppliedIndex() >= request.minIndex()) {
+        delegation.state = DelegationState.SENDING;
+        var _ = sender.send(replica, request.destination(), () -> !isAbandoned(delegation))
+            .thenAccept(succeeded -> delegation.state = succeeded ? DelegationState.SUCCEEDED : DelegationState.FAILED);
+      }
+    }
+    return new DelegationProgress(sentBytes - delegation.initialSentBytes, delegation.state);
+  }
+
+  private boolean isAbandoned(Delegation delegation) {
+    return context.getNowNanos() - delegation.lastPollNanos > ABANDON_TIMEOUT_NANOS;
+  }
+}
