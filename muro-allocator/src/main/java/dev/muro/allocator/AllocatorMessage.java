@@ -1,28 +1,29 @@
 package dev.muro.allocator;
 
-import dev.muro.allocator.search.SizeSample;
-import org.jspecify.annotations.Nullable;
 import dev.muro.allocator.search.NodeResources;
+import dev.muro.allocator.search.SizeSample;
 import dev.muro.allocator.workload.OperationSample;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.planner.workload.StatementCount;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The allocator's one-way messages. All are periodic, so none is retried. */
 sealed interface AllocatorMessage {
   /**
-* A group as its {@code leader} sees it.
-*
-* @param sizeSamples null if those of an earlier report still hold
-*/
+   * A group as its {@code leader} sees it.
+   *
+   * @param sizeSamples null if those of an earlier report still hold
+   */
   record LedGroup(
       GroupId groupId,
       long generation,
       NodeId leader,
       long sizeBytes,
-      Map<Integer, Long> bytesByKeySpace, @Nullable List<SizeSample> sizeSamples) {}
+      Map<Integer, Long> bytesByKeySpace,
+      @Nullable List<SizeSample> sizeSamples) {}
 
   /** From every node to its site's agent. It also shows that the node is alive. */
   record NodeReport(

@@ -51,8 +51,8 @@ public final class AllocatorNode {
   private final StatementReporter statementReporter;
   private volatile @Nullable PlannerAccess planner;
   private final UtilizationMeter utilization = new UtilizationMeter();
-private long reportDueNanos = Long.MAX_VALUE;
-private RoundTripTable roundTrips;
+  private long reportDueNanos = Long.MAX_VALUE;
+  private RoundTripTable roundTrips;
   private volatile CostModel costModel;
   private @Nullable GlobalAllocator global;
 

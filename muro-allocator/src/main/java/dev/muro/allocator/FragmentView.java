@@ -1,13 +1,10 @@
 package dev.muro.allocator;
 
 import static java.util.Objects.requireNonNull;
-import java.util.Map;
-import java.util.LinkedHashMap;
-import java.util.HashMap;
-import java.time.Duration;
-import dev.muro.common.EventLoop;
+
 import dev.muro.catalog.Catalog;
 import dev.muro.common.ClusterTopology;
+import dev.muro.common.EventLoop;
 import dev.muro.common.Futures;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
@@ -16,9 +13,13 @@ import dev.muro.replica.GroupAdmin;
 import dev.muro.replica.GroupDirectory;
 import dev.muro.replica.GroupRoute;
 import dev.muro.replica.Layout;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -43,15 +44,16 @@ public final class FragmentView {
       List<String> readLeaseSites) {}
 
   /** Several round trips to the farthest site, and shorter than any failover. */
-private static final Duration SIZE_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration SIZE_TIMEOUT = Duration.ofSeconds(1);
 
-private final ClusterTopology topology;
+  private final ClusterTopology topology;
   private final GroupDirectory directory;
   private final GroupAdmin admin;
-private final EventLoop loop;
+  private final EventLoop loop;
 
-  public FragmentView(EventLoop loop, ClusterTopology topology, GroupDirectory directory, GroupAdmin admin) {
-this.loop = loop;
+  public FragmentView(
+      EventLoop loop, ClusterTopology topology, GroupDirectory directory, GroupAdmin admin) {
+    this.loop = loop;
     this.topology = topology;
     this.directory = directory;
     this.admin = admin;
@@ -65,20 +67,35 @@ this.loop = loop;
     Map<GroupId, List<Span>> spansByGroup = new LinkedHashMap<>();
     for (StoredRelation relation : StoredRelation.listRelations(catalog)) {
       for (Layout.Segment segment : layout.partitionSpan(relation.getSpan())) {
-        List<Span> spans = spansByGroup.computeIfAbsent(segment.route().getGroupId(), _ -> new ArrayList<>());
+        List<Span> spans =
+            spansByGroup.computeIfAbsent(segment.route().getGroupId(), _ -> new ArrayList<>());
         fragments.add(new Fragment(relation, segment, spans.size()));
         spans.add(segment.span());
       }
     }
     Map<GroupId, CompletableFuture<List<Long>>> sizesByGroup = new HashMap<>();
     spansByGroup.forEach((id, spans) -> sizesByGroup.put(id, admin.estimateSizes(spans)));
-    loop.schedule(SIZE_TIMEOUT.toNanos(), () -> spansByGroup.keySet().forEach(id -> requireNonNull(sizesByGroup.get(id)).cancel(false)));
-    return Futures.collectAll(fragments.stream().map(fragment ->
-        requireNonNull(sizesByGroup.get(fragment.segment().route().getGroupId()))
-            .handle((sizes, failure) -> createRow(fragment.relation(), fragment.segment(), failure == null ? sizes.get(fragment.indexInGroup()) : null))).toList());
+    loop.schedule(
+        SIZE_TIMEOUT.toNanos(),
+        () ->
+            spansByGroup
+                .keySet()
+                .forEach(id -> requireNonNull(sizesByGroup.get(id)).cancel(false)));
+    return Futures.collectAll(
+        fragments.stream()
+            .map(
+                fragment ->
+                    requireNonNull(sizesByGroup.get(fragment.segment().route().getGroupId()))
+                        .handle(
+                            (sizes, failure) ->
+                                createRow(
+                                    fragment.relation(),
+                                    fragment.segment(),
+                                    failure == null ? sizes.get(fragment.indexInGroup()) : null)))
+            .toList());
   }
 
-private Row createRow(StoredRelation relation, Layout.Segment segment, @Nullable Long sizeBytes) {
+  private Row createRow(StoredRelation relation, Layout.Segment segment, @Nullable Long sizeBytes) {
     GroupRoute route = segment.route();
     return new Row(
         formatFragmentId(segment.span()),

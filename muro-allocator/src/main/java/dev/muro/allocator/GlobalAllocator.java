@@ -1,12 +1,11 @@
 package dev.muro.allocator;
 
-import dev.muro.allocator.search.SizeSample;
-import dev.muro.allocator.search.Action;
 import dev.muro.allocator.AllocatorMessage.LedGroup;
 import dev.muro.allocator.AllocatorMessage.SiteReport;
 import dev.muro.allocator.moves.MoveExecutor;
 import dev.muro.allocator.moves.MoveRecord;
 import dev.muro.allocator.policy.AllocatorPolicy;
+import dev.muro.allocator.search.Action;
 import dev.muro.allocator.search.AllocationSearch;
 import dev.muro.allocator.search.Assignment;
 import dev.muro.allocator.search.ClusterState;
@@ -16,6 +15,7 @@ import dev.muro.allocator.search.GroupState;
 import dev.muro.allocator.search.LayoutProposal;
 import dev.muro.allocator.search.NodeResources;
 import dev.muro.allocator.search.SearchMemory;
+import dev.muro.allocator.search.SizeSample;
 import dev.muro.allocator.workload.HintMissFilter;
 import dev.muro.allocator.workload.SampleWindow;
 import dev.muro.allocator.workload.Workload;
@@ -80,7 +80,7 @@ final class GlobalAllocator {
   private final SampleWindow window = new SampleWindow();
   private final Map<GroupId, LedGroup> reportedGroups = new HashMap<>();
   private final Map<GroupId, List<SizeSample>> sizeSamples = new HashMap<>();
-private final Map<NodeId, Double> lastReportSeconds = new HashMap<>();
+  private final Map<NodeId, Double> lastReportSeconds = new HashMap<>();
   private final Map<NodeId, NodeResources> resources = new HashMap<>();
   private final HintMissFilter hintMisses = new HintMissFilter();
   private final Map<GroupId, Double> holdEndSeconds = new HashMap<>();
@@ -134,9 +134,11 @@ private final Map<NodeId, Double> lastReportSeconds = new HashMap<>();
     resources.putAll(report.liveNodes());
     report.liveNodes().keySet().forEach(node -> lastReportSeconds.put(node, nowSeconds));
     for (LedGroup group : report.groups()) {
-  reportedGroups.put(group.groupId(), group);
-  if (group.sizeSamples() != null) { sizeSamples.put(group.groupId(), group.sizeSamples()); }
-}
+      reportedGroups.put(group.groupId(), group);
+      if (group.sizeSamples() != null) {
+        sizeSamples.put(group.groupId(), group.sizeSamples());
+      }
+    }
   }
 
   /** Called once per reporting interval. Starts a round of the search when one is due. */
@@ -230,11 +232,13 @@ private final Map<NodeId, Double> lastReportSeconds = new HashMap<>();
     holdEndSeconds.values().removeIf(seconds -> seconds < nowSeconds);
     Set<NodeId> suspectNodes = findSuspectNodes();
     Map<GroupId, Action> pendingMoves = executor.getPendingActions();
-return Optional.of( new ClusterState(
+    return Optional.of(
+        new ClusterState(
             topology,
             costModel,
             Families.of(dependencies.catalog().get(), policy.constraints()),
-            listCurrentGroups(suspectNodes, pendingMoves), pendingMoves,
+            listCurrentGroups(suspectNodes, pendingMoves),
+            pendingMoves,
             suspectNodes,
             findSilentNodes(DEAD_AFTER_SECONDS, startSeconds),
             Map.copyOf(resources),
@@ -335,16 +339,23 @@ return Optional.of( new ClusterState(
         .collect(Collectors.toSet());
   }
 
-  /** Returns the groups on which the directory and a responsive leader's report agree, and those that are moving, whose load must count at their targets. */ private List<GroupState> listCurrentGroups(Set<NodeId> suspectNodes, Map<GroupId, Action> pendingMoves) {
+  /**
+   * Returns the groups on which the directory and a responsive leader's report agree, and those
+   * that are moving, whose load must count at their targets.
+   */
+  private List<GroupState> listCurrentGroups(
+      Set<NodeId> suspectNodes, Map<GroupId, Action> pendingMoves) {
     List<GroupState> groups = new ArrayList<>();
     Layout layout = dependencies.directory().getLayout();
     reportedGroups.keySet().removeIf(id -> layout.findGroup(id) == null);
-sizeSamples.keySet().retainAll(reportedGroups.keySet());
+    sizeSamples.keySet().retainAll(reportedGroups.keySet());
     for (GroupRoute route : layout.getRoutes()) {
       GroupDescriptor descriptor = route.descriptor();
       LedGroup report = reportedGroups.get(descriptor.groupId());
       if (report != null
-          && (pendingMoves.get(descriptor.groupId()) instanceof Action.Reassign || (report.generation() == descriptor.generation() && report.leader().equals(route.leader())))
+          && (pendingMoves.get(descriptor.groupId()) instanceof Action.Reassign
+              || (report.generation() == descriptor.generation()
+                  && report.leader().equals(route.leader())))
           && descriptor.voters().contains(route.leader())
           && !suspectNodes.contains(route.leader())) {
         groups.add(
@@ -353,7 +364,8 @@ sizeSamples.keySet().retainAll(reportedGroups.keySet());
                 descriptor.spans(),
                 Assignment.of(route),
                 report.sizeBytes(),
-                report.bytesByKeySpace(), sizeSamples.getOrDefault(descriptor.groupId(), List.of())));
+                report.bytesByKeySpace(),
+                sizeSamples.getOrDefault(descriptor.groupId(), List.of())));
       }
     }
     return groups;

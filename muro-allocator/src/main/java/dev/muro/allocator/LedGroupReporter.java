@@ -1,24 +1,25 @@
 package dev.muro.allocator;
 
-import java.util.Map;
-import dev.muro.catalog.Catalog;
-import dev.muro.allocator.search.SizeSample;
-import dev.muro.common.GroupId;
-import dev.muro.replica.GroupStatus;
-import dev.muro.catalog.StorageKeys;
 import dev.muro.allocator.search.Families;
+import dev.muro.allocator.search.GroupState;
+import dev.muro.allocator.search.SizeSample;
+import dev.muro.allocator.workload.WorkloadSampler;
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.StorageKeys;
+import dev.muro.common.Futures;
+import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
+import dev.muro.common.Span;
+import dev.muro.replica.GroupDescriptor;
+import dev.muro.replica.GroupStatus;
 import java.util.ArrayList;
 import java.util.HashMap;
-import dev.muro.allocator.workload.WorkloadSampler;
-import dev.muro.common.Futures;
-import java.util.stream.IntStream;
-import dev.muro.replica.GroupDescriptor;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import dev.muro.common.Span;
-import java.util.List;
-import dev.muro.allocator.search.GroupState;
+import java.util.stream.IntStream;
+
 /** Describes the groups that this node leads, with their fragments' sizes. Confined to the loop. */
 final class LedGroupReporter {
   /** Sizes change slowly, unless the group is loaded, or its spans or the catalog change. */
@@ -76,8 +77,12 @@ final class LedGroupReporter {
       refreshed.put(group.groupId(), estimate);
       groups.add(
           new AllocatorMessage.LedGroup(
-              group.groupId(), group.generation(), self, Math.max(status.sizeBytes(), estimate.sizes.sumBytes()),
-              estimate.sizes.bytesByKeySpace(), estimate.isReported ? null : estimate.sizes.samples()));
+              group.groupId(),
+              group.generation(),
+              self,
+              Math.max(status.sizeBytes(), estimate.sizes.sumBytes()),
+              estimate.sizes.bytesByKeySpace(),
+              estimate.isReported ? null : estimate.sizes.samples()));
       estimate.isReported = true;
     }
     estimates = refreshed;
@@ -86,9 +91,10 @@ final class LedGroupReporter {
 
   private void refreshIfDue(Estimate estimate, long groupBytes) {
     Catalog catalog = dependencies.catalog().get();
-    boolean isDue = estimate.catalogVersion != catalog.version()
-        || reportIndex - estimate.reportIndex >= REFRESH_INTERVAL_REPORTS
-        || groupBytes > GROWTH_FACTOR * estimate.groupBytes;
+    boolean isDue =
+        estimate.catalogVersion != catalog.version()
+            || reportIndex - estimate.reportIndex >= REFRESH_INTERVAL_REPORTS
+            || groupBytes > GROWTH_FACTOR * estimate.groupBytes;
     if (!isDue || estimate.isRunning) {
       return;
     }
@@ -96,18 +102,27 @@ final class LedGroupReporter {
     estimate.catalogVersion = catalog.version();
     estimate.reportIndex = reportIndex;
     estimate.groupBytes = groupBytes;
-    List<Span> spans = Families.of(catalog, Map.of()).cutByKeySpace(estimate.spans).values().stream().flatMap(List::stream).toList();
-    var _ = dependencies.admin().estimateSizes(spans)
-        .thenCompose(bytes -> describeSizes(spans, bytes, estimate.sizes.samples()))
-        .whenComplete((sizes, failure) -> {
-          // An estimate fails if the group has lost its leader, and is repeated when next due.
-          estimate.sizes = failure == null ? sizes : estimate.sizes;
-          estimate.isRunning = false;
-          estimate.isReported = false;
-        });
+    List<Span> spans =
+        Families.of(catalog, Map.of()).cutByKeySpace(estimate.spans).values().stream()
+            .flatMap(List::stream)
+            .toList();
+    var _ =
+        dependencies
+            .admin()
+            .estimateSizes(spans)
+            .thenCompose(bytes -> describeSizes(spans, bytes, estimate.sizes.samples()))
+            .whenComplete(
+                (sizes, failure) -> {
+                  // An estimate fails if the group has lost its leader, and is repeated when next
+                  // due.
+                  estimate.sizes = failure == null ? sizes : estimate.sizes;
+                  estimate.isRunning = false;
+                  estimate.isReported = false;
+                });
   }
 
-  private CompletableFuture<Sizes> describeSizes(List<Span> spans, List<Long> spanBytes, List<SizeSample> previousSamples) {
+  private CompletableFuture<Sizes> describeSizes(
+      List<Span> spans, List<Long> spanBytes, List<SizeSample> previousSamples) {
     Map<Integer, Long> sums = new TreeMap<>();
     for (int i = 0; i < spans.size(); i++) {
       sums.merge(StorageKeys.getKeySpaceId(spans.get(i).start()), spanBytes.get(i), Long::sum);
@@ -120,15 +135,28 @@ final class LedGroupReporter {
     if (totalBytes < GROWTH_FACTOR * sampledBytes && sampledBytes < GROWTH_FACTOR * totalBytes) {
       return CompletableFuture.completedFuture(new Sizes(sums, previousSamples));
     }
-    return Futures.collectAll(IntStream.range(0, spans.size()).mapToObj(i -> sampleSpan(spans.get(i), spanBytes.get(i), totalBytes)).toList())
+    return Futures.collectAll(
+            IntStream.range(0, spans.size())
+                .mapToObj(i -> sampleSpan(spans.get(i), spanBytes.get(i), totalBytes))
+                .toList())
         .thenApply(samples -> new Sizes(sums, samples.stream().flatMap(List::stream).toList()));
   }
 
-  private CompletableFuture<List<SizeSample>> sampleSpan(Span span, long spanBytes, long totalBytes) {
+  private CompletableFuture<List<SizeSample>> sampleSpan(
+      Span span, long spanBytes, long totalBytes) {
     int count = (int) Math.round((double) SIZE_SAMPLE_COUNT * spanBytes / totalBytes);
     return count == 0
         ? CompletableFuture.completedFuture(List.of())
-        : dependencies.admin().sampleKeys(span, count)
-            .thenApply(keys -> keys.stream().map(key -> new SizeSample(WorkloadSampler.truncateKey(key), spanBytes / keys.size())).toList());
+        : dependencies
+            .admin()
+            .sampleKeys(span, count)
+            .thenApply(
+                keys ->
+                    keys.stream()
+                        .map(
+                            key ->
+                                new SizeSample(
+                                    WorkloadSampler.truncateKey(key), spanBytes / keys.size()))
+                        .toList());
   }
 }

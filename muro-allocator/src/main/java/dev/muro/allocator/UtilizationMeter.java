@@ -1,7 +1,10 @@
 package dev.muro.allocator;
 
 import dev.muro.allocator.search.NodeResources;
-/** Averages a node's CPU use and the queueing on its loop over a few reports. Confined to the loop. */
+
+/**
+ * Averages a node's CPU use and the queueing on its loop over a few reports. Confined to the loop.
+ */
 final class UtilizationMeter {
   /** A loop whose timers are this late is saturated, however idle the node's other cores are. */
   private static final double SATURATED_DELAY_NANOS = 10e6;
@@ -11,9 +14,12 @@ final class UtilizationMeter {
 
   private double utilization;
 
-  /** Returns {@code measured} with the average utilization, which includes {@code loopDelayNanos}. */
+  /**
+   * Returns {@code measured} with the average utilization, which includes {@code loopDelayNanos}.
+   */
   NodeResources smoothResources(NodeResources measured, long loopDelayNanos) {
-    double sample = Math.min(1, Math.max(measured.utilization(), loopDelayNanos / SATURATED_DELAY_NANOS));
+    double sample =
+        Math.min(1, Math.max(measured.utilization(), loopDelayNanos / SATURATED_DELAY_NANOS));
     utilization += (sample - utilization) / SMOOTHING_REPORTS;
     return new NodeResources(measured.coreCount(), measured.freeDiskBytes(), utilization);
   }

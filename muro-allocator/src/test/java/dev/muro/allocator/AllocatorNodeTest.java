@@ -80,8 +80,11 @@ class AllocatorNodeTest {
     assertAcknowledgedKeysExist();
     SimulatedDatabase.Node node = database.getNodeAt(CLIENT_SITE);
     FragmentView view =
-        new FragmentView(node.loop(),
-            database.topology, node.replicas().getDirectory(), node.replicas().getAdmin());
+        new FragmentView(
+            node.loop(),
+            database.topology,
+            node.replicas().getDirectory(),
+            node.replicas().getAdmin());
     assertThat(database.await(view.listFragments(CATALOG)))
         .filteredOn(row -> row.tableName().equals("orders") && row.leaderSite().equals("r02"))
         .extracting(FragmentView.Row::rowPredicate)

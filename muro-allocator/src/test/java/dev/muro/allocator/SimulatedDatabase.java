@@ -1,6 +1,5 @@
 package dev.muro.allocator;
 
-import dev.muro.common.EventLoop;
 import dev.muro.allocator.moves.AllocatorStore;
 import dev.muro.allocator.search.NodeResources;
 import dev.muro.catalog.Catalog;
@@ -10,6 +9,7 @@ import dev.muro.catalog.RewriteJob;
 import dev.muro.common.Bytes;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
+import dev.muro.common.EventLoop;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
 import dev.muro.cost.NetworkModel;
@@ -33,7 +33,8 @@ final class SimulatedDatabase {
   private static final Bytes MOVE_KEY_PREFIX = Bytes.of(0, 0, 0, 9);
 
   /** The components of one running node. */
-  record Node(EventLoop loop,
+  record Node(
+      EventLoop loop,
       ReplicaManager replicas,
       KvClient client,
       AllocatorNode allocator,
@@ -118,6 +119,7 @@ final class SimulatedDatabase {
                 () -> NodeResources.DEFAULT,
                 new FixedSchema(),
                 transactions.getClient()));
-    return new Node(environment.loop(),replicas, transactions.getClient(), allocator, moves, control);
+    return new Node(
+        environment.loop(), replicas, transactions.getClient(), allocator, moves, control);
   }
 }

@@ -1,7 +1,6 @@
 package dev.muro.server;
 
 import dev.muro.allocator.PlannerAccess;
-import dev.muro.allocator.search.NodeResources;
 import dev.muro.catalog.Catalog;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
@@ -227,9 +226,7 @@ public final class MuroNode implements AutoCloseable {
     }
   }
 
-  
-
-private void scheduleRefresh(String subject, Runnable refresh) {
+  private void scheduleRefresh(String subject, Runnable refresh) {
     background.submit(
         () -> {
           while (!background.isShutdown()) {

@@ -70,13 +70,19 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
             data.client(),
             meter);
     HintDirectory hints =
-        new HintDirectory(environment, transport, data.client(), executor, resources.hintBytes());
+        new HintDirectory(
+            environment,
+            transport,
+            data.client(),
+            groups::getLayout,
+            executor,
+            resources.hintBytes());
     StatementRegistry statements = new StatementRegistry();
     SystemViews views =
         new SystemViews(
             topology,
             catalog,
-            new FragmentView(environment.loop(),topology, groups, admin),
+            new FragmentView(environment.loop(), topology, groups, admin),
             data.moves(),
             data.status(),
             new StatementView(environment, topology, transport, executor, statements));

@@ -5,18 +5,26 @@ import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.Environment;
+import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
+import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.net.Transport;
+import dev.muro.replica.Layout;
 import dev.muro.txn.api.KvClient;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,7 +52,11 @@ public final class HintDirectory implements KeyHints {
   /** Single learned hints, on the heap, may take the segments' memory divided by this. */
   private static final int LEARNED_MEMORY_DIVISOR = 4;
 
+  /** The groups of one index that are loaded at once. */
+  private static final int MAX_PARALLEL_LOADS = 4;
+
   private final Executor executor;
+  private final Supplier<Layout> layouts;
 
   /** Newer than the segments, so it is consulted first. */
   private final HintTable table;
@@ -68,8 +80,10 @@ public final class HintDirectory implements KeyHints {
       Environment environment,
       Transport transport,
       KvClient client,
+      Supplier<Layout> layouts,
       Executor executor,
       long maxBytes) {
+    this.layouts = layouts;
     this.executor = executor;
     this.table = new HintTable(maxBytes / LEARNED_MEMORY_DIVISOR);
     this.segments =
@@ -123,25 +137,68 @@ public final class HintDirectory implements KeyHints {
 
   /** Returns the number of misses after which to load the index again. */
   private long loadIndex(int keySpaceId) {
-    long entryCount = 0;
-    Span span = StorageKeys.createSpan(keySpaceId, StorageKeys.ALL_SUFFIXES);
-    long minimumTimestamp = loadTimestamps.getOrDefault(keySpaceId, 0L) + 1;
+    IndexLoad load = new IndexLoad(keySpaceId);
     try {
-      for (Bytes key = span.start(); span.contains(key); ) {
-        HintSegment segment =
-            segments.getSegment(new HintSegmentCache.Fetch(key, minimumTimestamp));
-        if (segments.findSegment(key) == null) {
-          LOG.info("key space {} has more than the {} hints that fit", keySpaceId, entryCount);
-          return Long.MAX_VALUE;
-        }
-        loadTimestamps.merge(keySpaceId, segment.timestamp(), Math::max);
-        entryCount += segment.entryCount();
-        key = segment.span().end();
-      }
-      LOG.info("loaded {} hints of key space {}", entryCount, keySpaceId);
+      Futures.await(
+          Futures.collectAll(
+              Stream.generate(() -> CompletableFuture.supplyAsync(load::loadRanges, executor))
+                  .limit(MAX_PARALLEL_LOADS)
+                  .toList()));
     } catch (MuroException e) {
+      // The next load keeps the segments that this one has stored.
       LOG.info("loading the hints of key space {} failed: {}", keySpaceId, e.getMessage());
+      return FIRST_LOAD_MISS_COUNT;
     }
-    return FIRST_LOAD_MISS_COUNT + entryCount / ENTRIES_PER_MISS;
+    if (load.isMemoryFull) {
+      LOG.info("key space {} has more than the {} hints that fit", keySpaceId, load.entryCount);
+      return Long.MAX_VALUE;
+    }
+    loadTimestamps.put(keySpaceId, load.maxTimestamp.get());
+    LOG.info("loaded {} hints of key space {}", load.entryCount, keySpaceId);
+    return FIRST_LOAD_MISS_COUNT + load.entryCount.get() / ENTRIES_PER_MISS;
+  }
+
+  /** One load of an index, which several threads share. */
+  private final class IndexLoad {
+    private final Queue<Layout.Segment> ranges;
+    private final long minimumTimestamp;
+    private final AtomicLong entryCount = new AtomicLong();
+    private final AtomicLong maxTimestamp = new AtomicLong();
+    private volatile boolean isMemoryFull;
+
+    IndexLoad(int keySpaceId) {
+      ranges =
+          new ConcurrentLinkedQueue<>(
+              layouts
+                  .get()
+                  .partitionSpan(StorageKeys.createSpan(keySpaceId, StorageKeys.ALL_SUFFIXES)));
+      minimumTimestamp = loadTimestamps.getOrDefault(keySpaceId, 0L) + 1;
+    }
+
+    /** Loads ranges until none is left, and returns how many. */
+    int loadRanges() {
+      int rangeCount = 0;
+      for (Layout.Segment range = ranges.poll(); range != null; range = ranges.poll()) {
+        loadRange(range.span(), range.route().leader());
+        rangeCount++;
+      }
+      return rangeCount;
+    }
+
+    private void loadRange(Span span, NodeId leader) {
+      for (Bytes key = span.start(); span.contains(key) && !isMemoryFull; ) {
+        for (HintSegment segment :
+            segments.getSegments(
+                new HintSegmentCache.Fetch(new Span(key, span.end()), minimumTimestamp, leader))) {
+          if (segments.findSegment(key) == null && !segments.hasMemoryFor(segment)) {
+            isMemoryFull = true;
+            return;
+          }
+          maxTimestamp.accumulateAndGet(segment.timestamp(), Math::max);
+          entryCount.addAndGet(segment.entryCount());
+          key = segment.span().end();
+        }
+      }
+    }
   }
 }

@@ -17,6 +17,7 @@ import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -28,39 +29,46 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The hint segments of a node. It gets a missing one from its parent, the nearest node with a lower
- * identifier, which does likewise. So one node reads the index for the whole cluster, and each
- * segment enters a site once. Thread-safe.
+ * The hint segments of a node. The leader of an index's group reads them, and is the root of a tree
+ * in which every other node gets them from its parent: the nearest node before it, in the order of
+ * identifiers from the root on. Thread-safe.
  */
 final class HintSegmentCache {
   private static final Logger LOG = LoggerFactory.getLogger(HintSegmentCache.class);
 
-  /** A segment has about 60 KiB. Fetching one at a time keeps them from filling a link. */
+  /** One fetch then has about 250 KiB, which a commit on a 1 Gbit/s link waits 2 ms for. */
+  private static final int SEGMENTS_PER_FETCH = 8;
+
   private static final int SEGMENT_ENTRY_COUNT = 4096;
 
   private static final int MAX_SCAN_BYTES = 512 * 1024;
   private static final long FETCH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  /** Asks for the segment that covers {@code key} and was read at or after a timestamp. */
-  record Fetch(Bytes key, long minimumTimestamp) {}
+  /**
+   * Asks for the first segments of {@code span}, as {@code root} read them at or after a timestamp.
+   */
+  record Fetch(Span span, long minimumTimestamp, NodeId root) {}
+
+  record Fetched(List<HintSegment.Encoded> segments) {}
 
   private final NodeId self;
   private final Transport transport;
   private final KvClient client;
-  private final Rpc<Fetch, HintSegment.Encoded> rpc;
+  private final Rpc<Fetch, Fetched> rpc;
   private final long maxBytes;
 
   /** By start key. Segments of different loads may overlap; the later start then decides. */
   private final NavigableMap<Bytes, HintSegment> segments = new ConcurrentSkipListMap<>();
 
   /** Several children tend to ask for one segment at once. */
-  private final Map<Fetch, CompletableFuture<HintSegment>> runningFetches =
+  private final Map<Fetch, CompletableFuture<List<HintSegment>>> runningFetches =
       new ConcurrentHashMap<>();
 
   private long sizeBytes;
@@ -77,13 +85,12 @@ final class HintSegmentCache {
     this.maxBytes = maxBytes;
     rpc =
         new Rpc<>(
-            environment,
-            transport,
-            Service.HINTS,
-            Codec.of(Fetch.class),
-            Codec.of(HintSegment.Encoded.class));
+            environment, transport, Service.HINTS, Codec.of(Fetch.class), Codec.of(Fetched.class));
     rpc.serve(
-        (_, fetch) -> CompletableFuture.supplyAsync(() -> getSegment(fetch).encode(), executor));
+        (_, fetch) ->
+            CompletableFuture.supplyAsync(
+                () -> new Fetched(getSegments(fetch).stream().map(HintSegment::encode).toList()),
+                executor));
   }
 
   @Nullable HintSegment findSegment(Bytes key) {
@@ -91,21 +98,33 @@ final class HintSegmentCache {
     return floor != null && floor.getValue().span().contains(key) ? floor.getValue() : null;
   }
 
-  /** Returns the requested segment, which is kept if there is memory for it. Blocking. */
-  HintSegment getSegment(Fetch fetch) {
-    HintSegment cached = findSegment(fetch.key());
-    if (cached != null && cached.timestamp() >= fetch.minimumTimestamp()) {
+  /** Returns consecutive segments, at least one, and keeps them if there is memory. Blocking. */
+  List<HintSegment> getSegments(Fetch fetch) {
+    List<HintSegment> cached =
+        collectSegments(
+            fetch.span(),
+            key -> {
+              HintSegment segment = findSegment(key);
+              return segment != null && segment.timestamp() >= fetch.minimumTimestamp()
+                  ? segment
+                  : null;
+            });
+    if (!cached.isEmpty()) {
       return cached;
     }
-    CompletableFuture<HintSegment> result = new CompletableFuture<>();
-    CompletableFuture<HintSegment> running = runningFetches.putIfAbsent(fetch, result);
+
+    CompletableFuture<List<HintSegment>> result = new CompletableFuture<>();
+    CompletableFuture<List<HintSegment>> running = runningFetches.putIfAbsent(fetch, result);
     if (running != null) {
       return Futures.await(running);
     }
     try {
-      HintSegment segment = fetchFromParent(fetch).orElseGet(() -> readIndex(fetch.key()));
-      storeSegment(segment);
-      result.complete(segment);
+      List<HintSegment> fetched =
+          fetchFromParent(fetch)
+              .orElseGet(
+                  () -> collectSegments(fetch.span(), key -> readIndex(key, fetch.span().end())));
+      fetched.forEach(this::storeSegment);
+      result.complete(fetched);
     } catch (RuntimeException e) {
       result.completeExceptionally(e);
     } finally {
@@ -124,22 +143,43 @@ final class HintSegmentCache {
     }
   }
 
-  private Optional<HintSegment> fetchFromParent(Fetch fetch) {
+  private static List<HintSegment> collectSegments(
+      Span span, Function<Bytes, @Nullable HintSegment> segmentAt) {
+    List<HintSegment> collected = new ArrayList<>();
+    for (Bytes key = span.start();
+        span.contains(key) && collected.size() < SEGMENTS_PER_FETCH;
+        key = collected.getLast().span().end()) {
+      HintSegment segment = segmentAt.apply(key);
+      if (segment == null) {
+        break;
+      }
+      collected.add(segment);
+    }
+    return collected;
+  }
+
+  private Optional<List<HintSegment>> fetchFromParent(Fetch fetch) {
+    int root = fetch.root().value();
     try {
       return transport.getLinkStatistics().stream()
-          .filter(link -> link.reachable() && link.peer().compareTo(self) < 0)
+          .filter(LinkStatistics::reachable)
+          .filter(
+              link -> Integer.compareUnsigned(link.peer().value() - root, self.value() - root) < 0)
           .min(Comparator.comparingLong(LinkStatistics::rttNanos))
           .map(link -> rpc.call(link.peer(), fetch, TrafficClass.QUERY, FETCH_TIMEOUT_NANOS))
-          .map(response -> Futures.await(response).decode());
+          .map(
+              response ->
+                  Futures.await(response).segments().stream()
+                      .map(HintSegment.Encoded::decode)
+                      .toList());
     } catch (MuroException e) {
-      LOG.debug("the parent node has no hints for key {}: {}", fetch.key(), e.getMessage());
+      LOG.debug("the parent node has no hints for {}: {}", fetch.span(), e.getMessage());
       return Optional.empty();
     }
   }
 
-  private HintSegment readIndex(Bytes startKey) {
-    Bytes endKey =
-        StorageKeys.createSpan(StorageKeys.getKeySpaceId(startKey), StorageKeys.ALL_SUFFIXES).end();
+  private HintSegment readIndex(Bytes startKey, Bytes endKey) {
+
     ReadRequest scan =
         new ReadRequest.Scan(
             new Span(startKey, endKey), false, SEGMENT_ENTRY_COUNT, MAX_SCAN_BYTES);
@@ -151,6 +191,10 @@ final class HintSegmentCache {
           snapshot.getTimestamp(),
           result.rows());
     }
+  }
+
+  synchronized boolean hasMemoryFor(HintSegment segment) {
+    return sizeBytes + segment.getSizeBytes() <= maxBytes;
   }
 
   private synchronized void storeSegment(HintSegment segment) {

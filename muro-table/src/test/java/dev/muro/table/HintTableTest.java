@@ -2,10 +2,14 @@ package dev.muro.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.muro.catalog.StorageKeys;
+import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.types.KeyCodec;
 import java.util.List;
+import java.util.Random;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -58,5 +62,32 @@ class HintTableTest {
             .filter(key -> table.findSuffix(KeyCodec.encode(key)) != null)
             .count();
     assertThat(storedCount).isBetween(1L, (512L << 10) / 20);
+  }
+
+  @Test
+  void segmentsOfThirtyMillionRowsTakeUnderTenBytesPerEntry() {
+    assertThat(measureEntryBytes(KeyCodec::encode)).isLessThan(7);
+    assertThat(measureEntryBytes(id -> KeyCodec.encode("DE" + id))).isLessThan(10);
+  }
+
+  private static double measureEntryBytes(Function<Long, Bytes> toIndexKey) {
+    Random random = new Random(1);
+    List<KeyValue> entries =
+        random
+            .longs(0, 30_000_000)
+            .distinct()
+            .limit(4096)
+            .mapToObj(
+                id ->
+                    new KeyValue(
+                        StorageKeys.createKey(100, toIndexKey.apply(id)),
+                        KeyCodec.encode(random.nextLong(41), random.nextLong(12_000_000), id)))
+            .toList();
+    HintSegment segment = HintSegment.build(StorageKeys.createSpan(100), 1, entries);
+    // Two keys of a bucket can have the same 16 bits of their hashes.
+    assertThat(entries)
+        .filteredOn(entry -> !entry.value().equals(segment.findSuffix(entry.key())))
+        .hasSizeLessThan(3);
+    return (double) segment.getSizeBytes() / entries.size();
   }
 }

@@ -1,6 +1,5 @@
 package dev.muro.allocator.moves;
 
-import dev.muro.common.Span;
 import dev.muro.allocator.search.Action;
 import dev.muro.allocator.search.Assignment;
 import dev.muro.allocator.search.Decision;
@@ -11,6 +10,7 @@ import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
 import dev.muro.common.Futures;
 import dev.muro.common.GroupId;
+import dev.muro.common.Span;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.replica.GroupDirectory;
 import dev.muro.replica.GroupRoute;
@@ -76,8 +76,9 @@ public final class MoveExecutor {
   private long nextLoadNanos;
   private long nextMoveId = 1;
 
-/** The last load showed all earlier moves as finished. */
-private long firstUnfinishedMoveId;
+  /** The last load showed all earlier moves as finished. */
+  private long firstUnfinishedMoveId;
+
   private boolean ready;
   private boolean stopped;
 
@@ -103,7 +104,10 @@ private long firstUnfinishedMoveId;
     if (ready && environment.clock().getMonotonicNanos() < nextLoadNanos) {
       retryLater(this::start);
     } else {
-      continueOnLoop(store.listMovesFrom(firstUnfinishedMoveId), this::resumeMoves, _ -> retryLater(this::start));
+      continueOnLoop(
+          store.listMovesFrom(firstUnfinishedMoveId),
+          this::resumeMoves,
+          _ -> retryLater(this::start));
     }
   }
 
@@ -122,7 +126,9 @@ private long firstUnfinishedMoveId;
     Map<GroupId, Action> actions = new HashMap<>(pendingActions);
     for (Action action : pendingActions.values()) {
       if (action instanceof Action.Split(List<List<Span>> parts)) {
-        MoveStep.groupUnsplitParts(parts, directory.getLayout()).keySet().forEach(group -> actions.putIfAbsent(group.groupId(), action));
+        MoveStep.groupUnsplitParts(parts, directory.getLayout())
+            .keySet()
+            .forEach(group -> actions.putIfAbsent(group.groupId(), action));
       }
     }
     return Map.copyOf(actions);
@@ -245,7 +251,8 @@ private long firstUnfinishedMoveId;
       Decision decision = move.decision();
       if (move.state() != MoveRecord.State.RUNNING) {
         // A missing record may still commit, unless it has been deleted for its age.
-        if (move.moveId() == firstUnfinishedMoveId || (firstUnfinishedMoveId == 0 && move.equals(moves.getFirst()))) {
+        if (move.moveId() == firstUnfinishedMoveId
+            || (firstUnfinishedMoveId == 0 && move.equals(moves.getFirst()))) {
           firstUnfinishedMoveId = move.moveId() + 1;
         }
         ownedMoveIds.remove(move.moveId());
@@ -254,9 +261,8 @@ private long firstUnfinishedMoveId;
         beginSteps(move);
       }
     }
-    
 
-ready = true;
+    ready = true;
     nextLoadNanos = environment.clock().getMonotonicNanos() + RELOAD_INTERVAL_NANOS;
     retryLater(this::start);
   }
@@ -290,8 +296,17 @@ ready = true;
     GroupId id = group.getGroupId();
     long generation = group.descriptor().generation();
     return switch (step) {
-      case MoveStep.SplitOff split -> Futures.collectAll(split.spansByGroup().entrySet().stream()
-  .map(entry -> admin.split(entry.getKey().groupId(), entry.getKey().generation(), entry.getValue())).toList()).thenApply(_ -> 0L);
+      case MoveStep.SplitOff split ->
+          Futures.collectAll(
+                  split.spansByGroup().entrySet().stream()
+                      .map(
+                          entry ->
+                              admin.split(
+                                  entry.getKey().groupId(),
+                                  entry.getKey().generation(),
+                                  entry.getValue()))
+                      .toList())
+              .thenApply(_ -> 0L);
       case MoveStep.ChangeReplicas change ->
           admin
               .changeReplicas(id, generation, change.voters())

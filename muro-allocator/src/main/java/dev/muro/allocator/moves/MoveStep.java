@@ -1,8 +1,5 @@
 package dev.muro.allocator.moves;
 
-import java.util.Map;
-import java.util.LinkedHashMap;
-import dev.muro.common.SpanSets;
 import dev.muro.allocator.search.Action;
 import dev.muro.allocator.search.Assignment;
 import dev.muro.common.ClusterTopology;
@@ -10,12 +7,15 @@ import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
 import dev.muro.common.Span;
+import dev.muro.common.SpanSets;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupRoute;
 import dev.muro.replica.Layout;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -24,7 +24,7 @@ import java.util.Set;
  */
 public sealed interface MoveStep {
   /** Splits each group of {@code spansByGroup}, all at once. */
-record SplitOff(Map<GroupDescriptor, List<Span>> spansByGroup) implements MoveStep {}
+  record SplitOff(Map<GroupDescriptor, List<Span>> spansByGroup) implements MoveStep {}
 
   record ChangeReplicas(List<NodeId> voters) implements MoveStep {}
 
@@ -52,13 +52,19 @@ record SplitOff(Map<GroupDescriptor, List<Span>> spansByGroup) implements MoveSt
   /** Each group gives up half of its parts, so n parts take log n steps. */
   private static MoveStep findSplitStep(List<List<Span>> parts, Layout layout) {
     Map<GroupDescriptor, List<Span>> spansByGroup = new LinkedHashMap<>();
-    groupUnsplitParts(parts, layout).forEach((group, owned) ->
-        spansByGroup.put(group, SpanSets.normalize(owned.stream().skip(owned.size() / 2).flatMap(List::stream).toList())));
+    groupUnsplitParts(parts, layout)
+        .forEach(
+            (group, owned) ->
+                spansByGroup.put(
+                    group,
+                    SpanSets.normalize(
+                        owned.stream().skip(owned.size() / 2).flatMap(List::stream).toList())));
     return spansByGroup.isEmpty() ? new Done() : new SplitOff(spansByGroup);
   }
 
   /** Groups the {@code parts} that lie within a larger group by that group. */
-  static Map<GroupDescriptor, List<List<Span>>> groupUnsplitParts(List<List<Span>> parts, Layout layout) {
+  static Map<GroupDescriptor, List<List<Span>>> groupUnsplitParts(
+      List<List<Span>> parts, Layout layout) {
     Map<GroupDescriptor, List<List<Span>>> partsByGroup = new LinkedHashMap<>();
     for (List<Span> part : parts) {
       GroupDescriptor owner = layout.locateKey(part.getFirst().start()).descriptor();
@@ -69,7 +75,7 @@ record SplitOff(Map<GroupDescriptor, List<Span>> spansByGroup) implements MoveSt
     return partsByGroup;
   }
 
-/**
+  /**
    * The leader moves first, after at most one copy, because it brings most of the gain. The other
    * copies then come from the new leader, which is near them.
    */

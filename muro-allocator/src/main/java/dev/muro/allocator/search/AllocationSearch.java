@@ -48,7 +48,9 @@ public final class AllocationSearch {
       }
     }
     planStorage(round, workload);
-    new GroupMerger(round).planMerges(); return round.listDecisions(); }
+    new GroupMerger(round).planMerges();
+    return round.listDecisions();
+  }
 
   private void planStorage(RoundContext round, Workload workload) {
     if (round.cluster.families().isRewriting()) {
@@ -58,13 +60,14 @@ public final class AllocationSearch {
     SizePlanner sizes = new SizePlanner(round, workload);
     for (GroupWorkload group : round.groups) {
       GroupState state = group.state();
-      boolean hasClients = group.traffic().isSignificant() || histories.getHistory(state).hasProvenLeader();
+      boolean hasClients =
+          group.traffic().isSignificant() || histories.getHistory(state).hasProvenLeader();
       if (round.isMovable(state) && !round.cluster.hasSuspectVoter(state.assignment())) {
         if (!hasClients) {
           bulkLoads.planGroup(state);
         }
         // A pending opportunity may cut the group by origin, which is the better cut.
-if (round.isIdle(state) && !histories.getHistory(state).hasNewOpportunity()) {
+        if (round.isIdle(state) && !histories.getHistory(state).hasNewOpportunity()) {
           sizes.planGroup(state, hasClients);
         }
       }

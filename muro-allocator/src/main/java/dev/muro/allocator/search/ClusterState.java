@@ -56,7 +56,9 @@ public record ClusterState(
 
   /** Returns the assignment that {@code group} will have after its pending move. */
   Assignment getPlannedAssignment(GroupState group) {
-    return pendingMoves.get(group.id()) instanceof Action.Reassign(Assignment target) ? target : group.assignment();
+    return pendingMoves.get(group.id()) instanceof Action.Reassign(Assignment target)
+        ? target
+        : group.assignment();
   }
 
   /** Returns whether a node of {@code assignment} is suspect. */

@@ -1,14 +1,15 @@
 package dev.muro.allocator.search;
 
-import java.util.Comparator;
-import java.util.Collections;
-import java.util.Map;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.NodeId;
-import java.util.ArrayList;
 import dev.muro.common.SiteId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+
 /** Counts the copies that each node sends and receives, and that each link carries. */
 final class CopyLimits {
   /** A node runs no more snapshots at once, so further ones would wait and block their groups. */
@@ -31,13 +32,16 @@ final class CopyLimits {
   /** Creates limits that count the pending moves of {@code cluster}. */
   CopyLimits(ClusterState cluster) {
     this.topology = cluster.topology();
-    cluster.groups().forEach(group -> addCopies(listResources(group, cluster.getPlannedAssignment(group))));
+    cluster
+        .groups()
+        .forEach(group -> addCopies(listResources(group, cluster.getPlannedAssignment(group))));
   }
 
   /** Counts the copies that bring {@code group} to {@code target}, unless a limit is reached. */
   boolean tryReserve(GroupState group, Assignment target) {
     List<Resource> resources = listResources(group, target);
-    if (resources.stream().anyMatch(resource -> copyCounts.getOrDefault(resource, 0) >= MAX_COPY_COUNT)) {
+    if (resources.stream()
+        .anyMatch(resource -> copyCounts.getOrDefault(resource, 0) >= MAX_COPY_COUNT)) {
       return false;
     }
     addCopies(resources);
@@ -53,7 +57,12 @@ final class CopyLimits {
     List<Resource> resources = new ArrayList<>();
     for (NodeId voter : target.voters()) {
       if (group.sizeBytes() > MAX_UNCOUNTED_BYTES && !group.assignment().voters().contains(voter)) {
-        NodeId sender = voter.equals(target.leader()) ? Collections.min(group.assignment().voters(), Comparator.comparingInt(node -> copyCounts.getOrDefault(new Sender(node), 0))) : target.leader();
+        NodeId sender =
+            voter.equals(target.leader())
+                ? Collections.min(
+                    group.assignment().voters(),
+                    Comparator.comparingInt(node -> copyCounts.getOrDefault(new Sender(node), 0)))
+                : target.leader();
         resources.add(new Sender(sender));
         resources.add(new Receiver(voter));
         if (!topology.getSiteOf(sender).equals(topology.getSiteOf(voter))) {

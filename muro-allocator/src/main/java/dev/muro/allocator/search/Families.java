@@ -1,6 +1,5 @@
 package dev.muro.allocator.search;
 
-import java.util.function.Function;
 import dev.muro.allocator.policy.PlacementConstraint;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.Family;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -113,7 +113,7 @@ public final class Families {
     return result;
   }
 
-/** Returns the family's spans from suffix {@code start} to {@code end}, null for no end. */
+  /** Returns the family's spans from suffix {@code start} to {@code end}, null for no end. */
   public static List<Span> toSpans(Family family, Bytes start, @Nullable Bytes end) {
     return family.keySpaceIds().stream().map(id -> toSpan(id, start, end)).toList();
   }

@@ -71,7 +71,8 @@ final class GroupMerger {
                 keySpaceIds);
         GroupState target = targets.putIfAbsent(key, state);
         if (target != null
-            && round.isIdle(target) && fitsOneGroup(target, state)
+            && round.isIdle(target)
+            && fitsOneGroup(target, state)
             && round.loads.countLeaderShares(target) + round.loads.countLeaderShares(state)
                 < MAX_MERGED_LEADER_SHARES) {
           round.mergeGroups(
@@ -91,7 +92,8 @@ final class GroupMerger {
                     .readLeaseHolders()
                     .containsAll(state.assignment().readLeaseHolders()));
     if (isQuiet(anchor, REJOIN_QUIET_SECONDS)
-        && !hasOwnClients && (fitsOneGroup(anchor, state) || state.sizeBytes() <= MAX_FOLLOWING_BYTES)
+        && !hasOwnClients
+        && (fitsOneGroup(anchor, state) || state.sizeBytes() <= MAX_FOLLOWING_BYTES)
         && round.getConstraint(state).equals(round.getConstraint(anchor))) {
       joinGroup(anchor, state, "join the group of the parent rows");
     }

@@ -16,12 +16,18 @@ public record GroupState(
     List<Span> spans,
     Assignment assignment,
     long sizeBytes,
-    Map<Integer, Long> bytesByKeySpace, List<SizeSample> sizeSamples) {
+    Map<Integer, Long> bytesByKeySpace,
+    List<SizeSample> sizeSamples) {
   /** A smaller group is never split for its size, and so needs no {@code sizeSamples}. */
   public static final long MIN_SPLIT_BYTES = 32L << 20;
 
   /** Creates a state without {@code sizeSamples}. */
-  public GroupState(GroupId id, List<Span> spans, Assignment assignment, long sizeBytes, Map<Integer, Long> bytesByKeySpace) {
+  public GroupState(
+      GroupId id,
+      List<Span> spans,
+      Assignment assignment,
+      long sizeBytes,
+      Map<Integer, Long> bytesByKeySpace) {
     this(id, spans, assignment, sizeBytes, bytesByKeySpace, List.of());
   }
 }

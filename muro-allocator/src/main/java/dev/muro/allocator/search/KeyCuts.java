@@ -1,14 +1,15 @@
 package dev.muro.allocator.search;
 
-import java.util.Map;
-import dev.muro.common.Bytes;
-import java.util.ArrayList;
-import dev.muro.common.Span;
-import java.util.TreeMap;
-import dev.muro.catalog.StorageKeys;
-import java.util.List;
-import dev.muro.common.SpanSets;
 import dev.muro.catalog.Family;
+import dev.muro.catalog.StorageKeys;
+import dev.muro.common.Bytes;
+import dev.muro.common.Span;
+import dev.muro.common.SpanSets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
 /**
  * The {@code suffixes} at which a family's keys are cut into parts of about equal weight.
  *
@@ -18,13 +19,20 @@ record KeyCuts(List<Bytes> suffixes, double largestShare) {
   /** The most key columns in a cut. */
   private static final int MAX_DEPTH = 3;
 
-  /** A cut with fewer columns keeps more related rows together. It is taken if no part then exceeds the mean by more than this factor. */
+  /**
+   * A cut with fewer columns keeps more related rows together. It is taken if no part then exceeds
+   * the mean by more than this factor.
+   */
   private static final double MAX_IMBALANCE = 1.2;
 
-  /** Returns the shortest prefixes that cut {@code weightsBySuffix} into {@code partCount} parts. */
+  /**
+   * Returns the shortest prefixes that cut {@code weightsBySuffix} into {@code partCount} parts.
+   */
   static KeyCuts findShortest(Map<Bytes, Double> weightsBySuffix, int partCount) {
     KeyCuts cuts = findAtDepth(weightsBySuffix, 1, partCount);
-    for (int depth = 2; depth <= MAX_DEPTH && cuts.largestShare() > MAX_IMBALANCE / partCount; depth++) {
+    for (int depth = 2;
+        depth <= MAX_DEPTH && cuts.largestShare() > MAX_IMBALANCE / partCount;
+        depth++) {
       KeyCuts deeper = findAtDepth(weightsBySuffix, depth, partCount);
       cuts = deeper.largestShare() * MAX_IMBALANCE < cuts.largestShare() ? deeper : cuts;
     }
@@ -34,7 +42,9 @@ record KeyCuts(List<Bytes> suffixes, double largestShare) {
   /** Returns the prefixes of {@code depth} columns that are nearest to the weight's quantiles. */
   static KeyCuts findAtDepth(Map<Bytes, Double> weightsBySuffix, int depth, int partCount) {
     Map<Bytes, Double> weightsByPrefix = new TreeMap<>();
-    weightsBySuffix.forEach((suffix, weight) -> weightsByPrefix.merge(StorageKeys.truncateSuffix(suffix, depth), weight, Double::sum));
+    weightsBySuffix.forEach(
+        (suffix, weight) ->
+            weightsByPrefix.merge(StorageKeys.truncateSuffix(suffix, depth), weight, Double::sum));
     double totalWeight = weightsByPrefix.values().stream().mapToDouble(Double::doubleValue).sum();
     List<Bytes> suffixes = new ArrayList<>();
     double remainingWeight = totalWeight;
@@ -42,7 +52,9 @@ record KeyCuts(List<Bytes> suffixes, double largestShare) {
     double largestWeight = 0;
     for (Map.Entry<Bytes, Double> entry : weightsByPrefix.entrySet()) {
       int remainingCount = partCount - suffixes.size();
-      if (remainingCount > 1 && partWeight > 0 && partWeight + entry.getValue() / 2 > remainingWeight / remainingCount) {
+      if (remainingCount > 1
+          && partWeight > 0
+          && partWeight + entry.getValue() / 2 > remainingWeight / remainingCount) {
         suffixes.add(entry.getKey());
         remainingWeight -= partWeight;
         partWeight = 0;
@@ -59,9 +71,11 @@ record KeyCuts(List<Bytes> suffixes, double largestShare) {
     for (int i = 0; i <= suffixes.size(); i++) {
       Bytes start = i == 0 ? Bytes.EMPTY : suffixes.get(i - 1);
       Bytes end = i < suffixes.size() ? suffixes.get(i) : null;
-      parts.add(SpanSets.intersect(SpanSets.normalize(Families.toSpans(family, start, end)), group.spans()));
+      parts.add(
+          SpanSets.intersect(
+              SpanSets.normalize(Families.toSpans(family, start, end)), group.spans()));
     }
 
-return parts;
+    return parts;
   }
 }

@@ -1,28 +1,20 @@
 package dev.muro.allocator.search;
 
-import java.util.LinkedHashMap;
 import dev.muro.catalog.Family;
-import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
-import dev.muro.common.SpanSets;
-import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 
 /** Cuts a group's rows into ranges of equal load, so that several nodes of a site can lead them. */
 final class LoadSplitter {
   /** Twice the samples that a group needs to get a placement of its own. */
   private static final int MIN_SAMPLES_PER_PART = 40;
 
-  
-
-/** Deeper cuts are useless if one row keeps this share of the load in one part. */
+  /** Deeper cuts are useless if one row keeps this share of the load in one part. */
   private static final double MAX_PART_SHARE = 0.8;
-
-  
 
   private LoadSplitter() {}
 
@@ -41,8 +33,15 @@ final class LoadSplitter {
     }
 
     Map<Bytes, Double> loadsBySuffix = new LinkedHashMap<>();
-    busiest.getValue().forEach(observation -> loadsBySuffix.merge(observation.getSuffix(), observation.ratePerSecond(), Double::sum));
+    busiest
+        .getValue()
+        .forEach(
+            observation ->
+                loadsBySuffix.merge(
+                    observation.getSuffix(), observation.ratePerSecond(), Double::sum));
     KeyCuts cuts = KeyCuts.findShortest(loadsBySuffix, count);
-    return cuts.largestShare() > MAX_PART_SHARE ? List.of() : cuts.listParts(busiest.getKey(), group.state()).stream().skip(1).toList();
+    return cuts.largestShare() > MAX_PART_SHARE
+        ? List.of()
+        : cuts.listParts(busiest.getKey(), group.state()).stream().skip(1).toList();
   }
 }

@@ -1,16 +1,17 @@
 package dev.muro.allocator.search;
 
-import dev.muro.common.Bytes;
-import java.util.ArrayList;
-import dev.muro.common.Span;
 import dev.muro.allocator.workload.KeyAccess;
-import dev.muro.common.SiteId;
-import java.util.Comparator;
-import dev.muro.catalog.StorageKeys;
-import java.util.List;
-import dev.muro.common.SpanSets;
-import dev.muro.catalog.Family;
 import dev.muro.allocator.workload.Workload;
+import dev.muro.catalog.Family;
+import dev.muro.catalog.StorageKeys;
+import dev.muro.common.Bytes;
+import dev.muro.common.SiteId;
+import dev.muro.common.Span;
+import dev.muro.common.SpanSets;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
 /** Finds the key ranges that sites bulk-load side by side, each its own. */
 final class LoadedRanges {
   /** Shorter runs of one site's keys occur by chance in keys that are unrelated to their site. */
@@ -19,23 +20,38 @@ final class LoadedRanges {
   /** Keys follow their sites if this share of the runs is long. By chance, about half can be. */
   private static final double MIN_LONG_RUN_SHARE = 0.8;
 
-  /** The {@code spans} that {@code site} is loading, and the {@code keys} that were sampled in them. */
+  /**
+   * The {@code spans} that {@code site} is loading, and the {@code keys} that were sampled in them.
+   */
   record Range(SiteId site, List<Span> spans, List<Bytes> keys) {}
 
   private record Write(SiteId origin, Bytes key, Bytes firstValue) {}
 
   private LoadedRanges() {}
 
-  /** Returns the ranges of the families that several sites write in {@code bulkBatches}. A single loader says nothing about where its rows are needed. */
+  /**
+   * Returns the ranges of the families that several sites write in {@code bulkBatches}. A single
+   * loader says nothing about where its rows are needed.
+   */
   static List<Range> findRanges(List<Workload.Batch> bulkBatches, Families families) {
     List<Write> writes = new ArrayList<>();
     for (Workload.Batch batch : bulkBatches) {
-      batch.samples().stream().flatMap(sample -> sample.accesses().stream()).map(KeyAccess::key)
-          .forEach(key -> writes.add(new Write(batch.origin(), key, StorageKeys.truncateSuffix(StorageKeys.getSuffix(key), 1))));
+      batch.samples().stream()
+          .flatMap(sample -> sample.accesses().stream())
+          .map(KeyAccess::key)
+          .forEach(
+              key ->
+                  writes.add(
+                      new Write(
+                          batch.origin(),
+                          key,
+                          StorageKeys.truncateSuffix(StorageKeys.getSuffix(key), 1))));
     }
     writes.sort(Comparator.comparing(Write::firstValue));
     List<Range> ranges = new ArrayList<>();
-    families.groupByFamily(writes, Write::key).forEach((family, sorted) -> ranges.addAll(toRanges(family, listRuns(sorted))));
+    families
+        .groupByFamily(writes, Write::key)
+        .forEach((family, sorted) -> ranges.addAll(toRanges(family, listRuns(sorted))));
     return ranges;
   }
 
@@ -57,13 +73,20 @@ final class LoadedRanges {
       Bytes first = run.getFirst().firstValue();
       Bytes last = run.getLast().firstValue();
       Bytes next = i + 1 < runs.size() ? runs.get(i + 1).getFirst().firstValue() : null;
-      boolean sharesValue = last.equals(next) || (i > 0 && first.equals(runs.get(i - 1).getLast().firstValue()));
+      boolean sharesValue =
+          last.equals(next) || (i > 0 && first.equals(runs.get(i - 1).getLast().firstValue()));
       if (run.size() >= MIN_RUN_LENGTH && !sharesValue && !first.isEmpty()) {
         // A loader of one value, such as a branch, stays within it; any other ascends to the next.
         Bytes end = first.equals(last) ? first.prefixEnd() : next;
-        ranges.add(new Range(run.getFirst().origin(), SpanSets.normalize(Families.toSpans(family, first, end)), run.stream().map(Write::key).toList()));
+        ranges.add(
+            new Range(
+                run.getFirst().origin(),
+                SpanSets.normalize(Families.toSpans(family, first, end)),
+                run.stream().map(Write::key).toList()));
       }
     }
-    return runs.size() > 1 && ranges.size() >= MIN_LONG_RUN_SHARE * runs.size() ? ranges : List.of();
+    return runs.size() > 1 && ranges.size() >= MIN_LONG_RUN_SHARE * runs.size()
+        ? ranges
+        : List.of();
   }
 }

@@ -1,13 +1,11 @@
 package dev.muro.allocator.search;
 
-import dev.muro.common.SpanSets;
-import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
 import dev.muro.common.Span;
+import dev.muro.common.SpanSets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 
 /** The {@link MoveHistory} of every group. */
@@ -22,7 +20,7 @@ final class MoveHistories {
   private final Map<List<Span>, MoveHistory> partHistories = new HashMap<>();
 
   final LoadCalibration calibration = new LoadCalibration();
-private double lastSplitSeconds;
+  private double lastSplitSeconds;
   private double nowSeconds;
 
   MoveHistories(SearchMemory memory, double nowSeconds) {
@@ -62,7 +60,7 @@ private double lastSplitSeconds;
     return histories.computeIfAbsent(group.id(), _ -> new MoveHistory());
   }
 
-/** Lets {@code parts} inherit {@code history}. */
+  /** Lets {@code parts} inherit {@code history}. */
   void recordSplit(MoveHistory history, List<List<Span>> parts) {
     lastSplitSeconds = nowSeconds;
     parts.forEach(

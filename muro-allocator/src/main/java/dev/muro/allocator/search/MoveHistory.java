@@ -135,18 +135,26 @@ final class MoveHistory {
   MoveHistory copyForPart(double nowSeconds) {
     MoveHistory copy = restoreFrom(saveEntry(nowSeconds), nowSeconds);
     copy.provenRequestsPerSecond = 0;
-copy.loaderSite = loaderSite;
+    copy.loaderSite = loaderSite;
     copy.recordLoadSplit();
     return copy;
   }
 
-  @Nullable SiteId getLoaderSite() { return loaderSite; }
+  @Nullable SiteId getLoaderSite() {
+    return loaderSite;
+  }
 
-  void recordFirstLoader(SiteId site) { loaderSite = loaderSite == null ? site : loaderSite; }
+  void recordFirstLoader(SiteId site) {
+    loaderSite = loaderSite == null ? site : loaderSite;
+  }
 
-  boolean maySpread() { return maySpread; }
+  boolean maySpread() {
+    return maySpread;
+  }
 
-  void allowSpreading() { maySpread = true; }
+  void allowSpreading() {
+    maySpread = true;
+  }
 
   void recordActivity() {
     quietSeconds = 0;

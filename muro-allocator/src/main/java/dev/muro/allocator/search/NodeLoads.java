@@ -33,9 +33,9 @@ final class NodeLoads {
   private static final double REPLICA_CORE_FRACTION = 0.1;
 
   /** The measured utilization of a node at its CPU cap. */
-private static final double CAP_UTILIZATION = 0.25;
+  private static final double CAP_UTILIZATION = 0.25;
 
-/** The replicas share one event loop, so further cores do not raise the cap. */
+  /** The replicas share one event loop, so further cores do not raise the cap. */
   private static final int MAX_USABLE_CORE_COUNT = 4;
 
   /** The load of an idle copy; it spreads groups without traffic. */
@@ -64,7 +64,7 @@ private static final double CAP_UTILIZATION = 0.25;
   private final Map<GroupId, GroupLoad> groupLoads = new HashMap<>();
   private final Map<SiteId, Double> plannedLeaderCoresByHome = new HashMap<>();
   private final Map<SiteId, Double> calibrationFactors = new HashMap<>();
-private final Map<NodeId, NodeLoad> nodeLoads = new HashMap<>();
+  private final Map<NodeId, NodeLoad> nodeLoads = new HashMap<>();
 
   NodeLoads(ClusterState cluster, List<GroupWorkload> groups) {
     this.cluster = cluster;
@@ -81,8 +81,7 @@ private final Map<NodeId, NodeLoad> nodeLoads = new HashMap<>();
     PlacementCosts costs = new PlacementCosts(cluster.costModel());
     for (GroupWorkload group : groups) {
       GroupState state = group.state();
-      Assignment assignment =
-          cluster.getPlannedAssignment(state);
+      Assignment assignment = cluster.getPlannedAssignment(state);
       Placement placement = assignment.toPlacement(cluster.topology());
       Optional<SiteId> home = group.traffic().findHomeSite();
       double surgeFactor =
@@ -105,9 +104,16 @@ private final Map<NodeId, NodeLoad> nodeLoads = new HashMap<>();
   void calibrateCaps(LoadCalibration calibration, double elapsedSeconds) {
     for (SiteId site : cluster.topology().getSites()) {
       List<NodeId> nodes = cluster.listResponsiveNodes(site);
-      double utilization = nodes.stream().mapToDouble(node -> cluster.getResources(node).utilization()).max().orElse(0);
+      double utilization =
+          nodes.stream()
+              .mapToDouble(node -> cluster.getResources(node).utilization())
+              .max()
+              .orElse(0);
       double modelledLoad = nodes.stream().mapToDouble(this::getPresentLoad).max().orElse(0);
-      calibrationFactors.put(site, calibration.updateFactor(site, utilization / CAP_UTILIZATION, modelledLoad, elapsedSeconds));
+      calibrationFactors.put(
+          site,
+          calibration.updateFactor(
+              site, utilization / CAP_UTILIZATION, modelledLoad, elapsedSeconds));
     }
   }
 
@@ -190,7 +196,8 @@ private final Map<NodeId, NodeLoad> nodeLoads = new HashMap<>();
 
   private double getCapCores(NodeId node) {
     return REPLICA_CORE_FRACTION
-        * Math.min(MAX_USABLE_CORE_COUNT, cluster.getResources(node).coreCount()) / calibrationFactors.getOrDefault(cluster.topology().getSiteOf(node), 1.0);
+        * Math.min(MAX_USABLE_CORE_COUNT, cluster.getResources(node).coreCount())
+        / calibrationFactors.getOrDefault(cluster.topology().getSiteOf(node), 1.0);
   }
 
   private GroupLoad getGroupLoad(GroupState group) {

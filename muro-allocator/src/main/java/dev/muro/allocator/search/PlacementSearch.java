@@ -207,7 +207,9 @@ final class PlacementSearch {
 
   /** Returns the fewest copies, at {@code leader} and its nearest sites, if those are eligible. */
   Optional<Placement> findNearestPlacement(SiteId leader) {
-    return eligibleSites.contains(leader) && eligibleSites.size() >= minCopyCount ? Optional.of(placeNear(leader, List.of())) : Optional.empty();
+    return eligibleSites.contains(leader) && eligibleSites.size() >= minCopyCount
+        ? Optional.of(placeNear(leader, List.of()))
+        : Optional.empty();
   }
 
   /** Returns the eligible sites other than {@code site}, nearest first. */

@@ -16,9 +16,8 @@ import java.util.Map;
 
 /** What the planners of one round share. It counts each decision against the next ones. */
 final class RoundContext {
-  
 
-/**
+  /**
    * The monotonic times of a round.
    *
    * @param elapsedSeconds since the previous round
@@ -52,13 +51,13 @@ final class RoundContext {
     this.margins = margins;
     this.groups = GroupWorkload.attributeWorkload(cluster, workload);
     this.loads = new NodeLoads(cluster, groups);
-loads.calibrateCaps(histories.calibration, times.elapsedSeconds());
+    loads.calibrateCaps(histories.calibration, times.elapsedSeconds());
     this.alignment = new FamilyAlignment(cluster);
     this.nodeChooser = new NodeChooser(cluster, loads, alignment);
     this.copyLimits = new CopyLimits(cluster);
-}
+  }
 
-/** Returns the keys of {@code group} under each constraint. */
+  /** Returns the keys of {@code group} under each constraint. */
   Map<PlacementConstraint, List<Span>> cutByConstraint(GroupState group) {
     Map<PlacementConstraint, List<Span>> spans = new LinkedHashMap<>();
     cluster
@@ -107,7 +106,9 @@ loads.calibrateCaps(histories.calibration, times.elapsedSeconds());
   }
 
   void splitGroup(GroupState group, List<List<Span>> parts, String reason, double gain) {
-    Action split = new Action.Split(parts.stream().filter(part -> !part.isEmpty()).map(SpanSets::normalize).toList());
+    Action split =
+        new Action.Split(
+            parts.stream().filter(part -> !part.isEmpty()).map(SpanSets::normalize).toList());
     addDecision(group, new Decision(group.id(), Decision.Kind.SPLIT, split, reason, gain));
   }
 
@@ -120,9 +121,11 @@ loads.calibrateCaps(histories.calibration, times.elapsedSeconds());
   /** Decides on {@code target}, unless it needs a copy and too many are running. */
   boolean reassignGroup(
       GroupState group, Assignment target, Decision.Kind kind, String reason, double gain) {
-    if (!copyLimits.tryReserve(group, target)) { return false; }
+    if (!copyLimits.tryReserve(group, target)) {
+      return false;
+    }
 
-loads.moveLoad(group, group.assignment(), target);
+    loads.moveLoad(group, group.assignment(), target);
     addDecision(group, new Decision(group.id(), kind, new Action.Reassign(target), reason, gain));
     return true;
   }

@@ -1,20 +1,24 @@
 package dev.muro.allocator.search;
 
-import java.util.Map;
-import dev.muro.common.SiteId;
-import dev.muro.catalog.StorageKeys;
-import dev.muro.common.NodeId;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.stream.Stream;
-import java.util.HashMap;
-import dev.muro.common.Bytes;
-import dev.muro.common.SpanSets;
-import java.util.Comparator;
-import dev.muro.common.Span;
-import java.util.List;
 import dev.muro.allocator.workload.Workload;
-/** Splits groups for their size, and spreads the parts that have no clients yet over the nodes. So neither a load nor the first requests meet a single leader. */
+import dev.muro.catalog.StorageKeys;
+import dev.muro.common.Bytes;
+import dev.muro.common.NodeId;
+import dev.muro.common.SiteId;
+import dev.muro.common.Span;
+import dev.muro.common.SpanSets;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Splits groups for their size, and spreads the parts that have no clients yet over the nodes. So
+ * neither a load nor the first requests meet a single leader.
+ */
 final class SizePlanner {
   /** Any disk has room for such a group, and 6 TB still make only a few thousand. */
   static final long MAX_GROUP_BYTES = 2L << 30;
@@ -37,44 +41,83 @@ final class SizePlanner {
     this.round = round;
     this.isLoading = !workload.bulkBatches().isEmpty();
     long totalBytes = round.cluster.groups().stream().mapToLong(GroupState::sizeBytes).sum();
-    this.shareBytes = Math.clamp(totalBytes / round.topology.getNodeIds().size(), GroupState.MIN_SPLIT_BYTES, MAX_GROUP_BYTES);
-    round.cluster.groups().stream().filter(group -> group.sizeBytes() >= MIN_SPREAD_BYTES)
-        .forEach(group -> ledGroupCounts.merge(round.cluster.getPlannedAssignment(group).leader(), 1, Integer::sum));
+    this.shareBytes =
+        Math.clamp(
+            totalBytes / round.topology.getNodeIds().size(),
+            GroupState.MIN_SPLIT_BYTES,
+            MAX_GROUP_BYTES);
+    round.cluster.groups().stream()
+        .filter(group -> group.sizeBytes() >= MIN_SPREAD_BYTES)
+        .forEach(
+            group ->
+                ledGroupCounts.merge(
+                    round.cluster.getPlannedAssignment(group).leader(), 1, Integer::sum));
   }
 
-  /** Makes at most one decision for {@code group}, which requests have placed if {@code hasClients}. */
+  /**
+   * Makes at most one decision for {@code group}, which requests have placed if {@code hasClients}.
+   */
   void planGroup(GroupState group, boolean hasClients) {
     MoveHistory history = round.histories.getHistory(group);
-    boolean isUnplaced = !hasClients && history.getLoaderSite() == null && round.alignment.findAnchor(group).isEmpty();
-    List<List<Span>> parts = group.sizeBytes() > (isUnplaced && isLoading ? shareBytes : MAX_GROUP_BYTES) ? findParts(group) : List.of();
+    boolean isUnplaced =
+        !hasClients
+            && history.getLoaderSite() == null
+            && round.alignment.findAnchor(group).isEmpty();
+    List<List<Span>> parts =
+        group.sizeBytes() > (isUnplaced && isLoading ? shareBytes : MAX_GROUP_BYTES)
+            ? findParts(group)
+            : List.of();
     if (!parts.isEmpty()) {
-      if (isUnplaced && isLoading) { history.allowSpreading();
+      if (isUnplaced && isLoading) {
+        history.allowSpreading();
         parts.forEach(part -> round.histories.createPartHistory(part).allowSpreading());
-      } else if (!isUnplaced) { round.histories.recordSplit(history, parts);
+      } else if (!isUnplaced) {
+        round.histories.recordSplit(history, parts);
       }
       round.splitGroup(group, parts, "the group has grown to " + group.sizeBytes() + " bytes", 0);
-    } else if (isUnplaced && isLoading && history.maySpread() && group.sizeBytes() >= MIN_SPREAD_BYTES) {
+    } else if (isUnplaced
+        && isLoading
+        && history.maySpread()
+        && group.sizeBytes() >= MIN_SPREAD_BYTES) {
       spreadGroup(group);
     }
   }
 
-  /** Cuts between families, and within the large ones. Below {@link #MAX_GROUP_BYTES}, rows with one value of the first key column stay together. */
+  /**
+   * Cuts between families, and within the large ones. Below {@link #MAX_GROUP_BYTES}, rows with one
+   * value of the first key column stay together.
+   */
   private List<List<Span>> findParts(GroupState group) {
     boolean isOversized = group.sizeBytes() > MAX_GROUP_BYTES;
     long partBytes = (isOversized ? MAX_GROUP_BYTES : shareBytes) / 2;
-    List<SizeSample> ownedSamples = group.sizeSamples().stream().filter(sample -> SpanSets.findContaining(group.spans(), sample.key()) != null).toList();
+    List<SizeSample> ownedSamples =
+        group.sizeSamples().stream()
+            .filter(sample -> SpanSets.findContaining(group.spans(), sample.key()) != null)
+            .toList();
     List<List<Span>> parts = new ArrayList<>();
-    round.cluster.families().groupByFamily(ownedSamples, SizeSample::key).forEach((family, samples) -> {
-      Map<Bytes, Double> bytesBySuffix = new LinkedHashMap<>();
-      samples.forEach(sample -> bytesBySuffix.merge(StorageKeys.getSuffix(sample.key()), (double) sample.sizeBytes(), Double::sum));
-      long familyBytes = samples.stream().mapToLong(SizeSample::sizeBytes).sum();
-      if (familyBytes >= MIN_SPREAD_BYTES) {
-        int partCount = Math.clamp(familyBytes / partBytes, 1, MAX_PART_COUNT);
-        KeyCuts cuts = KeyCuts.findAtDepth(bytesBySuffix, 1, partCount);
- if (isOversized && cuts.suffixes().isEmpty()) { cuts = KeyCuts.findShortest(bytesBySuffix, partCount); }
-        parts.addAll(cuts.listParts(family, group));
-      }
-    });
+    round
+        .cluster
+        .families()
+        .groupByFamily(ownedSamples, SizeSample::key)
+        .forEach(
+            (family, samples) -> {
+              Map<Bytes, Double> bytesBySuffix = new LinkedHashMap<>();
+              samples.forEach(
+                  sample ->
+                      bytesBySuffix.merge(
+                          StorageKeys.getSuffix(sample.key()),
+                          (double) sample.sizeBytes(),
+                          Double::sum));
+              long familyBytes = samples.stream().mapToLong(SizeSample::sizeBytes).sum();
+              if (familyBytes >= MIN_SPREAD_BYTES) {
+                int partCount = Math.clamp(familyBytes / partBytes, 1, MAX_PART_COUNT);
+                KeyCuts cuts = KeyCuts.findAtDepth(bytesBySuffix, 1, partCount);
+                if (isOversized && cuts.suffixes().isEmpty()) {
+                  cuts = KeyCuts.findShortest(bytesBySuffix, partCount);
+                }
+                parts.addAll(cuts.listParts(family, group));
+              }
+            });
     return parts.stream().skip(1).toList();
   }
 
@@ -83,20 +126,24 @@ final class SizePlanner {
     NodeId leader = group.assignment().leader();
     SiteId leaderSite = round.topology.getSiteOf(leader);
     PlacementSearch search = round.getSearch(group);
-    NodeId target = Stream.concat(Stream.of(leaderSite), search.listByDistance(leaderSite).stream())
-        .flatMap(site -> round.cluster.listResponsiveNodes(site).stream())
-        .filter(node -> round.loads.hasDiskSpace(node, group.sizeBytes()))
-        .min(Comparator.comparingInt(this::getLedGroupCount))
-        .orElse(leader);
+    NodeId target =
+        Stream.concat(Stream.of(leaderSite), search.listByDistance(leaderSite).stream())
+            .flatMap(site -> round.cluster.listResponsiveNodes(site).stream())
+            .filter(node -> round.loads.hasDiskSpace(node, group.sizeBytes()))
+            .min(Comparator.comparingInt(this::getLedGroupCount))
+            .orElse(leader);
     if (getLedGroupCount(target) + 1 >= getLedGroupCount(leader)) {
       return;
     }
-    Assignment assignment = search.findNearestPlacement(round.topology.getSiteOf(target))
-        .flatMap(placement -> round.nodeChooser.assignNodes(group, placement))
-        .map(nodes -> nodes.replaceNode(nodes.leader(), target))
-        .orElse(null);
+    Assignment assignment =
+        search
+            .findNearestPlacement(round.topology.getSiteOf(target))
+            .flatMap(placement -> round.nodeChooser.assignNodes(group, placement))
+            .map(nodes -> nodes.replaceNode(nodes.leader(), target))
+            .orElse(null);
     String reason = "spread loaded rows to " + round.topology.getNode(target).name();
-    if (assignment != null && round.reassignGroup(group, assignment, Decision.Kind.REBALANCE, reason, 0)) {
+    if (assignment != null
+        && round.reassignGroup(group, assignment, Decision.Kind.REBALANCE, reason, 0)) {
       ledGroupCounts.merge(leader, -1, Integer::sum);
       ledGroupCounts.merge(target, 1, Integer::sum);
     }

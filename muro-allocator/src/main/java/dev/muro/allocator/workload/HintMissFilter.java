@@ -40,7 +40,8 @@ public final class HintMissFilter {
       List<KeyAccess> accesses = new ArrayList<>();
       for (KeyAccess access : sample.accesses()) {
         int keySpaceId = StorageKeys.getKeySpaceId(access.key());
-        if (sample.isBulkWrite() || access.kind() == KeyAccess.Kind.WRITE
+        if (sample.isBulkWrite()
+            || access.kind() == KeyAccess.Kind.WRITE
             || !hintedKeySpaceIds.contains(keySpaceId)
             || recordMiss(new Source(origin, keySpaceId), nowSeconds) >= LASTING_SECONDS) {
           accesses.add(access);

@@ -14,7 +14,10 @@ public record KeyAccess(Bytes key, Kind kind, int round, int byteCount) {
   public enum Kind {
     SNAPSHOT_READ,
     LOCKING_READ,
- WRITE,
- /** A write of a large transaction. It shows where rows are loaded, and is no request to price. */
- BULK_WRITE }
+    WRITE,
+    /**
+     * A write of a large transaction. It shows where rows are loaded, and is no request to price.
+     */
+    BULK_WRITE
+  }
 }

@@ -19,11 +19,11 @@ public final class SampleWindow {
   private static final int MAX_SAMPLE_COUNT = 50_000;
   private static final int CLUSTER_SAMPLES_PER_REPORT = 600;
   private static final int MIN_SITE_SAMPLES_PER_REPORT = 25;
-private static final int MAX_BULK_SAMPLES_PER_REPORT = 4;
+  private static final int MAX_BULK_SAMPLES_PER_REPORT = 4;
 
   private final Deque<Workload.Batch> batches = new ArrayDeque<>();
   private final Deque<Workload.Batch> bulkBatches = new ArrayDeque<>();
-private int sampleCount;
+  private int sampleCount;
 
   /**
    * Returns how many samples each site reports per interval. All sites get the same budget, so a
@@ -35,10 +35,21 @@ private int sampleCount;
 
   /** Adds one report's {@code samples}. */
   public void add(SiteId origin, List<OperationSample> samples, double nowSeconds) {
-    List<OperationSample> requests = samples.stream().filter(sample -> !sample.isBulkWrite()).toList();
-    if (!requests.isEmpty()) { batches.addLast(new Workload.Batch(origin, nowSeconds, requests)); sampleCount += requests.size(); }
+    List<OperationSample> requests =
+        samples.stream().filter(sample -> !sample.isBulkWrite()).toList();
+    if (!requests.isEmpty()) {
+      batches.addLast(new Workload.Batch(origin, nowSeconds, requests));
+      sampleCount += requests.size();
+    }
     if (requests.size() < samples.size()) {
-      bulkBatches.addLast(new Workload.Batch(origin, nowSeconds, samples.stream().filter(OperationSample::isBulkWrite).limit(MAX_BULK_SAMPLES_PER_REPORT).toList()));
+      bulkBatches.addLast(
+          new Workload.Batch(
+              origin,
+              nowSeconds,
+              samples.stream()
+                  .filter(OperationSample::isBulkWrite)
+                  .limit(MAX_BULK_SAMPLES_PER_REPORT)
+                  .toList()));
     }
     evictBatches(nowSeconds);
   }
@@ -48,11 +59,12 @@ private int sampleCount;
     evictBatches(nowSeconds);
     double oldestAgeSeconds =
         batches.isEmpty() ? 0 : nowSeconds - batches.getFirst().receivedAtSeconds();
-    return new Workload(List.copyOf(batches), oldestAgeSeconds + REPORT_INTERVAL_SECONDS, List.copyOf(bulkBatches));
+    return new Workload(
+        List.copyOf(batches), oldestAgeSeconds + REPORT_INTERVAL_SECONDS, List.copyOf(bulkBatches));
   }
 
   private void evictBatches(double nowSeconds) {
-bulkBatches.removeIf(batch -> nowSeconds - batch.receivedAtSeconds() >= MIN_SECONDS);
+    bulkBatches.removeIf(batch -> nowSeconds - batch.receivedAtSeconds() >= MIN_SECONDS);
     while (!batches.isEmpty()) {
       double maxAgeSeconds = sampleCount > SUFFICIENT_SAMPLE_COUNT ? MIN_SECONDS : MAX_SECONDS;
       if (nowSeconds - batches.getFirst().receivedAtSeconds() < maxAgeSeconds

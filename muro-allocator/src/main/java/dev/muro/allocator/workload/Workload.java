@@ -14,6 +14,7 @@ public record Workload(List<Batch> batches, double durationSeconds, List<Batch> 
   public Workload(List<Batch> batches, double durationSeconds) {
     this(batches, durationSeconds, List.of());
   }
+
   /** The samples of one report from the gateways of {@code origin}. */
   public record Batch(SiteId origin, double receivedAtSeconds, List<OperationSample> samples) {}
 

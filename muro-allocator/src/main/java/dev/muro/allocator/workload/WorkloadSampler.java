@@ -1,8 +1,5 @@
 package dev.muro.allocator.workload;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
@@ -11,14 +8,19 @@ import dev.muro.txn.api.WorkloadSample;
 import dev.muro.types.KeyCodec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
- * Samples one gateway's short operations at a bounded rate. Only {@link #drawSampleWeight} may be called off the node loop.
+ * Samples one gateway's short operations at a bounded rate. Only {@link #drawSampleWeight} may be
+ * called off the node loop.
  *
- * <p>Analytic snapshots and large scans are left out, and bulk writes are marked: they come from wherever an auditor or a loader is connected, which is weak evidence of where the rows are needed.
-
-*/
+ * <p>Analytic snapshots and large scans are left out, and bulk writes are marked: they come from
+ * wherever an auditor or a loader is connected, which is weak evidence of where the rows are
+ * needed.
+ */
 public final class WorkloadSampler implements WorkloadObserver {
   /** An operation that touches more keys, or reads or writes more bytes, is bulk work. */
   private static final int MAX_KEY_COUNT = 60;
@@ -29,18 +31,18 @@ public final class WorkloadSampler implements WorkloadObserver {
   private static final int MAX_KEY_LENGTH = 96;
 
   /** The keys that a sample keeps of a bulk write: several for each index of a table. */
-private static final int BULK_KEY_COUNT = 32;
+  private static final int BULK_KEY_COUNT = 32;
 
-private static final int COMMIT_ROUND = -1;
+  private static final int COMMIT_ROUND = -1;
 
   private final int targetCount;
   private final RandomGenerator random;
   private final SampleReservoir reservoir;
   private final AtomicLong operationCount = new AtomicLong();
-private volatile long previousOperationCount;
+  private volatile long previousOperationCount;
 
-/** With the number of an operation, it determines whether that operation is sampled. */
-private volatile long intervalSeed;
+  /** With the number of an operation, it determines whether that operation is sampled. */
+  private volatile long intervalSeed;
 
   /** Creates a sampler that yields about {@code targetCount} samples per {@link #drain}. */
   public WorkloadSampler(int targetCount, RandomGenerator random) {
@@ -56,14 +58,15 @@ private volatile long intervalSeed;
     }
     long count = operationCount.incrementAndGet();
     // Taking the larger count lowers the sampling probability during a burst, not only after it.
-    double weight =
-        Math.max(1, (double) Math.max(count, previousOperationCount) / targetCount);
+    double weight = Math.max(1, (double) Math.max(count, previousOperationCount) / targetCount);
     return new SplittableRandom(intervalSeed + count).nextDouble() * weight < 1 ? weight : 0;
   }
 
   @Override
   public void recordSample(WorkloadSample sample) {
-    if (sample.analytic()) { return; }
+    if (sample.analytic()) {
+      return;
+    }
     List<KeyAccess> accesses = isBulk(sample) ? listBulkWrites(sample) : listAccesses(sample);
     if (!accesses.isEmpty()) {
       reservoir.add(new OperationSample(sample.weight(), accesses));
@@ -74,8 +77,12 @@ private volatile long intervalSeed;
     List<Bytes> keys = sample.writtenKeys();
     List<KeyAccess> accesses = new ArrayList<>();
     if (keys.size() > MAX_KEY_COUNT) {
-      List<Bytes> thinned = IntStream.range(0, BULK_KEY_COUNT).mapToObj(index -> keys.get(index * keys.size() / BULK_KEY_COUNT)).toList();
-      addAccesses(accesses, thinned, KeyAccess.Kind.BULK_WRITE, COMMIT_ROUND, sample.writtenBytes());
+      List<Bytes> thinned =
+          IntStream.range(0, BULK_KEY_COUNT)
+              .mapToObj(index -> keys.get(index * keys.size() / BULK_KEY_COUNT))
+              .toList();
+      addAccesses(
+          accesses, thinned, KeyAccess.Kind.BULK_WRITE, COMMIT_ROUND, sample.writtenBytes());
     }
     return List.copyOf(accesses);
   }
@@ -98,7 +105,7 @@ private volatile long intervalSeed;
   /** Ends the reporting interval and returns its samples. */
   public List<OperationSample> drain() {
     previousOperationCount = operationCount.getAndSet(0);
-intervalSeed = random.nextLong();
+    intervalSeed = random.nextLong();
     return reservoir.drain();
   }
 

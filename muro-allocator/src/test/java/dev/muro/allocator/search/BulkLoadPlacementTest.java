@@ -1,10 +1,12 @@
 package dev.muro.allocator.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.stream.IntStream;
+
 import dev.muro.common.SiteId;
-import org.junit.jupiter.api.Test;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
 /** The layout during a bulk load, and when the first requests follow it. */
 class BulkLoadPlacementTest extends SyntheticClusterTestBase {
   @Test
@@ -12,13 +14,21 @@ class BulkLoadPlacementTest extends SyntheticClusterTestBase {
     createBank(41, 5_000_000);
 
     // The sites begin at different times.
-    cluster.run(40, second -> IntStream.range(0, 41).filter(site -> site % 7 <= second).mapToObj(site -> createLoader(site, site)).toList());
+    cluster.run(
+        40,
+        second ->
+            IntStream.range(0, 41)
+                .filter(site -> site % 7 <= second)
+                .mapToObj(site -> createLoader(site, site))
+                .toList());
 
     for (int region = 0; region < 41; region++) {
       assertThat(getRegionPlacement(region).leader()).isEqualTo(new SiteId(region));
     }
     assertThat(cluster.getGroups()).hasSize(42);
-    assertThat(cluster.moves).filteredOn(move -> move.copiedBytes() > 0).hasSizeLessThanOrEqualTo(41);
+    assertThat(cluster.moves)
+        .filteredOn(move -> move.copiedBytes() > 0)
+        .hasSizeLessThanOrEqualTo(41);
   }
 
   @Test
@@ -28,7 +38,9 @@ class BulkLoadPlacementTest extends SyntheticClusterTestBase {
       cluster.setRegionBytes(step * 5_000_000L);
       cluster.run(6, List.of(createLoader(0, step)));
     }
-    assertThat(IntStream.range(0, 41).mapToObj(this::listRegionLeaders)).allMatch(leaders -> leaders.size() == 1).doesNotHaveDuplicates();
+    assertThat(IntStream.range(0, 41).mapToObj(this::listRegionLeaders))
+        .allMatch(leaders -> leaders.size() == 1)
+        .doesNotHaveDuplicates();
 
     cluster.run(40, createEvenLoad(34_000));
 
@@ -49,8 +61,10 @@ class BulkLoadPlacementTest extends SyntheticClusterTestBase {
     convergeUnderEvenLoad();
     cluster.setRegionBytes(10_000_000_000L);
 
-    assertThat(cluster.run(300, createEvenLoad(OPERATIONS_PER_SECOND))).noneMatch(move -> move.copiedBytes() > 0);
-    assertThat(cluster.getGroups()).allMatch(group -> group.sizeBytes() <= SizePlanner.MAX_GROUP_BYTES);
+    assertThat(cluster.run(300, createEvenLoad(OPERATIONS_PER_SECOND)))
+        .noneMatch(move -> move.copiedBytes() > 0);
+    assertThat(cluster.getGroups())
+        .allMatch(group -> group.sizeBytes() <= SizePlanner.MAX_GROUP_BYTES);
     assertRegionalLayout();
   }
 

@@ -63,8 +63,8 @@ class CompoundMoveTest extends SyntheticClusterTestBase {
   @Test
   void repairCopiesTheHotFragmentsFirstAndThenMergesAgain() {
     cluster = new SyntheticCluster(5, 2, 300_000_000, 0.9);
-bank = new SyntheticBank(1, 5, true);
- cluster.run(4, createEvenLoad(1));
+    bank = new SyntheticBank(1, 5, true);
+    cluster.run(4, createEvenLoad(1));
     cluster.deadNodes.addAll(cluster.topology.getNodesOf(new SiteId(2)));
 
     List<Move> moves = cluster.run(400, List.of());

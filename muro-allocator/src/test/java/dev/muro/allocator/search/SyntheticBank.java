@@ -69,7 +69,10 @@ final class SyntheticBank {
   OperationSample drawBulkWrite(int region) {
     List<KeyAccess> accesses = new ArrayList<>();
     for (int i = 0; i < 16; i++) {
-      for (Bytes key : List.of(createKey(ACCOUNTS, (long) region, drawCustomer(1)), createKey(ACCOUNT_INDEX, random.nextLong(1_000_003)))) {
+      for (Bytes key :
+          List.of(
+              createKey(ACCOUNTS, (long) region, drawCustomer(1)),
+              createKey(ACCOUNT_INDEX, random.nextLong(1_000_003)))) {
         accesses.add(new KeyAccess(key, Kind.BULK_WRITE, COMMIT_ROUND, 100));
       }
     }

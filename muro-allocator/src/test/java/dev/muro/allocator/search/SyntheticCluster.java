@@ -122,7 +122,7 @@ final class SyntheticCluster {
       nowSecond++;
       moves.stream().filter(move -> move.finishSecond() == nowSecond).forEach(this::applyMove);
       moves.stream().filter(move -> move.finishSecond() > nowSecond).forEach(this::applyFirstCopy);
-reportSamples(sourcesBySecond.apply(second));
+      reportSamples(sourcesBySecond.apply(second));
       if (nowSecond % ROUND_INTERVAL_SECONDS == 0) {
         long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         search.decide(describeCluster(), getWorkload(), nowSecond).forEach(this::startMove);
@@ -302,16 +302,24 @@ reportSamples(sourcesBySecond.apply(second));
     for (long region = 0; region < siteCount; region++) {
       for (long customer = 50; customer < 20_000; customer += 100) {
         for (Map.Entry<Integer, Double> share : new TreeMap<>(shares).entrySet()) {
-          samples.add(new SizeSample(SyntheticBank.createKey(share.getKey(), region, customer), (long) (share.getValue() * regionBytes / 200)));
+          samples.add(
+              new SizeSample(
+                  SyntheticBank.createKey(share.getKey(), region, customer),
+                  (long) (share.getValue() * regionBytes / 200)));
         }
       }
     }
-    samples.add(new SizeSample(SyntheticBank.createKey(SyntheticBank.ACCOUNT_INDEX, 0L), (long) (regionBytes * (1 - archiveShare) / 10)));
+    samples.add(
+        new SizeSample(
+            SyntheticBank.createKey(SyntheticBank.ACCOUNT_INDEX, 0L),
+            (long) (regionBytes * (1 - archiveShare) / 10)));
     samples.removeIf(sample -> SpanSets.findContaining(spans, sample.key()) == null);
     Map<Integer, Long> bytes = new TreeMap<>();
-    samples.forEach(sample -> bytes.merge(StorageKeys.getKeySpaceId(sample.key()), sample.sizeBytes(), Long::sum));
+    samples.forEach(
+        sample ->
+            bytes.merge(StorageKeys.getKeySpaceId(sample.key()), sample.sizeBytes(), Long::sum));
 
-long sizeBytes = 10_000 + bytes.values().stream().mapToLong(Long::longValue).sum();
+    long sizeBytes = 10_000 + bytes.values().stream().mapToLong(Long::longValue).sum();
     groups.put(id, new GroupState(id, spans, assignment, sizeBytes, bytes, samples));
   }
 }

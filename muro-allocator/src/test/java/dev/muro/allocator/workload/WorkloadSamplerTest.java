@@ -40,7 +40,8 @@ class WorkloadSamplerTest {
     sampler.recordSample(
         new WorkloadSample(1, List.of(), Collections.nCopies(64, KEY), 6_400, false, false));
     sampler.recordSample(createRead(1, KEY, 1 << 20));
-    assertThat(sampler.drawSampleWeight(true)).isZero(); assertThat(sampler.drain()).singleElement().matches(OperationSample::isBulkWrite);
+    assertThat(sampler.drawSampleWeight(true)).isZero();
+    assertThat(sampler.drain()).singleElement().matches(OperationSample::isBulkWrite);
   }
 
   @Test

@@ -226,7 +226,8 @@ final class OutgoingSnapshot {
         snapshot.metadata().index(),
         destination,
         sentBytes,
-        NANOSECONDS.toMillis(context.getNowNanos() - startNanos)); complete(true);
+        NANOSECONDS.toMillis(context.getNowNanos() - startNanos));
+    complete(true);
   }
 
   private void abort(String reason) {
@@ -240,7 +241,8 @@ final class OutgoingSnapshot {
         destination,
         sentBytes,
         reason);
-    rpc.send(destination, new SnapshotProtocol.Cancel(transferId), TrafficClass.BULK); complete(false);
+    rpc.send(destination, new SnapshotProtocol.Cancel(transferId), TrafficClass.BULK);
+    complete(false);
   }
 
   private void complete(boolean succeeded) {

@@ -100,9 +100,13 @@ public final class ReplicaManager {
             Codec.of(SnapshotProtocol.Request.class),
             Codec.of(SnapshotProtocol.Response.class));
     SnapshotSender snapshotSender = new SnapshotSender(context, snapshotRpc);
-SnapshotDelegate delegate = new SnapshotDelegate(context, transport, snapshotSender);
+    SnapshotDelegate delegate = new SnapshotDelegate(context, transport, snapshotSender);
     replicas =
-        new ReplicaSet(context, raft, new SnapshotDelegator(context, snapshotRpc, snapshotSender, delegate), new MergeCoordinator(context, adminRpc));
+        new ReplicaSet(
+            context,
+            raft,
+            new SnapshotDelegator(context, snapshotRpc, snapshotSender, delegate),
+            new MergeCoordinator(context, adminRpc));
     snapshotReceiver = new SnapshotReceiver(context, replicas, snapshotSender, delegate);
     operations = new OperationRunner(context);
     leaderReport = new LeaderReport(context, replicas);

@@ -1,13 +1,14 @@
 package dev.muro.replica.host;
 
+import dev.muro.common.NodeId;
+import dev.muro.net.Transport;
+import dev.muro.replica.host.SnapshotProtocol.DelegationProgress;
+import dev.muro.replica.host.SnapshotProtocol.DelegationState;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import dev.muro.common.NodeId;
-import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
-import dev.muro.net.Transport;
-import dev.muro.replica.host.SnapshotProtocol.DelegationState;
-import dev.muro.replica.host.SnapshotProtocol.DelegationProgress;
+
 /** The follower's side of {@link SnapshotDelegator}: sends snapshots on behalf of leaders. */
 final class SnapshotDelegate {
   /** Longer than a few lost polls. */
@@ -30,7 +31,10 @@ final class SnapshotDelegate {
     this.sender = sender;
   }
 
-  /** Returns the {@link SnapshotProtocol.SendCost}, which is maximal if {@code destination} is unreachable. */
+  /**
+   * Returns the {@link SnapshotProtocol.SendCost}, which is maximal if {@code destination} is
+   * unreachable.
+   */
   long estimateCostNanos(NodeId destination) {
     return transport.getLinkStatistics().stream()
         .filter(link -> link.peer().equals(destination) && link.reachable() && link.rttNanos() > 0)
@@ -40,17 +44,24 @@ final class SnapshotDelegate {
   }
 
   /** Starts the transfer of {@code request} from {@code replica}, or reports its progress. */
-  DelegationProgress pollDelegation(SnapshotProtocol.Delegate request, @Nullable HostedReplica replica) {
+  DelegationProgress pollDelegation(
+      SnapshotProtocol.Delegate request, @Nullable HostedReplica replica) {
     delegations.values().removeIf(this::isAbandoned);
-    Delegation delegation = delegations.computeIfAbsent(request.delegationId(), _ -> new Delegation());
+    Delegation delegation =
+        delegations.computeIfAbsent(request.delegationId(), _ -> new Delegation());
     delegation.lastPollNanos = context.getNowNanos();
     long sentBytes = sender.getSentBytes(request.groupId());
     if (delegation.state == DelegationState.WAITING) {
       delegation.initialSentBytes = sentBytes;
       if (replica != null && replica.getAppliedIndex() >= request.minIndex()) {
         delegation.state = DelegationState.SENDING;
-        var _ = sender.send(replica, request.destination(), () -> !isAbandoned(delegation))
-            .thenAccept(succeeded -> delegation.state = succeeded ? DelegationState.SUCCEEDED : DelegationState.FAILED);
+        var _ =
+            sender
+                .send(replica, request.destination(), () -> !isAbandoned(delegation))
+                .thenAccept(
+                    succeeded ->
+                        delegation.state =
+                            succeeded ? DelegationState.SUCCEEDED : DelegationState.FAILED);
       }
     }
     return new DelegationProgress(sentBytes - delegation.initialSentBytes, delegation.state);

@@ -67,7 +67,10 @@ final class SnapshotPacer {
    */
   private long loopLatenessNanos;
 
-  /** The peak of the delay that remains near the minimum rate, such as that of a busy receiver. A lower rate does not remove it, so it is tolerated. */
+  /**
+   * The peak of the delay that remains near the minimum rate, such as that of a busy receiver. A
+   * lower rate does not remove it, so it is tolerated.
+   */
   private long externalDelayNanos;
 
   SnapshotPacer(long nowNanos) {
@@ -134,7 +137,7 @@ final class SnapshotPacer {
     }
   }
 
-private double getGrowthPerSecond() {
+  private double getGrowthPerSecond() {
     double roundTripSeconds = baseRoundTripNanos / 1e9;
     double growth =
         Math.min(MAX_GROWTH_PER_SECOND, OVERSHOOT_SECONDS / (roundTripSeconds * roundTripSeconds));

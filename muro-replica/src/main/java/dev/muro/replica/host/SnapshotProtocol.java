@@ -1,8 +1,8 @@
 package dev.muro.replica.host;
 
-import dev.muro.common.NodeId;
 import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
+import dev.muro.common.NodeId;
 import java.util.List;
 
 /**
@@ -46,8 +46,12 @@ final class SnapshotProtocol {
   /** Asks a voter for the {@link SendCost} of a snapshot to {@code destination}. */
   record EstimateSendCost(NodeId destination) implements Request {}
 
-  /** Asks a voter to send its state, once it has applied {@code minIndex}, to {@code destination}. The leader repeats it for as long as it needs the transfer. */
-  record Delegate(long delegationId, GroupId groupId, NodeId destination, long minIndex) implements Request {}
+  /**
+   * Asks a voter to send its state, once it has applied {@code minIndex}, to {@code destination}.
+   * The leader repeats it for as long as it needs the transfer.
+   */
+  record Delegate(long delegationId, GroupId groupId, NodeId destination, long minIndex)
+      implements Request {}
 
   sealed interface Response {}
 
@@ -56,7 +60,12 @@ final class SnapshotProtocol {
 
   record DelegationProgress(long sentBytes, DelegationState state) implements Response {}
 
-  enum DelegationState { WAITING, SENDING, SUCCEEDED, FAILED }
+  enum DelegationState {
+    WAITING,
+    SENDING,
+    SUCCEEDED,
+    FAILED
+  }
 
   record Accepted() implements Response {}
 

@@ -30,12 +30,13 @@ final class SnapshotReceiver {
   private final NodeContext context;
   private final ReplicaSet replicas;
   private final SnapshotSender sender;
-private final SnapshotDelegate delegate;
+  private final SnapshotDelegate delegate;
   private final SuspendedImports suspendedImports;
   private final Map<Long, IncomingSnapshot> transfers = new LinkedHashMap<>();
 
-  SnapshotReceiver(NodeContext context, ReplicaSet replicas, SnapshotSender sender, SnapshotDelegate delegate) {
-this.delegate = delegate;
+  SnapshotReceiver(
+      NodeContext context, ReplicaSet replicas, SnapshotSender sender, SnapshotDelegate delegate) {
+    this.delegate = delegate;
     this.context = context;
     this.replicas = replicas;
     this.sender = sender;
@@ -52,9 +53,13 @@ this.delegate = delegate;
             : transfer.describePart(part);
       }
       case Solicit solicit -> CompletableFuture.completedFuture(handleSolicit(source, solicit));
-      case SnapshotProtocol.EstimateSendCost(NodeId destination) -> CompletableFuture.completedFuture(new SnapshotProtocol.SendCost(delegate.estimateCostNanos(destination)));
-case SnapshotProtocol.Delegate poll -> CompletableFuture.completedFuture(delegate.pollDelegation(poll, replicas.findActiveReplica(poll.groupId())));
-case Chunk chunk -> {
+      case SnapshotProtocol.EstimateSendCost(NodeId destination) ->
+          CompletableFuture.completedFuture(
+              new SnapshotProtocol.SendCost(delegate.estimateCostNanos(destination)));
+      case SnapshotProtocol.Delegate poll ->
+          CompletableFuture.completedFuture(
+              delegate.pollDelegation(poll, replicas.findActiveReplica(poll.groupId())));
+      case Chunk chunk -> {
         IncomingSnapshot transfer = transfers.get(chunk.transferId());
         yield transfer == null ? refuseUnknown(chunk.transferId()) : transfer.receiveChunk(chunk);
       }

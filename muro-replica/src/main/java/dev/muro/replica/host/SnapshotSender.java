@@ -60,13 +60,21 @@ final class SnapshotSender {
                     && replica.getRaftGroup().getConfiguration().isMember(destination),
             byteCount -> addSentBytes(key.groupId(), byteCount));
     transfers.put(key, transfer);
-    return transfer.start().whenComplete((_, _) -> transfers.remove(key)); }
+    return transfer.start().whenComplete((_, _) -> transfers.remove(key));
+  }
 
-  int getTransferCount() { return transfers.size(); }
+  int getTransferCount() {
+    return transfers.size();
+  }
 
-  void addSentBytes(GroupId groupId, long byteCount) { sentBytesByGroup.merge(groupId, byteCount, Long::sum); }
+  void addSentBytes(GroupId groupId, long byteCount) {
+    sentBytesByGroup.merge(groupId, byteCount, Long::sum);
+  }
 
-  /** Returns the acknowledged snapshot bytes of {@code groupId} that this node has sent or delegated. */
+  /**
+   * Returns the acknowledged snapshot bytes of {@code groupId} that this node has sent or
+   * delegated.
+   */
   long getSentBytes(GroupId groupId) {
     return sentBytesByGroup.getOrDefault(groupId, 0L);
   }
