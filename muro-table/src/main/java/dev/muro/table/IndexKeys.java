@@ -1,5 +1,6 @@
 package dev.muro.table;
 
+import java.util.Collections;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
@@ -49,15 +50,15 @@ final class IndexKeys {
     IndexRange.Bound first = descending ? range.upperBound() : range.lowerBound();
     IndexRange.Bound last = descending ? range.lowerBound() : range.upperBound();
     // NULL is last in ascending order, first in descending order, and never within a bound.
-    Bytes nullKey = appendValue(prefix, null, descending);
+    Bytes nullKey = appendValues(prefix, Collections.singletonList(null), descending);
     Bytes start = descending ? nullKey.prefixEnd() : prefix;
     if (first != null) {
-      Bytes key = appendValue(prefix, first.value(), descending);
+      Bytes key = appendValues(prefix, first.values(), descending);
       start = first.inclusive() ? key : key.prefixEnd();
     }
     Bytes end = descending ? prefix.prefixEnd() : nullKey;
     if (last != null) {
-      Bytes key = appendValue(prefix, last.value(), descending);
+      Bytes key = appendValues(prefix, last.values(), descending);
       end = last.inclusive() ? key.prefixEnd() : key;
     }
     return start.compareTo(end) < 0 ? new Span(start, end) : null;
@@ -84,9 +85,9 @@ final class IndexKeys {
     return Span.ofPrefix(getSuffix(row));
   }
 
-  private static Bytes appendValue(Bytes prefix, @Nullable Object value, boolean descending) {
+  private static Bytes appendValues(Bytes prefix, List<?> values, boolean descending) {
     BytesWriter writer = new BytesWriter().writeRaw(prefix);
-    KeyCodec.writeValue(writer, value, descending);
+    for (Object value : values) { KeyCodec.writeValue(writer, value, descending); }
     return writer.toBytes();
   }
 }

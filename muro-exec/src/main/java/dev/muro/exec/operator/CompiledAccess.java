@@ -18,7 +18,7 @@ final class CompiledAccess {
   /** The most ranges in one round. It bounds the size of a response. */
   static final int MAX_RANGES_PER_SEEK = 512;
 
-  private record CompiledBound(Evaluator value, boolean inclusive) {}
+  private record CompiledBound(RowProjector values, boolean inclusive) {}
 
   private final List<RowProjector> keys;
   private final int arrayKeyIndex;
@@ -63,7 +63,7 @@ final class CompiledAccess {
   private static @Nullable CompiledBound compileBound(IndexAccess.@Nullable Bound bound) {
     return bound == null
         ? null
-        : new CompiledBound(ExpressionCompiler.compile(bound.value()), bound.inclusive());
+        : new CompiledBound(new RowProjector(bound.values()), bound.inclusive());
   }
 
   private static IndexRange.@Nullable Bound evaluateBound(
@@ -71,7 +71,11 @@ final class CompiledAccess {
     if (bound == null) {
       return null;
     }
-    Object value = bound.value().evaluate(row, context);
-    return value == null ? null : new IndexRange.Bound(value, bound.inclusive());
+    List<Object> values = new ArrayList<>(1);
+for (Object value : bound.values().project(row, context)) {
+ if (value == null) { return values.isEmpty() ? null : new IndexRange.Bound(values, true); }
+ values.add(value);
+}
+return new IndexRange.Bound(values, bound.inclusive());
   }
 }

@@ -20,13 +20,17 @@ import org.jspecify.annotations.Nullable;
  * A conjunct that an index can enforce: a table's column compared with values that are known before
  * the table is read. An IN list is an equality with several {@code values}. For {@code = ANY} the
  * only value is the array.
+ *
+ * @param tieBreakers for the bound of a row comparison, the bounds on its further columns
  */
 record ColumnCondition(
-    Expression conjunct, int columnIndex, ComparisonOperator operator, List<Expression> values) {
-  /** The length assumed for an array that is not a constant. */
+    Expression conjunct, int columnIndex, ComparisonOperator operator, List<Expression> values, List<ColumnCondition> tieBreakers) {
+/** The length assumed for an array that is not a constant. */
   private static final int DEFAULT_ARRAY_LENGTH = 10;
 
-  /** Matches {@code conjunct}; its values may read {@code outerVariables}. */
+  ColumnCondition(Expression conjunct, int columnIndex, ComparisonOperator operator, List<Expression> values) { this(conjunct, columnIndex, operator, values, List.of()); }
+
+/** Matches {@code conjunct}; its values may read {@code outerVariables}. */
   static @Nullable ColumnCondition match(
       Expression conjunct, Relation.Table table, BitSet outerVariables) {
     List<ColumnCondition> readings = new ArrayList<>(2);
