@@ -1,7 +1,7 @@
 package dev.muro.storage;
 
 /** An I/O error or corruption in the store. */
-public final class StoreException extends RuntimeException {
+public class StoreException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
   public StoreException(String message, Throwable cause) {

@@ -75,8 +75,7 @@ public final class RowCache implements StoreReader, AutoCloseable {
     return get(key, store);
   }
 
-  /** Like {@link #get(Bytes)}, with {@code source} as the reader of the store. */
-  public @Nullable Bytes get(Bytes key, StoreReader source) {
+  private @Nullable Bytes get(Bytes key, StoreReader source) {
     if (!isCacheable(key)) {
       return source.get(key);
     }
@@ -101,10 +100,7 @@ public final class RowCache implements StoreReader, AutoCloseable {
     return openIterator(range, direction, store);
   }
 
-  /**
-   * Like {@link #openIterator(Span, Direction)}, with {@code source} as the reader of the store.
-   */
-  public StoreIterator openIterator(Span range, Direction direction, StoreReader source) {
+  private StoreIterator openIterator(Span range, Direction direction, StoreReader source) {
     Bytes prefix = range.start();
     if (!isCacheable(prefix)
         || prefix.length() >= Long.SIZE
@@ -135,7 +131,16 @@ public final class RowCache implements StoreReader, AutoCloseable {
         scan -> fillEntry(scanKey, scan.encode(prefix.length()), writeCountAtOpen));
   }
 
-  /** Updates the cache after {@code batch} was written to the store. */
+  /** Returns a reader of this cache that sends its misses to {@code source}. */
+public StoreReader createReader(StoreReader source) {
+ return new StoreReader() {
+  @Override public @Nullable Bytes get(Bytes key) { return RowCache.this.get(key, source); }
+
+  @Override public StoreIterator openIterator(Span range, Direction direction) { return RowCache.this.openIterator(range, direction, source); }
+ };
+}
+
+/** Updates the cache after {@code batch} was written to the store. */
   public void recordWrite(WriteBatch batch) {
     // Orders the store's write before the reads of the masks.
     VarHandle.fullFence();

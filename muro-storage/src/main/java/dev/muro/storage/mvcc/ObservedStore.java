@@ -1,5 +1,6 @@
 package dev.muro.storage.mvcc;
 
+import dev.muro.storage.StoreReader;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.storage.Direction;
@@ -114,6 +115,9 @@ public final class ObservedStore implements Store {
   }
 
   @Override
+public StoreReader getNonBlockingReader() { return store.getNonBlockingReader(); }
+
+@Override
   public StoreView openView() {
     return store.openView();
   }

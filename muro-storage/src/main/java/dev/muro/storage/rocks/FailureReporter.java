@@ -1,5 +1,6 @@
 package dev.muro.storage.rocks;
 
+import dev.muro.storage.ColdReadException;
 import dev.muro.common.CorruptDataException;
 import dev.muro.common.DiskFullException;
 import dev.muro.storage.StoreException;
@@ -22,7 +23,8 @@ record FailureReporter(Consumer<StoreException> listener) {
       listener.accept(corruption);
       return corruption;
     }
-    if (status != null && status.getSubCode() == Status.SubCode.NoSpace) {
+    if (status != null && status.getCode() == Status.Code.Incomplete) { return new ColdReadException(message, failure); }
+if (status != null && status.getSubCode() == Status.SubCode.NoSpace) {
       return new StoreException(message, new DiskFullException(status.getState(), failure));
     }
     return new StoreException(message, failure);

@@ -1,5 +1,6 @@
 package dev.muro.storage.rocks;
 
+import org.rocksdb.ReadTier;
 import dev.muro.common.Bytes;
 import dev.muro.common.CorruptDataException;
 import dev.muro.common.Span;
@@ -51,10 +52,13 @@ public final class RocksStore implements Store {
   private final FailureReporter failures;
   private final RocksOptions tuning;
   private final ReadOptions readOptions = new ReadOptions();
+private final ReadOptions memoryReadOptions = new ReadOptions().setReadTier(ReadTier.BLOCK_CACHE_TIER);
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
   private final ReferenceCount references = new ReferenceCount("the store", this::destroy);
   private final WriteBehindBuffer buffer;
   private final RowCache rowCache;
+private final DiskWaitMeter diskWaits = new DiskWaitMeter(System.nanoTime());
+private final StoreReader nonBlockingReader;
   private final Path transferDirectory;
   private final AtomicLong nextTransferId = new AtomicLong();
 
@@ -68,8 +72,9 @@ public final class RocksStore implements Store {
     this.database = database;
     this.tuning = tuning;
     this.transferDirectory = transferDirectory;
-    buffer = new WriteBehindBuffer(new DatabaseReader(), this::writeToDatabase, WRITE_DELAY_NANOS);
+    buffer = new WriteBehindBuffer(new DatabaseReader(readOptions), this::writeToDatabase, WRITE_DELAY_NANOS);
     rowCache = new RowCache(buffer, rowCacheBytes);
+nonBlockingReader = rowCache.createReader(new NonBlockingReader(buffer, buffer.createReader(new DatabaseReader(memoryReadOptions)), diskWaits));
   }
 
   /** Opens or creates a store in {@code directory} with the default caches. Blocking. */
@@ -148,14 +153,18 @@ public final class RocksStore implements Store {
   }
 
   private final class DatabaseReader implements StoreReader {
+private final ReadOptions options;
+
+DatabaseReader(ReadOptions options) { this.options = options; }
+
     @Override
     public @Nullable Bytes get(Bytes key) {
-      return readValue(database, failures, references, readOptions, key);
+      return readValue(database, failures, references, options, key);
     }
 
     @Override
     public StoreIterator openIterator(Span range, Direction direction) {
-      return new RocksRangeIterator(database, failures, references, readOptions, range, direction);
+      return new RocksRangeIterator(database, failures, references, options, range, direction);
     }
   }
 
@@ -191,6 +200,11 @@ public final class RocksStore implements Store {
   }
 
   @Override
+public StoreReader getNonBlockingReader() { return nonBlockingReader; }
+
+DiskWaitMeter getDiskWaitMeter() { return diskWaits; }
+
+@Override
   public StoreView openView() {
     return buffer.openView(() -> new RocksView(database, failures, references, true));
   }
@@ -312,7 +326,7 @@ public final class RocksStore implements Store {
     } finally {
       rowCache.close();
       database.close();
-      readOptions.close();
+      readOptions.close(); memoryReadOptions.close();
       writeOptions.close();
       tuning.close();
     }

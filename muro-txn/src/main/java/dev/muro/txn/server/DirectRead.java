@@ -78,9 +78,9 @@ final class DirectRead {
   void readStore(StoreReader store) {
     VersionReader reader =
         new VersionReader(store, Mvcc.MAX_TIMESTAMP, SnapshotExecutor.MAX_INLINE_SCAN_BYTES);
-    List<ReadResult> newest = reader.readAll(reads);
+    List<ReadResult> newest = reader.tryReadAll(reads);
     if (reader.getNewestTimestamp() <= timestamp
-        && !reader.isTruncated()
+        
         && !reader.isOversized()) {
       results = newest;
     }

@@ -64,15 +64,12 @@ final class SnapshotExecutor {
         };
     Store store = group.replica().getStore();
     List<ReadRequest> reads = request.reads();
-    if (reads.size() <= MAX_INLINE_READ_COUNT) {
-      VersionReader reader = new VersionReader(store, timestamp, MAX_INLINE_SCAN_BYTES);
-      List<ReadResult> results = reader.readAll(reads);
-      if (!reader.isTruncated()) {
-        finish.accept(reader, results);
-        return;
-      }
+    boolean isLargeScan = false;
+if (reads.size() <= MAX_INLINE_READ_COUNT) {
+      VersionReader reader = new VersionReader(store.getNonBlockingReader(), timestamp, MAX_INLINE_SCAN_BYTES);
+      List<ReadResult> results = reader.tryReadAll(reads); if (results != null) { finish.accept(reader, results); return; } isLargeScan = reader.isTruncated();
     }
-    StoreView view = reads.size() > MAX_INLINE_READ_COUNT ? store.openView() : store.openScanView();
+    StoreView view = isLargeScan ? store.openScanView() : store.openView();
     VersionReader reader = new VersionReader(view, timestamp, MAX_SCAN_BYTES);
     group
         .node()

@@ -47,7 +47,7 @@ public final class TxnServer implements ReplicaStateMachine.Factory {
     this.node = node;
     this.resolver = resolver;
     retention = new RetentionTracker(node);
-    directReads = new DirectReads(store, environment.loop());
+    directReads = new DirectReads(store.getNonBlockingReader(), environment.loop());
     node.setDirectReader(directReads);
     freshnessArchive = new FreshnessArchive(node, environment, servers);
   }

@@ -1,5 +1,7 @@
 package dev.muro.txn.server;
 
+import org.jspecify.annotations.Nullable;
+import dev.muro.storage.ColdReadException;
 import dev.muro.common.Bytes;
 import dev.muro.storage.Direction;
 import dev.muro.storage.StoreReader;
@@ -46,7 +48,12 @@ final class VersionReader {
     return results;
   }
 
-  ReadResult read(ReadRequest request) {
+  /** Like {@link #readAll}, but returns null if the reads need the disk or a larger budget. */
+@Nullable List<ReadResult> tryReadAll(List<ReadRequest> requests) {
+ try { List<ReadResult> results = readAll(requests); return truncated ? null : results; } catch (ColdReadException _) { return null; }
+}
+
+ReadResult read(ReadRequest request) {
     if (isOversized()) {
       return ReadResult.EMPTY;
     }

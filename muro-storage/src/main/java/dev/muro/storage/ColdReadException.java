@@ -1,0 +1,8 @@
+package dev.muro.storage;
+
+/** A read of {@link Store#getNonBlockingReader} would have waited for the disk. */
+public final class ColdReadException extends StoreException {
+  private static final long serialVersionUID = 1L;
+
+  public ColdReadException(String message, Throwable cause) { super(message, cause); }
+}

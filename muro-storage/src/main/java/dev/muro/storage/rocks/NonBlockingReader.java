@@ -1,0 +1,44 @@
+package dev.muro.storage.rocks;
+
+import dev.muro.common.Bytes;
+import dev.muro.common.Span;
+import dev.muro.storage.Direction;
+import dev.muro.storage.StoreIterator;
+import dev.muro.storage.StoreReader;
+import org.jspecify.annotations.Nullable;
+
+/** Reads through {@code files} while that is quick, and otherwise only through {@code memory}. */
+record NonBlockingReader(StoreReader files, StoreReader memory, DiskWaitMeter meter) implements StoreReader {
+  @Override
+  public @Nullable Bytes get(Bytes key) {
+    long startNanos = System.nanoTime();
+    if (meter.isCold(startNanos)) { return memory.get(key); }
+    Bytes value = files.get(key);
+    meter.recordRead(startNanos, System.nanoTime());
+    return value;
+  }
+
+  @Override
+  public StoreIterator openIterator(Span range, Direction direction) {
+    if (meter.isCold(System.nanoTime())) { return memory.openIterator(range, direction); }
+    StoreIterator iterator = files.openIterator(range, direction);
+    return new StoreIterator() {
+      @Override
+      public boolean next() {
+        long startNanos = System.nanoTime();
+        boolean hasEntry = iterator.next();
+        meter.recordRead(startNanos, System.nanoTime());
+        return hasEntry;
+      }
+
+      @Override
+      public Bytes getKey() { return iterator.getKey(); }
+
+      @Override
+      public Bytes getValue() { return iterator.getValue(); }
+
+      @Override
+      public void close() { iterator.close(); }
+    };
+  }
+}

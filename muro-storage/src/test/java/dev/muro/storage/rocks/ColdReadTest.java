@@ -1,0 +1,60 @@
+package dev.muro.storage.rocks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.muro.common.Bytes;
+import dev.muro.common.Span;
+import dev.muro.storage.ColdReadException;
+import dev.muro.storage.Direction;
+import dev.muro.storage.StoreReader;
+import dev.muro.storage.StoreView;
+import dev.muro.storage.WriteBatch;
+import dev.muro.storage.mvcc.Mvcc;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class ColdReadTest {
+  private static final long MILLISECOND = 1_000_000;
+  private static final Bytes KEY = Bytes.of(0, 0, 0, 9, 1, 2);
+
+  @Test
+  void onlyRepeatedWaitsMakeTheStoreColdAndOnlyForAWhile() {
+    DiskWaitMeter meter = new DiskWaitMeter(0);
+    for (long startNanos = 0; startNanos < 100 * MILLISECOND; startNanos += 50_000) { meter.recordRead(startNanos, startNanos + 50_000); }
+    meter.recordRead(100 * MILLISECOND, 150 * MILLISECOND);
+    assertThat(meter.isCold(150 * MILLISECOND)).isFalse();
+
+    recordWaits(meter, 200 * MILLISECOND);
+
+    assertThat(meter.isCold(300 * MILLISECOND)).isTrue();
+    assertThat(meter.isCold(3000 * MILLISECOND)).isFalse();
+  }
+
+  @Test
+  void coldStoreReadsNoFileButServesWhatAViewHasRead(@TempDir Path directory) {
+    try (RocksStore store = RocksStore.open(directory)) {
+      WriteBatch batch = store.createBatch();
+      Mvcc.insert(batch, KEY, 1, KEY);
+      store.write(batch);
+      store.flush();
+      recordWaits(store.getDiskWaitMeter(), System.nanoTime() + TimeUnit.HOURS.toNanos(1));
+      StoreReader reader = store.getNonBlockingReader();
+
+      assertThatThrownBy(() -> Mvcc.get(reader, KEY, 1)).isInstanceOf(ColdReadException.class);
+      assertThatThrownBy(() -> countRows(reader)).isInstanceOf(ColdReadException.class);
+      try (StoreView view = store.openView()) { assertThat(countRows(view)).isOne(); }
+
+      assertThat(Mvcc.get(reader, KEY, 1).value()).isEqualTo(KEY);
+      assertThat(countRows(reader)).isOne();
+    }
+  }
+
+  private static int countRows(StoreReader reader) { return Mvcc.scan(reader, Span.ofPrefix(KEY), 1, Direction.REVERSE, 10, 1000).rows().size(); }
+
+  private static void recordWaits(DiskWaitMeter meter, long startNanos) {
+    for (int index = 0; index < 20; index++) { meter.recordRead(startNanos + index * MILLISECOND, startNanos + (index + 1) * MILLISECOND); }
+  }
+}
