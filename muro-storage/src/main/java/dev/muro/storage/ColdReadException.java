@@ -4,5 +4,7 @@ package dev.muro.storage;
 public final class ColdReadException extends StoreException {
   private static final long serialVersionUID = 1L;
 
-  public ColdReadException(String message, Throwable cause) { super(message, cause); }
+  public ColdReadException(String message, Throwable cause) {
+    super(message, cause);
+  }
 }

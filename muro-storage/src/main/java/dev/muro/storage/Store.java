@@ -21,10 +21,15 @@ public interface Store extends StoreReader, AutoCloseable {
   /** Applies {@code batch} atomically, in memory. */
   void write(WriteBatch batch);
 
-  /** Returns a reader for threads that serve many clients. It throws {@link ColdReadException} instead of waiting for the disk; a view must then do the read. */
-default StoreReader getNonBlockingReader() { return this; }
+  /**
+   * Returns a reader for threads that serve many clients. It throws {@link ColdReadException}
+   * instead of waiting for the disk; a view must then do the read.
+   */
+  default StoreReader getNonBlockingReader() {
+    return this;
+  }
 
-/** Opens a view whose point reads and iterators fill the block cache. */
+  /** Opens a view whose point reads and iterators fill the block cache. */
   StoreView openView();
 
   /** Opens a view for large scans, which must not evict hot blocks from the block cache. */

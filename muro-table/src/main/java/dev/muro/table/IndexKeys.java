@@ -1,6 +1,5 @@
 package dev.muro.table;
 
-import java.util.Collections;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
@@ -9,6 +8,7 @@ import dev.muro.common.BytesWriter;
 import dev.muro.common.Span;
 import dev.muro.types.KeyCodec;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -87,7 +87,9 @@ final class IndexKeys {
 
   private static Bytes appendValues(Bytes prefix, List<?> values, boolean descending) {
     BytesWriter writer = new BytesWriter().writeRaw(prefix);
-    for (Object value : values) { KeyCodec.writeValue(writer, value, descending); }
+    for (Object value : values) {
+      KeyCodec.writeValue(writer, value, descending);
+    }
     return writer.toBytes();
   }
 }

@@ -9,8 +9,11 @@ import org.jspecify.annotations.Nullable;
  */
 public record IndexRange(
     List<Object> values, @Nullable Bound lowerBound, @Nullable Bound upperBound) {
-  /** One end of a range: a value of the next column, and of any further ones that have its direction. */
-public record Bound(List<Object> values, boolean inclusive) {}
+  /**
+   * One end of a range: a value of the next column, and of any further ones that have its
+   * direction.
+   */
+  public record Bound(List<Object> values, boolean inclusive) {}
 
   /** Returns the range whose leading columns equal {@code values}. */
   public static IndexRange of(List<Object> values) {

@@ -4,8 +4,6 @@ import dev.muro.exec.plan.IndexAccess;
 import dev.muro.table.IndexRange;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.SqlArray;
-import dev.muro.types.expr.Evaluator;
-import dev.muro.types.expr.ExpressionCompiler;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -72,10 +70,12 @@ final class CompiledAccess {
       return null;
     }
     List<Object> values = new ArrayList<>(1);
-for (Object value : bound.values().project(row, context)) {
- if (value == null) { return values.isEmpty() ? null : new IndexRange.Bound(values, true); }
- values.add(value);
-}
-return new IndexRange.Bound(values, bound.inclusive());
+    for (Object value : bound.values().project(row, context)) {
+      if (value == null) {
+        return values.isEmpty() ? null : new IndexRange.Bound(values, true);
+      }
+      values.add(value);
+    }
+    return new IndexRange.Bound(values, bound.inclusive());
   }
 }

@@ -19,6 +19,9 @@ public record IndexAccess(
     @Nullable Bound lowerBound,
     @Nullable Bound upperBound,
     boolean reverse) {
-  /** One end of a range: a value of the next column, and of any further ones that have its direction. A NULL among those ends them. */
-public record Bound(List<Expression> values, boolean inclusive) {}
+  /**
+   * One end of a range: a value of the next column, and of any further ones that have its
+   * direction. A NULL among those ends them.
+   */
+  public record Bound(List<Expression> values, boolean inclusive) {}
 }

@@ -44,7 +44,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private static final long TASK_QUANTUM_MILLIS = 10;
 
   /** They mostly wait for the disk, which serves several reads at once. */
-private static final int READ_THREAD_COUNT = 8;
+  private static final int READ_THREAD_COUNT = 8;
 
   private static final int BACKGROUND_THREAD_COUNT = 3;
   private static final int SHUTDOWN_TIMEOUT_SECONDS = 10;

@@ -77,8 +77,10 @@ final class AccessPlanner {
       if (condition != null) {
         conditions.add(condition.readsOuterRow() ? 0 : conditions.size(), condition);
       }
-ColumnCondition rowBound = RowBounds.matchBound(conjunct, table, outerVariables);
-if (rowBound != null) { conditions.addFirst(rowBound); }
+      ColumnCondition rowBound = RowBounds.matchBound(conjunct, table, outerVariables);
+      if (rowBound != null) {
+        conditions.addFirst(rowBound);
+      }
     }
     return table.descriptor().indexes().stream()
         .map(index -> IndexMatch.of(index, conditions))
@@ -205,7 +207,10 @@ if (rowBound != null) { conditions.addFirst(rowBound); }
       Cardinality rows,
       boolean isOrdered) {
     double readRows =
-        search.estimator.estimateMatches(table, match.listNarrowingConjuncts(), new BitSet()).expected();
+        search
+            .estimator
+            .estimateMatches(table, match.listNarrowingConjuncts(), new BitSet())
+            .expected();
     double selectivity = Math.min(1, rows.expected() / readRows);
     if (search.mode == Search.Mode.SHORT && match.keys().isEmpty()) {
       readRows *=

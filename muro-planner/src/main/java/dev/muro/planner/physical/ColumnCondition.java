@@ -24,13 +24,20 @@ import org.jspecify.annotations.Nullable;
  * @param tieBreakers for the bound of a row comparison, the bounds on its further columns
  */
 record ColumnCondition(
-    Expression conjunct, int columnIndex, ComparisonOperator operator, List<Expression> values, List<ColumnCondition> tieBreakers) {
-/** The length assumed for an array that is not a constant. */
+    Expression conjunct,
+    int columnIndex,
+    ComparisonOperator operator,
+    List<Expression> values,
+    List<ColumnCondition> tieBreakers) {
+  /** The length assumed for an array that is not a constant. */
   private static final int DEFAULT_ARRAY_LENGTH = 10;
 
-  ColumnCondition(Expression conjunct, int columnIndex, ComparisonOperator operator, List<Expression> values) { this(conjunct, columnIndex, operator, values, List.of()); }
+  ColumnCondition(
+      Expression conjunct, int columnIndex, ComparisonOperator operator, List<Expression> values) {
+    this(conjunct, columnIndex, operator, values, List.of());
+  }
 
-/** Matches {@code conjunct}; its values may read {@code outerVariables}. */
+  /** Matches {@code conjunct}; its values may read {@code outerVariables}. */
   static @Nullable ColumnCondition match(
       Expression conjunct, Relation.Table table, BitSet outerVariables) {
     List<ColumnCondition> readings = new ArrayList<>(2);

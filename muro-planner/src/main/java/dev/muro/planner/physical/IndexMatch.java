@@ -60,11 +60,15 @@ record IndexMatch(
   }
 
   /** Returns the enforced conjuncts, and the row comparisons that narrow the range further. */
-List<Expression> listNarrowingConjuncts() {
- return getConditions().stream().flatMap(condition -> listBoundColumns(condition).stream()).map(ColumnCondition::conjunct).distinct().toList();
-}
+  List<Expression> listNarrowingConjuncts() {
+    return getConditions().stream()
+        .flatMap(condition -> listBoundColumns(condition).stream())
+        .map(ColumnCondition::conjunct)
+        .distinct()
+        .toList();
+  }
 
-/** Returns {@code conjuncts} without those that the index enforces. */
+  /** Returns {@code conjuncts} without those that the index enforces. */
   List<Expression> removeEnforced(List<Expression> conjuncts) {
     List<Expression> remaining = new ArrayList<>(conjuncts);
     remaining.removeAll(getConjuncts());
@@ -125,22 +129,32 @@ List<Expression> listNarrowingConjuncts() {
         reverse);
   }
 
-  private IndexAccess.@Nullable Bound toBound(@Nullable ColumnCondition condition, UnaryOperator<Expression> resolver) {
-if (condition == null) { return null; }
-List<ColumnCondition> columns = listBoundColumns(condition);
-return new IndexAccess.Bound(columns.stream().map(column -> resolver.apply(column.values().getFirst())).toList(), columns.getLast().operator().acceptsOrder(0));
-}
+  private IndexAccess.@Nullable Bound toBound(
+      @Nullable ColumnCondition condition, UnaryOperator<Expression> resolver) {
+    if (condition == null) {
+      return null;
+    }
+    List<ColumnCondition> columns = listBoundColumns(condition);
+    return new IndexAccess.Bound(
+        columns.stream().map(column -> resolver.apply(column.values().getFirst())).toList(),
+        columns.size() <= condition.tieBreakers().size()
+            || columns.getLast().operator().acceptsOrder(0));
+  }
 
-/** Returns {@code bound}, and its tie breakers while the index has their order and direction. */
-private List<ColumnCondition> listBoundColumns(ColumnCondition bound) {
-List<ColumnCondition> columns = new ArrayList<>(List.of(bound));
-for (ColumnCondition next : bound.tieBreakers()) {
- int position = keys.size() + columns.size();
- if (position == index.columns().size() || index.columns().get(position) != next.columnIndex() || !index.descending().get(position).equals(index.descending().get(keys.size()))) { break; }
- columns.add(next);
-}
-return columns;
-}
+  /** Returns {@code bound}, and its tie breakers while the index has their order and direction. */
+  private List<ColumnCondition> listBoundColumns(ColumnCondition bound) {
+    List<ColumnCondition> columns = new ArrayList<>(List.of(bound));
+    for (ColumnCondition next : bound.tieBreakers()) {
+      int position = keys.size() + columns.size();
+      if (position == index.columns().size()
+          || index.columns().get(position) != next.columnIndex()
+          || !index.descending().get(position).equals(index.descending().get(keys.size()))) {
+        break;
+      }
+      columns.add(next);
+    }
+    return columns;
+  }
 
   private static @Nullable ColumnCondition find(
       List<ColumnCondition> conditions, int column, Predicate<ColumnCondition> predicate) {

@@ -90,15 +90,21 @@ public final class WriteBehindBuffer implements StoreReader, AutoCloseable {
   }
 
   /** Returns a reader of this buffer on top of {@code baseReader}, another reader of the base. */
-public StoreReader createReader(StoreReader baseReader) {
- return new StoreReader() {
-  @Override public @Nullable Bytes get(Bytes key) { return new OverlayReader(segments, baseReader).get(key); }
+  public StoreReader createReader(StoreReader baseReader) {
+    return new StoreReader() {
+      @Override
+      public @Nullable Bytes get(Bytes key) {
+        return new OverlayReader(segments, baseReader).get(key);
+      }
 
-  @Override public StoreIterator openIterator(Span range, Direction direction) { return new OverlayReader(segments, baseReader).openIterator(range, direction); }
- };
-}
+      @Override
+      public StoreIterator openIterator(Span range, Direction direction) {
+        return new OverlayReader(segments, baseReader).openIterator(range, direction);
+      }
+    };
+  }
 
-/** Opens a view on top of the view of the base that {@code baseViewOpener} opens. */
+  /** Opens a view on top of the view of the base that {@code baseViewOpener} opens. */
   public synchronized StoreView openView(Supplier<StoreView> baseViewOpener) {
     // The monitor keeps segments from growing or being removed between these two steps.
     StoreView baseView = baseViewOpener.get();

@@ -132,15 +132,21 @@ public final class RowCache implements StoreReader, AutoCloseable {
   }
 
   /** Returns a reader of this cache that sends its misses to {@code source}. */
-public StoreReader createReader(StoreReader source) {
- return new StoreReader() {
-  @Override public @Nullable Bytes get(Bytes key) { return RowCache.this.get(key, source); }
+  public StoreReader createReader(StoreReader source) {
+    return new StoreReader() {
+      @Override
+      public @Nullable Bytes get(Bytes key) {
+        return RowCache.this.get(key, source);
+      }
 
-  @Override public StoreIterator openIterator(Span range, Direction direction) { return RowCache.this.openIterator(range, direction, source); }
- };
-}
+      @Override
+      public StoreIterator openIterator(Span range, Direction direction) {
+        return RowCache.this.openIterator(range, direction, source);
+      }
+    };
+  }
 
-/** Updates the cache after {@code batch} was written to the store. */
+  /** Updates the cache after {@code batch} was written to the store. */
   public void recordWrite(WriteBatch batch) {
     // Orders the store's write before the reads of the masks.
     VarHandle.fullFence();

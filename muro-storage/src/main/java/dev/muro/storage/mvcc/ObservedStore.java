@@ -1,6 +1,5 @@
 package dev.muro.storage.mvcc;
 
-import dev.muro.storage.StoreReader;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.storage.Direction;
@@ -9,6 +8,7 @@ import dev.muro.storage.RangeImport;
 import dev.muro.storage.Store;
 import dev.muro.storage.StoreIterator;
 import dev.muro.storage.StoreKeys;
+import dev.muro.storage.StoreReader;
 import dev.muro.storage.StoreView;
 import dev.muro.storage.WriteBatch;
 import java.util.List;
@@ -115,9 +115,11 @@ public final class ObservedStore implements Store {
   }
 
   @Override
-public StoreReader getNonBlockingReader() { return store.getNonBlockingReader(); }
+  public StoreReader getNonBlockingReader() {
+    return store.getNonBlockingReader();
+  }
 
-@Override
+  @Override
   public StoreView openView() {
     return store.openView();
   }

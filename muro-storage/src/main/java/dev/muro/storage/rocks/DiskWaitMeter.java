@@ -16,22 +16,33 @@ final class DiskWaitMeter {
 
   /** Reads may wait for the time divided by this, and for {@link #BURST_NANOS} beyond that. */
   private static final long WAIT_DIVISOR = 25;
+
   private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(6);
   private static final long COLD_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** When the waits so far will have been within their share. */
   private final AtomicLong paidOffNanos;
+
   private volatile long coldUntilNanos;
 
-  DiskWaitMeter(long nowNanos) { paidOffNanos = new AtomicLong(nowNanos); coldUntilNanos = nowNanos; }
+  DiskWaitMeter(long nowNanos) {
+    paidOffNanos = new AtomicLong(nowNanos);
+    coldUntilNanos = nowNanos;
+  }
 
   void recordRead(long startNanos, long endNanos) {
     long waitNanos = Math.min(endNanos - startNanos - ALLOWANCE_NANOS, MAX_WAIT_NANOS);
-    if (waitNanos > 0 && paidOffNanos.updateAndGet(nanos -> Math.max(nanos, startNanos) + waitNanos * WAIT_DIVISOR) - endNanos > BURST_NANOS * WAIT_DIVISOR) {
+    if (waitNanos > 0
+        && paidOffNanos.updateAndGet(
+                    nanos -> Math.max(nanos, startNanos) + waitNanos * WAIT_DIVISOR)
+                - endNanos
+            > BURST_NANOS * WAIT_DIVISOR) {
       coldUntilNanos = endNanos + COLD_NANOS;
     }
   }
 
   /** Returns whether a read of a file is expected to wait. */
-  boolean isCold(long nowNanos) { return nowNanos - coldUntilNanos < 0; }
+  boolean isCold(long nowNanos) {
+    return nowNanos - coldUntilNanos < 0;
+  }
 }

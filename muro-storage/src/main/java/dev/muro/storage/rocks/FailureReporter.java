@@ -1,8 +1,8 @@
 package dev.muro.storage.rocks;
 
-import dev.muro.storage.ColdReadException;
 import dev.muro.common.CorruptDataException;
 import dev.muro.common.DiskFullException;
+import dev.muro.storage.ColdReadException;
 import dev.muro.storage.StoreException;
 import java.util.function.Consumer;
 import org.rocksdb.RocksDBException;
@@ -23,8 +23,10 @@ record FailureReporter(Consumer<StoreException> listener) {
       listener.accept(corruption);
       return corruption;
     }
-    if (status != null && status.getCode() == Status.Code.Incomplete) { return new ColdReadException(message, failure); }
-if (status != null && status.getSubCode() == Status.SubCode.NoSpace) {
+    if (status != null && status.getCode() == Status.Code.Incomplete) {
+      return new ColdReadException(message, failure);
+    }
+    if (status != null && status.getSubCode() == Status.SubCode.NoSpace) {
       return new StoreException(message, new DiskFullException(status.getState(), failure));
     }
     return new StoreException(message, failure);

@@ -8,11 +8,14 @@ import dev.muro.storage.StoreReader;
 import org.jspecify.annotations.Nullable;
 
 /** Reads through {@code files} while that is quick, and otherwise only through {@code memory}. */
-record NonBlockingReader(StoreReader files, StoreReader memory, DiskWaitMeter meter) implements StoreReader {
+record NonBlockingReader(StoreReader files, StoreReader memory, DiskWaitMeter meter)
+    implements StoreReader {
   @Override
   public @Nullable Bytes get(Bytes key) {
     long startNanos = System.nanoTime();
-    if (meter.isCold(startNanos)) { return memory.get(key); }
+    if (meter.isCold(startNanos)) {
+      return memory.get(key);
+    }
     Bytes value = files.get(key);
     meter.recordRead(startNanos, System.nanoTime());
     return value;
@@ -20,7 +23,9 @@ record NonBlockingReader(StoreReader files, StoreReader memory, DiskWaitMeter me
 
   @Override
   public StoreIterator openIterator(Span range, Direction direction) {
-    if (meter.isCold(System.nanoTime())) { return memory.openIterator(range, direction); }
+    if (meter.isCold(System.nanoTime())) {
+      return memory.openIterator(range, direction);
+    }
     StoreIterator iterator = files.openIterator(range, direction);
     return new StoreIterator() {
       @Override
@@ -32,13 +37,19 @@ record NonBlockingReader(StoreReader files, StoreReader memory, DiskWaitMeter me
       }
 
       @Override
-      public Bytes getKey() { return iterator.getKey(); }
+      public Bytes getKey() {
+        return iterator.getKey();
+      }
 
       @Override
-      public Bytes getValue() { return iterator.getValue(); }
+      public Bytes getValue() {
+        return iterator.getValue();
+      }
 
       @Override
-      public void close() { iterator.close(); }
+      public void close() {
+        iterator.close();
+      }
     };
   }
 }

@@ -1,6 +1,5 @@
 package dev.muro.storage.rocks;
 
-import org.rocksdb.ReadTier;
 import dev.muro.common.Bytes;
 import dev.muro.common.CorruptDataException;
 import dev.muro.common.Span;
@@ -28,6 +27,7 @@ import org.rocksdb.FlushOptions;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
+import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SizeApproximationFlag;
@@ -52,13 +52,14 @@ public final class RocksStore implements Store {
   private final FailureReporter failures;
   private final RocksOptions tuning;
   private final ReadOptions readOptions = new ReadOptions();
-private final ReadOptions memoryReadOptions = new ReadOptions().setReadTier(ReadTier.BLOCK_CACHE_TIER);
+  private final ReadOptions memoryReadOptions =
+      new ReadOptions().setReadTier(ReadTier.BLOCK_CACHE_TIER);
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
   private final ReferenceCount references = new ReferenceCount("the store", this::destroy);
   private final WriteBehindBuffer buffer;
   private final RowCache rowCache;
-private final DiskWaitMeter diskWaits = new DiskWaitMeter(System.nanoTime());
-private final StoreReader nonBlockingReader;
+  private final DiskWaitMeter diskWaits = new DiskWaitMeter(System.nanoTime());
+  private final StoreReader nonBlockingReader;
   private final Path transferDirectory;
   private final AtomicLong nextTransferId = new AtomicLong();
 
@@ -72,9 +73,14 @@ private final StoreReader nonBlockingReader;
     this.database = database;
     this.tuning = tuning;
     this.transferDirectory = transferDirectory;
-    buffer = new WriteBehindBuffer(new DatabaseReader(readOptions), this::writeToDatabase, WRITE_DELAY_NANOS);
+    buffer =
+        new WriteBehindBuffer(
+            new DatabaseReader(readOptions), this::writeToDatabase, WRITE_DELAY_NANOS);
     rowCache = new RowCache(buffer, rowCacheBytes);
-nonBlockingReader = rowCache.createReader(new NonBlockingReader(buffer, buffer.createReader(new DatabaseReader(memoryReadOptions)), diskWaits));
+    nonBlockingReader =
+        rowCache.createReader(
+            new NonBlockingReader(
+                buffer, buffer.createReader(new DatabaseReader(memoryReadOptions)), diskWaits));
   }
 
   /** Opens or creates a store in {@code directory} with the default caches. Blocking. */
@@ -153,9 +159,11 @@ nonBlockingReader = rowCache.createReader(new NonBlockingReader(buffer, buffer.c
   }
 
   private final class DatabaseReader implements StoreReader {
-private final ReadOptions options;
+    private final ReadOptions options;
 
-DatabaseReader(ReadOptions options) { this.options = options; }
+    DatabaseReader(ReadOptions options) {
+      this.options = options;
+    }
 
     @Override
     public @Nullable Bytes get(Bytes key) {
@@ -200,11 +208,15 @@ DatabaseReader(ReadOptions options) { this.options = options; }
   }
 
   @Override
-public StoreReader getNonBlockingReader() { return nonBlockingReader; }
+  public StoreReader getNonBlockingReader() {
+    return nonBlockingReader;
+  }
 
-DiskWaitMeter getDiskWaitMeter() { return diskWaits; }
+  DiskWaitMeter getDiskWaitMeter() {
+    return diskWaits;
+  }
 
-@Override
+  @Override
   public StoreView openView() {
     return buffer.openView(() -> new RocksView(database, failures, references, true));
   }
@@ -326,7 +338,8 @@ DiskWaitMeter getDiskWaitMeter() { return diskWaits; }
     } finally {
       rowCache.close();
       database.close();
-      readOptions.close(); memoryReadOptions.close();
+      readOptions.close();
+      memoryReadOptions.close();
       writeOptions.close();
       tuning.close();
     }

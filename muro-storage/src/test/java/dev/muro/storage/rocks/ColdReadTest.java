@@ -23,7 +23,9 @@ final class ColdReadTest {
   @Test
   void onlyRepeatedWaitsMakeTheStoreColdAndOnlyForAWhile() {
     DiskWaitMeter meter = new DiskWaitMeter(0);
-    for (long startNanos = 0; startNanos < 100 * MILLISECOND; startNanos += 50_000) { meter.recordRead(startNanos, startNanos + 50_000); }
+    for (long startNanos = 0; startNanos < 100 * MILLISECOND; startNanos += 50_000) {
+      meter.recordRead(startNanos, startNanos + 50_000);
+    }
     meter.recordRead(100 * MILLISECOND, 150 * MILLISECOND);
     assertThat(meter.isCold(150 * MILLISECOND)).isFalse();
 
@@ -45,16 +47,22 @@ final class ColdReadTest {
 
       assertThatThrownBy(() -> Mvcc.get(reader, KEY, 1)).isInstanceOf(ColdReadException.class);
       assertThatThrownBy(() -> countRows(reader)).isInstanceOf(ColdReadException.class);
-      try (StoreView view = store.openView()) { assertThat(countRows(view)).isOne(); }
+      try (StoreView view = store.openView()) {
+        assertThat(countRows(view)).isOne();
+      }
 
       assertThat(Mvcc.get(reader, KEY, 1).value()).isEqualTo(KEY);
       assertThat(countRows(reader)).isOne();
     }
   }
 
-  private static int countRows(StoreReader reader) { return Mvcc.scan(reader, Span.ofPrefix(KEY), 1, Direction.REVERSE, 10, 1000).rows().size(); }
+  private static int countRows(StoreReader reader) {
+    return Mvcc.scan(reader, Span.ofPrefix(KEY), 1, Direction.REVERSE, 10, 1000).rows().size();
+  }
 
   private static void recordWaits(DiskWaitMeter meter, long startNanos) {
-    for (int index = 0; index < 20; index++) { meter.recordRead(startNanos + index * MILLISECOND, startNanos + (index + 1) * MILLISECOND); }
+    for (int index = 0; index < 20; index++) {
+      meter.recordRead(startNanos + index * MILLISECOND, startNanos + (index + 1) * MILLISECOND);
+    }
   }
 }

@@ -79,9 +79,8 @@ final class DirectRead {
     VersionReader reader =
         new VersionReader(store, Mvcc.MAX_TIMESTAMP, SnapshotExecutor.MAX_INLINE_SCAN_BYTES);
     List<ReadResult> newest = reader.tryReadAll(reads);
-    if (reader.getNewestTimestamp() <= timestamp
-        
-        && !reader.isOversized()) {
+    if (reader.getNewestTimestamp() <= timestamp && !reader.isOversized()) {
+
       results = newest;
     }
   }

@@ -65,9 +65,15 @@ final class SnapshotExecutor {
     Store store = group.replica().getStore();
     List<ReadRequest> reads = request.reads();
     boolean isLargeScan = false;
-if (reads.size() <= MAX_INLINE_READ_COUNT) {
-      VersionReader reader = new VersionReader(store.getNonBlockingReader(), timestamp, MAX_INLINE_SCAN_BYTES);
-      List<ReadResult> results = reader.tryReadAll(reads); if (results != null) { finish.accept(reader, results); return; } isLargeScan = reader.isTruncated();
+    if (reads.size() <= MAX_INLINE_READ_COUNT) {
+      VersionReader reader =
+          new VersionReader(store.getNonBlockingReader(), timestamp, MAX_INLINE_SCAN_BYTES);
+      List<ReadResult> results = reader.tryReadAll(reads);
+      if (results != null) {
+        finish.accept(reader, results);
+        return;
+      }
+      isLargeScan = reader.isTruncated();
     }
     StoreView view = isLargeScan ? store.openScanView() : store.openView();
     VersionReader reader = new VersionReader(view, timestamp, MAX_SCAN_BYTES);

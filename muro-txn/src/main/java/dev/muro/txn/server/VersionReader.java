@@ -1,8 +1,7 @@
 package dev.muro.txn.server;
 
-import org.jspecify.annotations.Nullable;
-import dev.muro.storage.ColdReadException;
 import dev.muro.common.Bytes;
+import dev.muro.storage.ColdReadException;
 import dev.muro.storage.Direction;
 import dev.muro.storage.StoreReader;
 import dev.muro.storage.mvcc.GetResult;
@@ -14,6 +13,7 @@ import dev.muro.txn.api.ReadResult;
 import dev.muro.txn.protocol.Response;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the reads of one request at one timestamp, within a byte budget that its scans share. */
 final class VersionReader {
@@ -49,11 +49,16 @@ final class VersionReader {
   }
 
   /** Like {@link #readAll}, but returns null if the reads need the disk or a larger budget. */
-@Nullable List<ReadResult> tryReadAll(List<ReadRequest> requests) {
- try { List<ReadResult> results = readAll(requests); return truncated ? null : results; } catch (ColdReadException _) { return null; }
-}
+  @Nullable List<ReadResult> tryReadAll(List<ReadRequest> requests) {
+    try {
+      List<ReadResult> results = readAll(requests);
+      return truncated ? null : results;
+    } catch (ColdReadException _) {
+      return null;
+    }
+  }
 
-ReadResult read(ReadRequest request) {
+  ReadResult read(ReadRequest request) {
     if (isOversized()) {
       return ReadResult.EMPTY;
     }
