@@ -16,7 +16,9 @@ import java.util.stream.Stream;
  * the client's garbage collection pauses, which would count as the database's latency.
  */
 public final class ClientHistory {
-  private static final int CHUNK_BYTES = 64 << 10;
+  /** Small, because a teller waits while the pages of a new chunk are zeroed. */
+  private static final int CHUNK_BYTES = 8 << 10;
+
   private static final int HEADER_BYTES = 32;
   private static final int LEDGER_ROW_BYTES = 20;
   private static final byte BALANCE_TAG = 0;

@@ -134,6 +134,7 @@ public final class JvmOptions {
             "-XX:+UseSerialGC",
             "-Xmn16m",
             "-Xms256m",
+            "-XX:+AlwaysPreTouch",
             "-Xmx768m",
             "-XX:MaxTenuringThreshold=1",
             "-Dio.netty.leakDetection.level=disabled",
