@@ -24,8 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class RangeScanOperator implements ColumnOperator, TaskResource {
   private static final int REQUEST_ROWS = 4096;
 
-  /** A block of a table with more fixed-width columns holds only those that were read. */
-  private static final int MAX_CACHED_COLUMN_COUNT = 16;
+  
 
   private final TaskContext context;
   private final TableRead tableRead;
@@ -35,7 +34,7 @@ final class RangeScanOperator implements ColumnOperator, TaskResource {
   private final MemoryReservation memory;
 
   /** One per slice; empty if blocks can't serve this scan. */
-  private final List<BlockScan> slices = new ArrayList<>();
+  private final List<SliceScan> slices = new ArrayList<>();
 
   private final ColumnOperator rows = new RowConverter(this::readRows);
   private @Nullable TableCursor cursor;
@@ -56,20 +55,14 @@ final class RangeScanOperator implements ColumnOperator, TaskResource {
     TableDescriptor table = tableRead.table();
     TableLayout layout = table.layout();
     if (source != null
-        && layout.listGroups(scan.projection()).size() == 1
+        
         && !(layout.isSliced() && table.isBeingRewritten())) {
       context.memory().addResource(this);
-      BitSet cachedColumns = listCachedColumns(table);
-      for (int keySpaceId : layout.listKeySpaces(scan.projection(), scan.slices())) {
-        BlockScan.Request request =
-            new BlockScan.Request(
-                keySpaceId,
-                table.columns().size(),
-                tableRead.filter(),
-                tableRead.outputColumns(),
-                cachedColumns);
-        slices.add(new BlockScan(source, request, context.evaluation()));
-      }
+      for (int slice = 0; slice < layout.slices().size(); slice++) {
+if (scan.slices().containsSlice(slice)) {
+slices.add(new SliceScan(context, source, tableRead, slice));
+}
+}
     }
   }
 
@@ -89,24 +82,16 @@ final class RangeScanOperator implements ColumnOperator, TaskResource {
   @Override
   public void close() {
     context.memory().removeResource(this);
-    slices.forEach(BlockScan::close);
+    slices.forEach(SliceScan::close);
     slices.clear();
     segment = rows;
     memory.resize(0);
   }
 
-  /** Reading the store costs far more than storing narrow columns that a later query may need. */
-  private static BitSet listCachedColumns(TableDescriptor table) {
-    BitSet columns = new BitSet();
-    for (int column : table.layout().columnGroups().getFirst()) {
-      TypeKind kind = table.columns().get(column).type().kind();
-      columns.set(column, !kind.isCharacter() && kind != TypeKind.BYTEA);
-    }
-    return columns.cardinality() <= MAX_CACHED_COLUMN_COUNT ? columns : new BitSet();
-  }
+  
 
   private ColumnOperator openSegment(Span range) {
-    if (!memory.tryResize(slices.stream().mapToLong(BlockScan::estimateHeapBytes).sum())) {
+    if (!memory.tryResize(slices.stream().mapToLong(SliceScan::estimateHeapBytes).sum())) {
       // Rows are slower, but need no buffers for each slice.
       close();
     }
@@ -121,26 +106,14 @@ final class RangeScanOperator implements ColumnOperator, TaskResource {
     }
     Span suffixes = new Span(range.start(), end);
     List<ColumnOperator> inputs =
-        slices.stream().map(slice -> readBlocks(slice, suffixes)).toList();
+        slices.stream().map(slice -> slice.openRange(suffixes)).toList();
     TableDescriptor table = tableRead.table();
     return table.layout().isSliced() && tableRead.outputColumns().contains(table.columns().size())
         ? new SliceMerger(inputs, tableRead)
         : new ConcatenationOperator(inputs.size(), inputs::get);
   }
 
-  private ColumnOperator readBlocks(BlockScan slice, Span suffixes) {
-    slice.startRange(suffixes);
-    return () -> {
-      while (!slice.isRangeFinished()) {
-        context.checkpoint();
-        ColumnBatch batch = slice.readBlock();
-        if (batch.getRowCount() > 0) {
-          return batch;
-        }
-      }
-      return null;
-    };
-  }
+  
 
   private @Nullable RowBatch readRows() {
     context.checkpoint();

@@ -1,0 +1,100 @@
+package dev.muro.exec.operator;
+
+import java.util.ArrayList;
+import dev.muro.exec.column.ColumnBatch;
+import dev.muro.types.EvaluationContext;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import dev.muro.exec.plan.TableRead;
+import dev.muro.exec.column.Vector;
+import dev.muro.exec.kernel.VectorFilter;
+
+/** Assembles rows from the column groups of one slice, and filters and projects them. */
+final class ColumnGroupMerger implements ColumnOperator {
+  private final List<PathInput> groups = new ArrayList<>();
+  private final List<List<Integer>> columnsByGroup;
+  private final List<Integer> outputColumns;
+  private final VectorFilter filter;
+  private final ColumnBatch tableRows;
+  private final ColumnBatch output;
+
+  /**
+   * Merges {@code inputs}, of which the first has every row and is group 0.
+   *
+   * @param columnsByGroup the table columns that each input has; the last is the storage key
+   */
+  ColumnGroupMerger(
+      List<ColumnOperator> inputs, List<List<Integer>> columnsByGroup, TableRead read, EvaluationContext evaluation) {
+    this.columnsByGroup = columnsByGroup;
+    for (int group = 0; group < inputs.size(); group++) {
+      groups.add(new PathInput(inputs.get(group), columnsByGroup.get(group).size() - 1));
+    }
+    outputColumns = read.outputColumns();
+    filter = new VectorFilter(read.filter(), evaluation);
+    tableRows = new ColumnBatch(read.table().columns().size() + 1);
+    output = new ColumnBatch(outputColumns.size());
+  }
+
+  @Override
+  public @Nullable ColumnBatch nextColumns() {
+    while (!groups.getFirst().isFinished) {
+      groups.stream().filter(PathInput::needsBatch).forEach(PathInput::readBatch);
+      tableRows.clear();
+      // Ending with the first input batch bounds the output, however wide the rows are.
+      while (alignGroups()) {
+        appendRow();
+      }
+      int count = filter.selectRows(tableRows, null, tableRows.getRowCount());
+      if (count > 0) {
+        for (int column = 0; column < output.getWidth(); column++) {
+          output.getColumn(column).gather(tableRows.getColumn(outputColumns.get(column)), filter.getSelectedRows(), count);
+        }
+        output.setRowCount(count);
+        return output;
+      }
+    }
+    return null;
+  }
+
+  /** Skips entries that have no row. Returns false if a group needs a batch, or at the end. */
+  private boolean alignGroups() {
+    PathInput leading = groups.getFirst();
+    if (leading.isFinished || leading.needsBatch()) {
+      return false;
+    }
+    for (int index = 1; index < groups.size(); index++) {
+      PathInput group = groups.get(index);
+      while (group.row < group.batch.getRowCount() && compareWithLeadingRow(group) < 0) {
+        group.row++;
+      }
+      if (group.needsBatch()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void appendRow() {
+    // Group 0 comes last, because the others are compared with its row.
+    for (int index = groups.size() - 1; index >= 0; index--) {
+      PathInput group = groups.get(index);
+      List<Integer> columns = columnsByGroup.get(index);
+      boolean hasEntry = index == 0 || (!group.isFinished && compareWithLeadingRow(group) == 0);
+      for (int column = 0; column < columns.size() - (index == 0 ? 0 : 1); column++) {
+        Vector target = tableRows.getColumn(columns.get(column));
+        if (hasEntry) {
+          target.appendFrom(group.batch.getColumn(column), group.row);
+        } else {
+          target.appendNull();
+        }
+      }
+      group.row += hasEntry ? 1 : 0;
+    }
+    tableRows.setRowCount(tableRows.getRowCount() + 1);
+  }
+
+  private int compareWithLeadingRow(PathInput group) {
+    PathInput leading = groups.getFirst();
+    return group.compareKey(group.row, leading.keyBytes, leading.keySlices[leading.row]);
+  }
+}
