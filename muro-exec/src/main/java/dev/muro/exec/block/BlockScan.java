@@ -133,7 +133,7 @@ public final class BlockScan implements AutoCloseable {
         && canServe(found, current)
         && !loader.isWorthRebuilding(found, lookup.changedKeys())) {
       ColumnBlock patched = loader.openBlock(found, lookup.changedKeys(), current);
-      if (patched != null) {
+      if (patched != null && (!source.store().countOpenedBlock() || loader.verifyBlock(patched, current))) {
         return patched;
       }
     }

@@ -1,5 +1,6 @@
 package dev.muro.exec.distributed;
 
+import dev.muro.common.Invariants;
 import dev.muro.common.NodeId;
 import dev.muro.exec.column.ColumnBatch;
 import dev.muro.exec.exchange.KeyHasher;
@@ -16,7 +17,9 @@ import org.jspecify.annotations.Nullable;
 /** Routes the rows of one run of operators to the receivers of its stage's channel. */
 final class ExchangeWriter {
   private final OperatorRun run;
-  private final PageBuilder[] builders;
+  private final int channelId;
+private final PageBuilder[] builders;
+private long withheldRowCount;
 
   /** The rows of the present batch. An additional last partition has the withheld rows. */
   private final int[][] rowsByPartition;
@@ -28,6 +31,7 @@ final class ExchangeWriter {
 
   ExchangeWriter(LocalQuery query, Stage stage, OperatorRun run) {
     this.run = run;
+channelId = stage.id();
     Channel channel = query.getGraph().getChannel(stage.id());
     List<NodeId> owners = query.getGraph().listPartitionOwners(stage);
     PageCodec codec = new PageCodec();
@@ -51,8 +55,10 @@ final class ExchangeWriter {
   /** Sends all rows of {@code operator}. */
   void writeAll(Operator operator) {
     ColumnOperator input = ColumnOperator.from(operator);
+long rowCount = 0;
     for (ColumnBatch batch = input.nextColumns(); batch != null; batch = input.nextColumns()) {
       run.checkCancellation();
+rowCount += batch.getRowCount();
       if (hasher == null) {
         builders[0].appendRows(batch, null, batch.getRowCount());
       } else {
@@ -65,6 +71,8 @@ final class ExchangeWriter {
     for (PageBuilder builder : builders) {
       builder.flushPage();
     }
+long sentRowCount = run.getPageCounts().countRows(channelId);
+Invariants.check(sentRowCount + withheldRowCount == rowCount, "sent %d and withheld %d of %d rows", sentRowCount, withheldRowCount, rowCount);
   }
 
   private void partitionRows(ColumnBatch batch, long[] hashes) {
@@ -91,7 +99,8 @@ final class ExchangeWriter {
       }
     }
     if (heavyKeys != null && rowCounts[builders.length] > 0) {
-      heavyKeys.withholdRows(batch, rowsByPartition[builders.length], rowCounts[builders.length]);
+      withheldRowCount += rowCounts[builders.length];
+heavyKeys.withholdRows(batch, rowsByPartition[builders.length], rowCounts[builders.length]);
     }
   }
 }

@@ -151,7 +151,7 @@ final class LocalQuery {
           sender.relayPage(graph.getChannel(data.channelId()), data.page());
         }
       }
-      case TaskRequest.End end -> getInbox(end.channelId()).setPageCount(end.pageCount());
+      case TaskRequest.End end -> getInbox(end.channelId()).setTotal(end.total());
       case TaskRequest.Credit credit -> sender.addCredit(credit);
       case TaskRequest.Assign assign -> getWorker(assign.stageId()).addChunks(assign.chunks());
       case TaskRequest.Revoke revoke -> {

@@ -1,5 +1,6 @@
 package dev.muro.exec.distributed;
 
+import dev.muro.exec.exchange.PageTotal;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.NodeId;
@@ -101,7 +102,7 @@ final class OperatorRun implements TaskHost {
       chunks.requireChunk();
     }
     query.getSender().sendPage(channel, receiver, runId, page, thread);
-    pageCounts.addCount(channel.id(), partition, 1);
+    pageCounts.addTotal(channel.id(), partition, PageTotal.of(page));
     outputBytes += page.getSizeBytes();
     if (chunks != null && outputBytes > maxOutputBytes.getAsLong()) {
       chunks.close();

@@ -1,35 +1,40 @@
 package dev.muro.exec.distributed;
 
-import java.util.ArrayList;
+import dev.muro.exec.exchange.PageTotal;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.ArrayList;
 
-/** How many pages were sent on each channel, by partition. Not thread-safe. */
-public record PageCounts(Map<Integer, List<Integer>> countsByChannel) {
+/** How many pages and rows were sent on each channel, by partition. Not thread-safe. */
+public record PageCounts(Map<Integer, List<PageTotal>> totalsByChannel) {
   static PageCounts createEmpty() {
     return new PageCounts(new TreeMap<>());
   }
 
-  /** Returns the count of {@code partition}. A channel that is not partitioned has only 0. */
-  int getCount(int channelId, int partition) {
-    List<Integer> counts = countsByChannel.getOrDefault(channelId, List.of());
-    return partition >= 0 && partition < counts.size() ? counts.get(partition) : 0;
+  /** Returns the total of {@code partition}. A channel that is not partitioned has only 0. */
+  PageTotal getTotal(int channelId, int partition) {
+    List<PageTotal> totals = totalsByChannel.getOrDefault(channelId, List.of());
+    return partition >= 0 && partition < totals.size() ? totals.get(partition) : PageTotal.ZERO;
   }
 
-  void addCount(int channelId, int partition, int count) {
-    List<Integer> counts = countsByChannel.computeIfAbsent(channelId, _ -> new ArrayList<>());
-    while (counts.size() <= partition) {
-      counts.add(0);
+  long countRows(int channelId) {
+    return totalsByChannel.getOrDefault(channelId, List.of()).stream().mapToLong(PageTotal::rowCount).sum();
+  }
+
+  void addTotal(int channelId, int partition, PageTotal total) {
+    List<PageTotal> totals = totalsByChannel.computeIfAbsent(channelId, _ -> new ArrayList<>());
+    while (totals.size() <= partition) {
+      totals.add(PageTotal.ZERO);
     }
-    counts.set(partition, Math.addExact(counts.get(partition), count));
+    totals.set(partition, totals.get(partition).add(total));
   }
 
   void addAll(PageCounts other) {
-    other.countsByChannel.forEach(
-        (channelId, counts) -> {
-          for (int partition = 0; partition < counts.size(); partition++) {
-            addCount(channelId, partition, counts.get(partition));
+    other.totalsByChannel.forEach(
+        (channelId, totals) -> {
+          for (int partition = 0; partition < totals.size(); partition++) {
+            addTotal(channelId, partition, totals.get(partition));
           }
         });
   }

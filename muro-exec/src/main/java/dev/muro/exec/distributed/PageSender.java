@@ -1,5 +1,6 @@
 package dev.muro.exec.distributed;
 
+import dev.muro.exec.exchange.PageTotal;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.NodeId;
 import dev.muro.exec.exchange.Page;
@@ -64,14 +65,14 @@ final class PageSender {
 
   /** Sends all {@code pages} of a channel with one sender, and its end. */
   void sendChannel(Channel channel, PageSource pages, Waiter waiter) {
-    int pageCount = 0;
+    PageTotal total = PageTotal.ZERO;
     for (Page page = pages.readPage(); page != null; page = pages.readPage()) {
       sendPage(channel, channel.receivers().getFirst(), 0, page, waiter);
-      pageCount++;
+      total = total.add(PageTotal.of(page));
     }
     for (NodeId receiver : channel.receivers()) {
       var _ =
-          query.sendRequest(receiver, new TaskRequest.End(query.getId(), channel.id(), pageCount));
+          query.sendRequest(receiver, new TaskRequest.End(query.getId(), channel.id(), total));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.muro.exec.distributed;
 
+import dev.muro.exec.exchange.PageTotal;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Invariants;
@@ -172,8 +173,8 @@ final class StageTracker {
   private void endChannel(Channel channel, List<NodeId> partitionOwners) {
     for (NodeId receiver : channel.receivers()) {
       int partition = channel.isBroadcast() ? 0 : partitionOwners.indexOf(receiver);
-      int pageCount = pageCounts.getCount(channel.id(), partition);
-      sender.accept(receiver, new TaskRequest.End(query.getId(), channel.id(), pageCount));
+      PageTotal total = pageCounts.getTotal(channel.id(), partition);
+      sender.accept(receiver, new TaskRequest.End(query.getId(), channel.id(), total));
     }
   }
 }

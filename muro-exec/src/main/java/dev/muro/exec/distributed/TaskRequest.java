@@ -1,5 +1,6 @@
 package dev.muro.exec.distributed;
 
+import dev.muro.exec.exchange.PageTotal;
 import dev.muro.common.Bytes;
 import dev.muro.common.NodeId;
 import dev.muro.exec.exchange.Page;
@@ -39,8 +40,8 @@ public sealed interface TaskRequest {
   record Data(QueryId queryId, int channelId, @Nullable NodeId sender, int runId, Page page)
       implements TaskRequest {}
 
-  /** Tells a receiver how many pages a channel has for it in all. */
-  record End(QueryId queryId, int channelId, long pageCount) implements TaskRequest {}
+  /** Tells a receiver how many pages and rows a channel has for it in all. */
+  record End(QueryId queryId, int channelId, PageTotal total) implements TaskRequest {}
 
   /** Lets the sender of a channel send {@code bytes} more to {@code receiver}. */
   record Credit(QueryId queryId, int channelId, NodeId receiver, long bytes)

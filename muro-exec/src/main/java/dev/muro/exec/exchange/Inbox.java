@@ -38,7 +38,8 @@ public final class Inbox implements AutoCloseable {
   private @Nullable PageLog log;
   private long receivedPageCount;
   private long expectedPageCount = UNKNOWN_COUNT;
-  private long receivedBytes;
+  private long expectedRowCount;
+private long receivedBytes;
   private long queuedBytes;
   private long receivedRowCount;
   private long takenRowCount;
@@ -79,8 +80,8 @@ public final class Inbox implements AutoCloseable {
       return;
     }
     receivedPageCount++;
-    checkCount();
     receivedRowCount += page.rowCount();
+checkCount();
     receivedBytes += page.getSizeBytes();
     queuedBytes += page.getSizeBytes();
     queue.add(new Arrival(creditor, page));
@@ -90,16 +91,17 @@ public final class Inbox implements AutoCloseable {
     notifyAll();
   }
 
-  /** Records that the channel has {@code pageCount} pages in all. */
-  public synchronized void setPageCount(long pageCount) {
-    expectedPageCount = pageCount;
+  /** Records what the senders have sent to this inbox in all. */
+public synchronized void setTotal(PageTotal total) {
+expectedPageCount = total.pageCount();
+expectedRowCount = total.rowCount();
     checkCount();
     notifyAll();
   }
 
   /** Returns whether all pages have arrived. */
   public synchronized boolean isComplete() {
-    return receivedPageCount == expectedPageCount;
+    return receivedPageCount == expectedPageCount && receivedRowCount == expectedRowCount;
   }
 
   /** Returns whether all pages have arrived and the shared readers have taken them. */
@@ -174,10 +176,7 @@ public final class Inbox implements AutoCloseable {
 
   private void checkCount() {
     Invariants.check(
-        expectedPageCount == UNKNOWN_COUNT || receivedPageCount <= expectedPageCount,
-        "received %d pages on a channel of %d",
-        receivedPageCount,
-        expectedPageCount);
+        expectedPageCount == UNKNOWN_COUNT || receivedPageCount < expectedPageCount || isComplete(), "received %d pages with %d rows on a channel of %d pages with %d rows", receivedPageCount, receivedRowCount, expectedPageCount, expectedRowCount);
   }
 
   private boolean hasPage(int index) {

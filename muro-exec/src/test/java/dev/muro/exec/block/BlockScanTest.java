@@ -1,5 +1,6 @@
 package dev.muro.exec.block;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.catalog.StorageKeys;
@@ -76,7 +77,7 @@ class BlockScanTest {
 
   @Test
   void staysExactThroughEveryKindOfChange() throws IOException {
-    openStore(new BlockLimits(8 << 20, 8 << 20, 128));
+    openStore(new BlockLimits(8 << 20, 8 << 20, 128, 3));
     Random random = new Random(1);
     long threshold = 0;
     for (int round = 0; round < 2000; round++) {
@@ -115,7 +116,7 @@ class BlockScanTest {
 
   @Test
   void staysExactUnderConcurrentWritesAndScans() throws Exception {
-    openStore(new BlockLimits(8 << 20, 8 << 20, 128));
+    openStore(new BlockLimits(8 << 20, 8 << 20, 128, 3));
     try (ExecutorService threads = Executors.newFixedThreadPool(4)) {
       List<Future<?>> results = new ArrayList<>();
       for (int seed = 0; seed < 4; seed++) {
@@ -143,8 +144,21 @@ class BlockScanTest {
   }
 
   @Test
+void verificationFindsAWriteThatBlocksHaveMissed() throws IOException {
+openStore(new BlockLimits(8 << 20, 8 << 20, 128, 1));
+Random random = new Random(1);
+Runnable scan = () -> scanBlocks(List.of(StorageKeys.ALL_SUFFIXES), 0, List.of(1), lastTimestamp, ALL_KEYS.end());
+scan.run();
+writeRows(random, 10);
+columns.log.takeChanges();
+
+assertThatThrownBy(scan::run).hasMessageContaining("differs from the store");
+checkScan(random, lastTimestamp);
+}
+
+@Test
   void scatteredWritesDoNotCauseRebuilds() throws IOException {
-    openStore(new BlockLimits(8 << 20, 8 << 20, 128));
+    openStore(new BlockLimits(8 << 20, 8 << 20, 128, 3));
     Random random = new Random(1);
     scanBlocks(
         List.of(StorageKeys.ALL_SUFFIXES),
@@ -162,7 +176,7 @@ class BlockScanTest {
 
   @Test
   void staysExactAndBoundedWithinTinyLimits() throws IOException {
-    openStore(new BlockLimits(20_000, 5_000, 128));
+    openStore(new BlockLimits(20_000, 5_000, 128, 3));
     Random random = new Random(1);
     for (int round = 0; round < 300; round++) {
       checkScan(random, writeRows(random, random.nextInt(30)));

@@ -33,7 +33,7 @@ class InboxTest {
 
   @Test
   void theEndMayOvertakePages() {
-    inbox.setPageCount(2);
+    inbox.setTotal(PageTotal.of(createPage(1)).add(PageTotal.of(createPage(2))));
     inbox.addPage(SENDER, createPage(1));
     PageSource reader = inbox.openSharedReader(NO_WAITING);
     assertThat(reader.readPage()).isEqualTo(createPage(1));
@@ -43,6 +43,14 @@ class InboxTest {
   }
 
   @Test
+void missingRowsNeverCompleteTheChannel() {
+Page page = createPage(1);
+inbox.setTotal(new PageTotal(1, page.rowCount() + 1));
+assertThatThrownBy(() -> inbox.addPage(SENDER, page)).isInstanceOf(IllegalStateException.class);
+assertThat(inbox.isComplete()).isFalse();
+}
+
+@Test
   void creditReturnsOnlyWhenAPageIsRead() {
     inbox.addPage(SENDER, createPage(1));
     inbox.addPage(SENDER, createPage(2));
@@ -56,7 +64,7 @@ class InboxTest {
     assertThat(inbox.retainPages(WINDOW_BYTES)).isTrue();
     List<Page> pages = IntStream.range(1, 100).mapToObj(InboxTest::createPage).toList();
     pages.forEach(page -> inbox.addPage(SENDER, page));
-    inbox.setPageCount(pages.size());
+    inbox.setTotal(pages.stream().map(PageTotal::of).reduce(PageTotal.ZERO, PageTotal::add));
 
     assertThat(inbox.openSharedReader(NO_WAITING).readPage()).isEqualTo(pages.getFirst());
     assertThat(readAll(inbox.openReplayingReader(NO_WAITING))).isEqualTo(pages);

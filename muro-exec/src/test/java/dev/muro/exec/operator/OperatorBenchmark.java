@@ -196,7 +196,7 @@ class OperatorBenchmark {
         Connection duckDb = openDuckDb()) {
       columns =
           new ColumnStore(
-              store, directory.resolve("columns"), new BlockLimits(40 << 20, 8L << 30, 8192));
+              store, directory.resolve("columns"), new BlockLimits(40 << 20, 8L << 30, 8192, 4096));
       for (int start = 0; start < ROW_COUNT; start += 8000) {
         writeRows(IntStream.range(start, Math.min(ROW_COUNT, start + 8000)));
         if (start % 200_000 == 0) {
