@@ -65,7 +65,8 @@ final class MemoryKvClient implements KvClient {
         new Simulation(1, ClusterTopology.createUniform(1, 1)).getNodes().getFirst().getDisk();
     try {
       columnStore =
-          new ColumnStore(new MemoryStore(disk), directory, new BlockLimits(8 << 20, 8 << 20, 16, 1));
+          new ColumnStore(
+              new MemoryStore(disk), directory, new BlockLimits(8 << 20, 8 << 20, 16, 1));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,12 +1,12 @@
 package dev.muro.exec.block;
 
-import dev.muro.exec.column.Vector;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
 import dev.muro.common.BytesWriter;
 import dev.muro.common.Span;
 import dev.muro.exec.column.BatchCodec;
 import dev.muro.exec.column.ColumnBatch;
+import dev.muro.exec.column.Vector;
 import dev.muro.exec.column.VectorKind;
 import dev.muro.storage.mvcc.GetResult;
 import dev.muro.storage.mvcc.Mvcc;
@@ -127,45 +127,50 @@ final class BlockLoader implements AutoCloseable {
   }
 
   /**
- * Checks that {@code block}, which was just opened, has exactly the rows of {@code view}.
- *
- * @return false if its file is unreadable
- * @throws IllegalStateException if they differ, after all blocks were dropped
- */
-boolean verifyBlock(ColumnBlock block, SourceView view) {
-ColumnBatch expected = new ColumnBatch(block.columns.length + 1);
-try (VersionCursor cursor = new VersionCursor(view.store(), block.span, view.timestamp())) {
-while (cursor.next()) {
-BytesReader values = cursor.openValue();
-if (values != null) {
-appendRow(expected, block.columns, cursor.openKey(), values);
-}
-}
-}
-try {
-if (hasRows(block, expected)) {
-return true;
-}
-} catch (UncheckedIOException _) {
-return false;
-}
-store.index.dropBlocksUnusedFor(0);
-throw new IllegalStateException("the column block of %s differs from the store at timestamp %d".formatted(block.span, view.timestamp()));
-}
+   * Checks that {@code block}, which was just opened, has exactly the rows of {@code view}.
+   *
+   * @return false if its file is unreadable
+   * @throws IllegalStateException if they differ, after all blocks were dropped
+   */
+  boolean verifyBlock(ColumnBlock block, SourceView view) {
+    ColumnBatch expected = new ColumnBatch(block.columns.length + 1);
+    try (VersionCursor cursor = new VersionCursor(view.store(), block.span, view.timestamp())) {
+      while (cursor.next()) {
+        BytesReader values = cursor.openValue();
+        if (values != null) {
+          appendRow(expected, block.columns, cursor.openKey(), values);
+        }
+      }
+    }
+    try {
+      if (hasRows(block, expected)) {
+        return true;
+      }
+    } catch (UncheckedIOException _) {
+      return false;
+    }
+    store.index.dropBlocksUnusedFor(0);
+    throw new IllegalStateException(
+        "the column block of %s differs from the store at timestamp %d"
+            .formatted(block.span, view.timestamp()));
+  }
 
-private boolean hasRows(ColumnBlock block, ColumnBatch expected) {
-int rowCount = reader.listRows(block.span, 0, block.base.rowCount(), block.base.rowCount());
-boolean isEqual = rowCount == expected.getRowCount();
-for (int column = 0; isEqual && column < expected.getWidth(); column++) {
-Vector actual = reader.getColumn(column);
-for (int row = 0; isEqual && row < rowCount; row++) {
-isEqual = Objects.equals(actual.getValue(reader.getOrderedRows()[row]), expected.getColumn(column).getValue(row));
-}
-}
-return isEqual;
-}
+  private boolean hasRows(ColumnBlock block, ColumnBatch expected) {
+    int rowCount = reader.listRows(block.span, 0, block.base.rowCount(), block.base.rowCount());
+    boolean isEqual = rowCount == expected.getRowCount();
+    for (int column = 0; isEqual && column < expected.getWidth(); column++) {
+      Vector actual = reader.getColumn(column);
+      for (int row = 0; isEqual && row < rowCount; row++) {
+        isEqual =
+            Objects.equals(
+                actual.getValue(reader.getOrderedRows()[row]),
+                expected.getColumn(column).getValue(row));
+      }
+    }
+    return isEqual;
+  }
 
-@Override
+  @Override
   public void close() {
     reader.close();
   }

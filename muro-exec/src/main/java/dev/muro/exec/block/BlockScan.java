@@ -133,7 +133,8 @@ public final class BlockScan implements AutoCloseable {
         && canServe(found, current)
         && !loader.isWorthRebuilding(found, lookup.changedKeys())) {
       ColumnBlock patched = loader.openBlock(found, lookup.changedKeys(), current);
-      if (patched != null && (!source.store().countOpenedBlock() || loader.verifyBlock(patched, current))) {
+      if (patched != null
+          && (!source.store().countOpenedBlock() || loader.verifyBlock(patched, current))) {
         return patched;
       }
     }

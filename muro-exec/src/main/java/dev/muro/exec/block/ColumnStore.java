@@ -47,7 +47,7 @@ public final class ColumnStore {
   private final Path directory;
   private final Store store;
   private final AtomicLong fileCount = new AtomicLong();
-private final AtomicLong openedBlockCount = new AtomicLong();
+  private final AtomicLong openedBlockCount = new AtomicLong();
   private final AtomicBoolean hasLoggedFailure = new AtomicBoolean();
 
   /** These three belong to {@link #runMaintenance}. */
@@ -129,11 +129,11 @@ private final AtomicLong openedBlockCount = new AtomicLong();
   }
 
   /** Counts a cached block that a scan has opened, and returns whether it must be verified. */
-boolean countOpenedBlock() {
-return openedBlockCount.incrementAndGet() % limits.verificationInterval() == 0;
-}
+  boolean countOpenedBlock() {
+    return openedBlockCount.incrementAndGet() % limits.verificationInterval() == 0;
+  }
 
-boolean isShortOfHeap() {
+  boolean isShortOfHeap() {
     return index.getHeapBytes() > limits.heapBytes() / 2;
   }
 

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 final class ExchangeWriter {
   private final OperatorRun run;
   private final int channelId;
-private final PageBuilder[] builders;
-private long withheldRowCount;
+  private final PageBuilder[] builders;
+  private long withheldRowCount;
 
   /** The rows of the present batch. An additional last partition has the withheld rows. */
   private final int[][] rowsByPartition;
@@ -31,7 +31,7 @@ private long withheldRowCount;
 
   ExchangeWriter(LocalQuery query, Stage stage, OperatorRun run) {
     this.run = run;
-channelId = stage.id();
+    channelId = stage.id();
     Channel channel = query.getGraph().getChannel(stage.id());
     List<NodeId> owners = query.getGraph().listPartitionOwners(stage);
     PageCodec codec = new PageCodec();
@@ -55,10 +55,10 @@ channelId = stage.id();
   /** Sends all rows of {@code operator}. */
   void writeAll(Operator operator) {
     ColumnOperator input = ColumnOperator.from(operator);
-long rowCount = 0;
+    long rowCount = 0;
     for (ColumnBatch batch = input.nextColumns(); batch != null; batch = input.nextColumns()) {
       run.checkCancellation();
-rowCount += batch.getRowCount();
+      rowCount += batch.getRowCount();
       if (hasher == null) {
         builders[0].appendRows(batch, null, batch.getRowCount());
       } else {
@@ -71,8 +71,13 @@ rowCount += batch.getRowCount();
     for (PageBuilder builder : builders) {
       builder.flushPage();
     }
-long sentRowCount = run.getPageCounts().countRows(channelId);
-Invariants.check(sentRowCount + withheldRowCount == rowCount, "sent %d and withheld %d of %d rows", sentRowCount, withheldRowCount, rowCount);
+    long sentRowCount = run.getPageCounts().countRows(channelId);
+    Invariants.check(
+        sentRowCount + withheldRowCount == rowCount,
+        "sent %d and withheld %d of %d rows",
+        sentRowCount,
+        withheldRowCount,
+        rowCount);
   }
 
   private void partitionRows(ColumnBatch batch, long[] hashes) {
@@ -100,7 +105,7 @@ Invariants.check(sentRowCount + withheldRowCount == rowCount, "sent %d and withh
     }
     if (heavyKeys != null && rowCounts[builders.length] > 0) {
       withheldRowCount += rowCounts[builders.length];
-heavyKeys.withholdRows(batch, rowsByPartition[builders.length], rowCounts[builders.length]);
+      heavyKeys.withholdRows(batch, rowsByPartition[builders.length], rowCounts[builders.length]);
     }
   }
 }

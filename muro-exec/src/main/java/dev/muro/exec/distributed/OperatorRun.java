@@ -1,6 +1,5 @@
 package dev.muro.exec.distributed;
 
-import dev.muro.exec.exchange.PageTotal;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.NodeId;
@@ -14,6 +13,7 @@ import dev.muro.exec.exchange.KeyHasher;
 import dev.muro.exec.exchange.Page;
 import dev.muro.exec.exchange.PageCodec;
 import dev.muro.exec.exchange.PageSource;
+import dev.muro.exec.exchange.PageTotal;
 import dev.muro.exec.operator.MemoryAccount;
 import dev.muro.exec.operator.Operator;
 import dev.muro.exec.operator.OperatorFactory;

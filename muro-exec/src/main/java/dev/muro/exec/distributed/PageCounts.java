@@ -1,10 +1,10 @@
 package dev.muro.exec.distributed;
 
 import dev.muro.exec.exchange.PageTotal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.ArrayList;
 
 /** How many pages and rows were sent on each channel, by partition. Not thread-safe. */
 public record PageCounts(Map<Integer, List<PageTotal>> totalsByChannel) {
@@ -19,7 +19,9 @@ public record PageCounts(Map<Integer, List<PageTotal>> totalsByChannel) {
   }
 
   long countRows(int channelId) {
-    return totalsByChannel.getOrDefault(channelId, List.of()).stream().mapToLong(PageTotal::rowCount).sum();
+    return totalsByChannel.getOrDefault(channelId, List.of()).stream()
+        .mapToLong(PageTotal::rowCount)
+        .sum();
   }
 
   void addTotal(int channelId, int partition, PageTotal total) {

@@ -1,10 +1,10 @@
 package dev.muro.exec.distributed;
 
-import dev.muro.exec.exchange.PageTotal;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.NodeId;
 import dev.muro.exec.exchange.Page;
 import dev.muro.exec.exchange.PageSource;
+import dev.muro.exec.exchange.PageTotal;
 import dev.muro.exec.exchange.Waiter;
 import dev.muro.exec.operator.Counter;
 import java.util.HashMap;
@@ -71,8 +71,7 @@ final class PageSender {
       total = total.add(PageTotal.of(page));
     }
     for (NodeId receiver : channel.receivers()) {
-      var _ =
-          query.sendRequest(receiver, new TaskRequest.End(query.getId(), channel.id(), total));
+      var _ = query.sendRequest(receiver, new TaskRequest.End(query.getId(), channel.id(), total));
     }
   }
 

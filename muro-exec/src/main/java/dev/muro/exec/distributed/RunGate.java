@@ -76,7 +76,8 @@ final class RunGate {
 
   private void completeRun(NodeId node, Sender sender, Run run) {
     TaskRequest.RunEnd end = run.end;
-    if (end != null && end.pageCounts().getTotal(channel.id(), 0).pageCount() == run.receivedPageCount) {
+    if (end != null
+        && end.pageCounts().getTotal(channel.id(), 0).pageCount() == run.receivedPageCount) {
       releasePages(node, sender, run);
       sender.runs.remove(end.runId());
       onCompleteRun.accept(end);

@@ -1,11 +1,11 @@
 package dev.muro.exec.distributed;
 
-import dev.muro.exec.exchange.PageTotal;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Invariants;
 import dev.muro.common.NodeId;
 import dev.muro.exec.exchange.Inbox;
+import dev.muro.exec.exchange.PageTotal;
 import dev.muro.exec.schedule.Chunk;
 import dev.muro.exec.schedule.ChunkAssignment;
 import dev.muro.exec.schedule.ChunkBalancer;

@@ -1,9 +1,9 @@
 package dev.muro.exec.distributed;
 
-import dev.muro.exec.exchange.PageTotal;
 import dev.muro.common.Bytes;
 import dev.muro.common.NodeId;
 import dev.muro.exec.exchange.Page;
+import dev.muro.exec.exchange.PageTotal;
 import dev.muro.exec.schedule.Chunk;
 import dev.muro.exec.schedule.JoinSide;
 import java.util.List;

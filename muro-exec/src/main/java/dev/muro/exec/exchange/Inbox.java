@@ -39,7 +39,7 @@ public final class Inbox implements AutoCloseable {
   private long receivedPageCount;
   private long expectedPageCount = UNKNOWN_COUNT;
   private long expectedRowCount;
-private long receivedBytes;
+  private long receivedBytes;
   private long queuedBytes;
   private long receivedRowCount;
   private long takenRowCount;
@@ -81,7 +81,7 @@ private long receivedBytes;
     }
     receivedPageCount++;
     receivedRowCount += page.rowCount();
-checkCount();
+    checkCount();
     receivedBytes += page.getSizeBytes();
     queuedBytes += page.getSizeBytes();
     queue.add(new Arrival(creditor, page));
@@ -92,9 +92,9 @@ checkCount();
   }
 
   /** Records what the senders have sent to this inbox in all. */
-public synchronized void setTotal(PageTotal total) {
-expectedPageCount = total.pageCount();
-expectedRowCount = total.rowCount();
+  public synchronized void setTotal(PageTotal total) {
+    expectedPageCount = total.pageCount();
+    expectedRowCount = total.rowCount();
     checkCount();
     notifyAll();
   }
@@ -176,7 +176,12 @@ expectedRowCount = total.rowCount();
 
   private void checkCount() {
     Invariants.check(
-        expectedPageCount == UNKNOWN_COUNT || receivedPageCount < expectedPageCount || isComplete(), "received %d pages with %d rows on a channel of %d pages with %d rows", receivedPageCount, receivedRowCount, expectedPageCount, expectedRowCount);
+        expectedPageCount == UNKNOWN_COUNT || receivedPageCount < expectedPageCount || isComplete(),
+        "received %d pages with %d rows on a channel of %d pages with %d rows",
+        receivedPageCount,
+        receivedRowCount,
+        expectedPageCount,
+        expectedRowCount);
   }
 
   private boolean hasPage(int index) {

@@ -1,8 +1,8 @@
 package dev.muro.exec.exchange;
 
-import dev.muro.common.Invariants;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
+import dev.muro.common.Invariants;
 import dev.muro.exec.column.BatchCodec;
 import dev.muro.exec.column.ColumnBatch;
 import dev.muro.exec.operator.ColumnOperator;
@@ -34,7 +34,8 @@ public final class PageCodec {
   /** Returns the rows of {@code page}, which are valid until the next call. */
   public ColumnBatch decodePage(Page page) {
     decoded = codec.readBatch(Compression.decompress(page.data()).unwrap(), decoded);
-Invariants.check(decoded.getRowCount() == page.rowCount(), "a page decodes to another row count");
+    Invariants.check(
+        decoded.getRowCount() == page.rowCount(), "a page decodes to another row count");
     return decoded;
   }
 

@@ -1,13 +1,14 @@
 package dev.muro.exec.operator;
 
-import java.util.ArrayList;
+import dev.muro.catalog.TableDescriptor;
 import dev.muro.exec.column.ColumnBatch;
-import dev.muro.types.EvaluationContext;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import dev.muro.exec.plan.TableRead;
 import dev.muro.exec.column.Vector;
 import dev.muro.exec.kernel.VectorFilter;
+import dev.muro.exec.plan.TableRead;
+import dev.muro.types.EvaluationContext;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Assembles rows from the column groups of one slice, and filters and projects them. */
 final class ColumnGroupMerger implements ColumnOperator {
@@ -15,6 +16,8 @@ final class ColumnGroupMerger implements ColumnOperator {
   private final List<List<Integer>> columnsByGroup;
   private final List<Integer> outputColumns;
   private final VectorFilter filter;
+  private final TableDescriptor table;
+  private final int slice;
   private final ColumnBatch tableRows;
   private final ColumnBatch output;
 
@@ -24,15 +27,26 @@ final class ColumnGroupMerger implements ColumnOperator {
    * @param columnsByGroup the table columns that each input has; the last is the storage key
    */
   ColumnGroupMerger(
-      List<ColumnOperator> inputs, List<List<Integer>> columnsByGroup, TableRead read, EvaluationContext evaluation) {
+      List<ColumnOperator> inputs,
+      List<List<Integer>> columnsByGroup,
+      TableRead read,
+      int slice,
+      EvaluationContext evaluation) {
     this.columnsByGroup = columnsByGroup;
     for (int group = 0; group < inputs.size(); group++) {
       groups.add(new PathInput(inputs.get(group), columnsByGroup.get(group).size() - 1));
     }
     outputColumns = read.outputColumns();
+    table = read.table();
+    this.slice = slice;
     filter = new VectorFilter(read.filter(), evaluation);
     tableRows = new ColumnBatch(read.table().columns().size() + 1);
     output = new ColumnBatch(outputColumns.size());
+  }
+
+  /** Returns whether a slice can hold rows that a rewrite has copied to it or from it. */
+  static boolean mayHaveForeignRows(TableDescriptor table) {
+    return table.layout().isSliced() && table.isBeingRewritten();
   }
 
   @Override
@@ -44,16 +58,36 @@ final class ColumnGroupMerger implements ColumnOperator {
       while (alignGroups()) {
         appendRow();
       }
-      int count = filter.selectRows(tableRows, null, tableRows.getRowCount());
+      int count = selectRows();
       if (count > 0) {
         for (int column = 0; column < output.getWidth(); column++) {
-          output.getColumn(column).gather(tableRows.getColumn(outputColumns.get(column)), filter.getSelectedRows(), count);
+          output
+              .getColumn(column)
+              .gather(
+                  tableRows.getColumn(outputColumns.get(column)), filter.getSelectedRows(), count);
         }
         output.setRowCount(count);
         return output;
       }
     }
     return null;
+  }
+
+  private int selectRows() {
+    if (!mayHaveForeignRows(table)) {
+      return filter.selectRows(tableRows, null, tableRows.getRowCount());
+    }
+    int sliceColumn = table.layout().sliceColumn();
+    @Nullable Object[] values = new Object[tableRows.getWidth()];
+    int[] ownRows = new int[tableRows.getRowCount()];
+    int ownCount = 0;
+    for (int row = 0; row < ownRows.length; row++) {
+      values[sliceColumn] = tableRows.getColumn(sliceColumn).getValue(row);
+      if (table.layout().findSlice(values) == slice) {
+        ownRows[ownCount++] = row;
+      }
+    }
+    return filter.selectRows(tableRows, ownRows, ownCount);
   }
 
   /** Skips entries that have no row. Returns false if a group needs a batch, or at the end. */

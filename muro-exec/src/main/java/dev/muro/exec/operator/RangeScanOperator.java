@@ -4,15 +4,12 @@ import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TableLayout;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
-import dev.muro.exec.block.BlockScan;
 import dev.muro.exec.block.BlockSource;
 import dev.muro.exec.column.ColumnBatch;
 import dev.muro.exec.plan.TableRead;
 import dev.muro.table.TableCursor;
 import dev.muro.table.TableScan;
-import dev.muro.types.TypeKind;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +20,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class RangeScanOperator implements ColumnOperator, TaskResource {
   private static final int REQUEST_ROWS = 4096;
-
-  
 
   private final TaskContext context;
   private final TableRead tableRead;
@@ -52,17 +47,15 @@ final class RangeScanOperator implements ColumnOperator, TaskResource {
     ranges = context.host().iterateSuffixRanges();
     memory = new MemoryReservation(context.memory());
     BlockSource source = context.host().getBlockSource();
-    TableDescriptor table = tableRead.table();
-    TableLayout layout = table.layout();
-    if (source != null
-        
-        && !(layout.isSliced() && table.isBeingRewritten())) {
+    TableLayout layout = tableRead.table().layout();
+    if (source != null) {
+
       context.memory().addResource(this);
       for (int slice = 0; slice < layout.slices().size(); slice++) {
-if (scan.slices().containsSlice(slice)) {
-slices.add(new SliceScan(context, source, tableRead, slice));
-}
-}
+        if (scan.slices().containsSlice(slice)) {
+          slices.add(new SliceScan(context, source, tableRead, slice));
+        }
+      }
     }
   }
 
@@ -88,8 +81,6 @@ slices.add(new SliceScan(context, source, tableRead, slice));
     memory.resize(0);
   }
 
-  
-
   private ColumnOperator openSegment(Span range) {
     if (!memory.tryResize(slices.stream().mapToLong(SliceScan::estimateHeapBytes).sum())) {
       // Rows are slower, but need no buffers for each slice.
@@ -105,15 +96,12 @@ slices.add(new SliceScan(context, source, tableRead, slice));
       return rows;
     }
     Span suffixes = new Span(range.start(), end);
-    List<ColumnOperator> inputs =
-        slices.stream().map(slice -> slice.openRange(suffixes)).toList();
+    List<ColumnOperator> inputs = slices.stream().map(slice -> slice.openRange(suffixes)).toList();
     TableDescriptor table = tableRead.table();
     return table.layout().isSliced() && tableRead.outputColumns().contains(table.columns().size())
         ? new SliceMerger(inputs, tableRead)
         : new ConcatenationOperator(inputs.size(), inputs::get);
   }
-
-  
 
   private @Nullable RowBatch readRows() {
     context.checkpoint();

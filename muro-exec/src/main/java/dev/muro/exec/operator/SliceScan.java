@@ -1,19 +1,19 @@
 package dev.muro.exec.operator;
 
-import java.util.ArrayList;
-import java.util.BitSet;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.Bytes;
+import dev.muro.common.Span;
 import dev.muro.exec.block.BlockScan;
 import dev.muro.exec.block.BlockSource;
-import dev.muro.common.Bytes;
 import dev.muro.exec.column.ColumnBatch;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import dev.muro.common.Span;
-import java.util.stream.Stream;
-import dev.muro.catalog.TableDescriptor;
 import dev.muro.exec.plan.TableRead;
 import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Expression;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads one slice of a table from column blocks, and joins its column groups by their suffixes. */
 final class SliceScan implements AutoCloseable {
@@ -25,26 +25,40 @@ final class SliceScan implements AutoCloseable {
 
   private final TaskContext context;
   private final TableRead read;
+  private final int slice;
+
+  /** Whether one block scan can filter and project by itself. */
+  private final boolean isDirect;
+
   private final List<Part> parts = new ArrayList<>();
 
   SliceScan(TaskContext context, BlockSource source, TableRead read, int slice) {
     this.context = context;
     this.read = read;
+    this.slice = slice;
     TableDescriptor table = read.table();
     BitSet readColumns = read.listReadColumns();
     List<Integer> groups = table.layout().listGroups(readColumns);
+    boolean checksSlice = ColumnGroupMerger.mayHaveForeignRows(table);
+    isDirect = groups.size() == 1 && !checksSlice;
+    if (checksSlice) {
+      readColumns.set(table.layout().sliceColumn());
+    }
     for (int group : groups) {
       List<Integer> groupColumns = table.layout().columnGroups().get(group);
-      boolean isOnlyGroup = groups.size() == 1;
+
       List<Integer> columns =
-          isOnlyGroup
+          isDirect
               ? read.outputColumns()
-              : Stream.concat(groupColumns.stream().filter(readColumns::get), Stream.of(table.columns().size())).toList();
+              : Stream.concat(
+                      groupColumns.stream().filter(readColumns::get),
+                      Stream.of(table.columns().size()))
+                  .toList();
       BlockScan.Request request =
           new BlockScan.Request(
               table.layout().getKeySpaceId(slice, group),
               table.columns().size(),
-              isOnlyGroup ? read.filter() : Expression.Constant.TRUE,
+              isDirect ? read.filter() : Expression.Constant.TRUE,
               columns,
               listCachedColumns(table, groupColumns));
       parts.add(new Part(new BlockScan(source, request, context.evaluation()), columns));
@@ -66,10 +80,12 @@ final class SliceScan implements AutoCloseable {
 
   /** Returns the rows of {@code suffixes}, which {@link #findLocalEnd} has just accepted. */
   ColumnOperator openRange(Span suffixes) {
-    List<ColumnOperator> inputs = parts.stream().map(part -> readBlocks(part.scan(), suffixes)).toList();
+    List<ColumnOperator> inputs =
+        parts.stream().map(part -> readBlocks(part.scan(), suffixes)).toList();
     return inputs.size() == 1
         ? inputs.getFirst()
-        : new ColumnGroupMerger(inputs, parts.stream().map(Part::columns).toList(), read, context.evaluation());
+        : new ColumnGroupMerger(
+            inputs, parts.stream().map(Part::columns).toList(), read, slice, context.evaluation());
   }
 
   @Override

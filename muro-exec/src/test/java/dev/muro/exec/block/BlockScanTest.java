@@ -1,7 +1,7 @@
 package dev.muro.exec.block;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
@@ -144,19 +144,22 @@ class BlockScanTest {
   }
 
   @Test
-void verificationFindsAWriteThatBlocksHaveMissed() throws IOException {
-openStore(new BlockLimits(8 << 20, 8 << 20, 128, 1));
-Random random = new Random(1);
-Runnable scan = () -> scanBlocks(List.of(StorageKeys.ALL_SUFFIXES), 0, List.of(1), lastTimestamp, ALL_KEYS.end());
-scan.run();
-writeRows(random, 10);
-columns.log.takeChanges();
+  void verificationFindsAWriteThatBlocksHaveMissed() throws IOException {
+    openStore(new BlockLimits(8 << 20, 8 << 20, 128, 1));
+    Random random = new Random(1);
+    Runnable scan =
+        () ->
+            scanBlocks(
+                List.of(StorageKeys.ALL_SUFFIXES), 0, List.of(1), lastTimestamp, ALL_KEYS.end());
+    scan.run();
+    writeRows(random, 10);
+    columns.log.takeChanges();
 
-assertThatThrownBy(scan::run).hasMessageContaining("differs from the store");
-checkScan(random, lastTimestamp);
-}
+    assertThatThrownBy(scan::run).hasMessageContaining("differs from the store");
+    checkScan(random, lastTimestamp);
+  }
 
-@Test
+  @Test
   void scatteredWritesDoNotCauseRebuilds() throws IOException {
     openStore(new BlockLimits(8 << 20, 8 << 20, 128, 3));
     Random random = new Random(1);

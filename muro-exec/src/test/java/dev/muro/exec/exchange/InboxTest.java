@@ -43,14 +43,14 @@ class InboxTest {
   }
 
   @Test
-void missingRowsNeverCompleteTheChannel() {
-Page page = createPage(1);
-inbox.setTotal(new PageTotal(1, page.rowCount() + 1));
-assertThatThrownBy(() -> inbox.addPage(SENDER, page)).isInstanceOf(IllegalStateException.class);
-assertThat(inbox.isComplete()).isFalse();
-}
+  void missingRowsNeverCompleteTheChannel() {
+    Page page = createPage(1);
+    inbox.setTotal(new PageTotal(1, page.rowCount() + 1));
+    assertThatThrownBy(() -> inbox.addPage(SENDER, page)).isInstanceOf(IllegalStateException.class);
+    assertThat(inbox.isComplete()).isFalse();
+  }
 
-@Test
+  @Test
   void creditReturnsOnlyWhenAPageIsRead() {
     inbox.addPage(SENDER, createPage(1));
     inbox.addPage(SENDER, createPage(2));

@@ -27,8 +27,11 @@ import org.jspecify.annotations.Nullable;
 final class ColumnEstimator {
   static final int MIN_SAMPLE_SIZE = 100;
 
-/** The rows assumed for a table that was last seen empty. A load outruns the statistics, and a plan for one row takes minutes on millions. */
-private static final double UNKNOWN_ROW_COUNT = 100_000;
+  /**
+   * The rows assumed for a table that was last seen empty. A load outruns the statistics, and a
+   * plan for one row takes minutes on millions.
+   */
+  private static final double UNKNOWN_ROW_COUNT = 100_000;
 
   /** The distinct values assumed for a column whose type suggests a category. */
   private static final double CATEGORY_COUNT = 200;
@@ -62,7 +65,7 @@ private static final double UNKNOWN_ROW_COUNT = 100_000;
 
   double getRowCount(TableDescriptor table) {
     double rowCount = getStatistics(table).rowCount();
-return rowCount == 0 ? UNKNOWN_ROW_COUNT : Math.max(1, rowCount);
+    return rowCount == 0 ? UNKNOWN_ROW_COUNT : Math.max(1, rowCount);
   }
 
   @Nullable ColumnStatistics findStatistics(int variable) {
