@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
 /**
  * Runs the process's background threads at idle priority, so that Linux treats their cores as free
  * when a teller's thread wakes. Whenever they get too little CPU time, it returns them to ordinary
- * scheduling for one interval. See journal/tail-latency.md.
+ * scheduling for a second. See journal/tail-latency.md.
  */
 public final class PriorityGovernor {
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -24,7 +24,13 @@ public final class PriorityGovernor {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /** Runnable background threads starve if together they get less than this share of one core. */
-  private static final double MIN_CORE_SHARE = 0.15;
+  private static final double MIN_CORE_SHARE = 0.05;
+
+  /** The same in a saturated process, which only compilation, compaction and moves can relieve. */
+  private static final double MIN_SATURATED_CORE_SHARE = 0.3;
+
+  private static final double SATURATED_UTILIZATION = 0.8;
+  private static final int RAISED_INTERVAL_COUNT = 5;
 
   /** The threads of the compilers, the concurrent collector and RocksDB. */
   private static final Pattern NATIVE_BACKGROUND_NAME =
@@ -65,7 +71,8 @@ public final class PriorityGovernor {
   }
 
   /** Returns whether a background thread stayed runnable while all of them got too little time. */
-  static boolean isStarved(Map<Long, Sample> previous, Map<Long, Sample> current) {
+  static boolean isStarved(
+      Map<Long, Sample> previous, Map<Long, Sample> current, boolean isSaturated) {
     long usedNanos = 0;
     boolean isWaiting = false;
     for (Map.Entry<Long, Sample> entry : current.entrySet()) {
@@ -75,14 +82,26 @@ public final class PriorityGovernor {
         isWaiting |= last.isRunnable() && entry.getValue().isRunnable();
       }
     }
-    return isWaiting && usedNanos < MIN_CORE_SHARE * INTERVAL_NANOS;
+    return isWaiting
+        && usedNanos < (isSaturated ? MIN_SATURATED_CORE_SHARE : MIN_CORE_SHARE) * INTERVAL_NANOS;
   }
 
   private void governThreads() {
     Map<Long, Sample> previous = Map.of();
+    long previousCpuNanos = 0;
+    int raisedCount = 0;
+    double saturatedNanos =
+        SATURATED_UTILIZATION * Runtime.getRuntime().availableProcessors() * INTERVAL_NANOS;
     while (true) {
       Map<Long, Sample> current = sampleThreads(previous);
-      if (isIdle == isStarved(previous, current)) {
+      long cpuNanos = parseStatus(readFile(TASK_DIRECTORY.resolveSibling("stat"))).cpuNanos();
+      boolean isSaturated = cpuNanos - previousCpuNanos > saturatedNanos;
+      previousCpuNanos = cpuNanos;
+      raisedCount =
+          isStarved(previous, current, isSaturated)
+              ? RAISED_INTERVAL_COUNT
+              : Math.max(0, raisedCount - 1);
+      if (isIdle != (raisedCount == 0)) {
         isIdle = !isIdle;
         current.forEach(
             (threadId, sample) -> {
@@ -133,23 +152,32 @@ public final class PriorityGovernor {
               ? ThreadClass.BACKGROUND
               : ThreadClass.ORDINARY;
     }
-    threadClass.applyPolicy(threadId, LinuxScheduler.NORMAL_POLICY);
     if (threadClass == ThreadClass.BACKGROUND) {
       applyBackgroundPolicy(threadId);
+    } else {
+      threadClass.applyPolicy(threadId, LinuxScheduler.NORMAL_POLICY);
     }
     return threadClass;
   }
 
   private void applyBackgroundPolicy(long threadId) {
-    ThreadClass.BACKGROUND.applyPolicy(
-        threadId, isIdle ? LinuxScheduler.IDLE_POLICY : LinuxScheduler.NORMAL_POLICY);
+    if (isIdle) {
+      // Only the normal policy sets the time slice.
+      ThreadClass.BACKGROUND.applyPolicy(threadId, LinuxScheduler.NORMAL_POLICY);
+      ThreadClass.BACKGROUND.applyPolicy(threadId, LinuxScheduler.IDLE_POLICY);
+    } else {
+      ThreadClass.ORDINARY.applyPolicy(threadId, LinuxScheduler.NORMAL_POLICY);
+    }
   }
 
   /** Returns an empty string if the thread has ended. */
   private static String readTaskFile(long threadId, String name) {
+    return readFile(TASK_DIRECTORY.resolve(threadId + "/" + name));
+  }
+
+  private static String readFile(Path file) {
     try {
-      return Files.readString(
-          TASK_DIRECTORY.resolve(threadId + "/" + name), StandardCharsets.ISO_8859_1);
+      return Files.readString(file, StandardCharsets.ISO_8859_1);
     } catch (IOException _) {
       return "";
     }

@@ -8,18 +8,25 @@ import org.junit.jupiter.api.Test;
 class PriorityGovernorTest {
   @Test
   void findsARunnableThreadThatGetsNoTime() {
-    assertThat(PriorityGovernor.isStarved(createSamples('R', 70), createSamples('R', 71))).isTrue();
+    assertThat(PriorityGovernor.isStarved(createSamples('R', 70), createSamples('R', 70), false))
+        .isTrue();
+  }
+
+  @Test
+  void demandsALargerShareOfASaturatedProcess() {
+    assertThat(PriorityGovernor.isStarved(createSamples('R', 70), createSamples('R', 75), true))
+        .isTrue();
   }
 
   @Test
   void ignoresThreadsThatRunOrSleepOrHaveJustWoken() {
-    assertThat(PriorityGovernor.isStarved(createSamples('R', 70), createSamples('R', 75)))
+    assertThat(PriorityGovernor.isStarved(createSamples('R', 70), createSamples('R', 75), false))
         .isFalse();
-    assertThat(PriorityGovernor.isStarved(createSamples('R', 70), createSamples('S', 70)))
+    assertThat(PriorityGovernor.isStarved(createSamples('R', 70), createSamples('S', 70), false))
         .isFalse();
-    assertThat(PriorityGovernor.isStarved(createSamples('S', 70), createSamples('R', 70)))
+    assertThat(PriorityGovernor.isStarved(createSamples('S', 70), createSamples('R', 70), false))
         .isFalse();
-    assertThat(PriorityGovernor.isStarved(Map.of(), createSamples('R', 0))).isFalse();
+    assertThat(PriorityGovernor.isStarved(Map.of(), createSamples('R', 0), false)).isFalse();
   }
 
   private static Map<Long, PriorityGovernor.Sample> createSamples(char state, int userTicks) {

@@ -2,9 +2,10 @@ package dev.muro.pgwire.io;
 
 import dev.muro.common.resource.Metrics;
 import dev.muro.common.resource.Timing;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.lang.reflect.Constructor;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,13 +13,7 @@ import org.jspecify.annotations.Nullable;
  * pool while it runs for long, so that a COPY or an audit does not delay the loop's other sessions.
  */
 final class SessionScheduler implements Executor {
-  /** Run time beyond this, between two waits, adds to the debt; less pays it off. */
-  private static final long ALLOWANCE_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
-
-  /** A session with more debt than this runs on the pool. */
-  private static final long POOL_DEBT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-
-  private static final long MAX_DEBT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final Constructor<?> THREAD_BUILDER_CONSTRUCTOR = findThreadBuilderConstructor();
 
   private final SessionLoop loop;
@@ -29,7 +24,7 @@ final class SessionScheduler implements Executor {
   private @Nullable Runnable continuation;
 
   private @Nullable Runnable timedContinuation;
-  private volatile long debtNanos;
+  private final RunTimeDebt debt = new RunTimeDebt();
 
   /** Published to the carrier by the queue that the continuation passes through. */
   private long submittedNanos;
@@ -68,20 +63,24 @@ final class SessionScheduler implements Executor {
       return;
     }
     submittedNanos = System.nanoTime();
-    if (debtNanos > POOL_DEBT_NANOS) {
+    if (debt.isAboveLimit()) {
       pool.execute(timedContinuation);
     } else {
       loop.submitTask(timedContinuation);
     }
   }
 
-  @SuppressWarnings("NonAtomicVolatileUpdate") // A lost update affects only the choice of carrier.
   private void runTimed(Runnable task) {
     long startNanos = System.nanoTime();
     metrics.recordDuration(Timing.SESSION_LOOP_DELAY, startNanos - submittedNanos);
-    task.run();
-    long excessNanos = System.nanoTime() - startNanos - ALLOWANCE_NANOS;
-    debtNanos = Math.clamp(debtNanos + excessNanos, 0, MAX_DEBT_NANOS);
+    if (debt.needsCpuTime()) {
+      long startCpuNanos = THREADS.getCurrentThreadCpuTime();
+      task.run();
+      debt.recordCpuTime(THREADS.getCurrentThreadCpuTime() - startCpuNanos);
+    } else {
+      task.run();
+      debt.recordElapsedTime(System.nanoTime() - startNanos);
+    }
   }
 
   /** The JDK has no public way to choose a virtual thread's scheduler. */
