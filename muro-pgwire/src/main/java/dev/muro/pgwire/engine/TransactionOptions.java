@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param readOnly every statement will be read-only, because the client declared it (the session
  *     enforces that) or because the whole transaction has arrived and has only such statements
+ * @param mayStayReadOnly no statement that has arrived writes or locks rows
  * @param singleStatement exactly one statement will execute before the commit
  * @param mayDeferChecks the commit has already arrived and the session can replay the transaction,
  *     so constraint checks may wait for the commit, which then reports a violation by throwing
@@ -17,12 +18,14 @@ import org.jspecify.annotations.Nullable;
  */
 public record TransactionOptions(
     boolean readOnly,
+    boolean mayStayReadOnly,
     boolean singleStatement,
     boolean mayDeferChecks,
     Duration maxStaleness,
     @Nullable EngineTransaction previousAttempt) {
   /** Returns these options without the reference to the failed attempt. */
   public TransactionOptions withoutPreviousAttempt() {
-    return new TransactionOptions(readOnly, singleStatement, mayDeferChecks, maxStaleness, null);
+    return new TransactionOptions(
+        readOnly, mayStayReadOnly, singleStatement, mayDeferChecks, maxStaleness, null);
   }
 }

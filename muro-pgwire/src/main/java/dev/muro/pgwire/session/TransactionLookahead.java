@@ -72,6 +72,7 @@ final class TransactionLookahead {
     boolean readOnly = state.readOnly() || (isComplete && isReadOnly);
     return new TransactionOptions(
         readOnly,
+        isReadOnly,
         ending == Ending.COMMIT && statementCount == 1,
         ending == Ending.COMMIT && !readOnly && !hasCopy && !changesTimeout && !isReplay,
         readOnly ? state.settings().getMaxStaleness() : Duration.ZERO,

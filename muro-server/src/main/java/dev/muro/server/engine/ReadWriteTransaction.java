@@ -5,6 +5,8 @@ import dev.muro.catalog.RewriteInProgressException;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.exec.ResultCursor;
 import dev.muro.common.resource.Timing;
 import dev.muro.pgwire.engine.Cancellation;
 import dev.muro.pgwire.engine.CopySink;
@@ -23,6 +25,8 @@ import dev.muro.table.DeferredChecks;
 import dev.muro.table.TableWriter;
 import dev.muro.txn.api.ConditionFailedException;
 import dev.muro.txn.api.KvTransaction;
+import dev.muro.txn.api.ReadPolicy;
+import dev.muro.txn.api.StaleSchemaException;
 import dev.muro.types.SqlType;
 import java.util.List;
 import java.util.Optional;
@@ -32,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 final class ReadWriteTransaction extends AbstractTransaction {
   /** The attempt whose lock priority this one inherits. */
   private final @Nullable KvTransaction previousAttempt;
+
+  private final ReadPolicyChooser readPolicies;
 
   /** Begun by the first statement, which determines the schema version. */
   private @Nullable KvTransaction transaction;
@@ -53,12 +59,20 @@ final class ReadWriteTransaction extends AbstractTransaction {
         options.previousAttempt() instanceof ReadWriteTransaction previous
             ? previous.transaction
             : null;
+    boolean replaysWrites =
+        options.previousAttempt() instanceof ReadWriteTransaction previous
+            && previous.readPolicies.isLocking();
+    readPolicies =
+        new ReadPolicyChooser(services.clock(), !options.mayStayReadOnly() || replaysWrites);
   }
 
   @Override
   public StatementResult execute(PreparedStatement prepared, StatementContext context) {
     try {
       CompiledStatement statement = pinSchema(prepared);
+      if (!statement.isReadOnly()) {
+        readPolicies.startWrite(statement.getAction());
+      }
       if (statement.getAction() instanceof BoundStatement.SchemaChange change) {
         return StatementResult.ofTag(changeSchema(statement, change, context));
       }
@@ -69,25 +83,44 @@ final class ReadWriteTransaction extends AbstractTransaction {
       hasDeferredChecks |= deferChecks;
       long startedAtNanos = services.clock().getMonotonicNanos();
       StatementPlan plan = statement.getPlan(true, context.getEvaluationContext());
+      ReadPolicy policy = readPolicies.startQuery(statement, plan);
+      KvTransaction current = beginStatement(statement, context, policy);
       // A transaction with schema changes has locked the catalog, and may have views of its own.
       if (schemaChanges == null && statement.hasUnfencedViews(plan)) {
-        services.catalogStore().readVersion(beginStatement(statement, context));
+        services.catalogStore().readVersion(current);
         statement.checkViewsAreCurrent();
       }
-      return createResult(
-          statement,
-          startedAtNanos,
-          services
-              .queries()
-              .executeInTransaction(
-                  plan,
-                  beginStatement(statement, context),
-                  deferChecks,
-                  context.getEvaluationContext(),
-                  context.getCancellation()::throwIfCancelled));
+      ResultCursor cursor =
+          policy == ReadPolicy.SNAPSHOT && plan.isAnalyticQuery()
+              ? executeOnSnapshot(statement, current, context)
+              : services
+                  .queries()
+                  .executeInTransaction(
+                      plan,
+                      current,
+                      deferChecks,
+                      context.getEvaluationContext(),
+                      context.getCancellation()::throwIfCancelled);
+      readPolicies.endQuery();
+      return createResult(statement, startedAtNanos, cursor);
     } catch (MuroException e) {
       throw translateError(e);
     }
+  }
+
+  /**
+   * Runs an analytic query as a read-only transaction does: distributed, and streaming its rows.
+   */
+  private ResultCursor executeOnSnapshot(
+      CompiledStatement statement, KvTransaction current, StatementContext context) {
+    StatementPlan plan = statement.getPlan(false, context.getEvaluationContext());
+    return services
+        .queries()
+        .executeOnSnapshot(
+            plan,
+            Futures.await(current.shareSnapshot(plan.getReadSpans())),
+            context.getEvaluationContext(),
+            context.getCancellation()::throwIfCancelled);
   }
 
   private String changeSchema(
@@ -120,7 +153,7 @@ final class ReadWriteTransaction extends AbstractTransaction {
 
   private void changeOwnSchema(CompiledStatement statement, StatementContext context) {
     boolean isFirstStatement = transaction == null;
-    KvTransaction current = beginStatement(statement, context);
+    KvTransaction current = beginStatement(statement, context, ReadPolicy.LOCK);
     SchemaTransaction changes = schemaChanges;
     if (changes == null) {
       changes = services.schemaChanger().beginChanges(current);
@@ -152,12 +185,13 @@ final class ReadWriteTransaction extends AbstractTransaction {
       registerTransaction();
     }
     CompiledStatement statement = pinSchema(prepared);
+    readPolicies.startWrite(statement.getAction());
     Catalog catalog = statement.getSchema().catalog();
 
     TableWriter writer =
         new TableWriter(
             catalog,
-            beginStatement(statement, context),
+            beginStatement(statement, context, ReadPolicy.LOCK),
             services.hints(),
             context.getEvaluationContext(),
             options.singleStatement() ? DeferredChecks.UNIQUE_KEYS : DeferredChecks.NONE);
@@ -179,11 +213,13 @@ final class ReadWriteTransaction extends AbstractTransaction {
     return load;
   }
 
-  private KvTransaction beginStatement(CompiledStatement statement, StatementContext context) {
+  private KvTransaction beginStatement(
+      CompiledStatement statement, StatementContext context, ReadPolicy policy) {
     if (transaction == null) {
       transaction =
           services.client().begin(statement.getSchema().catalog().version(), previousAttempt);
     }
+    transaction.setReadPolicy(policy);
     transaction.setLockTimeout(context.getLockTimeout());
     cancellation = context.getCancellation();
     watchCancellation();
@@ -228,6 +264,7 @@ final class ReadWriteTransaction extends AbstractTransaction {
       throw translateError(e);
     } finally {
       unregisterTransaction();
+      readPolicies.endTransaction();
       services
           .controls()
           .metrics()
@@ -238,6 +275,7 @@ final class ReadWriteTransaction extends AbstractTransaction {
   @Override
   public void rollback() {
     unregisterTransaction();
+    readPolicies.endTransaction();
     if (schemaChanges != null) {
       schemaChanges.discardLoadedRows();
     }
@@ -252,6 +290,10 @@ final class ReadWriteTransaction extends AbstractTransaction {
       return copyWriter == null
           ? new RetryTransactionException("a deferred check failed")
           : copyWriter.createUniqueViolation(failed.getKey());
+    }
+    if (error.getSqlState() == SqlState.SERIALIZATION_FAILURE
+        && !(error instanceof StaleSchemaException)) {
+      readPolicies.recordConflict();
     }
     return super.translateError(error);
   }

@@ -15,6 +15,7 @@ import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvReader;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
+import dev.muro.txn.api.ReadPolicy;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
 import dev.muro.txn.api.SnapshotRestartException;
@@ -277,6 +278,12 @@ public final class BankWorkload {
         random.nextInt(3) == 0 ? Transfer.Method.RESERVED_DELTA : Transfer.Method.DELTA);
   }
 
+  private ReadPolicy pickPolicy() {
+    return random.nextBoolean()
+        ? ReadPolicy.LOCK
+        : ReadPolicy.values()[random.nextInt(ReadPolicy.values().length)];
+  }
+
   private Transfer.Method pickMethod() {
     return Transfer.Method.values()[random.nextInt(Transfer.Method.values().length)];
   }
@@ -295,8 +302,9 @@ public final class BankWorkload {
     } else if (running && transfer.id() % 16 == 11) {
       transaction.setLockTimeout(Duration.ofMillis(30));
     }
-    return transfer
-        .run(transaction, history, cluster::getNowNanos)
+    return (running && transfer.id() % 8 == 5
+            ? runAfterPlainReads(transaction, transfer)
+            : transfer.run(transaction, history, cluster::getNowNanos))
         .exceptionallyCompose(
             failure ->
                 retryCount > 0
@@ -305,6 +313,12 @@ public final class BankWorkload {
                         && !(coded instanceof ConditionFailedException)
                     ? retryTransfer(client, transfer, transaction, retryCount - 1)
                     : CompletableFuture.failedFuture(failure));
+  }
+
+  /** Computes the new balances from plain reads, as a client does that reads and then updates. */
+  private CompletableFuture<Long> runAfterPlainReads(KvTransaction transaction, Transfer transfer) {
+    transaction.setReadPolicy(ReadPolicy.values()[random.nextInt(ReadPolicy.values().length)]);
+    return transfer.run(transaction, transaction, history, cluster::getNowNanos);
   }
 
   private CompletableFuture<?> sumAdaptively(KvClient client) {
@@ -345,6 +359,7 @@ public final class BankWorkload {
   private CompletableFuture<?> readUnderLocks(KvClient client) {
     long startNanos = cluster.getNowNanos();
     KvTransaction transaction = client.begin(VERSION, null);
+    transaction.setReadPolicy(pickPolicy());
     List<List<Integer>> rounds =
         List.of(List.of(random.nextInt(12)), List.of(12 + random.nextInt(ACCOUNT_COUNT - 12)))
             .subList(0, 1 + random.nextInt(2));
@@ -365,6 +380,7 @@ public final class BankWorkload {
   /** A read-write transaction that shows its client a total and then rolls back. */
   private CompletableFuture<?> sumUnderLocks(KvClient client) {
     KvTransaction transaction = client.begin(VERSION, null);
+    transaction.setReadPolicy(pickPolicy());
     List<Integer> accounts = listAccounts();
     Collections.shuffle(accounts, random);
     return readRounds(

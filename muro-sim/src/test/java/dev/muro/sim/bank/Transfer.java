@@ -11,6 +11,7 @@ import dev.muro.sim.bank.BankKeys.Account;
 import dev.muro.txn.api.ConditionFailedException;
 import dev.muro.txn.api.KvReader;
 import dev.muro.txn.api.KvTransaction;
+import dev.muro.txn.api.ReadPolicy;
 import dev.muro.txn.api.ReadRequest;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -55,15 +56,22 @@ public record Transfer(
   /** Runs one attempt in {@code transaction} and records its outcome in {@code history}. */
   public CompletableFuture<Long> run(
       KvTransaction transaction, BankHistory history, LongSupplier nowNanos) {
+    return run(transaction, transaction::readForUpdate, history, nowNanos);
+  }
+
+  /** As above, and reads the accounts that it will write with {@code reader}. */
+  CompletableFuture<Long> run(
+      KvTransaction transaction, KvReader reader, BankHistory history, LongSupplier nowNanos) {
     long startNanos = nowNanos.getAsLong();
     Map<Integer, Account> states = new LinkedHashMap<>();
     history.recordOutcome(id, Outcome.REFUSED);
     CompletableFuture<Void> locked =
         interactive
-            ? readAccounts(transaction::readForUpdate, selectRead(from), states)
-                .thenCompose(_ -> readAccounts(transaction::readForUpdate, selectRead(to), states))
-            : readAccounts(transaction::readForUpdate, selectRead(from, to), states);
+            ? readAccounts(reader, selectRead(from), states)
+                .thenCompose(_ -> readAccounts(reader, selectRead(to), states))
+            : readAccounts(reader, selectRead(from, to), states);
     return locked
+        .thenRun(() -> transaction.setReadPolicy(ReadPolicy.LOCK))
         .thenCompose(_ -> readWitness(transaction, states))
         .thenCompose(_ -> writeAccount(transaction, from, -amount, states))
         .thenCompose(_ -> writeAccount(transaction, to, amount, states))

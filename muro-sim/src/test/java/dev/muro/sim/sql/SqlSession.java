@@ -58,6 +58,7 @@ final class SqlSession implements StatementContext {
           engine.begin(
               new TransactionOptions(
                   readOnly,
+                  !mayDefer,
                   statements.size() == 1,
                   mayDefer && attempt == 1,
                   Duration.ZERO,

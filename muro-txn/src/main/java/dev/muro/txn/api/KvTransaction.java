@@ -1,6 +1,7 @@
 package dev.muro.txn.api;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.Span;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -129,4 +130,18 @@ public interface KvTransaction extends KvReader {
 
   /** Makes each later lock wait fail with 55P03 after {@code timeout}, unless that is zero. */
   default void setLockTimeout(Duration timeout) {}
+
+  /**
+   * Sets the policy of later reads, which is {@link ReadPolicy#LOCK} at first. Any other may be set
+   * only before the first request, or in place of another such policy, and permits no writes.
+   */
+  default void setReadPolicy(ReadPolicy policy) {}
+
+  /**
+   * Returns the snapshot of {@link ReadPolicy#SNAPSHOT}, and counts all of {@code spans} as read.
+   * The transaction closes the snapshot when it ends.
+   */
+  default CompletableFuture<KvSnapshot> shareSnapshot(List<Span> spans) {
+    throw new UnsupportedOperationException("the transaction " + this + " has no snapshot");
+  }
 }

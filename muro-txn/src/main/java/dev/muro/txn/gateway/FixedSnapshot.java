@@ -96,6 +96,12 @@ final class FixedSnapshot extends Snapshot {
                     }));
   }
 
+  /** Returns a copy of this unused snapshot whose timestamp is at least {@code minimum}. */
+  FixedSnapshot raiseTimestamp(long minimum) {
+    return new FixedSnapshot(
+        gateway, schemaVersion, Math.max(timestamp, minimum), staleness, unconfirmed);
+  }
+
   /** Returns whether every group confirmed the timestamp as fresh. */
   boolean isComplete() {
     return unconfirmed.isEmpty();

@@ -1,10 +1,13 @@
 package dev.muro.txn.gateway;
 
+import dev.muro.common.Futures;
 import dev.muro.common.GroupId;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.replica.GroupRoute;
+import dev.muro.txn.api.KvSnapshot;
+import dev.muro.txn.api.ReadPolicy;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
 import dev.muro.txn.protocol.CommitPart;
@@ -12,19 +15,29 @@ import dev.muro.txn.protocol.Condition;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
+import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.protocol.Write;
 import dev.muro.txn.routing.CallOptions;
 import dev.muro.txn.routing.KeyOwnership;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The node loop's side of a read-write transaction. It runs the reads and the commit in order. */
 final class LockingSession {
+  /** How long an idle transaction keeps the locks of {@link ReadPolicy#TRY_LOCK}. */
+  private static final long TRY_LOCK_IDLE_NANOS = 50 * Timeouts.MILLISECOND;
+
+  /** The same for the other provisional policies, under which a release risks a conflict. */
+  private static final long LOCK_IDLE_NANOS = 200 * Timeouts.MILLISECOND;
+
   private final GatewayContext gateway;
   private final LockOwner owner;
   private final ReadSet readSet;
+  private final TransactionSnapshot snapshot;
+  private volatile ReadPolicy policy = ReadPolicy.LOCK;
   private @Nullable SampleRecorder recorder;
   private @Nullable CommitCoordinator coordinator;
 
@@ -38,6 +51,7 @@ final class LockingSession {
     this.gateway = gateway;
     this.owner = owner;
     readSet = new ReadSet(gateway);
+    snapshot = new TransactionSnapshot(gateway, owner, readSet, this::isProvisional);
   }
 
   static MuroException createCancellation() {
@@ -50,7 +64,23 @@ final class LockingSession {
   }
 
   CompletableFuture<List<ReadResult>> read(List<ReadRequest> requests, boolean exclusive) {
-    return enqueueRead(() -> startRead(requests, exclusive));
+    return enqueueRead(
+        () ->
+            startRead(requests, exclusive)
+                .thenApply(
+                    results -> {
+                      getRecorder().recordRound(requests, results);
+                      return results;
+                    }));
+  }
+
+  /** Thread-safe. */
+  void setReadPolicy(ReadPolicy newPolicy) {
+    policy = newPolicy;
+  }
+
+  CompletableFuture<KvSnapshot> shareSnapshot(List<Span> spans) {
+    return enqueueRead(() -> snapshot.share(spans));
   }
 
   /** Locks {@code part} and reserves its deltas. Returns false if a condition or delta fails. */
@@ -74,7 +104,10 @@ final class LockingSession {
         () ->
             readSet
                 .awaitDependencies()
-                .thenCompose(_ -> readSet.validateReads(owner, () -> cancelled)));
+                .thenCompose(
+                    _ ->
+                        readSet.validateReads(
+                            owner, readSet.getNewestTimestamp(), () -> cancelled)));
   }
 
   CompletableFuture<Long> commit(
@@ -89,6 +122,8 @@ final class LockingSession {
   }
 
   private CompletableFuture<Long> startCommit(CommitPart whole, @Nullable SpilledWrites spill) {
+    policy = ReadPolicy.LOCK;
+    snapshot.close();
     if (spill == null
         && whole.writes().isEmpty()
         && whole.conditions().isEmpty()
@@ -109,6 +144,7 @@ final class LockingSession {
 
   private void handleCancellation() {
     if (coordinator == null) {
+      snapshot.close();
       owner.releaseLocks();
       lastRead.completeExceptionally(createCancellation());
     } else {
@@ -120,28 +156,59 @@ final class LockingSession {
     CompletableFuture<T> result = new CompletableFuture<>();
     GatewayContext.forwardResult(afterLastRead(operation), result);
     lastRead = result;
+    if (isProvisional() && !snapshot.isRequested()) {
+      long idleNanos = policy == ReadPolicy.TRY_LOCK ? TRY_LOCK_IDLE_NANOS : LOCK_IDLE_NANOS;
+      var _ =
+          result.thenRun(() -> gateway.node().schedule(idleNanos, () -> handleIdleTimeout(result)));
+    }
     return result;
   }
 
+  private void handleIdleTimeout(CompletableFuture<?> precedingRead) {
+    if (isProvisional() && lastRead.equals(precedingRead)) {
+      // The next read reports a failure.
+      var _ = snapshot.open();
+    }
+  }
+
+  private boolean isProvisional() {
+    return policy != ReadPolicy.LOCK && !cancelled;
+  }
+
   private <T> CompletableFuture<T> afterLastRead(Supplier<CompletableFuture<T>> operation) {
-    return lastRead.isDone()
+    CompletableFuture<Void> validation = readSet.getLastValidation();
+    return lastRead.isDone() && validation.isDone()
         ? operation.get()
-        : lastRead.handle((results, failure) -> true).thenCompose(ignored -> operation.get());
+        : CompletableFuture.allOf(lastRead, validation)
+            .handle((_, _) -> true)
+            .thenCompose(_ -> operation.get());
   }
 
   private CompletableFuture<List<ReadResult>> startRead(
       List<ReadRequest> requests, boolean exclusive) {
-    return ReadFanOut.readAll(
-            gateway.node(), requests, (route, reads, _) -> readGroup(route, reads, exclusive))
-        .thenApply(
-            results -> {
-              getRecorder().recordRound(requests, results);
-              return results;
-            });
+    ReadPolicy current = policy;
+    if (current == ReadPolicy.SNAPSHOT || (current != ReadPolicy.LOCK && snapshot.isRequested())) {
+      return snapshot.read(requests);
+    }
+    boolean waits = current != ReadPolicy.TRY_LOCK;
+    boolean forUpdate = exclusive || current == ReadPolicy.LOCK_FOR_UPDATE_UNTIL_IDLE;
+    CompletableFuture<List<ReadResult>> locked =
+        ReadFanOut.readAll(
+            gateway.node(),
+            requests,
+            (route, reads, _) -> readGroup(route, reads, forUpdate, waits));
+    return waits
+        ? locked
+        : locked.exceptionallyCompose(
+            failure ->
+                Futures.unwrap(failure) instanceof MuroException coded
+                        && coded.getSqlState() == SqlState.LOCK_NOT_AVAILABLE
+                    ? snapshot.read(requests)
+                    : CompletableFuture.failedFuture(failure));
   }
 
   private CompletableFuture<List<ReadResult>> readGroup(
-      GroupRoute route, List<ReadRequest> reads, boolean exclusive) {
+      GroupRoute route, List<ReadRequest> reads, boolean exclusive, boolean waits) {
     if (cancelled) {
       return CompletableFuture.failedFuture(createCancellation());
     }
@@ -153,12 +220,19 @@ final class LockingSession {
     owner.getLockedGroups().add(group);
     Request.LockedRead request =
         new Request.LockedRead(
-            group, owner.getSchemaVersion(), owner.getContender(), exclusive, reads, coveringSpans);
+            group,
+            owner.getSchemaVersion(),
+            waits ? owner.getContender() : owner.getContender().withoutWaiting(),
+            exclusive,
+            reads,
+            coveringSpans);
+    // A conflict in another group of the round may have led to the snapshot.
+    BooleanSupplier abandoned = () -> hasEnded() || (!waits && snapshot.isRequested());
     return gateway
-        .callGroup(request, CallOptions.DEFAULT.withCancellation(this::hasEnded))
+        .callGroup(request, CallOptions.DEFAULT.withCancellation(abandoned))
         .thenApply(
             response -> {
-              if (hasEnded()) {
+              if (abandoned.getAsBoolean()) {
                 throw createCancellation();
               }
               return switch (response) {

@@ -4,16 +4,19 @@ import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
+import dev.muro.replica.GroupDescriptor;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
 import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.ObservedRead;
+import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.txn.protocol.ReadStamp;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.routing.CallOptions;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -36,6 +39,10 @@ final class ReadSet {
   private final ReadValidity validity = new ReadValidity();
   private volatile boolean confirmed = true;
   private long sizeBytes;
+  private CompletableFuture<Void> lastValidation = CompletableFuture.completedFuture(null);
+
+  /** The spans that were read from the snapshot. A long reader repeats them. */
+  private final Set<KeyRange> snapshotRanges = new HashSet<>();
 
   ReadSet(GatewayContext gateway) {
     this.gateway = gateway;
@@ -65,6 +72,25 @@ final class ReadSet {
             ? listReadRanges(request.reads(), rows.results())
             : KeyRange.ofSpans(request.coveringSpans()),
         rows.stamp());
+  }
+
+  /** Records reads at the transaction's snapshot. Too many are replaced by their key spaces. */
+  void recordSnapshotRead(List<KeyRange> ranges, long timestamp) {
+    // No leader has the term 0, so each validates these reads by their versions.
+    ReadStamp stamp = new ReadStamp(GroupDescriptor.SYSTEM_GROUP, 0, 0, timestamp, 0);
+    validity.recordRead(stamp, 0, timestamp);
+    boolean isLarge = sizeBytes > MAX_SIZE_BYTES / 4;
+    addRanges(
+        ranges.stream()
+            .map(range -> isLarge ? coverKeySpace(range) : range)
+            .filter(snapshotRanges::add)
+            .toList(),
+        stamp);
+  }
+
+  private static KeyRange coverKeySpace(KeyRange range) {
+    Span keySpace = PackedWrites.getKeySpace(range.start());
+    return new KeyRange(keySpace.start(), Bytes.max(keySpace.end(), range.toSpan().end()));
   }
 
   /** Returns the parts of {@code requests} that lie outside the resume spans of {@code results}. */
@@ -99,20 +125,25 @@ final class ReadSet {
     }
   }
 
-  /** Validates the reads that may be older than a version which another read returned. */
-  CompletableFuture<Void> validateReads(LockOwner owner, BooleanSupplier cancelled) {
-    if (validity.isOneSnapshot()) {
-      return CompletableFuture.completedFuture(null);
-    }
+  /** Validates the reads that are not known to be valid at {@code timestamp}. */
+  CompletableFuture<Void> validateReads(
+      LockOwner owner, long timestamp, BooleanSupplier cancelled) {
     List<ObservedRead> older =
-        reads.stream().filter(read -> !validity.isValid(read.stamp())).toList();
-    return owner
-        .lockPart(new CommitPart(List.of(), List.of(), older), getNewestTimestamp(), cancelled)
-        .thenRun(
-            () -> {
-              validity.recordValidation();
-              updateConfirmed();
-            });
+        reads.stream().filter(read -> !validity.isValid(read.stamp(), timestamp)).toList();
+    lastValidation =
+        owner
+            .lockPart(new CommitPart(List.of(), List.of(), older), timestamp, cancelled)
+            .thenRun(
+                () -> {
+                  validity.recordValidation(timestamp);
+                  updateConfirmed();
+                });
+    return lastValidation;
+  }
+
+  /** Returns the latest validation. No read may be recorded before it is complete. */
+  CompletableFuture<Void> getLastValidation() {
+    return lastValidation;
   }
 
   /** Completes once every unapplied write that was read is replicated. */

@@ -38,12 +38,11 @@ final class ReadValidity {
                 : earlier);
   }
 
-  /** Records that every read so far is valid at {@link #getNewestTimestamp}. */
-  void recordValidation() {
+  /** Records that every read so far is valid at {@code timestamp}. */
+  void recordValidation(long timestamp) {
     intervals.replaceAll(
         (_, interval) ->
-            new Interval(
-                interval.generation(), Math.max(interval.endTimestamp(), newestTimestamp)));
+            new Interval(interval.generation(), Math.max(interval.endTimestamp(), timestamp)));
   }
 
   /** Returns the lowest timestamp at which the reads can be one snapshot. */
@@ -51,10 +50,10 @@ final class ReadValidity {
     return newestTimestamp;
   }
 
-  /** Returns whether the reads with {@code stamp} are valid at {@link #getNewestTimestamp}. */
-  boolean isValid(ReadStamp stamp) {
+  /** Returns whether the reads with {@code stamp} are valid at {@code timestamp}. */
+  boolean isValid(ReadStamp stamp, long timestamp) {
     Interval interval = intervals.get(new Holder(stamp));
-    return interval != null && interval.endTimestamp() >= newestTimestamp;
+    return interval != null && interval.endTimestamp() >= timestamp;
   }
 
   /** Returns whether all reads are valid at {@link #getNewestTimestamp}. */

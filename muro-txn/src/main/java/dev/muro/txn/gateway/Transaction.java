@@ -3,7 +3,9 @@ package dev.muro.txn.gateway;
 import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
+import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
+import dev.muro.txn.api.ReadPolicy;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
 import dev.muro.txn.api.ValueTransformer;
@@ -161,6 +163,19 @@ final class Transaction implements KvTransaction {
   @Override
   public void setSchemaVersion(long version) {
     owner.setSchemaVersion(version);
+  }
+
+  @Override
+  public void setReadPolicy(ReadPolicy policy) {
+    session.setReadPolicy(policy);
+  }
+
+  @Override
+  public CompletableFuture<KvSnapshot> shareSnapshot(List<Span> spans) {
+    started = true;
+    return ended.get()
+        ? CompletableFuture.failedFuture(LockingSession.createCancellation())
+        : gateway.submit(() -> session.shareSnapshot(spans));
   }
 
   @Override

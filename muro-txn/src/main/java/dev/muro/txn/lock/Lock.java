@@ -15,4 +15,8 @@ public record Lock(KeyRange range, LockMode mode) {
   public static Lock ofKey(Bytes key, LockMode mode) {
     return new Lock(KeyRange.ofKey(key), mode);
   }
+
+  boolean conflictsWith(Lock other) {
+    return mode.conflictsWith(other.mode) && range.overlaps(other.range);
+  }
 }

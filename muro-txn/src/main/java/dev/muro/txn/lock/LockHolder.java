@@ -95,4 +95,9 @@ public final class LockHolder {
   public void endWait() {
     waitStartNanos = null;
   }
+
+  /** Returns whether the latest request may wait for its locks. */
+  public boolean mayWait() {
+    return lockTimeoutNanos > 0;
+  }
 }

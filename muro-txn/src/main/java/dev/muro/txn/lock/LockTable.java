@@ -28,6 +28,9 @@ public final class LockTable {
   private static final Comparator<LockHolder> OLDEST_FIRST =
       Comparator.comparing(LockHolder::getContender).thenComparingLong(LockHolder::getGrantId);
 
+  /** Bounds the work of {@link #isUncontended}, since the awaited locks have no index. */
+  private static final int MAX_COMPARISON_COUNT = 1024;
+
   private final Consumer<LockHolder> preparedWoundListener;
   private final Consumer<LockHolder> releaseListener;
   private final Map<TransactionId, LockHolder> holders = new LinkedHashMap<>();
@@ -77,6 +80,20 @@ public final class LockTable {
   /** Returns whether a request of {@code holder} for {@code locks} would be granted at once. */
   public boolean isAvailable(LockHolder holder, List<Lock> locks) {
     return waiting.isEmpty() && !evaluating && heldLocks.findConflicts(holder, locks).isEmpty();
+  }
+
+  /** Returns true only if {@code locks} conflict with no other holder's held or awaited locks. */
+  public boolean isUncontended(LockHolder holder, List<Lock> locks) {
+    long comparisonCount = 0;
+    for (LockHolder other : waiting) {
+      List<Lock> awaited = requireNonNull(other.request).locks();
+      comparisonCount += (long) awaited.size() * locks.size();
+      if (comparisonCount > MAX_COMPARISON_COUNT
+          || awaited.stream().anyMatch(lock -> locks.stream().anyMatch(lock::conflictsWith))) {
+        return false;
+      }
+    }
+    return heldLocks.findConflicts(holder, locks).isEmpty();
   }
 
   /** Queues {@code request}. Its callback runs inside this call if nothing conflicts. */

@@ -155,6 +155,9 @@ final class LatestReader {
         || log.findOverlay(range).timestamp() > stamp.timestamp()) {
       return false;
     }
+    if (group.getLimits().lastCommitTimestamp() <= stamp.timestamp()) {
+      return true;
+    }
     Store store = group.replica().getStore();
     if (range.end() == null) {
       return Mvcc.get(store, range.start(), Mvcc.MAX_TIMESTAMP).newestTimestamp()

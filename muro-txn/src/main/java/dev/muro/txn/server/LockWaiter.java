@@ -33,6 +33,14 @@ final class LockWaiter {
   /** Runs {@code next} once {@code requested} is available, or else answers {@code call}. */
   void awaitLocks(
       LockHolder holder, List<Lock> requested, boolean multiGroupCommit, Call call, Runnable next) {
+    if (!holder.mayWait()) {
+      if (locks.isUncontended(holder, requested)) {
+        next.run();
+      } else {
+        call.sendReply(new Response.LockTimeout());
+      }
+      return;
+    }
     LockWaitTimer timer = new LockWaitTimer(node);
     LockRequest request =
         new LockRequest(

@@ -1,0 +1,103 @@
+package dev.muro.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Collections;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Interactive transactions that are not declared read-only, and begin with plain queries. */
+class PlainBeginTest extends ClusterTestBase {
+  @BeforeEach
+  void createTable() throws SQLException {
+    executeSql(
+        "DROP TABLE IF EXISTS wallets",
+        "CREATE TABLE wallets (id int PRIMARY KEY, balance int)",
+        "INSERT INTO wallets VALUES (1, 100), (2, 100)");
+  }
+
+  /** After enough brief transactions, the point query starts with locks. */
+  @ParameterizedTest
+  @CsvSource({
+    "SELECT sum(balance) / 2 FROM wallets, 0",
+    "SELECT balance FROM wallets WHERE id = 1, 40"
+  })
+  @Timeout(60)
+  void openReaderBlocksNoWriterAndNeverFails(String query, int briefTransactionCount)
+      throws SQLException {
+    for (int count = 0; count < briefTransactionCount; count++) {
+      executeSql("BEGIN", query, "COMMIT");
+    }
+    assertThat(executeSql("BEGIN", query)).containsExactly("100");
+    try (Connection writer = cluster.connect(0)) {
+      TestCluster.executeSql(writer, "UPDATE wallets SET balance = 7");
+    }
+    assertThat(executeSql("SELECT balance FROM wallets WHERE id = 2")).containsExactly("100");
+    assertThat(executeSql("SELECT sum(balance) FROM wallets")).containsExactly("200");
+    executeSql("COMMIT");
+  }
+
+  @Test
+  void writeSkewIsRefused() throws SQLException {
+    String total = "SELECT sum(balance) AS total FROM wallets";
+    try (Connection other = cluster.connect(0)) {
+      executeSql("BEGIN", total);
+      TestCluster.executeSql(
+          other,
+          "BEGIN",
+          total,
+          "UPDATE wallets SET balance = balance - 200 WHERE id = 1",
+          "COMMIT");
+    }
+    assertSqlState("40001", "UPDATE wallets SET balance = balance - 200 WHERE id = 2; COMMIT");
+    assertThat(executeSql("ROLLBACK", total)).containsExactly("0");
+  }
+
+  @Test
+  void clientsThatReadAndThenUpdateOneRowQueueForIt() throws Exception {
+    int clientCount = 20;
+    int incrementCount = 10;
+    int conflictCount = 0;
+    try (ExecutorService clients = Executors.newFixedThreadPool(clientCount)) {
+      Callable<Integer> client = () -> incrementBalance(incrementCount);
+      for (Future<Integer> result : clients.invokeAll(Collections.nCopies(clientCount, client))) {
+        conflictCount += result.get();
+      }
+    }
+    assertThat(executeSql("SELECT balance - 100 FROM wallets WHERE id = 1"))
+        .containsExactly(Integer.toString(clientCount * incrementCount));
+    // Without locks, each commit fails about half of the other clients.
+    assertThat(conflictCount).isLessThan(clientCount * incrementCount);
+  }
+
+  /** Returns the number of conflicts. */
+  private static int incrementBalance(int incrementCount) throws SQLException {
+    int conflictCount = 0;
+    try (Connection client = cluster.connect(1)) {
+      for (int attemptCount = 0; attemptCount < incrementCount + conflictCount; attemptCount++) {
+        try {
+          String balance =
+              TestCluster.executeSql(
+                      client, "BEGIN", "SELECT balance + 1 FROM wallets WHERE id = 1")
+                  .getFirst();
+          TestCluster.executeSql(
+              client, "UPDATE wallets SET balance = " + balance + " WHERE id = 1", "COMMIT");
+        } catch (SQLException e) {
+          assertThat(e.getSQLState()).isEqualTo("40001");
+          TestCluster.executeSql(client, "ROLLBACK");
+          conflictCount++;
+        }
+      }
+    }
+    return conflictCount;
+  }
+}
