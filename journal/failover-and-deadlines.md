@@ -52,3 +52,24 @@ serves no stale reads.
 `FormerVoterTest` confirmed the suspected revival: two lease holders for one key. Recovery accepted answers from "all
 voters" of an obsolete configuration. It now asks nodes outside the group. A record of each move in the system group's log
 would need no assumption about them, but every full restart would then wait for that group; it was not built.
+
+## One retry policy
+
+The three predicates that refused a call are now the pure function `RetryPolicy.decide`. Writing its table showed three ways to be late
+while every node is reachable, as after `old-majority`:
+
+1. The deadline applied only between 4.2 s and 5 s of a statement's age, so a call with no retry in that window lost it.
+2. A statement that waited 3.4 s for the lock of a stalled transaction then began its own 3.4 s at the same group. The node now remembers
+   since when all its attempts at a group have failed (`GroupOutages`), and that counts towards the deadline.
+3. A wait for a prepare whose other group had no leader was never refused, until any node became unreachable; then all such waits failed
+   at once. A known outage now counts like an unreachable node.
+
+Which of them caused the refusals after 5.9 to 8.1 s in `promise-check.md` is not established; the third fits their arrival within 40 ms.
+Refusing at once during a known outage was rejected: statements that arrive shortly before it ends would fail instead of wait.
+
+## Snapshots beside a stuck prepare
+
+A fixed snapshot waited for every prepare of a group, so one undecidable commit made the whole group unreadable. Marking the rows of each
+old prepare as unavailable would fail audits during an ordinary failover. But a commit's timestamp is the highest of its prepares, so a
+snapshot above the prepares of all participants is fresh whatever the outcome. Only if a participant does not answer are the commit's
+rows unavailable.

@@ -10,18 +10,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
+import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.net.Service;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.sim.bank.BankKeys;
+import dev.muro.sim.bank.Transfer;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,7 +77,7 @@ class RefusalDeadlineTest {
     cluster.getNetwork().setMessageFilter((_, _, service, _) -> service == Service.RAFT);
     cluster.runFor(Duration.ofSeconds(2));
     KvClient client = cluster.getClient(HOME_NEIGHBOR);
-    client.startStatement();
+    client.startStatement(() -> false);
     // Stands for a lock wait, a shipped query that got no answer, or a lost task.
     cluster.runFor(Duration.ofMillis(earlierMillis));
 
@@ -87,10 +91,92 @@ class RefusalDeadlineTest {
   }
 
   @Test
+  void statementThatWaitedForAStalledLockHolderIsRefusedInTime() {
+    KvClient client = cluster.getClient(HOME_NEIGHBOR);
+    stopFarGroup();
+    cluster.runFor(Duration.ofSeconds(2));
+    client.startStatement(() -> false);
+    List<CompletableFuture<?>> transfers = new ArrayList<>();
+    for (int count = 0; count < 3; count++) {
+      transfers.add(
+          fixture.bank.runTransferWithRetries(HOME_NEIGHBOR, HOME_ACCOUNT, FAR_ACCOUNT, true));
+    }
+    assertThat(cluster.measureDuration(transfers.getLast())).isLessThan(Duration.ofSeconds(5));
+    assertThat(cluster.awaitSqlState(transfers.getLast()).getCode()).isEqualTo("57P03");
+  }
+
+  @Test
+  void statementThatMeetsAKnownOutageLateIsRefusedInTime() {
+    KvClient client = cluster.getClient(HOME_NEIGHBOR);
+    stopFarGroup();
+    cluster.runFor(Duration.ofSeconds(2));
+    var otherSession = readAccount(client.beginAdaptiveSnapshot(1), FAR_ACCOUNT);
+    client.startStatement(() -> false);
+    // Stands for the wait for a lock that the other session holds until it is refused.
+    Duration lockWait = cluster.measureDuration(otherSession);
+    var read = readAccount(client.beginAdaptiveSnapshot(1), FAR_ACCOUNT);
+    assertThat(cluster.measureDuration(read).plus(lockWait)).isLessThan(Duration.ofSeconds(5));
+    assertThat(cluster.awaitSqlState(read).getCode()).isEqualTo("57P03");
+  }
+
+  @Test
+  void cancellationEndsASnapshotRead() {
+    KvClient client = cluster.getClient(HOME_NEIGHBOR);
+    stopFarGroup();
+    cluster.runFor(Duration.ofSeconds(2));
+    long cancelNanos = cluster.getNowNanos() + Duration.ofMillis(300).toNanos();
+    client.startStatement(() -> cluster.getNowNanos() > cancelNanos);
+    assertThat(cluster.measureDuration(readAccount(client.beginAdaptiveSnapshot(1), FAR_ACCOUNT)))
+        .isLessThan(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void stuckPrepareMakesOnlyItsOwnRowsUnreadable() {
+    fixture.bank.runTransfer(HOME_LEADER, HOME_ACCOUNT, FAR_ACCOUNT);
+    cluster.runFor(Duration.ofMillis(110));
+    crashFarMajority();
+    cluster.runFor(Duration.ofSeconds(2));
+    for (NodeId node : List.of(HOME_LEADER, getNode(1, 0))) {
+      KvSnapshot snapshot =
+          cluster.await(
+              cluster
+                  .getClient(node)
+                  .beginFixedSnapshot(1, List.of(BankKeys.getAccountSpan(0, 8))));
+      var unrelated = readAccount(snapshot, HOME_ACCOUNT + 1);
+      assertThat(cluster.measureDuration(unrelated)).isLessThan(Duration.ofMillis(100));
+      cluster.await(unrelated);
+      assertThat(cluster.awaitSqlState(readAccount(snapshot, HOME_ACCOUNT)).getCode())
+          .isEqualTo("57P03");
+    }
+  }
+
+  @Test
+  void snapshotContainsAnAcknowledgedCommitWhosePrepareIsStuck() {
+    var transfer =
+        fixture.bank.runTransfer(
+            getNode(2, 1), HOME_ACCOUNT, FAR_ACCOUNT, 7, Transfer.Method.DELTA);
+    cluster.runFor(Duration.ofMillis(60));
+    Set<NodeId> informed = Set.of(getNode(2, 1), FAR_LEADER);
+    cluster
+        .getNetwork()
+        .setMessageFilter(
+            (source, target, service, _) ->
+                service == Service.TXN && informed.contains(source) && target.equals(HOME_LEADER));
+    long commitTimestamp = cluster.await(transfer);
+    cluster.runFor(Duration.ofMillis(1200));
+    KvSnapshot snapshot =
+        cluster.await(cluster.getClient(HOME_NEIGHBOR).beginFixedSnapshot(1, HOME_SPANS));
+    assertThat(snapshot.getTimestamp()).isGreaterThanOrEqualTo(commitTimestamp);
+    cluster.getNetwork().setMessageFilter((_, _, _, _) -> false);
+    Bytes value = cluster.await(readAccount(snapshot, HOME_ACCOUNT)).getFirst().getValue();
+    assertThat(BankKeys.Account.decode(value).balance()).isEqualTo(993);
+  }
+
+  @Test
   void longStatementSurvivesAFailoverAtItsDeadline() {
     cluster.setDetectionDelay(Duration.ofSeconds(2));
     KvClient client = cluster.getClient(HOME_NEIGHBOR);
-    client.startStatement();
+    client.startStatement(() -> false);
     cluster.runFor(Duration.ofMillis(3800));
     cluster.crashNode(HOME_LEADER);
 
@@ -223,5 +309,14 @@ class RefusalDeadlineTest {
   private void crashFarMajority() {
     cluster.crashNode(FAR_LEADER);
     cluster.crashNode(getNode(4, 1));
+  }
+
+  /** Leaves the far group without a leader while all nodes stay reachable. */
+  private void stopFarGroup() {
+    Set<NodeId> voters = Set.of(FAR_LEADER, getNode(4, 1));
+    cluster
+        .getNetwork()
+        .setMessageFilter(
+            (source, _, service, _) -> service == Service.RAFT && voters.contains(source));
   }
 }

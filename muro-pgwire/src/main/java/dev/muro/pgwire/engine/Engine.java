@@ -26,7 +26,7 @@ public interface Engine {
   /**
    * Reports that the calling session has received a batch of messages, whose deadline starts now.
    */
-  default void startBatch() {}
+  default void startBatch(Cancellation cancellation) {}
 
   /** Begins a transaction. The session calls it just before the first statement executes. */
   EngineTransaction begin(TransactionOptions options);

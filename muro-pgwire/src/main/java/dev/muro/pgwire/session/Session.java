@@ -71,7 +71,7 @@ public final class Session {
       while (true) {
         awaitBatch();
         batch.readSteps();
-        engine.startBatch();
+        engine.startBatch(executor.getCancellation());
         executor.getCancellation().reset();
         runBatch();
       }

@@ -3,6 +3,7 @@ package dev.muro.server.engine;
 import dev.muro.catalog.Catalog;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.pgwire.engine.Cancellation;
 import dev.muro.pgwire.engine.Engine;
 import dev.muro.pgwire.engine.EngineTransaction;
 import dev.muro.pgwire.engine.PreparedStatement;
@@ -61,8 +62,8 @@ public final class SqlEngine implements Engine {
   }
 
   @Override
-  public void startBatch() {
-    services.client().startStatement();
+  public void startBatch(Cancellation cancellation) {
+    services.client().startStatement(cancellation::isCancelled);
   }
 
   @Override

@@ -51,7 +51,7 @@ final class SqlSession implements StatementContext {
   }
 
   private Result runWithReplays(boolean readOnly, boolean mayDefer, List<String> statements) {
-    engine.startBatch();
+    engine.startBatch(cancellation);
     EngineTransaction transaction = null;
     for (int attempt = 1; ; attempt++) {
       transaction =

@@ -4,6 +4,7 @@ import dev.muro.common.Span;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A node's entry point to transactions and snapshots. Thread-safe. */
@@ -14,9 +15,9 @@ public interface KvClient {
   /**
    * Starts the deadline for 57P03 of the calling thread's next statement. It covers all
    * transactions and snapshots that the thread begins from its first call on. Without it, each has
-   * its own.
+   * its own. Snapshot reads stop waiting once {@code isCancelled} is true.
    */
-  default void startStatement() {}
+  default void startStatement(BooleanSupplier isCancelled) {}
 
   /**
    * Begins a read-write transaction without a trip.

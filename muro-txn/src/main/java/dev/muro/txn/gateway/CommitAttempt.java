@@ -113,7 +113,7 @@ final class CommitAttempt {
                         part,
                         staged.get(group)),
                     commitOptions,
-                    gateway.budget(),
+                    gateway.deadline(),
                     response -> handleAnswer(group, response)));
   }
 
@@ -139,7 +139,7 @@ final class CommitAttempt {
         .callGroup(
             new Request.QueryOutcome(group, id),
             options,
-            gateway.budget(),
+            gateway.deadline(),
             outcome -> {
               boolean inconclusive =
                   outcome instanceof Response.Unavailable || outcome instanceof Response.Expired;

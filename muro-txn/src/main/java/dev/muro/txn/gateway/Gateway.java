@@ -15,12 +15,13 @@ import dev.muro.txn.routing.CallOptions;
 import dev.muro.txn.routing.CommitResolver;
 import dev.muro.txn.routing.GroupCaller;
 import dev.muro.txn.routing.NodeServices;
-import dev.muro.txn.routing.StallBudget;
+import dev.muro.txn.routing.StatementDeadline;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,7 @@ public final class Gateway implements KvClient {
   private final ValueTransformer transformer;
 
   /** Shared with {@link #withoutSampling}. Only the threads of sessions have a value. */
-  private final ThreadLocal<StallBudget> sessionBudgets;
+  private final ThreadLocal<StatementDeadline> sessionDeadlines;
 
   /** Creates a gateway that reports sampled work to {@code observer}. */
   public Gateway(
@@ -52,16 +53,16 @@ public final class Gateway implements KvClient {
             new ActivityRegistry(node),
             observer,
             spillArea,
-            new StallBudget()),
+            new StatementDeadline()),
         new ThreadLocal<>());
   }
 
   private Gateway(
       ValueTransformer transformer,
       GatewayContext context,
-      ThreadLocal<StallBudget> sessionBudgets) {
+      ThreadLocal<StatementDeadline> sessionDeadlines) {
     this.transformer = transformer;
-    this.sessionBudgets = sessionBudgets;
+    this.sessionDeadlines = sessionDeadlines;
     this.context = context;
   }
 
@@ -77,13 +78,13 @@ public final class Gateway implements KvClient {
   }
 
   @Override
-  public void startStatement() {
-    StallBudget budget = sessionBudgets.get();
-    if (budget == null) {
-      budget = new StallBudget();
-      sessionBudgets.set(budget);
+  public void startStatement(BooleanSupplier isCancelled) {
+    StatementDeadline deadline = sessionDeadlines.get();
+    if (deadline == null) {
+      deadline = new StatementDeadline();
+      sessionDeadlines.set(deadline);
     }
-    budget.startStatement(context.node().getMonotonicNanos());
+    deadline.startStatement(context.node().getMonotonicNanos(), isCancelled);
   }
 
   @Override
@@ -122,7 +123,7 @@ public final class Gateway implements KvClient {
   @Override
   public CompletableFuture<Void> checkWritable(List<Span> spans, KvTransaction transaction) {
     return changeSpans(
-        context.withBudget(((Transaction) transaction).getBudget()),
+        context.withDeadline(((Transaction) transaction).getDeadline()),
         spans,
         Request.CheckWritable::new);
   }
@@ -164,13 +165,13 @@ public final class Gateway implements KvClient {
             context.registry(),
             WorkloadObserver.NONE,
             context.spillArea(),
-            new StallBudget()),
-        sessionBudgets);
+            new StatementDeadline()),
+        sessionDeadlines);
   }
 
   private GatewayContext createContext() {
-    StallBudget budget = sessionBudgets.get();
-    return context.withBudget(budget == null ? new StallBudget() : budget);
+    StatementDeadline deadline = sessionDeadlines.get();
+    return context.withDeadline(deadline == null ? new StatementDeadline() : deadline);
   }
 
   private CompletableFuture<KvSnapshot> openSnapshot(

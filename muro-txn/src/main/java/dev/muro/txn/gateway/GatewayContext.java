@@ -17,7 +17,7 @@ import dev.muro.txn.routing.CommitResolver;
 import dev.muro.txn.routing.GroupCaller;
 import dev.muro.txn.routing.KeyOwnership;
 import dev.muro.txn.routing.NodeServices;
-import dev.muro.txn.routing.StallBudget;
+import dev.muro.txn.routing.StatementDeadline;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -34,11 +34,11 @@ record GatewayContext(
     ActivityRegistry registry,
     WorkloadObserver observer,
     SpillArea spillArea,
-    StallBudget budget) {
+    StatementDeadline deadline) {
 
-  /** Returns this context for one transaction or snapshot, which has a budget of its own. */
-  GatewayContext withBudget(StallBudget ownBudget) {
-    return new GatewayContext(node, caller, resolver, registry, observer, spillArea, ownBudget);
+  /** Returns this context for one transaction or snapshot, which has a deadline of its own. */
+  GatewayContext withDeadline(StatementDeadline ownDeadline) {
+    return new GatewayContext(node, caller, resolver, registry, observer, spillArea, ownDeadline);
   }
 
   /** Runs {@code operation} on the node loop. Thread-safe. */
@@ -63,7 +63,7 @@ record GatewayContext(
 
   CompletableFuture<Response> callGroup(Request.ToGroup request, CallOptions options) {
     CompletableFuture<Response> response = new CompletableFuture<>();
-    caller.callGroup(request, options, budget, response::complete);
+    caller.callGroup(request, options, deadline, response::complete);
     return response;
   }
 

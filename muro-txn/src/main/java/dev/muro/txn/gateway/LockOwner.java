@@ -65,10 +65,15 @@ final class LockOwner {
     if (id == null) {
       id = gateway.registry().startTransaction();
     }
+    assignPriority();
+    return new Contender(id, priority, lockTimeoutNanos);
+  }
+
+  /** Starts the transaction's age, unless it has one. */
+  void assignPriority() {
     if (priority == 0) {
       priority = gateway.node().getClock().nextTimestamp();
     }
-    return new Contender(id, priority, lockTimeoutNanos);
   }
 
   /** Returns the groups that {@link #releaseLocks} notifies, as a modifiable set. */

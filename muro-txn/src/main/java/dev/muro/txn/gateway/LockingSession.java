@@ -38,6 +38,7 @@ final class LockingSession {
   private final ReadSet readSet;
   private final TransactionSnapshot snapshot;
   private volatile ReadPolicy policy = ReadPolicy.LOCK;
+  private long readCount;
   private @Nullable SampleRecorder recorder;
   private @Nullable CommitCoordinator coordinator;
 
@@ -156,16 +157,17 @@ final class LockingSession {
     CompletableFuture<T> result = new CompletableFuture<>();
     GatewayContext.forwardResult(afterLastRead(operation), result);
     lastRead = result;
+    long number = ++readCount;
     if (isProvisional() && !snapshot.isRequested()) {
       long idleNanos = policy == ReadPolicy.TRY_LOCK ? TRY_LOCK_IDLE_NANOS : LOCK_IDLE_NANOS;
       var _ =
-          result.thenRun(() -> gateway.node().schedule(idleNanos, () -> handleIdleTimeout(result)));
+          result.thenRun(() -> gateway.node().schedule(idleNanos, () -> handleIdleTimeout(number)));
     }
     return result;
   }
 
-  private void handleIdleTimeout(CompletableFuture<?> precedingRead) {
-    if (isProvisional() && lastRead.equals(precedingRead)) {
+  private void handleIdleTimeout(long readNumber) {
+    if (isProvisional() && readNumber == readCount) {
       // The next read reports a failure.
       var _ = snapshot.open();
     }

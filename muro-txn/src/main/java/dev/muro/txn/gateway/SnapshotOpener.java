@@ -8,6 +8,7 @@ import dev.muro.common.Span;
 import dev.muro.net.TrafficClass;
 import dev.muro.replica.GroupRoute;
 import dev.muro.replica.Layout;
+import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.Timeouts;
@@ -43,6 +44,7 @@ final class SnapshotOpener {
   /** Takes the highest of the leaders' fresh timestamps. */
   CompletableFuture<FixedSnapshot> openFresh(long schemaVersion, List<Span> spans) {
     List<Long> timestamps = new ArrayList<>();
+    Map<GroupId, List<KeyRange>> stuckRanges = new LinkedHashMap<>();
     List<FixedSnapshot.UnconfirmedSpans> unconfirmed = new ArrayList<>();
     return gateway
         .callSpans(
@@ -52,6 +54,11 @@ final class SnapshotOpener {
             (request, response) -> {
               if (response instanceof Response.FreshTimestamp fresh) {
                 timestamps.add(fresh.timestamp());
+                for (GroupId participant : fresh.stuckParticipants()) {
+                  stuckRanges
+                      .computeIfAbsent(participant, _ -> new ArrayList<>())
+                      .addAll(fresh.stuckRanges());
+                }
               } else {
                 unconfirmed.add(
                     new FixedSnapshot.UnconfirmedSpans(request.group(), request.listRanges()));
@@ -60,6 +67,7 @@ final class SnapshotOpener {
                   .registry()
                   .recordAvailability(request.group(), response instanceof Response.FreshTimestamp);
             })
+        .thenCompose(_ -> confirmStuckRanges(stuckRanges, timestamps, unconfirmed))
         .thenApply(
             ignored -> {
               long timestamp =
@@ -68,6 +76,37 @@ final class SnapshotOpener {
                       : Collections.max(timestamps);
               return new FixedSnapshot(gateway, schemaVersion, timestamp, null, unconfirmed);
             });
+  }
+
+  /**
+   * Adds the fresh timestamp of each participant of a stuck prepare, or else marks the prepare's
+   * ranges as unconfirmed. If it was acknowledged, its timestamp is the highest of its prepares.
+   */
+  private CompletableFuture<Void> confirmStuckRanges(
+      Map<GroupId, List<KeyRange>> rangesByParticipant,
+      List<Long> timestamps,
+      List<FixedSnapshot.UnconfirmedSpans> unconfirmed) {
+    List<CompletableFuture<Void>> calls = new ArrayList<>(0);
+    rangesByParticipant.forEach(
+        (participant, ranges) -> {
+          GroupRoute route = node.getLayout().findGroupOrSuccessor(participant);
+          GroupId group = route == null ? participant : route.getGroupId();
+          CompletableFuture<Response> answer =
+              unconfirmed.stream().anyMatch(spans -> spans.group().equals(group))
+                  ? CompletableFuture.completedFuture(new Response.Unavailable())
+                  : gateway.callGroup(
+                      new Request.GetFreshTimestamp(group, List.of()), chooseFreshOptions(group));
+          calls.add(
+              answer.thenAccept(
+                  response -> {
+                    if (response instanceof Response.FreshTimestamp fresh) {
+                      timestamps.add(fresh.timestamp());
+                    } else {
+                      unconfirmed.add(new FixedSnapshot.UnconfirmedSpans(group, ranges));
+                    }
+                  }));
+        });
+    return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new));
   }
 
   /** Takes a timestamp that the copies in this site have closed, or else the nearest copies. */

@@ -13,7 +13,7 @@ import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.Condition;
 import dev.muro.txn.protocol.Contender;
 import dev.muro.txn.protocol.Write;
-import dev.muro.txn.routing.StallBudget;
+import dev.muro.txn.routing.StatementDeadline;
 import dev.muro.txn.state.SortedWrites;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -50,8 +50,8 @@ final class Transaction implements KvTransaction {
     session = new LockingSession(this.gateway, owner);
   }
 
-  StallBudget getBudget() {
-    return gateway.budget();
+  StatementDeadline getDeadline() {
+    return gateway.deadline();
   }
 
   @Override

@@ -44,6 +44,7 @@ final class TransactionSnapshot {
    */
   CompletableFuture<FixedSnapshot> open() {
     if (opened == null) {
+      owner.assignPriority();
       Cancellable release = gateway.node().schedule(MAX_OPENING_LOCK_NANOS, this::releaseLocks);
       opened =
           new SnapshotOpener(gateway)

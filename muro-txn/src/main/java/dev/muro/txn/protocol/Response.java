@@ -35,8 +35,15 @@ public sealed interface Response {
     public static final long UNSETTLED = -1;
   }
 
-  /** Answers {@code GetFreshTimestamp}. */
-  record FreshTimestamp(long timestamp) implements Response {}
+  /**
+   * Answers {@code GetFreshTimestamp}.
+   *
+   * @param timestamp also at or above every applied prepare of the group
+   * @param stuckRanges the ranges of stuck prepares, which are fresh only at or above the
+   *     timestamps of all {@code stuckParticipants}
+   */
+  record FreshTimestamp(long timestamp, List<KeyRange> stuckRanges, List<GroupId> stuckParticipants)
+      implements Response {}
 
   /**
    * A copy can serve timestamps from {@code lowest} to {@code closed}.

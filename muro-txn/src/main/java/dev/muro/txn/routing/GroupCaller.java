@@ -2,6 +2,7 @@ package dev.muro.txn.routing;
 
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
+import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupRoute;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.Request;
@@ -36,17 +37,11 @@ public final class GroupCaller {
   /** An attempt at a deposed leader gets this long to finish before it is given up. */
   private static final long DEPOSED_GRACE_NANOS = 150 * Timeouts.MILLISECOND;
 
-  /** What a call has left after an ordinary wait. It covers a lost message or a leader transfer. */
-  private static final long WAIT_GRACE_NANOS = 1200 * Timeouts.MILLISECOND;
-
   /**
    * A peer that has answered nothing for this long gets no grace. A held request is answered
    * sooner.
    */
   private static final long SILENT_NANOS = 2 * Timeouts.HOLD_NANOS;
-
-  /** The wait for a group that was just refused. Lock holders that fail in turn add theirs up. */
-  private static final long REPEATED_REFUSAL_NANOS = 100 * Timeouts.MILLISECOND;
 
   private final NodeServices node;
   private final Set<GroupCall> callsInFlight = new LinkedHashSet<>();
@@ -54,8 +49,7 @@ public final class GroupCaller {
   /** For each peer, the send time of the first attempt since its last answer. */
   private final Map<NodeId, Long> silentSinceNanos = new HashMap<>();
 
-  /** When each group was last refused for its unreachable majority. */
-  private final Map<GroupId, Long> refusalNanos = new HashMap<>();
+  private final GroupOutages outages = new GroupOutages();
 
   private boolean sweepScheduled;
 
@@ -71,16 +65,16 @@ public final class GroupCaller {
 
   /** Calls the group of {@code request}. The callback never runs inside this call. */
   public void callGroup(Request.ToGroup request, CallOptions options, Consumer<Response> callback) {
-    callGroup(request, options, new StallBudget(), callback);
+    callGroup(request, options, new StatementDeadline(), callback);
   }
 
-  /** As above, with a timeout that is shortened by what earlier calls spent of {@code budget}. */
+  /** As above, with a timeout that is shortened by what earlier calls spent of {@code deadline}. */
   public void callGroup(
       Request.ToGroup request,
       CallOptions options,
-      StallBudget budget,
+      StatementDeadline deadline,
       Consumer<Response> callback) {
-    new GroupCall(request, options, budget, callback).sendAttempt();
+    new GroupCall(request, options, deadline, callback).sendAttempt();
   }
 
   /** Sends {@code request} once to the last known leader and ignores the answer. */
@@ -94,7 +88,7 @@ public final class GroupCaller {
   /** Gives up the attempts whose target is unreachable or no longer leads. */
   public void abandonDeadAttempts() {
     long nowNanos = node.getMonotonicNanos();
-    refusalNanos.values().removeIf(nanos -> nowNanos - nanos > Timeouts.ATTEMPT_NANOS);
+    outages.expireRecords(nowNanos);
     for (GroupCall call : List.copyOf(callsInFlight)) {
       call.abandonIfDead(nowNanos);
     }
@@ -127,7 +121,7 @@ public final class GroupCaller {
   private final class GroupCall {
     private final Request.ToGroup request;
     private final CallOptions options;
-    private final StallBudget budget;
+    private final StatementDeadline deadline;
     private final long spentNanos;
     private final Consumer<Response> callback;
     private final boolean idempotent;
@@ -155,22 +149,22 @@ public final class GroupCaller {
     GroupCall(
         Request.ToGroup request,
         CallOptions options,
-        StallBudget budget,
+        StatementDeadline deadline,
         Consumer<Response> callback) {
       this.request = request;
       this.options = options;
-      this.budget = budget;
+      this.deadline = deadline;
       this.callback = callback;
       idempotent = !(request instanceof Request.Commit commit && commit.appendsEntry());
       preferredCopy = options.preferredCopy();
       progressNanos = node.getMonotonicNanos();
       heldNanos = progressNanos;
-      spentNanos = budget.computeSpentNanos(progressNanos);
+      spentNanos = deadline.computeSpentNanos(progressNanos);
       deadlineNanos = progressNanos + options.unavailableNanos() - spentNanos;
     }
 
     void sendAttempt() {
-      NodeId chosen = options.cancelled().getAsBoolean() ? null : chooseTarget();
+      NodeId chosen = isCancelled() ? null : chooseTarget();
       if (chosen == null) {
         failureCount++;
         recordStall();
@@ -187,7 +181,10 @@ public final class GroupCaller {
           request,
           options.trafficClass(),
           idempotent
-              ? budget.limitAttemptNanos(sentNanos, options.attemptNanos())
+              ? RetryPolicy.limitAttemptNanos(
+                  options.attemptNanos(),
+                  deadline.getState(sentNanos),
+                  outages.getOutageNanos(request.group()))
               : options.attemptNanos(),
           response -> {
             if (response != null) {
@@ -258,6 +255,11 @@ public final class GroupCaller {
         // The time that a live replica spent on a large request is not time without progress.
         deadlineNanos += Math.max(0, node.getMonotonicNanos() - sentNanos - Timeouts.ATTEMPT_NANOS);
       }
+      if (preferredCopy == null && (response == null || response instanceof Response.NotLeader)) {
+        outages.recordFailure(request.group(), node.getMonotonicNanos());
+      } else if (preferredCopy == null) {
+        outages.recordLeaderAnswer(request.group());
+      }
       switch (response) {
         case null -> handleLostAttempt(peer);
         case Response.NotLeader rejection -> {
@@ -302,27 +304,11 @@ public final class GroupCaller {
     /** Keeps the call alive, without a new full timeout: the wait may yet turn out to be stuck. */
     private void recordOrdinaryWait() {
       progressNanos = node.getMonotonicNanos();
-      long graceNanos = Math.max(Timeouts.TICK_NANOS, WAIT_GRACE_NANOS - spentNanos);
-      long extraNanos = Math.max(0, options.unavailableNanos() - Timeouts.UNAVAILABLE_NANOS);
-      deadlineNanos = Math.max(deadlineNanos, progressNanos + graceNanos + extraNanos);
-    }
-
-    /** Returns whether waiting is pointless until a partition ends or nodes return. */
-    private boolean isMajorityUnreachable() {
-      GroupRoute route = node.getLayout().findGroupOrSuccessor(request.group());
-      if (failureCount == 0 || route == null || hasReachableMajority(route)) {
-        return false;
-      }
-      long nowNanos = node.getMonotonicNanos();
-      long timeoutNanos =
-          refusalNanos.containsKey(request.group())
-              ? REPEATED_REFUSAL_NANOS
-              : StallBudget.MIN_TIMEOUT_NANOS;
-      if (nowNanos - progressNanos < timeoutNanos && !budget.isDeadlineReached(nowNanos)) {
-        return false;
-      }
-      refusalNanos.put(request.group(), nowNanos);
-      return true;
+      deadlineNanos =
+          Math.max(
+              deadlineNanos,
+              progressNanos
+                  + RetryPolicy.computeWaitGraceNanos(options.unavailableNanos(), spentNanos));
     }
 
     private boolean hasReachableMajority(GroupRoute route) {
@@ -334,20 +320,9 @@ public final class GroupCaller {
       return reachableCount > voters.size() / 2;
     }
 
-    /**
-     * Returns whether the statement's deadline ends this call, which is not in an ordinary wait.
-     */
-    private boolean isOverdue() {
-      long nowNanos = node.getMonotonicNanos();
-      return budget.isDeadlineReached(nowNanos)
-          && budget.hasOutlastedFailover(nowNanos)
-          && nowNanos - progressNanos >= DEPOSED_GRACE_NANOS
-          && (nowNanos - heldNanos >= DEPOSED_GRACE_NANOS || !node.reachesAllNodes());
-    }
-
     private void recordStall() {
       if (node.getMonotonicNanos() - progressNanos >= Timeouts.HOLD_NANOS) {
-        budget.recordFailedAttempt(progressNanos, node.getMonotonicNanos());
+        deadline.recordFailedAttempt(progressNanos, node.getMonotonicNanos());
       }
     }
 
@@ -367,10 +342,7 @@ public final class GroupCaller {
     }
 
     private void retryNow() {
-      if (options.cancelled().getAsBoolean()
-          || isMajorityUnreachable()
-          || hasTimedOut()
-          || isOverdue()) {
+      if (isCancelled() || !shouldRetry()) {
         callback.accept(new Response.Unavailable());
       } else if (!isRoutedHere()) {
         callback.accept(new Response.WrongGroup(List.of()));
@@ -379,18 +351,37 @@ public final class GroupCaller {
       }
     }
 
-    /**
-     * An old prepare or an earlier call's stall suggests a lost majority only if a node is
-     * unreachable. Otherwise the cause is a lock wait or a planned change, which is no failure.
-     * Neither leaves a group without a leader for {@link #WAIT_GRACE_NANOS}.
-     */
-    private boolean hasTimedOut() {
+    private boolean isCancelled() {
+      // Sessions share their reads of the catalog, and a transaction ends its own requests.
+      return options.cancelled().getAsBoolean()
+          || (request instanceof Request.SnapshotRead
+              && !request.group().equals(GroupDescriptor.SYSTEM_GROUP)
+              && deadline.isCancelled())
+          || (request instanceof Request.GetFreshTimestamp && deadline.isCancelled());
+    }
+
+    private boolean shouldRetry() {
       long nowNanos = node.getMonotonicNanos();
-      long fullNanos = options.unavailableNanos();
-      long leaderlessTimeoutNanos =
-          Math.max(fullNanos - spentNanos, Math.min(fullNanos, WAIT_GRACE_NANOS));
-      return nowNanos >= deadlineNanos
-          && (nowNanos - heldNanos >= leaderlessTimeoutNanos || !node.reachesAllNodes());
+      GroupId group = request.group();
+      GroupRoute route = node.getLayout().findGroupOrSuccessor(group);
+      RetryPolicy.Decision decision =
+          RetryPolicy.decide(
+              new RetryPolicy.CallState(
+                  nowNanos - progressNanos,
+                  nowNanos - heldNanos,
+                  deadlineNanos - nowNanos,
+                  RetryPolicy.computeLeaderTimeoutNanos(options.unavailableNanos(), spentNanos)),
+              deadline.getState(nowNanos),
+              new RetryPolicy.ClusterState(
+                  failureCount > 0 && route != null && !hasReachableMajority(route),
+                  outages.wasJustRefused(group),
+                  !node.reachesAllNodes(),
+                  outages.getOutageNanos(group),
+                  outages.findLongestOutageNanos()));
+      if (decision == RetryPolicy.Decision.MAJORITY_UNREACHABLE) {
+        outages.recordRefusal(group, nowNanos);
+      }
+      return decision == RetryPolicy.Decision.RETRY;
     }
 
     private boolean hasLeaderChanged() {

@@ -59,7 +59,7 @@ final class Leader {
       case Request.Commit commit -> locking.commit(commit, call);
       case Request.Stage stage -> locking.stageChunk(stage, call);
       case Request.GetFreshTimestamp fresh ->
-          snapshots.replyFreshTimestamp(fresh.listRanges(), call, Response.FreshTimestamp::new);
+          snapshots.replyExceptStuckPrepares(fresh.listRanges(), call);
       case Request.CloseTimestamp close -> snapshots.closeTimestamp(close.timestamp(), call);
       case Request.QueryOutcome query -> prepares.queryOutcome(query.id(), call);
       case Request.Resolve resolve -> prepares.resolvePrepare(resolve, call);

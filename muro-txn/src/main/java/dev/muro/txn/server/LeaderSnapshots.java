@@ -2,19 +2,25 @@ package dev.muro.txn.server;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.muro.common.GroupId;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.protocol.KeyRange;
+import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.SnapshotMode;
+import dev.muro.txn.protocol.StagedSpan;
 import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.protocol.TransactionId;
 import dev.muro.txn.state.Command;
 import dev.muro.txn.state.UnresolvedPrepare;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 
 /** Serves lock-free reads at a leader, and the timestamps that let other copies serve them. */
 final class LeaderSnapshots {
@@ -63,7 +69,7 @@ final class LeaderSnapshots {
       return;
     }
     awaitFreshTimestamp(
-        ranges,
+        group.findPrepares(ranges, Long.MAX_VALUE),
         call,
         (freshTimestamp, resolvedTimestamp) -> {
           if (mode == SnapshotMode.PICK) {
@@ -149,11 +155,59 @@ final class LeaderSnapshots {
       return;
     }
     awaitFreshTimestamp(
-        ranges, call, (freshTimestamp, _) -> call.sendReply(reply.apply(freshTimestamp)));
+        group.findPrepares(ranges, Long.MAX_VALUE),
+        call,
+        (freshTimestamp, _) -> call.sendReply(reply.apply(freshTimestamp)));
+  }
+
+  /** Like {@link #replyFreshTimestamp}, but reports stuck prepares instead of waiting for them. */
+  void replyExceptStuckPrepares(List<KeyRange> ranges, Call call) {
+    if (!gate.admitRead(
+        ranges, KvClient.ANY_SCHEMA_VERSION, call, () -> replyExceptStuckPrepares(ranges, call))) {
+      return;
+    }
+    List<UnresolvedPrepare> awaited = new ArrayList<>();
+    List<KeyRange> stuckRanges = new ArrayList<>(0);
+    Set<GroupId> stuckParticipants = new LinkedHashSet<>();
+    for (UnresolvedPrepare prepare : group.findPrepares(ranges, Long.MAX_VALUE)) {
+      if (isAnyStuck(List.of(prepare))) {
+        stuckRanges.addAll(coverWrites(prepare.getCommand()));
+        stuckParticipants.addAll(prepare.getCommand().participants());
+      } else {
+        awaited.add(prepare);
+      }
+    }
+    long prepareTimestamp =
+        group.state().getPrepares().stream()
+            .mapToLong(prepare -> prepare.getCommand().timestamp())
+            .max()
+            .orElse(0);
+    awaitFreshTimestamp(
+        awaited,
+        call,
+        (freshTimestamp, _) ->
+            call.sendReply(
+                new Response.FreshTimestamp(
+                    Math.max(freshTimestamp, prepareTimestamp),
+                    stuckRanges,
+                    List.copyOf(stuckParticipants))));
+  }
+
+  private static List<KeyRange> coverWrites(Command.Prepare prepare) {
+    Stream<KeyRange> written =
+        prepare.writes() instanceof PackedWrites packed
+            ? packed.splitByKeySpace().stream().map(run -> KeyRange.ofSpan(run.getCoveringSpan()))
+            : prepare.writes().stream().map(write -> KeyRange.ofKey(write.key()));
+    return Stream.concat(written, prepare.stagedSpans().stream().map(StagedSpan::toRange)).toList();
   }
 
   /** Answers a follower with the index at which it has every write up to {@code timestamp}. */
   void closeTimestamp(long timestamp, Call call) {
+    if (isAnyStuck(group.findPrepares(group.listOwnedRanges(), timestamp))) {
+      // The follower redirects its read to this leader, which waits only on the keys of the read.
+      call.sendReply(new Response.Waiting(true));
+      return;
+    }
     awaitDecided(
         group.listOwnedRanges(),
         timestamp,
@@ -178,7 +232,8 @@ final class LeaderSnapshots {
   }
 
   private void replyUncertain(SnapshotMode mode, long freshTimestamp, Call call) {
-    if (mode == SnapshotMode.CHECK_AND_SETTLE) {
+    if (mode == SnapshotMode.CHECK_AND_SETTLE
+        && !isAnyStuck(List.copyOf(group.state().getPrepares()))) {
       long generation = group.replica().getDescriptor().generation();
       replyFreshTimestamp(
           group.listOwnedRanges(),
@@ -192,13 +247,13 @@ final class LeaderSnapshots {
   }
 
   /**
-   * Waits for the applied prepares that write to {@code ranges} now. Their clients may have been
-   * answered; those of later or unapplied prepares can't have been when the request arrived.
+   * Waits for {@code present}, the applied prepares on the requested ranges. Their clients may have
+   * been answered; those of later or unapplied prepares can't have been when the request arrived.
    */
-  private void awaitFreshTimestamp(List<KeyRange> ranges, Call call, FreshnessListener next) {
+  private void awaitFreshTimestamp(
+      List<UnresolvedPrepare> present, Call call, FreshnessListener next) {
     // On a hot key, a timestamp from after the wait would meet a second round of prepares.
     long arrivalTimestamp = advancer.pickReadTimestamp();
-    List<UnresolvedPrepare> present = group.findPrepares(ranges, Long.MAX_VALUE);
     long arrivalNanos = group.node().getMonotonicNanos();
     // These prepares may keep committed deltas out of the store.
     long queuedTimestamp = present.isEmpty() ? 0 : group.getLimits().lastCommitTimestamp();

@@ -1,0 +1,125 @@
+package dev.muro.txn.routing;
+
+import dev.muro.txn.protocol.Timeouts;
+
+/** Decides whether a call that was not served makes another attempt. It has no state or clock. */
+final class RetryPolicy {
+  /** 57P03 is due within this time of a statement's start. */
+  static final long PROMISED_NANOS = 5000 * Timeouts.MILLISECOND;
+
+  /** The shortest timeout of a call. A planned leader change takes less. */
+  static final long MIN_TIMEOUT_NANOS = 600 * Timeouts.MILLISECOND;
+
+  /** The age at which a stalled statement starts no further attempt. */
+  private static final long DEADLINE_NANOS = 4200 * Timeouts.MILLISECOND;
+
+  /** The timeout of its last attempt: a held request and a wide-area round trip. */
+  private static final long LAST_ATTEMPT_NANOS = Timeouts.HOLD_NANOS + 150 * Timeouts.MILLISECOND;
+
+  /** A failover that begins shortly before the deadline must not fail a long statement. */
+  private static final long FAILOVER_NANOS = 1600 * Timeouts.MILLISECOND;
+
+  /** What a call has left after an ordinary wait. It covers a lost message or a leader transfer. */
+  private static final long WAIT_GRACE_NANOS = 1200 * Timeouts.MILLISECOND;
+
+  /** The wait for a group that was just refused. Lock holders that fail in turn add theirs up. */
+  private static final long REPEATED_REFUSAL_NANOS = 100 * Timeouts.MILLISECOND;
+
+  /** A call follows a redirection to a new leader within this time. */
+  private static final long REDIRECTION_NANOS = 150 * Timeouts.MILLISECOND;
+
+  /** Another attempt, or the reason for 57P03. */
+  enum Decision {
+    RETRY,
+    MAJORITY_UNREACHABLE,
+    CALL_TIMED_OUT,
+    STATEMENT_OVERDUE
+  }
+
+  /**
+   * The state of a call.
+   *
+   * @param stalledNanos since it began, or a replica reported an ordinary wait
+   * @param leaderlessNanos since it began, or a replica reported any wait
+   * @param remainingNanos until its timeout, which is negative afterwards
+   * @param leaderTimeoutNanos see {@link #computeLeaderTimeoutNanos}
+   */
+  record CallState(
+      long stalledNanos, long leaderlessNanos, long remainingNanos, long leaderTimeoutNanos) {}
+
+  /**
+   * The state of the call's statement.
+   *
+   * @param ageNanos 0 for a call outside a statement
+   * @param stalledNanos since any of its calls first stalled, or 0
+   */
+  record StatementState(long ageNanos, long stalledNanos) {}
+
+  /**
+   * What the node knows about the call's group and the cluster.
+   *
+   * @param groupOutageNanos for how long all of this node's attempts at the group have failed
+   * @param longestOutageNanos the highest such time of any group
+   */
+  record ClusterState(
+      boolean majorityUnreachable,
+      boolean justRefused,
+      boolean anyNodeUnreachable,
+      long groupOutageNanos,
+      long longestOutageNanos) {}
+
+  private RetryPolicy() {}
+
+  static Decision decide(CallState call, StatementState statement, ClusterState cluster) {
+    boolean isDue = statement.ageNanos() >= DEADLINE_NANOS;
+    if (cluster.majorityUnreachable()
+        && (call.stalledNanos()
+                >= (cluster.justRefused() ? REPEATED_REFUSAL_NANOS : MIN_TIMEOUT_NANOS)
+            || (isDue && statement.ageNanos() < PROMISED_NANOS))) {
+      return Decision.MAJORITY_UNREACHABLE;
+    }
+    // In a healthy cluster an old prepare waits for a lock or a planned change, which is no
+    // failure.
+    boolean isDegraded =
+        cluster.anyNodeUnreachable() || cluster.longestOutageNanos() >= FAILOVER_NANOS;
+    if (call.remainingNanos() <= 0
+        && (isDegraded || call.leaderlessNanos() >= call.leaderTimeoutNanos())) {
+      return Decision.CALL_TIMED_OUT;
+    }
+    // A statement that has waited for a lock meets an outage late, but need not outlast it anew.
+    long outageNanos = call.leaderlessNanos() > 0 ? cluster.groupOutageNanos() : 0;
+    long stalledNanos = Math.max(statement.stalledNanos(), outageNanos);
+    long failingNanos =
+        Math.max(outageNanos, isDegraded ? call.stalledNanos() : call.leaderlessNanos());
+    boolean stalledInTime = statement.ageNanos() - stalledNanos <= PROMISED_NANOS - FAILOVER_NANOS;
+    return isDue
+            && stalledInTime
+            && stalledNanos >= FAILOVER_NANOS
+            && failingNanos >= REDIRECTION_NANOS
+        ? Decision.STATEMENT_OVERDUE
+        : Decision.RETRY;
+  }
+
+  /** Returns how long a call waits for a leader in a healthy cluster, after earlier stalls. */
+  static long computeLeaderTimeoutNanos(long timeoutNanos, long spentNanos) {
+    return Math.max(timeoutNanos - spentNanos, Math.min(timeoutNanos, WAIT_GRACE_NANOS));
+  }
+
+  /** Returns the least time that a call has left after an ordinary wait, which may yet be stuck. */
+  static long computeWaitGraceNanos(long timeoutNanos, long spentNanos) {
+    return Math.max(Timeouts.TICK_NANOS, WAIT_GRACE_NANOS - spentNanos)
+        + Math.max(0, timeoutNanos - Timeouts.UNAVAILABLE_NANOS);
+  }
+
+  /**
+   * Shortens {@code timeoutNanos} so that a stalled statement's attempt ends within the promise.
+   */
+  static long limitAttemptNanos(
+      long timeoutNanos, StatementState statement, long groupOutageNanos) {
+    boolean isStalled = statement.stalledNanos() > 0 || groupOutageNanos >= FAILOVER_NANOS;
+    return isStalled && statement.ageNanos() > 0 && statement.ageNanos() < PROMISED_NANOS
+        ? Math.min(
+            timeoutNanos, Math.max(0, DEADLINE_NANOS - statement.ageNanos()) + LAST_ATTEMPT_NANOS)
+        : timeoutNanos;
+  }
+}

@@ -1,0 +1,60 @@
+package dev.muro.txn.routing;
+
+import dev.muro.txn.protocol.Timeouts;
+import java.util.function.BooleanSupplier;
+
+/**
+ * The one deadline and cancellation of a statement, shared by all its calls, retries and replays.
+ * {@link RetryPolicy} acts on it. Except for {@link #startStatement}, it is confined to the node
+ * loop.
+ */
+public final class StatementDeadline {
+  /** After the promised time, a stall ends this long after the last failed attempt. */
+  private static final long RESET_NANOS = Timeouts.ATTEMPT_NANOS;
+
+  private static final long NEVER = Long.MIN_VALUE;
+
+  private volatile long statementStartNanos = NEVER;
+  private volatile BooleanSupplier cancelled = () -> false;
+  private long stallStartNanos;
+  private long lastFailureNanos = NEVER;
+
+  /** Starts the deadline of a statement that begins at {@code nowNanos}. Thread-safe. */
+  public void startStatement(long nowNanos, BooleanSupplier isCancelled) {
+    statementStartNanos = nowNanos;
+    cancelled = isCancelled;
+  }
+
+  boolean isCancelled() {
+    return cancelled.getAsBoolean();
+  }
+
+  /** Records that a call has made no progress since {@code progressNanos}. */
+  void recordFailedAttempt(long progressNanos, long nowNanos) {
+    if (!isStalled(progressNanos)) {
+      stallStartNanos = progressNanos;
+    }
+    lastFailureNanos = nowNanos;
+  }
+
+  /** Returns how much of {@link Timeouts#UNAVAILABLE_NANOS} earlier calls have used. */
+  long computeSpentNanos(long nowNanos) {
+    return Math.min(
+        getState(nowNanos).stalledNanos(),
+        Timeouts.UNAVAILABLE_NANOS - RetryPolicy.MIN_TIMEOUT_NANOS);
+  }
+
+  RetryPolicy.StatementState getState(long nowNanos) {
+    long startNanos = statementStartNanos;
+    return new RetryPolicy.StatementState(
+        startNanos == NEVER ? 0 : nowNanos - startNanos,
+        isStalled(nowNanos) ? nowNanos - stallStartNanos : 0);
+  }
+
+  private boolean isStalled(long nowNanos) {
+    long startNanos = statementStartNanos;
+    return lastFailureNanos > startNanos
+        && (nowNanos - lastFailureNanos <= RESET_NANOS
+            || (startNanos != NEVER && nowNanos - startNanos < RetryPolicy.PROMISED_NANOS));
+  }
+}
