@@ -82,7 +82,7 @@ final class SliceScan implements AutoCloseable {
   ColumnOperator openRange(Span suffixes) {
     List<ColumnOperator> inputs =
         parts.stream().map(part -> readBlocks(part.scan(), suffixes)).toList();
-    return inputs.size() == 1
+    return isDirect
         ? inputs.getFirst()
         : new ColumnGroupMerger(
             inputs, parts.stream().map(Part::columns).toList(), read, slice, context.evaluation());
