@@ -72,6 +72,7 @@ public final class MuroNode implements AutoCloseable {
 
   private @Nullable GroupAdmin admin;
   private @Nullable CatalogCache catalogCache;
+  private boolean stopsCleanly = true;
 
   private MuroNode(NodeConfig config, Runnable restartProcess) {
     this.config = config;
@@ -177,6 +178,14 @@ public final class MuroNode implements AutoCloseable {
     if (config.bootstrap() && !directory.hasQuarantine()) {
       data.replicas().bootstrap();
     }
+    resources.push(
+        () -> {
+          if (stopsCleanly) {
+            CompletableFuture.supplyAsync(data.replicas()::prepareStop, loop)
+                .thenCompose(prepared -> prepared)
+                .join();
+          }
+        });
     PgServerConfig serverConfig =
         PgServerConfig.of(
             new InetSocketAddress(config.host(), config.sqlPort()),
@@ -257,6 +266,12 @@ public final class MuroNode implements AutoCloseable {
   private <T extends AutoCloseable> T register(T resource) {
     resources.push(resource);
     return resource;
+  }
+
+  /** For tests: closes the node without leaving recovery tokens, so its peers see a crash. */
+  synchronized void closeAbruptly() {
+    stopsCleanly = false;
+    close();
   }
 
   @Override

@@ -62,7 +62,7 @@ class RepairTest extends ClusterTestBase {
   void blockedRecoveryIsReportedAndForcedOnlyWithTheToken() throws Exception {
     waitUntilRecovered();
     cluster.stopNode(2);
-    cluster.stopNode(1);
+    cluster.getNode(1).closeAbruptly();
     startNode(1);
     waitUntil(
         () ->
@@ -78,6 +78,18 @@ class RepairTest extends ClusterTestBase {
     String token = cluster.getDataDirectory(1).readAdminToken();
     assertThat(requestRecovery("POST", token).statusCode()).isEqualTo(200);
     waitUntil(() -> executeSql("CREATE TABLE IF NOT EXISTS forced (id int)").isEmpty());
+    startNode(2);
+    waitUntilRecovered();
+  }
+
+  @Test
+  void cleanlyStoppedNodeRecoversWhileAnotherIsDown() throws Exception {
+    waitUntilRecovered();
+    cluster.stopNode(2);
+    cluster.stopNode(1);
+    startNode(1);
+
+    waitUntil(() -> executeSql("CREATE TABLE IF NOT EXISTS resumed (id int)").isEmpty());
     startNode(2);
     waitUntilRecovered();
   }

@@ -14,7 +14,6 @@ import dev.muro.common.SqlState;
 import dev.muro.simenv.SimulatedClock;
 import dev.muro.simenv.SimulatedNode;
 import dev.muro.txn.api.KvSnapshot;
-import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadRequest;
 import java.time.Duration;
 import java.util.List;
@@ -58,21 +57,17 @@ class ClockFaultTest {
   @ValueSource(ints = {HOME_ACCOUNT, QUIET_ACCOUNT})
   void suspendedLeaseholderServesNoOutdatedRead(int account) {
     Bytes key = encodeLedgerKey(account, 1);
-    commitValue(HOME_LEADER, key, 1);
+    cluster.commitValue(HOME_LEADER, key, 1);
     cluster.runFor(Duration.ofSeconds(3));
-    runWhileSuspended(() -> commitValue(getNode(1, 0), key, 2));
+    runWhileSuspended(() -> cluster.commitValue(getNode(1, 0), key, 2));
     cluster.getNetwork().heal();
 
-    try (KvSnapshot snapshot = cluster.getClient(HOME_LEADER).beginAdaptiveSnapshot(1)) {
-      assertThat(
-              cluster.await(snapshot.read(List.of(new ReadRequest.Get(key)))).getFirst().getValue())
-          .isEqualTo(Bytes.of(2));
-    }
+    assertThat(cluster.readValue(HOME_LEADER, key)).isEqualTo(Bytes.of(2));
   }
 
   @Test
   void suspensionCountsTowardsStaleness() {
-    runWhileSuspended(() -> commitValue(getNode(1, 0), HOME_KEY, 2));
+    runWhileSuspended(() -> cluster.commitValue(getNode(1, 0), HOME_KEY, 2));
 
     CompletableFuture<?> read =
         beginStaleSnapshot(Duration.ofSeconds(9))
@@ -110,11 +105,5 @@ class ClockFaultTest {
 
   private SimulatedClock getClock(NodeId node) {
     return cluster.getSimulation().getNode(node).getClock();
-  }
-
-  private void commitValue(NodeId gateway, Bytes key, int value) {
-    KvTransaction transaction = cluster.getClient(gateway).begin(1, null);
-    transaction.put(key, Bytes.of(value));
-    cluster.await(transaction.commit());
   }
 }

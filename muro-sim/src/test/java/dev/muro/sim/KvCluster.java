@@ -1,5 +1,6 @@
 package dev.muro.sim;
 
+import dev.muro.common.Bytes;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
 import dev.muro.common.GroupId;
@@ -20,6 +21,9 @@ import dev.muro.storage.Store;
 import dev.muro.storage.memory.MemoryStore;
 import dev.muro.txn.TxnNode;
 import dev.muro.txn.api.KvClient;
+import dev.muro.txn.api.KvSnapshot;
+import dev.muro.txn.api.KvTransaction;
+import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.StagingLimits;
 import dev.muro.txn.api.WorkloadObserver;
 import java.time.Duration;
@@ -132,6 +136,24 @@ public final class KvCluster {
   /** Sets how long nodes take to notice that a peer is unreachable. The default is no time. */
   public void setDetectionDelay(Duration delay) {
     detectionDelay = delay;
+  }
+
+  public void stopNodeCleanly(NodeId id) {
+    await(nodes.get(id).replicas().prepareStop());
+    crashNode(id);
+  }
+
+  /** Commits a transaction through {@code gateway} that writes one byte to {@code key}. */
+  public void commitValue(NodeId gateway, Bytes key, int value) {
+    KvTransaction transaction = getClient(gateway).begin(1, null);
+    transaction.put(key, Bytes.of(value));
+    await(transaction.commit());
+  }
+
+  public Bytes readValue(NodeId gateway, Bytes key) {
+    try (KvSnapshot snapshot = getClient(gateway).beginAdaptiveSnapshot(1)) {
+      return await(snapshot.read(List.of(new ReadRequest.Get(key)))).getFirst().getValue();
+    }
   }
 
   public void crashNode(NodeId id) {

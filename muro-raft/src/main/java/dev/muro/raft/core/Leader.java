@@ -87,6 +87,8 @@ public final class Leader implements RoleState {
         replicators.computeIfAbsent(member, node -> new Replicator(replica, node));
       }
     }
+    // The lease needs a quorum of the new configuration.
+    leaseStartNanos = Long.MIN_VALUE;
     updateLease();
   }
 
@@ -186,7 +188,7 @@ public final class Leader implements RoleState {
     }
   }
 
-  /** Recomputes the lease instead of extending it, since the configuration may have changed. */
+  /** A follower that restarts keeps its promise, since it waits before it recovers. */
   private void updateLease() {
     long nowNanos = replica.getNowNanos();
     long contactNanos =
@@ -196,7 +198,7 @@ public final class Leader implements RoleState {
               Replicator replicator = replicators.get(node);
               return replicator == null ? nowNanos : replicator.getCountableEchoNanos();
             });
-    leaseStartNanos = contactNanos;
+    leaseStartNanos = Math.max(leaseStartNanos, contactNanos);
     quorumDeadlineNanos = Math.max(quorumDeadlineNanos, contactNanos + Timing.QUORUM_TIMEOUT_NANOS);
   }
 

@@ -95,12 +95,33 @@ public sealed interface Message {
    * The answer to a probe, from any node, whether or not it holds a replica.
    *
    * @param intact whether the sender's log is known to hold all that it ever helped to commit
+   * @param leaseholder whether the sender leads with a valid lease, so that no later leader exists
+   * @param token what the receiver's previous process left with the sender
    */
   record RecoveryReply(
       long recoveryId,
       long term,
       LogPosition lastPosition,
       Configuration configuration,
-      boolean intact)
+      boolean intact,
+      boolean leaseholder,
+      @Nullable RecoveryToken token)
       implements Message {}
+
+  /** Asks for a receipt. If it echoes one, the receiver holds {@code token} or renews it. */
+  record TokenOffer(RecoveryToken token, @Nullable TokenReceipt receipt) implements Message {}
+
+  /**
+   * The answer to an offer.
+   *
+   * @param sendNanos the start of the token's lifetime, if the issuer echoes this receipt
+   * @param held whether the sender holds the token already
+   */
+  record TokenReceipt(long tokenId, long nonce, long sendNanos, boolean held) implements Message {}
+
+  /** Asks a holder to forget the sender's token. */
+  record TokenRevocation(long tokenId) implements Message {}
+
+  /** The sender will never pass the token on. */
+  record TokenRevoked(long tokenId) implements Message {}
 }

@@ -27,6 +27,8 @@ public final class RaftReplica {
   private final GroupLog log;
   private final ReplicaContext context;
   private final Recovery recovery;
+  private final TokenHolder tokenHolder;
+  private final TokenIssuer tokenIssuer;
   private RoleState role;
 
   /** Never decreases, and never exceeds the log's last index. */
@@ -51,6 +53,7 @@ public final class RaftReplica {
 
   private boolean campaignRequested;
   private boolean suspended;
+  private boolean syncingForStop;
 
   /**
    * Starts a recovering follower.
@@ -69,6 +72,8 @@ public final class RaftReplica {
     this.log = log;
     this.context = context;
     this.recovery = new Recovery(this, firstProbeNanos);
+    this.tokenHolder = new TokenHolder(this);
+    this.tokenIssuer = new TokenIssuer(this, tokenHolder);
     this.role = new Follower(this, null);
     restoreState(state);
     // A replica that is cut off after a restart still applies what it knew to be committed.
@@ -77,23 +82,34 @@ public final class RaftReplica {
 
   /** Handles a message from another replica. */
   public void handleMessage(NodeId sender, Message message) {
+    tokenHolder.checkConfiguration();
     switch (message) {
+      case RecoveryProbe probe -> send(sender, answerProbe(sender, probe));
+      case RecoveryReply reply -> recovery.handleReply(sender, reply);
+      case Message.TokenReceipt receipt -> tokenIssuer.handleReceipt(sender, receipt);
+      case Message.TokenRevocation revocation -> tokenHolder.handleRevocation(sender, revocation);
+      case Message.TokenRevoked confirmation -> tokenIssuer.handleRevoked(confirmation);
+      case Message _ when !tokenIssuer.admitMessage(sender, message) -> {}
+      case Message.TokenOffer offer -> tokenHolder.handleOffer(sender, offer);
       case FromLeader fromLeader -> handleLeaderMessage(sender, fromLeader);
       case Acknowledgement response -> handleResponse(sender, response.term(), response);
       case AppendRejected response -> handleResponse(sender, response.term(), response);
       case StaleTerm response -> handleResponse(sender, response.term(), response);
       case VoteRequest request -> handleVoteRequest(sender, request);
       case VoteGranted vote -> role.handleMessage(sender, vote);
-      case RecoveryProbe probe -> send(sender, answerProbe(probe, log, recovery.isIntact()));
-      case RecoveryReply reply -> recovery.handleReply(sender, reply);
     }
     context.scheduleFlush();
   }
 
-  /** Describes {@code log} to a recovering peer. */
-  public static RecoveryReply answerProbe(RecoveryProbe probe, GroupLog log, boolean intact) {
+  private RecoveryReply answerProbe(NodeId sender, RecoveryProbe probe) {
     return new RecoveryReply(
-        probe.recoveryId(), log.getTerm(), log.getLastPosition(), log.getConfiguration(), intact);
+        probe.recoveryId(),
+        log.getTerm(),
+        log.getLastPosition(),
+        log.getConfiguration(),
+        recovery.isIntact(),
+        role instanceof Leader leader && leader.isReady() && leader.isLeaseValid(),
+        tokenHolder.grantToken(sender, probe.recoveryId()));
   }
 
   private void handleLeaderMessage(NodeId sender, FromLeader message) {
@@ -183,6 +199,7 @@ public final class RaftReplica {
   public void handleTick(boolean heartbeatDue) {
     long nowNanos = getNowNanos();
     recovery.handleTick(nowNanos);
+    tokenIssuer.handleTick(nowNanos);
     role.handleTick(nowNanos);
     if (heartbeatDue && role instanceof Leader leader) {
       leader.sendHeartbeats();
@@ -240,7 +257,11 @@ public final class RaftReplica {
   }
 
   boolean canCampaign() {
-    if (suspended || context.isLogBlocked() || !recovery.isIntact() || isBoundByPromise(0)) {
+    if (suspended
+        || tokenIssuer.isStopped()
+        || context.isLogBlocked()
+        || !recovery.isIntact()
+        || isBoundByPromise(0)) {
       return false;
     }
     // Until its removal is committed, a removed voter may hold the only electable log.
@@ -268,12 +289,34 @@ public final class RaftReplica {
   public void restoreState(SnapshotMetadata state) {
     Invariants.check(
         state.index() >= appliedIndex, "snapshot %s is below index %s", state, appliedIndex);
+    tokenHolder.checkConfiguration();
     if (log.isRemoved() || !log.contains(new LogPosition(state.term(), state.index()))) {
       log.reset(state);
     }
     becomeFollower(Math.max(log.getTerm(), state.term()), getLeaderHint());
     commitIndex = Math.max(commitIndex, state.index());
     appliedIndex = state.index();
+  }
+
+  /** Leaves all quorums for good, and offers this replica's {@link RecoveryToken} to its peers. */
+  public void prepareStop() {
+    becomeFollower(log.getTerm(), null);
+    tokenIssuer.stopReplica();
+    // No log could reach the token's position if the only copy of its entry were lost.
+    syncingForStop = true;
+    log.runAfterSync(() -> syncingForStop = false);
+  }
+
+  public boolean isPreparingStop() {
+    return syncingForStop || tokenIssuer.isAwaitingHolders();
+  }
+
+  boolean isIntact() {
+    return recovery.isIntact();
+  }
+
+  @Nullable LogPosition getRecoveryFloor() {
+    return recovery.getFloor();
   }
 
   /** Releases shared resources. No input may follow. */

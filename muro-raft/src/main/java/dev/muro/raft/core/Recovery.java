@@ -22,7 +22,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>Probe the voters until the replies intersect every such quorum in an intact log: enough
  *       intact voters, or else all voters, since fewer than half of the disks are bad. That holds
  *       only for the current voters, so in that case the nodes outside the group are asked whether
- *       it has moved, and any voters that they name must answer too.
+ *       it has moved, and any voters that they name must answer too. A bare majority suffices if
+ *       the previous process left a {@link RecoveryToken}, and a leaseholder makes up for voters
+ *       that are not intact.
  *   <li>Adopt their highest term, and take their highest log position as the <em>floor</em>. The
  *       replica now counts in quorums, and votes only for logs at or above the floor.
  *   <li>Once its own log reaches the floor, the replica is intact and may campaign.
@@ -133,8 +135,10 @@ final class Recovery {
 
   private void updateFloor(boolean forced) {
     Configuration configuration = findLatestConfiguration();
-    if (!forced
-        && !(isCovered(configuration.voters()) && isCovered(configuration.outgoingVoters()))) {
+    boolean covered =
+        forced || (isCovered(configuration.voters()) && isCovered(configuration.outgoingVoters()));
+    RecoveryToken token = covered ? null : findToken(configuration);
+    if (!covered && token == null) {
       return;
     }
     long term = log.getTerm();
@@ -146,6 +150,10 @@ final class Recovery {
         highest = reply.lastPosition();
       }
     }
+    if (token != null) {
+      term = Math.max(term, token.term());
+      highest = highest.isAtLeast(token.position()) ? highest : token.position();
+    }
     if (floor == null) {
       floor = highest;
       replica.finishRecovery(term);
@@ -154,6 +162,20 @@ final class Recovery {
       // their only holder has lost since.
       floor = highest;
     }
+  }
+
+  /** Returns the token that all of its holders have passed to this process, or null. */
+  private @Nullable RecoveryToken findToken(Configuration configuration) {
+    for (RecoveryReply reply : replies.values()) {
+      RecoveryToken token = reply.token();
+      if (token != null
+          && token.matchesConfiguration(configuration)
+          && replies.values().stream().filter(other -> token.equals(other.token())).count()
+              == RecoveryToken.computeHolderCount(token.voters())) {
+        return token;
+      }
+    }
+    return null;
   }
 
   /** Returns the configuration of the most up-to-date log, since the local one may be obsolete. */
@@ -186,18 +208,23 @@ final class Recovery {
 
   private boolean isCovered(List<NodeId> voters) {
     int intactCount = 0;
+    int replyCount = 0;
+    boolean hasLeaseholder = false;
     boolean allReplied = true;
     for (NodeId voter : voters) {
       RecoveryReply reply = replies.get(voter);
       if (reply == null || lacksReplica(voter)) {
         allReplied &= voter.equals(replica.getSelf());
-      } else if (reply.intact()) {
-        intactCount++;
+      } else {
+        replyCount++;
+        intactCount += reply.intact() ? 1 : 0;
+        hasLeaseholder |= reply.leaseholder();
       }
     }
     int majority = voters.size() / 2 + 1;
+    // A leaseholder has every commit. The other replies ensure that an earlier token is spent.
     return voters.isEmpty()
-        || intactCount + majority > voters.size()
+        || (hasLeaseholder ? replyCount : intactCount) + majority > voters.size()
         || (allReplied && haveNewerVotersReplied(voters));
   }
 

@@ -15,6 +15,11 @@ public interface ReplicaContext {
 
   long nextRandomLong();
 
+  /** Returns how long {@code node} has been unreachable, or 0 if it is reachable. */
+  long getOutageNanos(NodeId node);
+
+  TokenTiming getTokenTiming();
+
   DiskSpace getDiskSpace();
 
   /** Returns whether log writes do not complete, because the disk hangs or is full. */

@@ -17,6 +17,7 @@ import dev.muro.raft.core.Message;
 import dev.muro.raft.core.RaftReplica;
 import dev.muro.raft.core.ReplicaContext;
 import dev.muro.raft.core.SendWindow;
+import dev.muro.raft.core.TokenTiming;
 import dev.muro.raft.log.Entry;
 import dev.muro.raft.log.GroupLog;
 import dev.muro.raft.log.LogReader;
@@ -444,6 +445,16 @@ final class HostedGroup implements RaftGroup {
     @Override
     public long getMonotonicUpperBoundNanos(long sinceNanos) {
       return host.getMonotonicUpperBoundNanos(sinceNanos);
+    }
+
+    @Override
+    public long getOutageNanos(NodeId node) {
+      return host.getOutageNanos(node);
+    }
+
+    @Override
+    public TokenTiming getTokenTiming() {
+      return host.getTokenTiming();
     }
 
     @Override

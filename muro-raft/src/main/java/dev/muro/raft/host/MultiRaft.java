@@ -12,9 +12,9 @@ import dev.muro.raft.RaftGroup;
 import dev.muro.raft.SnapshotMetadata;
 import dev.muro.raft.StateMachine;
 import dev.muro.raft.core.Message;
-import dev.muro.raft.core.RaftReplica;
 import dev.muro.raft.core.SendWindow;
 import dev.muro.raft.core.Timing;
+import dev.muro.raft.core.TokenTiming;
 import dev.muro.raft.host.MessageBatch.GroupMessage;
 import dev.muro.raft.log.GroupLog;
 import dev.muro.raft.log.LogPosition;
@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,11 +40,16 @@ public final class MultiRaft implements AutoCloseable {
   /** A longer interval between two ticks means that this node was not running. */
   private static final long PAUSE_THRESHOLD_NANOS = 10 * Timing.TICK_NANOS;
 
+  /** One second. Leaving the recovery tokens takes two round trips. */
+  private static final int STOP_TIMEOUT_TICKS = 50;
+
   private final Environment environment;
   private final Transport transport;
   private final NodeId self;
   private final SharedLog sharedLog;
   private final LogRetention retention;
+  private final PeerOutages outages;
+  private final TokenTiming tokenTiming;
   private final long startNanos;
   private final Map<GroupId, HostedGroup> groups = new LinkedHashMap<>();
   private final Map<NodeId, Outbox> outboxes = new LinkedHashMap<>();
@@ -74,6 +80,8 @@ public final class MultiRaft implements AutoCloseable {
     this.sharedLog =
         new SharedLog(
             environment, options.segmentBytes(), options.cacheBytes(), this::handleDurableEntries);
+    this.outages = new PeerOutages(transport);
+    this.tokenTiming = options.tokenTiming();
     this.retention = new LogRetention(sharedLog, options);
     this.lastTickNanos = environment.clock().getMonotonicNanos();
     transport.register(Service.RAFT, (sender, _, bytes) -> handleBatch(sender, bytes));
@@ -153,7 +161,19 @@ public final class MultiRaft implements AutoCloseable {
     } else if (message instanceof Message.RecoveryProbe probe) {
       GroupLog stored = sharedLog.findLog(groupId);
       GroupLog log = stored != null ? stored : sharedLog.createDetachedLog(groupId);
-      send(sender, groupId, RaftReplica.answerProbe(probe, log, /* intact= */ false));
+      send(
+          sender,
+          groupId,
+          new Message.RecoveryReply(
+              probe.recoveryId(),
+              log.getTerm(),
+              log.getLastPosition(),
+              log.getConfiguration(),
+              /* intact= */ false,
+              /* leaseholder= */ false,
+              /* token= */ null));
+    } else if (message instanceof Message.TokenRevocation revocation) {
+      send(sender, groupId, new Message.TokenRevoked(revocation.tokenId()));
     }
   }
 
@@ -173,6 +193,7 @@ public final class MultiRaft implements AutoCloseable {
     long intervalNanos = nowNanos - lastTickNanos;
     lastTickNanos = nowNanos;
     tickCount++;
+    outages.handleTick(nowNanos);
     sharedLog.getDiskMonitor().handleTick(Math.min(intervalNanos, PAUSE_THRESHOLD_NANOS));
     // By time, because a busy loop stretches its ticks.
     boolean heartbeatDue = nowNanos >= nextHeartbeatNanos;
@@ -269,6 +290,34 @@ public final class MultiRaft implements AutoCloseable {
 
   long nextRandomLong() {
     return environment.random().nextLong();
+  }
+
+  long getOutageNanos(NodeId node) {
+    return outages.getOutageNanos(node);
+  }
+
+  TokenTiming getTokenTiming() {
+    return tokenTiming;
+  }
+
+  /**
+   * Takes every replica out of its group's quorums for good, and leaves its recovery token with its
+   * peers. Completes when they have confirmed and the log is synced, or after a timeout.
+   */
+  public CompletableFuture<Void> prepareStop() {
+    groups.values().forEach(group -> group.getReplica().prepareStop());
+    CompletableFuture<Void> prepared = new CompletableFuture<>();
+    pollStop(prepared, STOP_TIMEOUT_TICKS);
+    return prepared;
+  }
+
+  private void pollStop(CompletableFuture<Void> prepared, int remainingTicks) {
+    if (remainingTicks == 0
+        || groups.values().stream().noneMatch(group -> group.getReplica().isPreparingStop())) {
+      prepared.complete(null);
+    } else {
+      environment.loop().schedule(Timing.TICK_NANOS, () -> pollStop(prepared, remainingTicks - 1));
+    }
   }
 
   /** Stops all groups without telling their state machines, and closes the log. */

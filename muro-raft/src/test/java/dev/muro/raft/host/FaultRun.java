@@ -6,6 +6,7 @@ import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
 import dev.muro.raft.Configuration;
 import dev.muro.raft.RaftGroup;
+import dev.muro.raft.core.TokenTiming;
 import dev.muro.raft.host.TestCluster.DiskImage;
 import dev.muro.simenv.SimulatedNode;
 import java.time.Duration;
@@ -14,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 
 /** One seeded run: random writes, administration and faults, then a check that service resumes. */
@@ -27,6 +29,7 @@ final class FaultRun {
 
   private final TestCluster cluster;
   private final RandomGenerator random;
+  private final BiConsumer<FaultRun, NodeId> faultInjector;
   private final Map<NodeId, DiskImage> oldDisks = new TreeMap<>();
 
   /** The one node whose disk is bad until it has caught up; fewer than half may be at once. */
@@ -35,7 +38,19 @@ final class FaultRun {
   private long nextGroupId = 2;
 
   FaultRun(long seed) {
-    cluster = new TestCluster(seed, NODE_COUNT, seed % 3 == 0 ? 5 : 3, TestCluster.SMALL_LOG);
+    this(seed, TestCluster.SMALL_LOG, FaultRun::injectFault);
+  }
+
+  /** Creates a run of restarts during partitions, in which recovery tokens come and go quickly. */
+  static FaultRun createWithOutages(long seed) {
+    TokenTiming timing = new TokenTiming(200_000_000, Duration.ofSeconds(2 + seed % 5).toNanos());
+    return new FaultRun(
+        seed, new RaftOptions(4 << 10, 2, 12, 400, 8 << 10, timing), FaultRun::injectOutageFaults);
+  }
+
+  private FaultRun(long seed, RaftOptions options, BiConsumer<FaultRun, NodeId> faultInjector) {
+    this.faultInjector = faultInjector;
+    cluster = new TestCluster(seed, NODE_COUNT, seed % 3 == 0 ? 5 : 3, options);
     random = cluster.getSimulation().getRandom();
     for (int site = 0; site < NODE_COUNT; site++) {
       for (int other = 0; other < site; other++) {
@@ -58,7 +73,7 @@ final class FaultRun {
         }
       }
       if (random.nextInt(meanStepsPerFault) == 0) {
-        injectFault(pickElement(cluster.getNodeIds()));
+        faultInjector.accept(this, pickElement(cluster.getNodeIds()));
       }
       if (step % 25 == 0) {
         maintainReplicas();
@@ -157,6 +172,39 @@ final class FaultRun {
       }
       default -> machine.getClock().setMonotonicRate(random.nextBoolean() ? 0.95 : 1.05);
     }
+  }
+
+  /** Moves a partition among the peers of one voter, which may restart at the same moment. */
+  private void injectOutageFaults(NodeId node) {
+    if (random.nextInt(4) == 0) {
+      injectFault(node);
+    }
+    GroupId groupId = pickElement(cluster.getGroupIds());
+    List<NodeId> peers =
+        new ArrayList<>(cluster.getHistory(groupId).getLatestState().getConfiguration().voters());
+    NodeId restarted = peers.remove(random.nextInt(peers.size()));
+    for (int phaseCount = random.nextInt(1, 6); phaseCount > 0; phaseCount--) {
+      if (random.nextBoolean()) {
+        if (random.nextInt(3) == 0) {
+          cluster.stopNode(restarted);
+        }
+        cluster.crashNode(restarted);
+        if (random.nextBoolean()) {
+          damageDisk(restarted);
+        }
+        cluster.startNode(restarted);
+      }
+      oldDisks.put(restarted, cluster.copyDisk(restarted));
+      cluster.getNetwork().heal();
+      cluster.runFor(Duration.ofMillis(random.nextInt(3) == 0 ? random.nextInt(1500) : 0));
+      Collections.shuffle(peers, random);
+      cluster.getNetwork().partition(peers.subList(0, peers.size() / 2));
+      for (int stepCount = random.nextInt(5, 25); stepCount > 0; stepCount--) {
+        cluster.runFor(STEP.multipliedBy(10));
+        findRunningLeaders().forEach(leader -> cluster.proposeWrite(leader, 0));
+      }
+    }
+    scheduleRepair(cluster.getNetwork()::heal);
   }
 
   private void damageDisk(NodeId node) {

@@ -21,6 +21,12 @@ final class RaftSimulationTest {
     new FaultRun(seed).run();
   }
 
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void staysSafeUnderRestartsDuringOutages(long seed) {
+    FaultRun.createWithOutages(seed).run();
+  }
+
   @Test
   void sameSeedGivesSameTrace() {
     assertThat(new FaultRun(7).run().getSimulation().getTraceHash())

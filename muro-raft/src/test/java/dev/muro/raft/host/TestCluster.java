@@ -73,6 +73,14 @@ final class TestCluster {
     processes.remove(node);
   }
 
+  /** Stops the node cleanly, or kills it if it is paused meanwhile. */
+  void stopNode(NodeId node) {
+    if (processes.containsKey(node)) {
+      tryRunUntil(processes.get(node).prepareStop()::isDone, Duration.ofSeconds(2));
+      crashNode(node);
+    }
+  }
+
   DiskImage copyDisk(NodeId node) {
     return new DiskImage(
         simulation.getNode(node).getDisk().takeSnapshot(), new TreeMap<>(stores.get(node)));

@@ -152,6 +152,11 @@ final class TestProcess {
     environment.loop().schedule(environment.random().nextLong(MAX_STORE_DELAY_NANOS), action);
   }
 
+  CompletableFuture<Void> prepareStop() {
+    return CompletableFuture.supplyAsync(raft::prepareStop, environment.loop())
+        .thenCompose(prepared -> prepared);
+  }
+
   void flushStore() {
     machines.forEach((groupId, machine) -> store.put(groupId, machine.getState()));
   }

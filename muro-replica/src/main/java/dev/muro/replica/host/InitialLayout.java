@@ -9,13 +9,14 @@ import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupRoute;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** The two groups of a new cluster. Every node derives the same ones from the topology. */
 final class InitialLayout {
   private InitialLayout() {}
 
   static List<GroupRoute> createRoutes(ClusterTopology topology) {
-    List<NodeId> nodes = interleaveSites(topology);
+    List<NodeId> nodes = interleaveSites(topology, _ -> true);
     int userVoterCount = Math.min(3, nodes.size());
     int systemVoterCount = topology.getSites().size() >= 5 ? 5 : userVoterCount;
     return List.of(
@@ -34,12 +35,13 @@ final class InitialLayout {
         new GroupDescriptor(groupId, 0, List.of(span), voters, List.of()), voters.getFirst(), 0);
   }
 
-  /** Returns the first node of each site, then the second of each, and so on. */
-  static List<NodeId> interleaveSites(ClusterTopology topology) {
+  /** Returns the first included node of each site, then the second of each, and so on. */
+  static List<NodeId> interleaveSites(ClusterTopology topology, Predicate<NodeId> included) {
+    long includedCount = topology.getNodeIds().stream().filter(included).count();
     List<NodeId> nodes = new ArrayList<>();
-    for (int index = 0; nodes.size() < topology.getNodeIds().size(); index++) {
+    for (int index = 0; nodes.size() < includedCount; index++) {
       for (SiteId site : topology.getSites()) {
-        List<NodeId> siteNodes = topology.getNodesOf(site);
+        List<NodeId> siteNodes = topology.getNodesOf(site).stream().filter(included).toList();
         if (index < siteNodes.size()) {
           nodes.add(siteNodes.get(index));
         }

@@ -5,7 +5,8 @@ import java.util.List;
 
 /**
  * The nodes that a restarted replica asks whether its group has moved. They are outside the group,
- * because its former voters may all have missed the move or been rolled back to before it.
+ * because its former voters may all have missed the move or been rolled back to before it. They are
+ * in distinct sites where possible, so that two lost sites leave enough of them.
  */
 final class MoveWitnesses {
   private static final int MAX_WITNESS_COUNT = 5;
@@ -18,8 +19,9 @@ final class MoveWitnesses {
    */
   static List<NodeId> findAwaited(NodeContext context, List<NodeId> voters) {
     List<NodeId> witnesses =
-        InitialLayout.interleaveSites(context.topology()).stream()
-            .filter(node -> !voters.contains(node) && !node.equals(context.self()))
+        InitialLayout.interleaveSites(
+                context.topology(), node -> !voters.contains(node) && !node.equals(context.self()))
+            .stream()
             .limit(MAX_WITNESS_COUNT)
             .toList();
     List<NodeId> silent =

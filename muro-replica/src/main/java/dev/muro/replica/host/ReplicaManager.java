@@ -171,6 +171,11 @@ public final class ReplicaManager {
     raft.close();
   }
 
+  /** Precedes {@link #stop}; see {@link MultiRaft#prepareStop}. */
+  public CompletableFuture<Void> prepareStop() {
+    return raft.prepareStop();
+  }
+
   /** Thread-safe, and usable before {@link #start}. */
   public GroupDirectory getDirectory() {
     return context.directory();

@@ -1,0 +1,30 @@
+package dev.muro.raft.core;
+
+import dev.muro.common.NodeId;
+import dev.muro.raft.Configuration;
+import dev.muro.raft.log.LogPosition;
+import java.util.List;
+
+/**
+ * A voter's state, which its peers keep in memory so that its next process can recover from a bare
+ * majority. The issuer and its <em>holders</em> are exactly a majority of {@code voters}.
+ *
+ * <p>The issuer ignores all other voters from the moment that it issues the token. So whatever it
+ * helps to elect or commit is covered by {@code term} and {@code position}, or is on every holder.
+ *
+ * <p>A holder passes the token only to the first process that probes it, and every way to recover
+ * probes a holder. So a process that gets it from all holders directly follows the issuer.
+ *
+ * @param stopped whether the issuer has stopped for good, so that the token does not expire
+ */
+public record RecoveryToken(
+    long id, List<NodeId> voters, long term, LogPosition position, boolean stopped) {
+
+  static int computeHolderCount(List<NodeId> voters) {
+    return voters.size() / 2;
+  }
+
+  boolean matchesConfiguration(Configuration configuration) {
+    return !configuration.isJoint() && configuration.voters().equals(voters);
+  }
+}

@@ -1,0 +1,214 @@
+package dev.muro.raft.core;
+
+import dev.muro.common.NodeId;
+import dev.muro.raft.Configuration;
+import dev.muro.raft.core.Message.TokenOffer;
+import dev.muro.raft.core.Message.TokenReceipt;
+import dev.muro.raft.core.Message.TokenRevocation;
+import dev.muro.raft.core.Message.TokenRevoked;
+import dev.muro.raft.log.GroupLog;
+import dev.muro.raft.log.LogPosition;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Issues this replica's {@link RecoveryToken}: while only a bare majority is reachable, and at a
+ * clean stop.
+ *
+ * <p>Recovery needs the token from all holders. So this replica is bound by it only until one
+ * holder has confirmed its revocation, or has let it expire.
+ */
+final class TokenIssuer {
+  private static final long RENEWAL_INTERVAL_NANOS = 5 * Timing.RETRY_NANOS;
+
+  private record Renewal(TokenReceipt receipt, long receivedNanos) {}
+
+  private final RaftReplica replica;
+  private final ReplicaContext context;
+  private final GroupLog log;
+  private final TokenHolder peerTokens;
+  private final List<NodeId> holders = new ArrayList<>();
+  private final Map<NodeId, Renewal> renewals = new LinkedHashMap<>();
+  private @Nullable RecoveryToken token;
+  private boolean revoking;
+  private boolean stopped;
+  private long nextIssueNanos = Long.MIN_VALUE;
+  private long nextSendNanos;
+
+  TokenIssuer(RaftReplica replica, TokenHolder peerTokens) {
+    this.replica = replica;
+    this.context = replica.getContext();
+    this.log = replica.getLog();
+    this.peerTokens = peerTokens;
+  }
+
+  /** Returns whether the token allows handling a message about elections or entries. */
+  boolean admitMessage(NodeId sender, Message message) {
+    if (stopped || token == null || holders.contains(sender)) {
+      return !stopped;
+    }
+    // A learner's responses count in no quorum, but it may campaign under a newer configuration.
+    if (!token.voters().contains(sender)
+        && !(message instanceof Message.FromLeader || message instanceof Message.VoteRequest)) {
+      return true;
+    }
+    nextIssueNanos = replica.getNowNanos() + context.getTokenTiming().outageNanos();
+    startRevocation();
+    return false;
+  }
+
+  void handleTick(long nowNanos) {
+    if (!stopped && token != null) {
+      reviewToken(token, nowNanos);
+    } else if (!stopped && nowNanos >= nextIssueNanos) {
+      nextIssueNanos = nowNanos + Timing.RETRY_NANOS;
+      issueDuringOutage();
+    }
+    if (token != null && nowNanos >= nextSendNanos) {
+      sendRequests(token);
+    }
+  }
+
+  private void reviewToken(RecoveryToken current, long nowNanos) {
+    if (!current.matchesConfiguration(log.getConfiguration())
+        || !holders.containsAll(listReachablePeers())) {
+      startRevocation();
+    }
+    long bindingNanos = context.getTokenTiming().getBindingNanos();
+    if ((revoking && renewals.size() < holders.size())
+        || renewals.values().stream()
+            .anyMatch(renewal -> nowNanos - renewal.receivedNanos() >= bindingNanos)) {
+      discardToken();
+    }
+  }
+
+  private void issueDuringOutage() {
+    List<NodeId> voters = log.getConfiguration().voters();
+    List<NodeId> reachable = listReachablePeers();
+    if (reachable.size() != RecoveryToken.computeHolderCount(voters)
+        || reachable.size() + 1 >= voters.size()) {
+      return;
+    }
+    // A process that has just started learns from a peer's token that the outage is long.
+    boolean isLongOutage =
+        reachable.stream()
+                .map(peerTokens::findValidToken)
+                .anyMatch(held -> held != null && !held.stopped())
+            || voters.stream()
+                .mapToLong(context::getOutageNanos)
+                .allMatch(nanos -> nanos == 0 || nanos >= context.getTokenTiming().outageNanos());
+    token = isLongOutage ? createToken() : null;
+    if (token != null) {
+      holders.addAll(reachable);
+      sendRequests(token);
+    }
+  }
+
+  private List<NodeId> listReachablePeers() {
+    List<NodeId> peers = new ArrayList<>(log.getConfiguration().voters());
+    peers.removeIf(node -> node.equals(replica.getSelf()) || context.getOutageNanos(node) > 0);
+    return peers;
+  }
+
+  private @Nullable RecoveryToken createToken() {
+    Configuration configuration = log.getConfiguration();
+    LogPosition floor = replica.getRecoveryFloor();
+    if (floor == null || configuration.isJoint() || !configuration.isVoter(replica.getSelf())) {
+      return null;
+    }
+    LogPosition position = floor.isAtLeast(log.getLastPosition()) ? floor : log.getLastPosition();
+    return new RecoveryToken(
+        context.nextRandomLong(), configuration.voters(), log.getTerm(), position, stopped);
+  }
+
+  /**
+   * Ignores all voters from now on, and issues the final token. Its holders are those of a token
+   * that still binds this replica, or else the first voters to answer.
+   */
+  void stopReplica() {
+    if (!stopped) {
+      stopped = true;
+      revoking = false;
+      renewals.clear();
+      // Holders that were chosen among other voters need not form a bare majority with this
+      // replica.
+      token =
+          token == null || token.matchesConfiguration(log.getConfiguration())
+              ? createToken()
+              : null;
+      nextSendNanos = replica.getNowNanos();
+    }
+  }
+
+  boolean isStopped() {
+    return stopped;
+  }
+
+  /** Returns whether enough peers are reachable to hold the token, and have yet to confirm it. */
+  boolean isAwaitingHolders() {
+    if (token == null) {
+      return false;
+    }
+    int holderCount = RecoveryToken.computeHolderCount(token.voters());
+    return listReachablePeers().size() >= holderCount
+        && renewals.values().stream().filter(renewal -> renewal.receipt().held()).count()
+            < holderCount;
+  }
+
+  private void sendRequests(RecoveryToken current) {
+    nextSendNanos =
+        replica.getNowNanos()
+            + (revoking || isAwaitingHolders() ? Timing.RETRY_NANOS : RENEWAL_INTERVAL_NANOS);
+    for (NodeId peer : lacksHolders(current) ? listReachablePeers() : holders) {
+      Renewal renewal = renewals.get(peer);
+      replica.send(
+          peer,
+          revoking
+              ? new TokenRevocation(current.id())
+              : new TokenOffer(current, renewal == null ? null : renewal.receipt()));
+    }
+  }
+
+  private boolean lacksHolders(RecoveryToken current) {
+    return holders.size() < RecoveryToken.computeHolderCount(current.voters());
+  }
+
+  void handleReceipt(NodeId sender, TokenReceipt receipt) {
+    RecoveryToken current = token;
+    if (current == null || current.id() != receipt.tokenId() || revoking) {
+      return;
+    }
+    if (lacksHolders(current) && !holders.contains(sender)) {
+      holders.add(sender);
+    }
+    if (holders.contains(sender)) {
+      renewals.put(sender, new Renewal(receipt, replica.getNowNanos()));
+      if (!receipt.held()) {
+        replica.send(sender, new TokenOffer(current, receipt));
+      }
+    }
+  }
+
+  void handleRevoked(TokenRevoked confirmation) {
+    if (token != null && token.id() == confirmation.tokenId()) {
+      discardToken();
+    }
+  }
+
+  private void startRevocation() {
+    if (!revoking) {
+      revoking = true;
+      nextSendNanos = replica.getNowNanos();
+    }
+  }
+
+  private void discardToken() {
+    token = null;
+    revoking = false;
+    holders.clear();
+    renewals.clear();
+  }
+}

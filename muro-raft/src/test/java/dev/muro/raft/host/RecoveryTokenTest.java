@@ -1,0 +1,161 @@
+package dev.muro.raft.host;
+
+import static dev.muro.raft.host.TestCluster.ROOT;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.muro.common.NodeId;
+import dev.muro.raft.Proposal;
+import dev.muro.raft.RaftGroup;
+import dev.muro.raft.host.TestCluster.DiskImage;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The cluster fails a test as soon as a leaseholder lacks an acknowledged write. */
+final class RecoveryTokenTest {
+  private static final NodeId A = new NodeId(1);
+  private static final NodeId B = new NodeId(2);
+  private static final NodeId C = new NodeId(3);
+  private static final NodeId D = new NodeId(4);
+  private static final NodeId E = new NodeId(5);
+  private static final Duration TIMEOUT = ofSeconds(5);
+
+  private TestCluster cluster;
+
+  @ParameterizedTest
+  @CsvSource({"3, false", "3, true", "5, false", "5, true"})
+  void survivorsRestartInTurnWithOldDisks(int voterCount, boolean stopsCleanly) {
+    startCluster(voterCount);
+    List<NodeId> survivors = cluster.getNodeIds().subList(0, voterCount / 2 + 1);
+    List<DiskImage> oldDisks = survivors.stream().map(cluster::copyDisk).toList();
+    cluster.getNodeIds().subList(survivors.size(), voterCount).forEach(cluster::crashNode);
+    cluster.runFor(stopsCleanly ? Duration.ZERO : ofSeconds(21));
+
+    for (NodeId node : survivors) {
+      cluster.commitWrite(ROOT, TIMEOUT);
+      if (stopsCleanly) {
+        cluster.stopNode(node);
+      }
+      cluster.crashNode(node);
+      cluster.runFor(ofSeconds(stopsCleanly ? 200 : 100));
+      restartWithDisk(node, oldDisks.get(survivors.indexOf(node)));
+      cluster.commitWrite(ROOT, TIMEOUT);
+      cluster.runFor(ofSeconds(1));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void tokenServesOnlyTheNextProcess(boolean nextProcessUsesIt) {
+    startCluster(3);
+    isolateNodes(C);
+    cluster.stopNode(B);
+    DiskImage stoppedDisk = cluster.copyDisk(B);
+    isolateNodes(nextProcessUsesIt ? C : E);
+    cluster.startNode(B);
+    cluster.runFor(TIMEOUT);
+    isolateNodes(A);
+    cluster.runFor(ofSeconds(2));
+
+    assertRollbackAfterCommitWaitsForC(stoppedDisk);
+  }
+
+  @Test
+  void returningVoterRevokesTheTokens() {
+    startCluster(3);
+    isolateNodes(C);
+    cluster.runFor(ofSeconds(21));
+    DiskImage oldDisk = cluster.copyDisk(B);
+    cluster.getNetwork().heal();
+    cluster.runFor(ofMillis(300));
+    isolateNodes(A);
+    cluster.runFor(ofSeconds(2));
+
+    assertRollbackAfterCommitWaitsForC(oldDisk);
+  }
+
+  @Test
+  void issuerIgnoresAReturningVoterUntilItsTokenExpiresAtALostHolder() {
+    startCluster(3);
+    cluster.getSimulation().getNode(A).getClock().setMonotonicRate(0.95);
+    cluster.getSimulation().getNode(B).getClock().setMonotonicRate(1.05);
+    isolateNodes(C);
+    cluster.runFor(ofSeconds(23));
+    DiskImage oldDisk = cluster.copyDisk(B);
+    isolateNodes(A);
+    cluster.runFor(ofSeconds(2));
+    assertNoLeaderFor(ofSeconds(125));
+
+    assertRollbackAfterCommitWaitsForC(oldDisk);
+  }
+
+  @Test
+  void changeOfVotersVoidsTheToken() {
+    startCluster(3);
+    isolateNodes(C);
+    cluster.stopNode(B);
+    DiskImage stoppedDisk = cluster.copyDisk(B);
+    cluster.getNetwork().heal();
+    changeVoters(A, B, C, D, E);
+    // B recovers without probing A, which holds its token.
+    cluster.getNetwork().blockDirection(B, A);
+    cluster.startNode(B);
+    cluster.runFor(TIMEOUT);
+    cluster.deliverSnapshot(B, ROOT, cluster.getHistory(ROOT).getLatestState());
+    cluster.runFor(TIMEOUT);
+    cluster.getNetwork().heal();
+    changeVoters(A, B, C);
+    cluster.runFor(ofSeconds(1));
+    isolateNodes(A);
+    cluster.runFor(ofSeconds(2));
+
+    assertRollbackAfterCommitWaitsForC(stoppedDisk);
+  }
+
+  /** Commits on B and C alone, then lets B return to A with {@code oldDisk}. */
+  private void assertRollbackAfterCommitWaitsForC(DiskImage oldDisk) {
+    cluster.commitWrite(ROOT, TIMEOUT);
+    cluster.crashNode(B);
+    isolateNodes(C);
+    restartWithDisk(B, oldDisk);
+    assertNoLeaderFor(ofSeconds(30));
+
+    cluster.getNetwork().heal();
+    cluster.commitWrite(ROOT, TIMEOUT);
+  }
+
+  private void changeVoters(NodeId... voters) {
+    RaftGroup leader = cluster.findGroup(A, ROOT);
+    for (NodeId voter : voters) {
+      leader.addLearner(voter);
+      cluster.runFor(ofSeconds(1));
+    }
+    cluster.await(((Proposal.Accepted) leader.changeVoters(List.of(voters))).outcome(), TIMEOUT);
+  }
+
+  private void startCluster(int voterCount) {
+    cluster = new TestCluster(1, 5, voterCount, TestCluster.SMALL_LOG);
+    cluster.commitWrite(ROOT, TIMEOUT);
+    cluster.runFor(ofMillis(300));
+  }
+
+  private void isolateNodes(NodeId... nodes) {
+    cluster.getNetwork().heal();
+    cluster.getNetwork().partition(List.of(nodes));
+  }
+
+  private void restartWithDisk(NodeId node, DiskImage disk) {
+    cluster.replaceDisk(node, disk);
+    cluster.startNode(node);
+  }
+
+  private void assertNoLeaderFor(Duration duration) {
+    assertThat(cluster.tryRunUntil(() -> cluster.findLeaseHolder(ROOT) != null, duration))
+        .isFalse();
+  }
+}
