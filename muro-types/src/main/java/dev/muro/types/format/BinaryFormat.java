@@ -156,7 +156,8 @@ public final class BinaryFormat {
 
   private static byte[] encodeNumeric(BigDecimal value) {
     int weight = Numerics.getWeight(value);
-    String digits = value.unscaledValue().abs().toString();
+    // Unlike BigInteger, BigDecimal prints a value that fits a long without long division.
+String digits = value.abs().scaleByPowerOfTen(value.scale()).toPlainString();
     int significantCount = digits.length();
     while (significantCount > 0 && digits.charAt(significantCount - 1) == '0') {
       significantCount--;

@@ -47,11 +47,13 @@ final class DateTimeParser {
   private static final int ZONE_NAME = 17;
   private static final int ERA_AFTER_ZONE = 18;
 
-  private static final int MAX_OFFSET_HOURS = 15;
+  static final int MAX_OFFSET_HOURS = 15;
 
   private DateTimeParser() {}
 
   static Object parse(String text, TypeKind kind, EvaluationContext context) {
+Instant canonical = kind == TypeKind.TIMESTAMPTZ ? CanonicalTimestamps.parseInstant(text) : null;
+if (canonical != null) { return canonical; }
     Matcher matcher = SYNTAX.matcher(text.trim());
     if (!matcher.matches()
         && !matcher.reset(DateSpellings.rewriteYearFirst(text.trim(), context)).matches()) {
