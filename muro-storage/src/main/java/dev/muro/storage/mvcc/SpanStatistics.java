@@ -23,7 +23,11 @@ public final class SpanStatistics {
   /** A sampled key may miss its quantile by this fraction of the distance between quantiles. */
   private static final int QUANTILE_TOLERANCE_DIVISOR = 16;
 
-  private static final int MAX_BISECTION_DEPTH = 256;
+  /** Most of a larger span lies in files, whose estimate is good down to a few blocks. */
+private static final long LARGE_SPAN_BYTES = 4 << 20;
+
+private static final long FEW_BLOCKS_BYTES = 8 << 10;
+private static final int MAX_BISECTION_DEPTH = 256;
 
   private SpanStatistics() {}
 
@@ -89,7 +93,8 @@ public final class SpanStatistics {
       Span right = new Span(middle, last.successor());
       long leftBytes = store.estimateSizeBytes(left);
       long totalBytes = leftBytes + store.estimateSizeBytes(right);
-      if (totalBytes < EXACT_SCAN_BYTES && scanQuantiles(range, low, high, quantiles)) {
+      boolean isLargeSpan = totalBytes > LARGE_SPAN_BYTES * (high - low);
+if (totalBytes < (isLargeSpan ? FEW_BLOCKS_BYTES : EXACT_SCAN_BYTES) && scanQuantiles(range, low, high, quantiles)) {
         return;
       }
       double boundary = low + (high - low) * (leftBytes + 1) / (totalBytes + 2);
