@@ -1,176 +1,200 @@
 package dev.muro.storage.cache;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.foreign.ValueLayout.JAVA_SHORT_UNALIGNED;
+
 import java.lang.foreign.Arena;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A lossy map of byte strings outside the Java heap, so that its entries cost the garbage collector
- * nothing. Entries are appended to a ring of segments, which overwrites the oldest. A hit in the
- * oldest quarter appends its entry again, which approximates LRU. Not thread-safe.
+ * nothing. Entries are appended to a ring, which overwrites the oldest.
+ *
+ * <p>One thread at a time may change it. Any thread may read it without a lock: a bucket is one
+ * cache line that begins with a version, which is odd during a change. A reader copies an entry and
+ * then checks that the version is the same and that the ring has not reached the entry.
  */
 final class RingTable implements AutoCloseable {
   /** The largest sum of a key's and its value's length. */
   static final int MAX_ENTRY_BYTES = 8192;
 
-  /** Segments are allocated at first use; zeroing one takes about 0.1 ms. */
-  private static final int SEGMENT_BYTES = 128 << 10;
-
   /** The kind, the key's length and the value's length. */
   private static final int HEADER_BYTES = 1 + 2 * Short.BYTES;
 
-  private static final int SLOTS_PER_BUCKET = 8;
-  private static final int RING_BYTES_PER_SLOT = 128;
+  private static final int BUCKET_BYTES = 64;
+  private static final int RING_BYTES_PER_BUCKET = 512;
   private static final int POSITION_BITS = 54;
   private static final long POSITION_MASK = (1L << POSITION_BITS) - 1;
+  private static final long POPULATION_BYTES = 8 << 20;
 
   private final Arena arena = Arena.ofShared();
-  private final @Nullable ByteBuffer[] segments;
   private final long capacityBytes;
 
-  /** Each slot has high bits of its key's hash above the position of its entry, or is 0. */
-  private final long[] slots;
+  /** Has room for one more entry after its capacity, so that no entry wraps around. */
+  private final MemorySegment ring;
 
-  private final byte[] keyBuffer = new byte[MAX_ENTRY_BYTES];
+  /** After the version, each slot has high bits of a hash above the position of its entry, or 0. */
+  private final MemorySegment buckets;
 
   /** Positions count all bytes ever appended. Entries below the tail are gone. */
-  private long head = 1;
+  private volatile long head = 1;
 
-  private long tail = 1;
+  private volatile long tail = 1;
+  private volatile long clearCount;
 
   RingTable(long maxBytes) {
-    segments = new ByteBuffer[(int) Math.max(2, maxBytes / SEGMENT_BYTES)];
-    capacityBytes = (long) segments.length * SEGMENT_BYTES;
-    slots = new long[Integer.highestOneBit((int) (capacityBytes / RING_BYTES_PER_SLOT))];
+    capacityBytes = Math.max(16L * MAX_ENTRY_BYTES, maxBytes);
+    ring = CacheMemory.allocateMemory(arena, capacityBytes + HEADER_BYTES + MAX_ENTRY_BYTES);
+    buckets = CacheMemory.allocateMemory(arena, Long.highestOneBit(capacityBytes / RING_BYTES_PER_BUCKET) * BUCKET_BYTES);
   }
 
-  byte @Nullable [] get(CacheKey key) {
-    int slot = findSlot(key);
+  /** Returns a number that changes with each {@link #put}, {@link #touch} or removal of the key. */
+  long getVersion(CacheKey key) {
+    long version = buckets.get(JAVA_LONG, getBucket(key));
+    VarHandle.acquireFence();
+    return version + 2 * clearCount;
+  }
+
+  /** Returns null if the key is absent, or has changed since it had {@code version}. */
+  byte @Nullable [] get(CacheKey key, long version) {
+    long slot = version % 2 == 0 ? findSlot(key) : -1;
     if (slot < 0) {
       return null;
     }
-    long position = slots[slot] & POSITION_MASK;
-    ByteBuffer segment = getSegment(position);
-    int offset = getOffset(position);
-    byte[] value = new byte[segment.getShort(offset + 1 + Short.BYTES)];
-    segment.get(offset + HEADER_BYTES + key.length(), value);
-    if (head - position > capacityBytes / 4 * 3) {
-      slots[slot] = (key.hash() & ~POSITION_MASK) | appendEntry(key, value);
-    }
-    return value;
+    long position = getPosition(slot);
+    long offset = position % capacityBytes;
+    byte[] value = new byte[Math.clamp(getValueLength(offset), 0, MAX_ENTRY_BYTES - key.length())];
+    MemorySegment.copy(ring, JAVA_BYTE, offset + HEADER_BYTES + key.length(), value, 0, value.length);
+    VarHandle.acquireFence();
+    return position >= tail && getVersion(key) == version ? value : null;
+  }
+
+  /** Returns whether the key is in the oldest quarter. Appending such hits again approximates LRU. */
+  boolean isOld(CacheKey key) {
+    long slot = head > capacityBytes / 4 * 3 ? findSlot(key) : -1;
+    return slot >= 0 && isOldPosition(getPosition(slot));
   }
 
   boolean contains(CacheKey key) {
     return findSlot(key) >= 0;
   }
 
+  /** Changes only the key's version. */
+  void touch(CacheKey key) {
+    addToVersion(key, 2);
+  }
+
   /** Sets the key's value, or removes the key if the entry is too large. */
   void put(CacheKey key, byte[] value) {
-    int slot = findSlot(key);
+    long slot = findSlot(key);
+    long position = slot < 0 ? 0 : getPosition(slot);
+    addToVersion(key, 1);
     if (key.length() + value.length > MAX_ENTRY_BYTES) {
       if (slot >= 0) {
-        slots[slot] = 0;
+        buckets.set(JAVA_LONG, slot, 0);
       }
-    } else if (slot < 0 || !overwriteValue(slots[slot] & POSITION_MASK, key, value)) {
-      slots[slot < 0 ? findOldestSlot(key.hash()) : slot] =
-          (key.hash() & ~POSITION_MASK) | appendEntry(key, value);
+    } else if (slot >= 0 && !isOldPosition(position) && getValueLength(position % capacityBytes) == value.length) {
+      writeValue(position % capacityBytes, key, value);
+    } else {
+      buckets.set(JAVA_LONG, slot < 0 ? findOldestSlot(key) : slot, (key.hash() & ~POSITION_MASK) | appendEntry(key, value));
     }
+    addToVersion(key, 1);
   }
 
   /** Removes all entries, in constant time. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // One thread at a time changes the table.
   void clear() {
     tail = head;
+    clearCount = clearCount + 1;
   }
 
+  /** Frees the memory. Later calls throw {@link IllegalStateException}. */
   @Override
   public void close() {
-    clear();
     arena.close();
   }
 
-  private boolean overwriteValue(long position, CacheKey key, byte[] value) {
-    ByteBuffer segment = getSegment(position);
-    int offset = getOffset(position);
-    if (value.length != segment.getShort(offset + 1 + Short.BYTES)) {
-      return false;
-    }
-    segment.put(offset + HEADER_BYTES + key.length(), value);
-    return true;
+  private void addToVersion(CacheKey key, int increment) {
+    long bucket = getBucket(key);
+    VarHandle.releaseFence();
+    buckets.set(JAVA_LONG, bucket, buckets.get(JAVA_LONG, bucket) + increment);
+    VarHandle.storeStoreFence();
   }
 
-  private int findSlot(CacheKey key) {
-    int firstSlot = getFirstSlot(key.hash());
-    for (int slot = firstSlot; slot < firstSlot + SLOTS_PER_BUCKET; slot++) {
-      long position = slots[slot] & POSITION_MASK;
-      if ((slots[slot] ^ key.hash()) >>> POSITION_BITS == 0
-          && position >= tail
-          && hasKey(position, key)) {
+  private long findSlot(CacheKey key) {
+    long bucket = getBucket(key);
+    for (long slot = bucket + Long.BYTES; slot < bucket + BUCKET_BYTES; slot += Long.BYTES) {
+      long content = buckets.get(JAVA_LONG, slot);
+      long position = content & POSITION_MASK;
+      if ((content ^ key.hash()) >>> POSITION_BITS == 0 && position >= tail && hasKey(position % capacityBytes, key)) {
         return slot;
       }
     }
     return -1;
   }
 
-  private boolean hasKey(long position, CacheKey key) {
-    ByteBuffer segment = getSegment(position);
-    int offset = getOffset(position);
-    if (segment.get(offset) != key.kind() || segment.getShort(offset + 1) != key.length()) {
+  private boolean hasKey(long offset, CacheKey key) {
+    int length = key.length();
+    if (ring.get(JAVA_BYTE, offset) != key.kind() || ring.get(JAVA_SHORT_UNALIGNED, offset + 1) != length || length > MAX_ENTRY_BYTES) {
       return false;
     }
-    segment.get(offset + HEADER_BYTES, keyBuffer, 0, key.length());
-    return Arrays.equals(keyBuffer, 0, key.length(), key.bytes().unwrap(), 0, key.length());
+    byte[] stored = new byte[length];
+    MemorySegment.copy(ring, JAVA_BYTE, offset + HEADER_BYTES, stored, 0, length);
+    return Arrays.equals(stored, 0, length, key.bytes().unwrap(), 0, length);
   }
 
-  private int findOldestSlot(long hash) {
-    int firstSlot = getFirstSlot(hash);
-    int oldest = firstSlot;
-    for (int slot = firstSlot + 1; slot < firstSlot + SLOTS_PER_BUCKET; slot++) {
-      if ((slots[slot] & POSITION_MASK) < (slots[oldest] & POSITION_MASK)) {
-        oldest = slot;
-      }
+  private long findOldestSlot(CacheKey key) {
+    long bucket = getBucket(key);
+    long oldest = bucket + Long.BYTES;
+    for (long slot = oldest + Long.BYTES; slot < bucket + BUCKET_BYTES; slot += Long.BYTES) {
+      oldest = getPosition(slot) < getPosition(oldest) ? slot : oldest;
     }
     return oldest;
   }
 
   /** Returns the position of the new entry. */
   private long appendEntry(CacheKey key, byte[] value) {
-    int length = HEADER_BYTES + key.length() + value.length;
-    if (getOffset(head) + length > SEGMENT_BYTES) {
-      head += SEGMENT_BYTES - getOffset(head);
-    }
     long position = head;
-    head += length;
-    tail = Math.max(tail, head - capacityBytes);
-    int index = getSegmentIndex(position);
-    if (segments[index] == null) {
-      segments[index] = arena.allocate(SEGMENT_BYTES).asByteBuffer().order(ByteOrder.nativeOrder());
+    long end = position + HEADER_BYTES + key.length() + value.length;
+    head = end;
+    if (end - capacityBytes > tail) {
+      tail = end - capacityBytes;
+      VarHandle.storeStoreFence();
     }
-    int offset = getOffset(position);
-    getSegment(position)
-        .put(offset, key.kind())
-        .putShort(offset + 1, (short) key.length())
-        .putShort(offset + 1 + Short.BYTES, (short) value.length)
-        .put(offset + HEADER_BYTES, key.bytes().unwrap(), 0, key.length())
-        .put(offset + HEADER_BYTES + key.length(), value);
+    long populationStart = (end / POPULATION_BYTES + 1) * POPULATION_BYTES;
+    if (position / POPULATION_BYTES < end / POPULATION_BYTES && populationStart < capacityBytes) {
+      CacheMemory.populatePages(ring.asSlice(populationStart, Math.min(POPULATION_BYTES, capacityBytes - populationStart)));
+    }
+    long offset = position % capacityBytes;
+    ring.set(JAVA_BYTE, offset, key.kind());
+    ring.set(JAVA_SHORT_UNALIGNED, offset + 1, (short) key.length());
+    ring.set(JAVA_SHORT_UNALIGNED, offset + 1 + Short.BYTES, (short) value.length);
+    MemorySegment.copy(key.bytes().unwrap(), 0, ring, JAVA_BYTE, offset + HEADER_BYTES, key.length());
+    writeValue(offset, key, value);
     return position;
   }
 
-  private ByteBuffer getSegment(long position) {
-    return Objects.requireNonNull(segments[getSegmentIndex(position)]);
+  private void writeValue(long offset, CacheKey key, byte[] value) {
+    MemorySegment.copy(value, 0, ring, JAVA_BYTE, offset + HEADER_BYTES + key.length(), value.length);
   }
 
-  private int getSegmentIndex(long position) {
-    return (int) (position / SEGMENT_BYTES % segments.length);
+  private boolean isOldPosition(long position) {
+    return head - position > capacityBytes / 4 * 3;
   }
 
-  private static int getOffset(long position) {
-    return (int) (position % SEGMENT_BYTES);
+  private int getValueLength(long offset) {
+    return ring.get(JAVA_SHORT_UNALIGNED, offset + 1 + Short.BYTES);
   }
 
-  private int getFirstSlot(long hash) {
-    return (int) (hash >>> 20) & (slots.length - SLOTS_PER_BUCKET);
+  private long getPosition(long slot) {
+    return buckets.get(JAVA_LONG, slot) & POSITION_MASK;
+  }
+
+  private long getBucket(CacheKey key) {
+    return key.hash() & (buckets.byteSize() - BUCKET_BYTES);
   }
 }

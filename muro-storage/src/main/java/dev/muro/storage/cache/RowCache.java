@@ -1,5 +1,6 @@
 package dev.muro.storage.cache;
 
+import java.util.concurrent.locks.ReentrantLock;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.storage.Direction;
@@ -19,9 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Caches point reads and short prefix scans of the newest versions. Writes update the cached
  * results instead of dropping them, because the rows that tellers read most are also written most.
  *
- * <p>Thread-safe, provided that no two threads write one key at once. Each stripe has a lock of its
- * own, which is held for one copy. The store is read outside it, so a result is cached only if no
- * write was reported to its stripe meanwhile.
+ * <p>Thread-safe, provided that no two threads write one key at once. Readers never wait. A result from the store is cached only if the lock is free, and no write was reported for its key meanwhile.
  */
 public final class RowCache implements StoreReader, AutoCloseable {
   private static final byte POINT_KIND = 0;
@@ -38,21 +37,11 @@ public final class RowCache implements StoreReader, AutoCloseable {
   private static final Span CACHED_SECTION =
       Span.ofPrefix(Bytes.of(StoreKeys.NEWEST_VERSION_SECTION));
 
-  private static final int MAX_STRIPE_COUNT = 64;
-  private static final long MIN_STRIPE_BYTES = 1 << 20;
-
-  /** The entries of some hashes. Guarded by its monitor. */
-  private static final class Stripe {
-    final RingTable table;
-    long writeCount;
-
-    Stripe(long maxBytes) {
-      table = new RingTable(maxBytes);
-    }
-  }
-
   private final StoreReader store;
-  private final Stripe[] stripes;
+private final RingTable table;
+
+/** Held while the table is changed. */
+private final ReentrantLock lock = new ReentrantLock();
 
   /**
    * By direction and the low byte of the key space, a bit for each length that a scanned prefix has
@@ -64,10 +53,7 @@ public final class RowCache implements StoreReader, AutoCloseable {
   /** Creates a cache of {@code store} that grows to {@code maxBytes} of native memory. */
   public RowCache(StoreReader store, long maxBytes) {
     this.store = store;
-    int stripeCount =
-        Integer.highestOneBit(Math.clamp(maxBytes / MIN_STRIPE_BYTES, 1, MAX_STRIPE_COUNT));
-    stripes = new Stripe[stripeCount];
-    Arrays.setAll(stripes, _ -> new Stripe(maxBytes / stripeCount));
+    this.table = new RingTable(maxBytes);
   }
 
   @Override
@@ -80,17 +66,11 @@ public final class RowCache implements StoreReader, AutoCloseable {
       return source.get(key);
     }
     CacheKey point = CacheKey.of(POINT_KIND, key, key.length());
-    Stripe stripe = getStripe(point);
-    long writeCountAtMiss;
-    synchronized (stripe) {
-      byte[] cached = stripe.table.get(point);
-      if (cached != null) {
-        return cached.length == 0 ? null : Bytes.wrap(cached);
-      }
-      writeCountAtMiss = stripe.writeCount;
-    }
+    long version = table.getVersion(point);
+byte[] cached = findEntry(point, version);
+if (cached != null) { return cached.length == 0 ? null : Bytes.wrap(cached); }
     Bytes value = source.get(key);
-    fillEntry(point, value == null ? ABSENT : value.unwrap(), writeCountAtMiss);
+    fillEntry(point, value == null ? ABSENT : value.unwrap(), version);
     return value;
   }
 
@@ -109,18 +89,13 @@ public final class RowCache implements StoreReader, AutoCloseable {
     }
     int maskIndex = getMaskIndex(direction, prefix);
     long lengthBit = 1L << prefix.length();
-    // Before the store is read, so that a write which the scan misses reaches its stripe.
+    // Before the store is read, so that a write which the scan misses changes its version.
     if ((prefixLengthMasks.get(maskIndex) & lengthBit) == 0) {
       prefixLengthMasks.updateAndGet(maskIndex, mask -> mask | lengthBit);
     }
     CacheKey scanKey = CacheKey.of(getKind(direction), prefix, prefix.length());
-    Stripe stripe = getStripe(scanKey);
-    byte[] encoded;
-    long writeCountAtOpen;
-    synchronized (stripe) {
-      encoded = stripe.table.get(scanKey);
-      writeCountAtOpen = stripe.writeCount;
-    }
+    long version = table.getVersion(scanKey);
+byte[] encoded = findEntry(scanKey, version);
     return new ReplayingIterator(
         source,
         range,
@@ -128,7 +103,7 @@ public final class RowCache implements StoreReader, AutoCloseable {
         encoded == null
             ? CachedScan.UNKNOWN
             : CachedScan.decode(encoded, prefix.unwrap(), prefix.length()),
-        scan -> fillEntry(scanKey, scan.encode(prefix.length()), writeCountAtOpen));
+        scan -> fillEntry(scanKey, scan.encode(prefix.length()), version));
   }
 
   /** Returns a reader of this cache that sends its misses to {@code source}. */
@@ -150,86 +125,59 @@ public final class RowCache implements StoreReader, AutoCloseable {
   public void recordWrite(WriteBatch batch) {
     // Orders the store's write before the reads of the masks.
     VarHandle.fullFence();
-    for (Span range : batch.getDeletedRanges()) {
-      if (range.overlaps(CACHED_SECTION)) {
-        clear();
-      }
-    }
-    for (Map.Entry<Bytes, @Nullable Bytes> write : batch.getPointWrites().entrySet()) {
-      Bytes key = write.getKey();
-      if (isCacheable(key)) {
-        updatePoint(key, write.getValue());
-        for (Direction direction : DIRECTIONS) {
-          updateScans(direction, key, write.getValue());
-        }
-      }
-    }
-  }
+changeTable(() -> applyBatch(batch));
+}
 
-  /** Empties the cache after the store was changed by anything but a batch. */
-  public void clear() {
-    changeTables(RingTable::clear);
-  }
+/** Empties the cache after the store was changed by anything but a batch. */
+public void clear() { changeTable(table::clear); }
 
-  @Override
-  public void close() {
-    changeTables(RingTable::close);
-  }
+@Override
+public void close() { changeTable(table::close); }
 
-  private void changeTables(Consumer<RingTable> change) {
-    for (Stripe stripe : stripes) {
-      synchronized (stripe) {
-        stripe.writeCount++;
-        change.accept(stripe.table);
-      }
-    }
-  }
+private void changeTable(Runnable change) { lock.lock(); try { change.run(); } finally { lock.unlock(); } }
 
-  private void fillEntry(CacheKey key, byte[] value, long writeCountAtMiss) {
-    Stripe stripe = getStripe(key);
-    synchronized (stripe) {
-      if (stripe.writeCount == writeCountAtMiss) {
-        stripe.table.put(key, value);
-      }
+private byte @Nullable [] findEntry(CacheKey key, long version) {
+ byte[] value = table.get(key, version);
+ if (value != null && table.isOld(key)) { fillEntry(key, value, version); }
+ return value;
+}
+
+private void fillEntry(CacheKey key, byte[] value, long versionBeforeRead) {
+ if (lock.tryLock()) {
+  try { if (table.getVersion(key) == versionBeforeRead) { table.put(key, value); } } finally { lock.unlock(); }
+ }
+}
+
+private void applyBatch(WriteBatch batch) {
+  for (Span range : batch.getDeletedRanges()) {
+    if (range.overlaps(CACHED_SECTION)) { table.clear(); }
+  }
+  for (Map.Entry<Bytes, @Nullable Bytes> write : batch.getPointWrites().entrySet()) {
+    Bytes key = write.getKey();
+    Bytes value = write.getValue();
+    if (isCacheable(key)) {
+      CacheKey point = CacheKey.of(POINT_KIND, key, key.length());
+      table.touch(point);
+      if (table.contains(point)) { table.put(point, value == null ? ABSENT : value.unwrap()); }
+      for (Direction direction : DIRECTIONS) { updateScans(direction, key, value); }
     }
   }
+}
 
-  private void updatePoint(Bytes key, @Nullable Bytes value) {
-    CacheKey point = CacheKey.of(POINT_KIND, key, key.length());
-    Stripe stripe = getStripe(point);
-    synchronized (stripe) {
-      stripe.writeCount++;
-      if (stripe.table.contains(point)) {
-        stripe.table.put(point, value == null ? ABSENT : value.unwrap());
-      }
-    }
+private void updateScans(Direction direction, Bytes key, @Nullable Bytes value) {
+  long lengths = prefixLengthMasks.get(getMaskIndex(direction, key));
+  for (; lengths != 0; lengths &= lengths - 1) {
+    int length = Long.numberOfTrailingZeros(lengths);
+    if (length > key.length()) { return; }
+    CacheKey scanKey = CacheKey.of(getKind(direction), key, length);
+    table.touch(scanKey);
+    byte[] encoded = table.get(scanKey, table.getVersion(scanKey));
+    CachedScan scan = encoded == null ? null : CachedScan.decode(encoded, key.unwrap(), length);
+    if (scan != null && scan.applyWrite(direction, key, value)) { table.put(scanKey, scan.encode(length)); }
   }
+}
 
-  private void updateScans(Direction direction, Bytes key, @Nullable Bytes value) {
-    long lengths = prefixLengthMasks.get(getMaskIndex(direction, key));
-    for (; lengths != 0; lengths &= lengths - 1) {
-      int length = Long.numberOfTrailingZeros(lengths);
-      if (length > key.length()) {
-        return;
-      }
-      CacheKey scanKey = CacheKey.of(getKind(direction), key, length);
-      Stripe stripe = getStripe(scanKey);
-      synchronized (stripe) {
-        stripe.writeCount++;
-        byte[] encoded = stripe.table.get(scanKey);
-        CachedScan scan = encoded == null ? null : CachedScan.decode(encoded, key.unwrap(), length);
-        if (scan != null && scan.applyWrite(direction, key, value)) {
-          stripe.table.put(scanKey, scan.encode(length));
-        }
-      }
-    }
-  }
-
-  private Stripe getStripe(CacheKey key) {
-    return stripes[(int) key.hash() & (stripes.length - 1)];
-  }
-
-  private static boolean isCacheable(Bytes key) {
+private static boolean isCacheable(Bytes key) {
     return key.length() > KEY_SPACE_END && key.get(0) == StoreKeys.NEWEST_VERSION_SECTION;
   }
 
