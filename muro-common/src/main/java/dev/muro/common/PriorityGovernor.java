@@ -26,22 +26,71 @@ public final class PriorityGovernor {
   /** Runnable background threads starve if together they get less than this share of one core. */
   private static final double MIN_CORE_SHARE = 0.05;
 
-  /** The same in a saturated process, which only compilation, compaction and moves can relieve. */
+  /** The same in a saturated process, which only compaction and moves can relieve. */
   private static final double MIN_SATURATED_CORE_SHARE = 0.3;
 
   private static final double SATURATED_UTILIZATION = 0.8;
   private static final int RAISED_INTERVAL_COUNT = 5;
 
-  /** The threads of the compilers, the concurrent collector and RocksDB. */
-  private static final Pattern NATIVE_BACKGROUND_NAME =
-      Pattern.compile("C[12] Compiler|ZWorker|G1 Conc|rocksdb:");
+  /** Until a queue of methods is compiled, everything else is several times slower. */
+  private static final double MIN_COMPILER_CORE_SHARE = 0.6;
+
+  private static final Pattern COMPILER_NAME = Pattern.compile("C[12] Compiler");
+
+  /** The threads of the concurrent collector and of RocksDB. */
+  private static final Pattern NATIVE_WORKER_NAME =
+      Pattern.compile("ZWorker|Shenandoah GC|G1 Conc|rocksdb:");
 
   private static final Path TASK_DIRECTORY = Path.of("/proc/self/task");
 
-  /** The state of a thread. Only a background thread's CPU time is read. */
-  record Sample(ThreadClass threadClass, long cpuNanos, boolean isRunnable) {}
+  /** The state of a background thread. */
+  record Sample(long cpuNanos, boolean isRunnable) {}
 
-  private boolean isIdle;
+  /** Background threads that change their priority together. */
+  private static final class ThreadSet {
+    private Map<Long, Sample> samples = new HashMap<>();
+    private int raisedCount;
+
+    void addThread(long threadId) {
+      samples.put(threadId, new Sample(0, false));
+      applyPolicy(threadId);
+    }
+
+    void adjustPriority(double minCoreShare) {
+      Map<Long, Sample> current = new HashMap<>();
+      for (long threadId : samples.keySet()) {
+        String status = readTaskFile(threadId, "stat");
+        if (!status.isEmpty()) {
+          current.put(threadId, parseStatus(status));
+        }
+      }
+      boolean wasRaised = raisedCount > 0;
+      raisedCount =
+          isStarved(samples, current, minCoreShare)
+              ? RAISED_INTERVAL_COUNT
+              : Math.max(0, raisedCount - 1);
+      samples = current;
+      if (wasRaised != (raisedCount > 0)) {
+        samples.keySet().forEach(this::applyPolicy);
+      }
+    }
+
+    private void applyPolicy(long threadId) {
+      if (raisedCount > 0) {
+        ThreadClass.ORDINARY.applyPolicy(threadId, LinuxScheduler.NORMAL_POLICY);
+      } else {
+        // Only the normal policy sets the time slice.
+        ThreadClass.BACKGROUND.applyPolicy(threadId, LinuxScheduler.NORMAL_POLICY);
+        ThreadClass.BACKGROUND.applyPolicy(threadId, LinuxScheduler.IDLE_POLICY);
+      }
+    }
+  }
+
+  private final ThreadSet compilers = new ThreadSet();
+  private final ThreadSet workers = new ThreadSet();
+
+  /** The class that each known thread had from its factory; ordinary without one. */
+  private Map<Long, ThreadClass> knownClasses = Map.of();
 
   private PriorityGovernor() {}
 
@@ -72,7 +121,7 @@ public final class PriorityGovernor {
 
   /** Returns whether a background thread stayed runnable while all of them got too little time. */
   static boolean isStarved(
-      Map<Long, Sample> previous, Map<Long, Sample> current, boolean isSaturated) {
+      Map<Long, Sample> previous, Map<Long, Sample> current, double minCoreShare) {
     long usedNanos = 0;
     boolean isWaiting = false;
     for (Map.Entry<Long, Sample> entry : current.entrySet()) {
@@ -82,54 +131,35 @@ public final class PriorityGovernor {
         isWaiting |= last.isRunnable() && entry.getValue().isRunnable();
       }
     }
-    return isWaiting
-        && usedNanos < (isSaturated ? MIN_SATURATED_CORE_SHARE : MIN_CORE_SHARE) * INTERVAL_NANOS;
+    return isWaiting && usedNanos < minCoreShare * INTERVAL_NANOS;
   }
 
   private void governThreads() {
-    Map<Long, Sample> previous = Map.of();
-    long previousCpuNanos = 0;
-    int raisedCount = 0;
     double saturatedNanos =
         SATURATED_UTILIZATION * Runtime.getRuntime().availableProcessors() * INTERVAL_NANOS;
+    long previousCpuNanos = 0;
     while (true) {
-      Map<Long, Sample> current = sampleThreads(previous);
+      adoptNewThreads();
       long cpuNanos = parseStatus(readFile(TASK_DIRECTORY.resolveSibling("stat"))).cpuNanos();
-      boolean isSaturated = cpuNanos - previousCpuNanos > saturatedNanos;
+      workers.adjustPriority(
+          cpuNanos - previousCpuNanos > saturatedNanos ? MIN_SATURATED_CORE_SHARE : MIN_CORE_SHARE);
+      compilers.adjustPriority(MIN_COMPILER_CORE_SHARE);
       previousCpuNanos = cpuNanos;
-      raisedCount =
-          isStarved(previous, current, isSaturated)
-              ? RAISED_INTERVAL_COUNT
-              : Math.max(0, raisedCount - 1);
-      if (isIdle != (raisedCount == 0)) {
-        isIdle = !isIdle;
-        current.forEach(
-            (threadId, sample) -> {
-              if (sample.threadClass() == ThreadClass.BACKGROUND) {
-                applyBackgroundPolicy(threadId);
-              }
-            });
-      }
-      previous = current;
       LockSupport.parkNanos(INTERVAL_NANOS);
     }
   }
 
-  private Map<Long, Sample> sampleThreads(Map<Long, Sample> previous) {
-    Map<Long, Sample> samples = new HashMap<>();
+  private void adoptNewThreads() {
+    Map<Long, ThreadClass> classes = new HashMap<>();
     for (String name : Objects.requireNonNullElse(TASK_DIRECTORY.toFile().list(), new String[0])) {
       long threadId = Long.parseLong(name);
-      Sample last = previous.get(threadId);
-      ThreadClass declared = ThreadClass.findClass(threadId);
-      ThreadClass threadClass =
-          last != null && (declared == null || declared == last.threadClass())
-              ? last.threadClass()
-              : adoptThread(threadId);
-      String status = threadClass == ThreadClass.BACKGROUND ? readTaskFile(threadId, "stat") : "";
-      samples.put(
-          threadId, status.isEmpty() ? new Sample(threadClass, 0, false) : parseStatus(status));
+      ThreadClass threadClass = ThreadClass.getClassOf(threadId);
+      classes.put(threadId, threadClass);
+      if (knownClasses.get(threadId) != threadClass) {
+        adoptThread(threadId, threadClass);
+      }
     }
-    return samples;
+    knownClasses = classes;
   }
 
   /**
@@ -138,35 +168,20 @@ public final class PriorityGovernor {
   static Sample parseStatus(String status) {
     String[] fields = status.substring(status.lastIndexOf(')') + 2).split(" ", 14);
     return new Sample(
-        ThreadClass.BACKGROUND,
         (Long.parseLong(fields[11]) + Long.parseLong(fields[12])) * TICK_NANOS,
         fields[0].equals("R"));
   }
 
   /** A new thread has the policy of its creator, which may be of another class. */
-  private ThreadClass adoptThread(long threadId) {
-    ThreadClass threadClass = ThreadClass.findClass(threadId);
-    if (threadClass == null) {
-      threadClass =
-          NATIVE_BACKGROUND_NAME.matcher(readTaskFile(threadId, "comm")).lookingAt()
-              ? ThreadClass.BACKGROUND
-              : ThreadClass.ORDINARY;
-    }
-    if (threadClass == ThreadClass.BACKGROUND) {
-      applyBackgroundPolicy(threadId);
+  private void adoptThread(long threadId, ThreadClass threadClass) {
+    String name = readTaskFile(threadId, "comm");
+    if (COMPILER_NAME.matcher(name).lookingAt()) {
+      compilers.addThread(threadId);
+    } else if (threadClass == ThreadClass.BACKGROUND
+        || NATIVE_WORKER_NAME.matcher(name).lookingAt()) {
+      workers.addThread(threadId);
     } else {
       threadClass.applyPolicy(threadId, LinuxScheduler.NORMAL_POLICY);
-    }
-    return threadClass;
-  }
-
-  private void applyBackgroundPolicy(long threadId) {
-    if (isIdle) {
-      // Only the normal policy sets the time slice.
-      ThreadClass.BACKGROUND.applyPolicy(threadId, LinuxScheduler.NORMAL_POLICY);
-      ThreadClass.BACKGROUND.applyPolicy(threadId, LinuxScheduler.IDLE_POLICY);
-    } else {
-      ThreadClass.ORDINARY.applyPolicy(threadId, LinuxScheduler.NORMAL_POLICY);
     }
   }
 

@@ -3,7 +3,6 @@ package dev.muro.common;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadFactory;
-import org.jspecify.annotations.Nullable;
 
 /**
  * How Linux schedules a platform thread when it shares a core. It affects only latency, so on other
@@ -47,9 +46,9 @@ public enum ThreadClass {
     return wrapFactory(Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
   }
 
-  /** Returns the class of a thread that a factory created, or null for any other thread. */
-  static @Nullable ThreadClass findClass(long threadId) {
-    return CLASSES_BY_THREAD_ID.get(threadId);
+  /** Returns the class of a thread that a factory created, or ORDINARY for any other. */
+  static ThreadClass getClassOf(long threadId) {
+    return CLASSES_BY_THREAD_ID.getOrDefault(threadId, ORDINARY);
   }
 
   /** Returns false if the kernel refuses. */

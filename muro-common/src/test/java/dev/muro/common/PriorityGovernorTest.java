@@ -8,25 +8,25 @@ import org.junit.jupiter.api.Test;
 class PriorityGovernorTest {
   @Test
   void findsARunnableThreadThatGetsNoTime() {
-    assertThat(PriorityGovernor.isStarved(createSamples('R', 70), createSamples('R', 70), false))
+    assertThat(PriorityGovernor.isStarved(createSamples('R', 70), createSamples('R', 70), 0.05))
         .isTrue();
   }
 
   @Test
-  void demandsALargerShareOfASaturatedProcess() {
-    assertThat(PriorityGovernor.isStarved(createSamples('R', 70), createSamples('R', 75), true))
+  void findsAThreadThatGetsLessThanItsShare() {
+    assertThat(PriorityGovernor.isStarved(createSamples('R', 70), createSamples('R', 75), 0.3))
         .isTrue();
   }
 
   @Test
   void ignoresThreadsThatRunOrSleepOrHaveJustWoken() {
-    assertThat(PriorityGovernor.isStarved(createSamples('R', 70), createSamples('R', 75), false))
+    assertThat(PriorityGovernor.isStarved(createSamples('R', 70), createSamples('R', 75), 0.05))
         .isFalse();
-    assertThat(PriorityGovernor.isStarved(createSamples('R', 70), createSamples('S', 70), false))
+    assertThat(PriorityGovernor.isStarved(createSamples('R', 70), createSamples('S', 70), 0.05))
         .isFalse();
-    assertThat(PriorityGovernor.isStarved(createSamples('S', 70), createSamples('R', 70), false))
+    assertThat(PriorityGovernor.isStarved(createSamples('S', 70), createSamples('R', 70), 0.05))
         .isFalse();
-    assertThat(PriorityGovernor.isStarved(Map.of(), createSamples('R', 0), false)).isFalse();
+    assertThat(PriorityGovernor.isStarved(Map.of(), createSamples('R', 0), 0.05)).isFalse();
   }
 
   private static Map<Long, PriorityGovernor.Sample> createSamples(char state, int userTicks) {

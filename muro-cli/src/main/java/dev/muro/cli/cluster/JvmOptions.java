@@ -112,6 +112,9 @@ public final class JvmOptions {
     List<String> options = new ArrayList<>(COMMON);
     // The SQL port schedules its own virtual threads.
     options.add("--add-opens=java.base/java.lang=ALL-UNNAMED");
+    // Less inlining halves the time until a node is fully compiled. See journal/tail-latency.md.
+    options.addAll(
+        List.of("-XX:MaxInlineLevel=8", "-XX:InlineSmallCode=1000", "-XX:FreqInlineSize=120"));
     options.addAll(List.of("-XX:+UseCompactObjectHeaders", "-XX:+UseTransparentHugePages"));
     if (overrides.stream()
         .noneMatch(option -> option.matches("-Xm[sx].*|-XX:M(ax|in)(RAM|HeapSize).*"))) {

@@ -35,12 +35,16 @@ final class CacheMemory {
         .reinterpret(sizeBytes, arena, _ -> callLibrary("free", address, 0, 0));
   }
 
-  /** Makes {@code pages} resident in the background, since a huge page's fault takes milliseconds. */
+  /**
+   * Makes {@code pages} resident in the background, since a huge page's fault takes milliseconds.
+   */
   static void populatePages(MemorySegment pages) {
     if (IS_LINUX) {
       ThreadClass.BACKGROUND
           .createFactory("cache-pages-")
-          .newThread(() -> callLibrary("madvise", pages.address(), pages.byteSize(), ADVISE_POPULATE_WRITE))
+          .newThread(
+              () ->
+                  callLibrary("madvise", pages.address(), pages.byteSize(), ADVISE_POPULATE_WRITE))
           .start();
     }
   }

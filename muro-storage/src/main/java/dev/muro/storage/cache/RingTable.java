@@ -49,7 +49,9 @@ final class RingTable implements AutoCloseable {
   RingTable(long maxBytes) {
     capacityBytes = Math.max(16L * MAX_ENTRY_BYTES, maxBytes);
     ring = CacheMemory.allocateMemory(arena, capacityBytes + HEADER_BYTES + MAX_ENTRY_BYTES);
-    buckets = CacheMemory.allocateMemory(arena, Long.highestOneBit(capacityBytes / RING_BYTES_PER_BUCKET) * BUCKET_BYTES);
+    buckets =
+        CacheMemory.allocateMemory(
+            arena, Long.highestOneBit(capacityBytes / RING_BYTES_PER_BUCKET) * BUCKET_BYTES);
   }
 
   /** Returns a number that changes with each {@link #put}, {@link #touch} or removal of the key. */
@@ -68,12 +70,15 @@ final class RingTable implements AutoCloseable {
     long position = getPosition(slot);
     long offset = position % capacityBytes;
     byte[] value = new byte[Math.clamp(getValueLength(offset), 0, MAX_ENTRY_BYTES - key.length())];
-    MemorySegment.copy(ring, JAVA_BYTE, offset + HEADER_BYTES + key.length(), value, 0, value.length);
+    MemorySegment.copy(
+        ring, JAVA_BYTE, offset + HEADER_BYTES + key.length(), value, 0, value.length);
     VarHandle.acquireFence();
     return position >= tail && getVersion(key) == version ? value : null;
   }
 
-  /** Returns whether the key is in the oldest quarter. Appending such hits again approximates LRU. */
+  /**
+   * Returns whether the key is in the oldest quarter. Appending such hits again approximates LRU.
+   */
   boolean isOld(CacheKey key) {
     long slot = head > capacityBytes / 4 * 3 ? findSlot(key) : -1;
     return slot >= 0 && isOldPosition(getPosition(slot));
@@ -97,10 +102,15 @@ final class RingTable implements AutoCloseable {
       if (slot >= 0) {
         buckets.set(JAVA_LONG, slot, 0);
       }
-    } else if (slot >= 0 && !isOldPosition(position) && getValueLength(position % capacityBytes) == value.length) {
+    } else if (slot >= 0
+        && !isOldPosition(position)
+        && getValueLength(position % capacityBytes) == value.length) {
       writeValue(position % capacityBytes, key, value);
     } else {
-      buckets.set(JAVA_LONG, slot < 0 ? findOldestSlot(key) : slot, (key.hash() & ~POSITION_MASK) | appendEntry(key, value));
+      buckets.set(
+          JAVA_LONG,
+          slot < 0 ? findOldestSlot(key) : slot,
+          (key.hash() & ~POSITION_MASK) | appendEntry(key, value));
     }
     addToVersion(key, 1);
   }
@@ -130,7 +140,9 @@ final class RingTable implements AutoCloseable {
     for (long slot = bucket + Long.BYTES; slot < bucket + BUCKET_BYTES; slot += Long.BYTES) {
       long content = buckets.get(JAVA_LONG, slot);
       long position = content & POSITION_MASK;
-      if ((content ^ key.hash()) >>> POSITION_BITS == 0 && position >= tail && hasKey(position % capacityBytes, key)) {
+      if ((content ^ key.hash()) >>> POSITION_BITS == 0
+          && position >= tail
+          && hasKey(position % capacityBytes, key)) {
         return slot;
       }
     }
@@ -139,7 +151,9 @@ final class RingTable implements AutoCloseable {
 
   private boolean hasKey(long offset, CacheKey key) {
     int length = key.length();
-    if (ring.get(JAVA_BYTE, offset) != key.kind() || ring.get(JAVA_SHORT_UNALIGNED, offset + 1) != length || length > MAX_ENTRY_BYTES) {
+    if (ring.get(JAVA_BYTE, offset) != key.kind()
+        || ring.get(JAVA_SHORT_UNALIGNED, offset + 1) != length
+        || length > MAX_ENTRY_BYTES) {
       return false;
     }
     byte[] stored = new byte[length];
@@ -167,19 +181,23 @@ final class RingTable implements AutoCloseable {
     }
     long populationStart = (end / POPULATION_BYTES + 1) * POPULATION_BYTES;
     if (position / POPULATION_BYTES < end / POPULATION_BYTES && populationStart < capacityBytes) {
-      CacheMemory.populatePages(ring.asSlice(populationStart, Math.min(POPULATION_BYTES, capacityBytes - populationStart)));
+      CacheMemory.populatePages(
+          ring.asSlice(
+              populationStart, Math.min(POPULATION_BYTES, capacityBytes - populationStart)));
     }
     long offset = position % capacityBytes;
     ring.set(JAVA_BYTE, offset, key.kind());
     ring.set(JAVA_SHORT_UNALIGNED, offset + 1, (short) key.length());
     ring.set(JAVA_SHORT_UNALIGNED, offset + 1 + Short.BYTES, (short) value.length);
-    MemorySegment.copy(key.bytes().unwrap(), 0, ring, JAVA_BYTE, offset + HEADER_BYTES, key.length());
+    MemorySegment.copy(
+        key.bytes().unwrap(), 0, ring, JAVA_BYTE, offset + HEADER_BYTES, key.length());
     writeValue(offset, key, value);
     return position;
   }
 
   private void writeValue(long offset, CacheKey key, byte[] value) {
-    MemorySegment.copy(value, 0, ring, JAVA_BYTE, offset + HEADER_BYTES + key.length(), value.length);
+    MemorySegment.copy(
+        value, 0, ring, JAVA_BYTE, offset + HEADER_BYTES + key.length(), value.length);
   }
 
   private boolean isOldPosition(long position) {

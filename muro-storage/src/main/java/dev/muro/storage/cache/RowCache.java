@@ -1,6 +1,5 @@
 package dev.muro.storage.cache;
 
-import java.util.concurrent.locks.ReentrantLock;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.storage.Direction;
@@ -9,18 +8,19 @@ import dev.muro.storage.StoreKeys;
 import dev.muro.storage.StoreReader;
 import dev.muro.storage.WriteBatch;
 import java.lang.invoke.VarHandle;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.function.Consumer;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Caches point reads and short prefix scans of the newest versions. Writes update the cached
  * results instead of dropping them, because the rows that tellers read most are also written most.
  *
- * <p>Thread-safe, provided that no two threads write one key at once. Readers never wait. A result from the store is cached only if the lock is free, and no write was reported for its key meanwhile.
+ * <p>Thread-safe, provided that no two threads write one key at once. Readers never wait. A result
+ * from the store is cached only if the lock is free, and no write was reported for its key
+ * meanwhile.
  */
 public final class RowCache implements StoreReader, AutoCloseable {
   private static final byte POINT_KIND = 0;
@@ -38,10 +38,10 @@ public final class RowCache implements StoreReader, AutoCloseable {
       Span.ofPrefix(Bytes.of(StoreKeys.NEWEST_VERSION_SECTION));
 
   private final StoreReader store;
-private final RingTable table;
+  private final RingTable table;
 
-/** Held while the table is changed. */
-private final ReentrantLock lock = new ReentrantLock();
+  /** Held while the table is changed. */
+  private final ReentrantLock lock = new ReentrantLock();
 
   /**
    * By direction and the low byte of the key space, a bit for each length that a scanned prefix has
@@ -67,8 +67,10 @@ private final ReentrantLock lock = new ReentrantLock();
     }
     CacheKey point = CacheKey.of(POINT_KIND, key, key.length());
     long version = table.getVersion(point);
-byte[] cached = findEntry(point, version);
-if (cached != null) { return cached.length == 0 ? null : Bytes.wrap(cached); }
+    byte[] cached = findEntry(point, version);
+    if (cached != null) {
+      return cached.length == 0 ? null : Bytes.wrap(cached);
+    }
     Bytes value = source.get(key);
     fillEntry(point, value == null ? ABSENT : value.unwrap(), version);
     return value;
@@ -95,7 +97,7 @@ if (cached != null) { return cached.length == 0 ? null : Bytes.wrap(cached); }
     }
     CacheKey scanKey = CacheKey.of(getKind(direction), prefix, prefix.length());
     long version = table.getVersion(scanKey);
-byte[] encoded = findEntry(scanKey, version);
+    byte[] encoded = findEntry(scanKey, version);
     return new ReplayingIterator(
         source,
         range,
@@ -125,59 +127,88 @@ byte[] encoded = findEntry(scanKey, version);
   public void recordWrite(WriteBatch batch) {
     // Orders the store's write before the reads of the masks.
     VarHandle.fullFence();
-changeTable(() -> applyBatch(batch));
-}
-
-/** Empties the cache after the store was changed by anything but a batch. */
-public void clear() { changeTable(table::clear); }
-
-@Override
-public void close() { changeTable(table::close); }
-
-private void changeTable(Runnable change) { lock.lock(); try { change.run(); } finally { lock.unlock(); } }
-
-private byte @Nullable [] findEntry(CacheKey key, long version) {
- byte[] value = table.get(key, version);
- if (value != null && table.isOld(key)) { fillEntry(key, value, version); }
- return value;
-}
-
-private void fillEntry(CacheKey key, byte[] value, long versionBeforeRead) {
- if (lock.tryLock()) {
-  try { if (table.getVersion(key) == versionBeforeRead) { table.put(key, value); } } finally { lock.unlock(); }
- }
-}
-
-private void applyBatch(WriteBatch batch) {
-  for (Span range : batch.getDeletedRanges()) {
-    if (range.overlaps(CACHED_SECTION)) { table.clear(); }
+    changeTable(() -> applyBatch(batch));
   }
-  for (Map.Entry<Bytes, @Nullable Bytes> write : batch.getPointWrites().entrySet()) {
-    Bytes key = write.getKey();
-    Bytes value = write.getValue();
-    if (isCacheable(key)) {
-      CacheKey point = CacheKey.of(POINT_KIND, key, key.length());
-      table.touch(point);
-      if (table.contains(point)) { table.put(point, value == null ? ABSENT : value.unwrap()); }
-      for (Direction direction : DIRECTIONS) { updateScans(direction, key, value); }
+
+  /** Empties the cache after the store was changed by anything but a batch. */
+  public void clear() {
+    changeTable(table::clear);
+  }
+
+  @Override
+  public void close() {
+    changeTable(table::close);
+  }
+
+  private void changeTable(Runnable change) {
+    lock.lock();
+    try {
+      change.run();
+    } finally {
+      lock.unlock();
     }
   }
-}
 
-private void updateScans(Direction direction, Bytes key, @Nullable Bytes value) {
-  long lengths = prefixLengthMasks.get(getMaskIndex(direction, key));
-  for (; lengths != 0; lengths &= lengths - 1) {
-    int length = Long.numberOfTrailingZeros(lengths);
-    if (length > key.length()) { return; }
-    CacheKey scanKey = CacheKey.of(getKind(direction), key, length);
-    table.touch(scanKey);
-    byte[] encoded = table.get(scanKey, table.getVersion(scanKey));
-    CachedScan scan = encoded == null ? null : CachedScan.decode(encoded, key.unwrap(), length);
-    if (scan != null && scan.applyWrite(direction, key, value)) { table.put(scanKey, scan.encode(length)); }
+  private byte @Nullable [] findEntry(CacheKey key, long version) {
+    byte[] value = table.get(key, version);
+    if (value != null && table.isOld(key)) {
+      fillEntry(key, value, version);
+    }
+    return value;
   }
-}
 
-private static boolean isCacheable(Bytes key) {
+  private void fillEntry(CacheKey key, byte[] value, long versionBeforeRead) {
+    if (lock.tryLock()) {
+      try {
+        if (table.getVersion(key) == versionBeforeRead) {
+          table.put(key, value);
+        }
+      } finally {
+        lock.unlock();
+      }
+    }
+  }
+
+  private void applyBatch(WriteBatch batch) {
+    for (Span range : batch.getDeletedRanges()) {
+      if (range.overlaps(CACHED_SECTION)) {
+        table.clear();
+      }
+    }
+    for (Map.Entry<Bytes, @Nullable Bytes> write : batch.getPointWrites().entrySet()) {
+      Bytes key = write.getKey();
+      Bytes value = write.getValue();
+      if (isCacheable(key)) {
+        CacheKey point = CacheKey.of(POINT_KIND, key, key.length());
+        table.touch(point);
+        if (table.contains(point)) {
+          table.put(point, value == null ? ABSENT : value.unwrap());
+        }
+        for (Direction direction : DIRECTIONS) {
+          updateScans(direction, key, value);
+        }
+      }
+    }
+  }
+
+  private void updateScans(Direction direction, Bytes key, @Nullable Bytes value) {
+    long lengths = prefixLengthMasks.get(getMaskIndex(direction, key));
+    for (; lengths != 0; lengths &= lengths - 1) {
+      int length = Long.numberOfTrailingZeros(lengths);
+      if (length > key.length()) {
+        return;
+      }
+      CacheKey scanKey = CacheKey.of(getKind(direction), key, length);
+      table.touch(scanKey);
+      byte[] encoded = table.get(scanKey, table.getVersion(scanKey));
+      CachedScan scan = encoded == null ? null : CachedScan.decode(encoded, key.unwrap(), length);
+      if (scan != null && scan.applyWrite(direction, key, value)) {
+        table.put(scanKey, scan.encode(length));
+      }
+    }
+  }
+
+  private static boolean isCacheable(Bytes key) {
     return key.length() > KEY_SPACE_END && key.get(0) == StoreKeys.NEWEST_VERSION_SECTION;
   }
 

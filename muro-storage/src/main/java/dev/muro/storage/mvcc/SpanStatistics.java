@@ -24,10 +24,10 @@ public final class SpanStatistics {
   private static final int QUANTILE_TOLERANCE_DIVISOR = 16;
 
   /** Most of a larger span lies in files, whose estimate is good down to a few blocks. */
-private static final long LARGE_SPAN_BYTES = 4 << 20;
+  private static final long LARGE_SPAN_BYTES = 4 << 20;
 
-private static final long FEW_BLOCKS_BYTES = 8 << 10;
-private static final int MAX_BISECTION_DEPTH = 256;
+  private static final long FEW_BLOCKS_BYTES = 8 << 10;
+  private static final int MAX_BISECTION_DEPTH = 256;
 
   private SpanStatistics() {}
 
@@ -94,7 +94,8 @@ private static final int MAX_BISECTION_DEPTH = 256;
       long leftBytes = store.estimateSizeBytes(left);
       long totalBytes = leftBytes + store.estimateSizeBytes(right);
       boolean isLargeSpan = totalBytes > LARGE_SPAN_BYTES * (high - low);
-if (totalBytes < (isLargeSpan ? FEW_BLOCKS_BYTES : EXACT_SCAN_BYTES) && scanQuantiles(range, low, high, quantiles)) {
+      if (totalBytes < (isLargeSpan ? FEW_BLOCKS_BYTES : EXACT_SCAN_BYTES)
+          && scanQuantiles(range, low, high, quantiles)) {
         return;
       }
       double boundary = low + (high - low) * (leftBytes + 1) / (totalBytes + 2);

@@ -1,6 +1,5 @@
 package dev.muro.storage.cache;
 
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.Bytes;
@@ -15,6 +14,7 @@ import dev.muro.storage.WriteBatch;
 import dev.muro.storage.rocks.RocksStore;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -118,31 +118,35 @@ final class RowCacheTest {
   }
 
   /** Every byte of a value repeats its first, which begins with that of the key. */
-@Test
-void readerSeesOnlyWholeValuesWhileTheRingIsOverwritten() {
-  try (RingTable table = new RingTable(0)) {
-    CompletableFuture<Void> writer = CompletableFuture.runAsync(() -> {
-      SplittableRandom random = new SplittableRandom(1);
-      for (int step = 0; step < 500_000; step++) {
-        int key = random.nextInt(16);
-        byte[] value = new byte[4000 << random.nextInt(2)];
-        Arrays.fill(value, (byte) (key << 4 | random.nextInt(16)));
-        table.put(CacheKey.of((byte) 0, Bytes.of(key), 1), value);
+  @Test
+  void readerSeesOnlyWholeValuesWhileTheRingIsOverwritten() {
+    try (RingTable table = new RingTable(0)) {
+      CompletableFuture<Void> writer =
+          CompletableFuture.runAsync(
+              () -> {
+                SplittableRandom random = new SplittableRandom(1);
+                for (int step = 0; step < 500_000; step++) {
+                  int key = random.nextInt(16);
+                  byte[] value = new byte[4000 << random.nextInt(2)];
+                  Arrays.fill(value, (byte) (key << 4 | random.nextInt(16)));
+                  table.put(CacheKey.of((byte) 0, Bytes.of(key), 1), value);
+                }
+              },
+              Thread.ofPlatform()::start);
+      for (int key = 0; !writer.isDone(); key = (key + 1) % 16) {
+        CacheKey cacheKey = CacheKey.of((byte) 0, Bytes.of(key), 1);
+        byte[] value = table.get(cacheKey, table.getVersion(cacheKey));
+        if (value != null) {
+          assertThat((value[0] & 0xFF) >> 4).isEqualTo(key);
+          assertThat(Arrays.mismatch(value, 0, value.length - 1, value, 1, value.length))
+              .isNegative();
+        }
       }
-    }, Thread.ofPlatform()::start);
-    for (int key = 0; !writer.isDone(); key = (key + 1) % 16) {
-      CacheKey cacheKey = CacheKey.of((byte) 0, Bytes.of(key), 1);
-      byte[] value = table.get(cacheKey, table.getVersion(cacheKey));
-      if (value != null) {
-        assertThat((value[0] & 0xFF) >> 4).isEqualTo(key);
-        assertThat(Arrays.mismatch(value, 0, value.length - 1, value, 1, value.length)).isNegative();
-      }
+      writer.join();
     }
-    writer.join();
   }
-}
 
-private StoreReader countReads(StoreReader store) {
+  private StoreReader countReads(StoreReader store) {
     return new StoreReader() {
       @Override
       public @Nullable Bytes get(Bytes key) {

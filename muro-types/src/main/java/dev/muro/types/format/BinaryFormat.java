@@ -157,7 +157,7 @@ public final class BinaryFormat {
   private static byte[] encodeNumeric(BigDecimal value) {
     int weight = Numerics.getWeight(value);
     // Unlike BigInteger, BigDecimal prints a value that fits a long without long division.
-String digits = value.abs().scaleByPowerOfTen(value.scale()).toPlainString();
+    String digits = value.abs().scaleByPowerOfTen(value.scale()).toPlainString();
     int significantCount = digits.length();
     while (significantCount > 0 && digits.charAt(significantCount - 1) == '0') {
       significantCount--;

@@ -52,8 +52,11 @@ final class DateTimeParser {
   private DateTimeParser() {}
 
   static Object parse(String text, TypeKind kind, EvaluationContext context) {
-Instant canonical = kind == TypeKind.TIMESTAMPTZ ? CanonicalTimestamps.parseInstant(text) : null;
-if (canonical != null) { return canonical; }
+    Instant canonical =
+        kind == TypeKind.TIMESTAMPTZ ? CanonicalTimestamps.parseInstant(text) : null;
+    if (canonical != null) {
+      return canonical;
+    }
     Matcher matcher = SYNTAX.matcher(text.trim());
     if (!matcher.matches()
         && !matcher.reset(DateSpellings.rewriteYearFirst(text.trim(), context)).matches()) {
