@@ -1,5 +1,6 @@
 package dev.muro.catalog;
 
+import dev.muro.common.AddedField;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import java.util.ArrayList;
@@ -25,9 +26,10 @@ public record Catalog(
     long version,
     int nextKeySpaceId,
     Map<Integer, TableDescriptor> tables,
-    Map<String, ViewDescriptor> views) {
+    Map<String, ViewDescriptor> views,
+    @AddedField List<SchemaObject> objects) {
   /** The schema of a new cluster. Lower key spaces belong to the system. */
-  public static final Catalog EMPTY = new Catalog(1, 256, Map.of(), Map.of());
+  public static final Catalog EMPTY = new Catalog(1, 256, Map.of(), Map.of(), List.of());
 
   /**
    * Key spaces from here on are reserved outside the catalog, so that one which a failed
@@ -66,6 +68,71 @@ public record Catalog(
         .filter(
             child -> Objects.requireNonNull(child.parentKey()).referencedTableId() == table.id())
         .toList();
+  }
+
+  /** Returns the objects of {@code type}, in order of their last change. */
+  public <T extends SchemaObject> List<T> listObjects(Class<T> type) {
+    return objects.stream().filter(type::isInstance).map(type::cast).toList();
+  }
+
+  public Optional<SequenceDescriptor> findSequence(String name) {
+    for (SchemaObject object : objects) {
+      if (object instanceof SequenceDescriptor sequence && sequence.name().equals(name)) {
+        return Optional.of(sequence);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Returns the sequence called {@code name}, or fails with 42P01 or 42809. */
+  public SequenceDescriptor getSequence(String name) {
+    return findSequence(name)
+        .orElseThrow(
+            () ->
+                containsName(name)
+                    ? new MuroException(
+                        SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a sequence")
+                    : new MuroException(
+                        SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"));
+  }
+
+  /** Returns the sequence of a serial or identity column. */
+  public Optional<SequenceDescriptor> findOwnedSequence(String tableName, int columnIndex) {
+    return listObjects(SequenceDescriptor.class).stream()
+        .filter(
+            sequence ->
+                sequence.owner() != null
+                    && sequence.owner().columnIndex() == columnIndex
+                    && sequence.owner().tableName().equals(tableName))
+        .findFirst();
+  }
+
+  public SequenceDescriptor.Identity getIdentity(String tableName, int columnIndex) {
+    return findOwnedSequence(tableName, columnIndex)
+        .map(SequenceDescriptor::getIdentity)
+        .orElse(SequenceDescriptor.Identity.NONE);
+  }
+
+  public Optional<RoutineDescriptor> findRoutine(String signature) {
+    return listObjects(RoutineDescriptor.class).stream()
+        .filter(routine -> routine.getSignature().equals(signature))
+        .findFirst();
+  }
+
+  /** Returns the overloads of the function or procedure {@code name}. */
+  public List<RoutineDescriptor> listRoutines(String name) {
+    return listObjects(RoutineDescriptor.class).stream()
+        .filter(routine -> routine.name().equals(name))
+        .toList();
+  }
+
+  /** Returns this content under {@code newVersion}. */
+  public Catalog withVersion(long newVersion) {
+    return new Catalog(newVersion, nextKeySpaceId, tables, views, objects);
+  }
+
+  Catalog withObjects(List<SchemaObject> newObjects) {
+    return new Catalog(version, nextKeySpaceId, tables, views, newObjects);
   }
 
   /** Returns all families. */
@@ -205,12 +272,13 @@ public record Catalog(
       }
       remaining.put(table.id(), table.withConstraints(List.copyOf(keptKeys), table.checks()));
     }
-    return new Catalog(version + 1, nextKeySpaceId, Collections.unmodifiableMap(remaining), views);
+    return new Catalog(
+        version + 1, nextKeySpaceId, Collections.unmodifiableMap(remaining), views, objects);
   }
 
   /** Returns the next version with the same tables. */
   public Catalog incrementVersion() {
-    return new Catalog(version + 1, nextKeySpaceId, tables, views);
+    return new Catalog(version + 1, nextKeySpaceId, tables, views, objects);
   }
 
   /** Returns the index called {@code name}, which may belong to a shadow. */
@@ -234,10 +302,11 @@ public record Catalog(
                     SqlState.UNDEFINED_OBJECT, "index \"" + index.name() + "\" does not exist"));
   }
 
-  /** Returns whether a table, a view or an index is called {@code name}. */
+  /** Returns whether a table, a view, a sequence or an index is called {@code name}. */
   public boolean containsName(String name) {
     return findTable(name).isPresent()
         || views.containsKey(name)
+        || findSequence(name).isPresent()
         || findIndex(name).isPresent()
         || tables.values().stream()
             .anyMatch(
@@ -288,7 +357,8 @@ public record Catalog(
         version + 1,
         Math.max(nextKeySpaceId, lastKeySpaceId + 1),
         Collections.unmodifiableMap(newTables),
-        views);
+        views,
+        objects);
   }
 
   /** A shadow with the same suffixes is included, so that it is cut and moved with its rows. */

@@ -56,7 +56,11 @@ public final class Rewrites {
               .withShadow(new Shadow(rewriteId, newForm, changesPath, Shadow.Mode.UNMAINTAINED)));
     }
     return new Catalog(
-        rewriteId, target.nextKeySpaceId(), Collections.unmodifiableMap(tables), target.views());
+        rewriteId,
+        target.nextKeySpaceId(),
+        Collections.unmodifiableMap(tables),
+        target.views(),
+        target.objects());
   }
 
   /** Returns the tables that have a shadow of {@code rewriteId}. */
@@ -119,6 +123,10 @@ public final class Rewrites {
 
   /** Removes the shadows of {@code rewriteId}, and the defaults that only they needed. */
   public static Catalog finish(Catalog catalog, long rewriteId) {
+    return SchemaObjects.removeOrphans(removeShadows(catalog, rewriteId));
+  }
+
+  private static Catalog removeShadows(Catalog catalog, long rewriteId) {
     return mapTables(
         catalog,
         rewriteId,
@@ -216,17 +224,22 @@ public final class Rewrites {
       Map<Integer, Integer> newIds,
       BiFunction<TableDescriptor, Shadow, TableDescriptor> memberMapper) {
     Map<Integer, TableDescriptor> tables = new LinkedHashMap<>();
+    Catalog renamed = catalog;
     for (TableDescriptor table : catalog.tables().values()) {
       TableDescriptor mapped =
           isMember(table, rewriteId)
               ? memberMapper.apply(table, requireNonNull(table.shadow()))
               : table.redirectForeignKeys(newIds);
       tables.put(mapped.id(), mapped);
+      if (!mapped.name().equals(table.name())) {
+        renamed = SchemaObjects.renameTable(renamed, table.name(), mapped.name());
+      }
     }
     return new Catalog(
         catalog.version() + 1,
         catalog.nextKeySpaceId(),
         Collections.unmodifiableMap(tables),
-        catalog.views());
+        catalog.views(),
+        renamed.objects());
   }
 }

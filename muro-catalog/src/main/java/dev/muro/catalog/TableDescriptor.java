@@ -1,6 +1,8 @@
 package dev.muro.catalog;
 
+import dev.muro.common.MuroException;
 import dev.muro.common.Span;
+import dev.muro.common.SqlState;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -39,6 +41,18 @@ public record TableDescriptor(
 
   public IndexDescriptor getClusteredIndex() {
     return indexes.getFirst();
+  }
+
+  /** Returns the index of the visible column {@code columnName}, or fails with 42703. */
+  public int getColumnIndex(String columnName) {
+    for (int index = 0; index < columns.size(); index++) {
+      if (columns.get(index).name().equals(columnName) && !columns.get(index).hidden()) {
+        return index;
+      }
+    }
+    throw new MuroException(
+        SqlState.UNDEFINED_COLUMN,
+        "column \"" + columnName + "\" of relation \"" + name + "\" does not exist");
   }
 
   /** Returns a unique index of exactly {@code keyColumns}, in any order. */

@@ -6,7 +6,8 @@ import java.util.List;
 /**
  * A view. Each statement that reads it binds {@code sql} again.
  *
- * @param dependencies the names of the tables and views that {@code sql} names
+ * @param dependencies the names of the tables, views and sequences, and the signatures of the
+ *     functions, that {@code sql} names
  */
 public record ViewDescriptor(
     String name,

@@ -154,6 +154,7 @@ public final class Views {
         catalog.version() + 1,
         catalog.nextKeySpaceId(),
         catalog.tables(),
-        Collections.unmodifiableMap(views));
+        Collections.unmodifiableMap(views),
+        catalog.objects());
   }
 }

@@ -2,6 +2,7 @@ package dev.muro.exec;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.muro.catalog.Catalog;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
 import dev.muro.exec.operator.Operator;
@@ -11,6 +12,7 @@ import dev.muro.exec.operator.TaskContext;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.table.TableWriter;
 import dev.muro.types.EvaluationContext;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
@@ -67,6 +69,19 @@ public final class RowModifier {
   /** Returns whether it changes no stored row, so that its checks can wait for the commit. */
   public boolean isInsertOnly() {
     return kind == Kind.INSERT && assignedColumns.length == 0;
+  }
+
+  /**
+   * Returns whether it writes {@code other}, or may move its rows by assigning the key of an
+   * ancestor.
+   */
+  public boolean mayChangeTable(TableDescriptor other, Catalog catalog) {
+    TableDescriptor parent = catalog.findParent(other);
+    return other.id() == table.id()
+        || (parent != null
+            && Arrays.stream(assignedColumns)
+                .anyMatch(table.getClusteredIndex().columns()::contains)
+            && mayChangeTable(parent, catalog));
   }
 
   /** Returns the EXPLAIN line, such as {@code Update accounts}. */

@@ -17,5 +17,6 @@ public enum Service {
   STATEMENTS,
   STATISTICS,
   REWRITE,
-  HINTS
+  HINTS,
+  SEQUENCES
 }

@@ -32,10 +32,12 @@ import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.SnapshotRestartException;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.SequenceAccess;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +68,8 @@ public final class QueryEngine implements AutoCloseable {
   private final ExecutionLimits limits;
   private final TaskService tasks;
   private final ReadShipper shipper;
+  private final Function<Catalog, SequenceAccess> sequences;
+  private volatile RoutineCache routineCache = new RoutineCache(Catalog.EMPTY);
 
   /**
    * Creates the engine and starts answering the task requests and shipped reads of other nodes.
@@ -78,12 +82,14 @@ public final class QueryEngine implements AutoCloseable {
       Supplier<Layout> layouts,
       Supplier<CostModel> costModels,
       StatisticsSource statistics,
+      Function<Catalog, SequenceAccess> sequences,
       SpanSampler sampler,
       ExecutionLimits limits) {
     this.node = node;
     this.layouts = layouts;
     this.costModels = costModels;
     this.statistics = statistics;
+    this.sequences = sequences;
     this.limits = limits;
     this.tasks = TaskService.start(node, sampler, limits);
     this.shipper = new ReadShipper(node, shippingTransport, layouts);
@@ -104,6 +110,7 @@ public final class QueryEngine implements AutoCloseable {
       Supplier<Layout> layouts,
       Supplier<CostModel> costModels,
       StatisticsSource statistics,
+      Function<Catalog, SequenceAccess> sequences,
       SpanSampler sampler,
       SystemViewSource systemViews,
       LocalStorage storage,
@@ -122,6 +129,7 @@ public final class QueryEngine implements AutoCloseable {
         layouts,
         costModels,
         statistics,
+        sequences,
         sampler,
         limits);
   }
@@ -137,7 +145,8 @@ public final class QueryEngine implements AutoCloseable {
       Catalog catalog,
       boolean inReadWriteTransaction,
       EvaluationContext evaluation) {
-    return new StatementPlanner(createEnvironment(catalog), evaluation)
+    return new StatementPlanner(
+            createEnvironment(catalog), evaluation.withoutBindings(), statement.effects())
         .planStatement(statement, !inReadWriteTransaction);
   }
 
@@ -223,6 +232,20 @@ public final class QueryEngine implements AutoCloseable {
         .runInTransaction(transaction, deferChecks);
   }
 
+  /** Returns {@code evaluation} with access to the sequences of {@code catalog}. */
+  public EvaluationContext attachSequences(EvaluationContext evaluation, Catalog catalog) {
+    return evaluation.attach(sequences.apply(catalog));
+  }
+
+  RoutineCache getRoutineCache(Catalog catalog) {
+    RoutineCache cache = routineCache;
+    if (!cache.belongsTo(catalog)) {
+      cache = new RoutineCache(catalog);
+      routineCache = cache;
+    }
+    return cache;
+  }
+
   public TaskService getTaskService() {
     return tasks;
   }
@@ -269,13 +292,7 @@ public final class QueryEngine implements AutoCloseable {
       NodeServices services,
       EvaluationContext evaluation,
       Runnable cancellationCheck) {
-    return new StatementExecution(
-        plan,
-        services,
-        tasks,
-        () -> createEnvironment(plan.getCatalog()),
-        evaluation,
-        cancellationCheck);
+    return new StatementExecution(this, plan, services, evaluation, cancellationCheck);
   }
 
   /** Returns what this node plans for now. */

@@ -37,11 +37,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One execution of a {@link StatementPlan}. It releases what it holds on every failure. */
 final class StatementExecution {
+  private final QueryEngine engine;
   private final StatementPlan plan;
   private final NodeServices node;
   private final TaskService tasks;
   private final Supplier<PlanningEnvironment> environments;
-  private final EvaluationContext evaluation;
+
   private final Runnable cancellationCheck;
   private final MemoryAccount memory;
 
@@ -49,18 +50,20 @@ final class StatementExecution {
   private @Nullable PlanCounters counters;
 
   private @Nullable DistributedExecution distributed;
+  private EvaluationContext evaluation;
+  private @Nullable RoutineExecution routines;
 
   StatementExecution(
+      QueryEngine engine,
       StatementPlan plan,
       NodeServices node,
-      TaskService tasks,
-      Supplier<PlanningEnvironment> environments,
       EvaluationContext evaluation,
       Runnable cancellationCheck) {
     this.plan = plan;
     this.node = node;
-    this.tasks = tasks;
-    this.environments = environments;
+    this.engine = engine;
+    this.tasks = engine.getTaskService();
+    this.environments = () -> engine.createEnvironment(plan.getCatalog());
     this.evaluation = evaluation;
     this.cancellationCheck = cancellationCheck;
     this.memory = new MemoryAccount(tasks.getMemoryPool());
@@ -68,6 +71,7 @@ final class StatementExecution {
 
   /** Runs a read-only statement; {@code onClose} runs when it ends in any way. */
   ResultCursor runQuery(KvSnapshot snapshot, Runnable onClose) {
+    attachFunctions(snapshot, false);
     Runnable release =
         () -> {
           if (distributed != null) {
@@ -97,6 +101,7 @@ final class StatementExecution {
   }
 
   ResultCursor runInTransaction(KvTransaction transaction, boolean deferChecks) {
+    attachFunctions(transaction, deferChecks);
     DeferredUpdate update = plan.getDeferredUpdate();
     if (update != null
         && (deferChecks
@@ -207,8 +212,20 @@ final class StatementExecution {
     return distributed;
   }
 
+  private void attachFunctions(KvReader source, boolean deferChecks) {
+    if (plan.getEffects().needsGateway()) {
+      routines =
+          new RoutineExecution(
+              engine, plan, source, deferChecks, memory, cancellationCheck, evaluation);
+      evaluation = routines.getEvaluation();
+    }
+  }
+
   private TaskContext createContext(KvReader source) {
     TableReader reader = new TableReader(plan.getCatalog(), source, node.hints());
+    if (routines != null) {
+      reader.setReadCheck(routines::checkReadable);
+    }
     return new TaskContext(
         evaluation, reader, node.systemViews(), memory, cancellationCheck::run, counters);
   }
@@ -229,7 +246,7 @@ final class StatementExecution {
       KvTransaction transaction,
       boolean deferChecks) {
     try (ResultCursor result =
-        new StatementExecution(pointPlan, node, tasks, environments, arguments, cancellationCheck)
+        new StatementExecution(engine, pointPlan, node, arguments, cancellationCheck)
             .runInTransaction(transaction, deferChecks)) {
       return result.getAffectedRowCount() == 1;
     }

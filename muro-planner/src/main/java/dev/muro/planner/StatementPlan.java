@@ -15,6 +15,7 @@ import dev.muro.exec.plan.TableRead;
 import dev.muro.planner.physical.PhysicalPlan;
 import dev.muro.planner.physical.PlanningEnvironment;
 import dev.muro.planner.shipping.ShippablePlan;
+import dev.muro.sql.plan.FunctionEffects;
 import dev.muro.table.DeferredUpdate;
 import dev.muro.types.EvaluationContext;
 import java.util.BitSet;
@@ -38,6 +39,7 @@ public final class StatementPlan {
   private final @Nullable RowModifier modifier;
   private final @Nullable DeferredUpdate deferredUpdate;
   private final @Nullable StepPlans steps;
+  private final FunctionEffects effects;
   private final Output output;
   private final boolean isDistributed;
   private final boolean locksRows;
@@ -53,8 +55,10 @@ public final class StatementPlan {
       @Nullable RowModifier modifier,
       @Nullable DeferredUpdate deferredUpdate,
       @Nullable StepPlans steps,
+      FunctionEffects effects,
       Output output,
       EvaluationContext evaluation) {
+    this.effects = effects;
     this.steps = steps;
     this.plannedEvaluation = physical.isShort() ? null : evaluation;
     this.deferredUpdate = deferredUpdate;
@@ -77,13 +81,14 @@ public final class StatementPlan {
             default -> false;
           };
     }
-    this.locksRows = hasLockingRead || steps != null;
+    this.locksRows = hasLockingRead || steps != null || effects.writesRows();
+    effects.readSpans().forEach(span -> keySpaceIds.add(StorageKeys.getKeySpaceId(span.start())));
     this.readSpans =
         keySpaceIds.stream()
             .map(id -> StorageKeys.createSpan(id, StorageKeys.ALL_SUFFIXES))
             .toList();
     this.shippablePlan =
-        output == Output.ROWS && modifier == null && !locksRows
+        output == Output.ROWS && modifier == null && !locksRows && !effects.needsGateway()
             ? ShippablePlan.create(physical, catalog)
             : null;
   }
@@ -136,6 +141,18 @@ public final class StatementPlan {
   /** Returns the steps that run in place of the root, if it has any. */
   @Nullable StepPlans getSteps() {
     return steps;
+  }
+
+  FunctionEffects getEffects() {
+    return effects;
+  }
+
+  /** Returns the modifications of all steps. */
+  List<RowModifier> listModifiers() {
+    if (steps != null) {
+      return steps.steps().stream().flatMap(step -> step.plan().listModifiers().stream()).toList();
+    }
+    return modifier == null ? List.of() : List.of(modifier);
   }
 
   Output getOutput() {

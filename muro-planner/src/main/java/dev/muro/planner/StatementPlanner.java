@@ -5,13 +5,15 @@ import dev.muro.planner.physical.PhysicalPlan;
 import dev.muro.planner.physical.PhysicalPlanner;
 import dev.muro.planner.physical.PlanningEnvironment;
 import dev.muro.sql.plan.BoundStatement;
+import dev.muro.sql.plan.FunctionEffects;
 import dev.muro.sql.plan.LogicalPlan;
 import dev.muro.table.DeferredUpdate;
 import dev.muro.types.EvaluationContext;
 import org.jspecify.annotations.Nullable;
 
 /** Plans one statement, for the parameters and settings of {@code evaluation}. */
-record StatementPlanner(PlanningEnvironment environment, EvaluationContext evaluation) {
+record StatementPlanner(
+    PlanningEnvironment environment, EvaluationContext evaluation, FunctionEffects effects) {
   /**
    * Plans a query, a modification or EXPLAIN. Only with {@code mayDistribute} do operators leave
    * the gateway.
@@ -23,10 +25,13 @@ record StatementPlanner(PlanningEnvironment environment, EvaluationContext evalu
       action = target;
       output = analyze ? StatementPlan.Output.EXPLAIN_ANALYZE : StatementPlan.Output.EXPLAIN;
     }
+    if (action instanceof BoundStatement.RoutineCall call) {
+      action = new BoundStatement.Query(call.plan(), call.writesRows());
+    }
     return createPlan(
         action instanceof BoundStatement.ModifyingWith with ? with.getMainAction() : action,
         output,
-        mayDistribute,
+        mayDistribute && !effects.needsGateway(),
         false,
         StepPlans.create(action, this));
   }
@@ -52,7 +57,8 @@ record StatementPlanner(PlanningEnvironment environment, EvaluationContext evalu
               environment,
               mayDistribute && !query.locksRows() && steps == null,
               evaluation);
-      return new StatementPlan(environment, physical, null, null, steps, output, evaluation);
+      return new StatementPlan(
+          environment, physical, null, null, steps, effects, output, evaluation);
     }
     BoundStatement.Modification modification = (BoundStatement.Modification) action;
     UpdateProjection projection =
@@ -79,6 +85,7 @@ record StatementPlanner(PlanningEnvironment environment, EvaluationContext evalu
         new RowModifier(modification, projection.loadedColumns()),
         deferredUpdate,
         steps,
+        effects,
         output,
         evaluation);
   }

@@ -13,6 +13,7 @@ import dev.muro.storage.memory.MemoryStore;
 import dev.muro.storage.mvcc.Mvcc;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.KvClient;
+import dev.muro.txn.api.KvSavepoint;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.LocalView;
@@ -253,6 +254,11 @@ final class MemoryKvClient implements KvClient {
     @Override
     public void putIfAbsent(Bytes key, Bytes value) {
       throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public KvSavepoint createSavepoint() {
+      throw new UnsupportedOperationException("savepoints");
     }
 
     @Override

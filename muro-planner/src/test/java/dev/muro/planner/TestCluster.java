@@ -122,6 +122,9 @@ final class TestCluster implements AutoCloseable {
               () -> layout,
               () -> model,
               table -> statistics.getOrDefault(table.name(), TableStatistics.EMPTY),
+              _ -> {
+                throw new UnsupportedOperationException("this cluster has no sequences");
+              },
               this::sampleSpan,
               new ExecutionLimits(memoryBytes, 1, 128)));
     }

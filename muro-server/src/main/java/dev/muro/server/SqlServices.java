@@ -18,6 +18,7 @@ import dev.muro.server.engine.EngineServices;
 import dev.muro.server.schema.CatalogCache;
 import dev.muro.server.schema.CatalogStore;
 import dev.muro.server.schema.SchemaChanger;
+import dev.muro.server.schema.SequenceAllocator;
 import dev.muro.server.status.StatementView;
 import dev.muro.server.status.SystemViews;
 import dev.muro.table.HintDirectory;
@@ -86,6 +87,8 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
             data.moves(),
             data.status(),
             new StatementView(environment, topology, transport, executor, statements));
+    SequenceAllocator sequences =
+        new SequenceAllocator(environment, topology, transport, data.client(), executor);
     QueryEngine queries =
         new QueryEngine(
             environment,
@@ -97,6 +100,7 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
             groups::getLayout,
             () -> statistics.applyLoad(data.allocator().getCostModel()),
             statistics,
+            sequences::createAccess,
             SpanSampler.of(admin),
             views,
             resources.storage(),
@@ -113,7 +117,8 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
             data.client(),
             groups,
             catalogStore,
-            new SchemaChanger(catalogStore, data.rewrites(), statistics::getWholeMebibytes),
+            new SchemaChanger(
+                catalogStore, data.rewrites(), sequences, statistics::getWholeMebibytes),
             data.rewrites(),
             queries,
             statements,

@@ -6,11 +6,21 @@ import dev.muro.server.differential.SqlClient;
 import dev.muro.server.differential.SqlScript;
 import dev.muro.testpg.PostgresServer;
 import java.io.IOException;
+import java.sql.CallableStatement;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.sql.Types;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -33,7 +43,7 @@ class TellerSqlTest extends ClusterTestBase {
    * script drops what it creates.
    */
   @ParameterizedTest
-  @ValueSource(strings = {"conflicts", "modifying-with"})
+  @ValueSource(strings = {"conflicts", "modifying-with", "sequences", "routines"})
   void agreesWithAndWithoutDeferredChecks(String name) throws Exception {
     List<String> script =
         RecordedAnswersTest.readResource("teller-" + name + ".sql")
@@ -47,10 +57,95 @@ class TellerSqlTest extends ClusterTestBase {
     assertAgreement(requests);
   }
 
+  @Test
+  void nodesGenerateDistinctKeysAndObeySetval() throws Exception {
+    executeSql("CREATE TABLE receipts (id bigint GENERATED ALWAYS AS IDENTITY, node int)");
+    List<Callable<List<String>>> clients =
+        IntStream.range(0, 8)
+            .<Callable<List<String>>>mapToObj(
+                client ->
+                    () ->
+                        executeOnNode(
+                            client % 4,
+                            "INSERT INTO receipts (node) SELECT 1 FROM generate_series(1, 2000)"))
+            .toList();
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      for (Future<List<String>> result : executor.invokeAll(clients)) {
+        result.get();
+      }
+    }
+    assertThat(executeSql("SELECT count(DISTINCT id) FROM receipts")).containsExactly("16000");
+    executeSql("SELECT setval('receipts_id_seq', 9000000000)");
+    for (int node = 0; node < 4; node++) {
+      assertThat(executeOnNode(node, "SELECT nextval('receipts_id_seq') > 9000000000"))
+          .containsExactly("t");
+    }
+  }
+
+  @Test
+  void aReplacedFunctionAppliesOnEveryNode() throws SQLException {
+    executeSql("CREATE TABLE rates (id int PRIMARY KEY)");
+    for (int version = 0; version < 8; version++) {
+      executeSql(
+          "CREATE OR REPLACE FUNCTION get_rate() RETURNS bigint RETURN (SELECT count(*) + "
+              + version
+              + " FROM rates WHERE id = 1)");
+      assertThat(executeOnNode(version % 2, "SELECT get_rate()"))
+          .containsExactly(Integer.toString(version));
+    }
+  }
+
+  @Test
+  void aStatementNeverReadsTheWritesOfItsOwnFunctions() throws SQLException {
+    executeSql(
+        "CREATE TABLE queue (id int PRIMARY KEY)",
+        "INSERT INTO queue SELECT generate_series(1, 2500)",
+        "CREATE FUNCTION enqueue(n int) RETURNS int LANGUAGE plpgsql AS 'BEGIN IF n % 500 = 1 THEN INSERT INTO queue VALUES (n + 5000); END IF; RETURN n; END'");
+    assertSqlState("0A000", "UPDATE queue SET id = enqueue(id)");
+    assertSqlState(
+        "0A000",
+        "SELECT (SELECT id FROM queue WHERE id > n ORDER BY id DESC LIMIT 1) FROM enqueue(1) n");
+    assertThat(executeSql("SELECT enqueue(id) FROM queue")).hasSize(2500);
+    assertThat(executeSql("SELECT count(*) FROM queue")).containsExactly("2505");
+  }
+
+  @Test
+  void endlessRoutinesAreStopped() throws SQLException {
+    executeSql(
+        "CREATE FUNCTION flood() RETURNS SETOF text LANGUAGE plpgsql AS $$ DECLARE t text := repeat('x', 1000000); BEGIN LOOP RETURN NEXT t; END LOOP; END $$");
+    assertSqlState("53200", "SELECT count(*) FROM flood()");
+    executeSql("SET statement_timeout = 200");
+    assertSqlState(
+        "57014", "DO 'BEGIN LOOP BEGIN NULL; EXCEPTION WHEN OTHERS THEN NULL; END; END LOOP; END'");
+  }
+
+  @Test
+  void jdbcCallsFunctionsAndReadsGeneratedKeys() throws SQLException {
+    executeSql(
+        "CREATE TABLE slips (id serial PRIMARY KEY)",
+        "CREATE FUNCTION add_fee(amount numeric) RETURNS numeric RETURN amount + 0.5");
+    try (CallableStatement call = connection.prepareCall("{? = call add_fee(?)}");
+        Statement insert = connection.createStatement()) {
+      call.registerOutParameter(1, Types.NUMERIC);
+      call.setInt(2, 3);
+      call.execute();
+      assertThat(call.getBigDecimal(1)).isEqualTo("3.5");
+      insert.executeUpdate("INSERT INTO slips DEFAULT VALUES", Statement.RETURN_GENERATED_KEYS);
+      assertThat(insert.getGeneratedKeys().next()).isTrue();
+      assertThat(insert.getGeneratedKeys().getInt(1)).isOne();
+    }
+  }
+
   private static void assertAgreement(List<String> requests) throws SQLException {
     try (SqlClient postgres = new SqlClient(server.getPort(), "");
         SqlClient muro = cluster.connectClient(3)) {
       assertThat(SqlScript.compareServers(requests, postgres, muro)).isEmpty();
+    }
+  }
+
+  private static List<String> executeOnNode(int nodeIndex, String sql) throws SQLException {
+    try (Connection client = cluster.connect(nodeIndex)) {
+      return TestCluster.executeSql(client, sql);
     }
   }
 }

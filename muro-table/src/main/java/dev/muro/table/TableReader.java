@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads rows through a snapshot or a transaction, for one execution of a statement. */
@@ -41,6 +42,7 @@ public final class TableReader {
   private final @Nullable RecentRows recentRows;
 
   private long fetchedBytes;
+  private @Nullable Consumer<TableDescriptor> readCheck;
 
   /** Creates a reader of the tables of {@code catalog}. */
   public TableReader(Catalog catalog, KvReader source, KeyHints hints) {
@@ -50,8 +52,20 @@ public final class TableReader {
     this.recentRows = source instanceof KvSnapshot ? new RecentRows() : null;
   }
 
+  /** Sets the check that runs before each round of reads of a table. */
+  public void setReadCheck(Consumer<TableDescriptor> readCheck) {
+    this.readCheck = readCheck;
+  }
+
+  void checkReadable(TableDescriptor table) {
+    if (readCheck != null) {
+      readCheck.accept(table);
+    }
+  }
+
   /** Opens a cursor over {@code ranges} of the scan's index. */
   public TableCursor seek(TableScan scan, List<IndexRange> ranges) {
+    checkReadable(scan.table());
     IndexDescriptor index = scan.index();
     TableDescriptor parent = findRestrictedParent(scan, ranges);
     HintedParents hintedParents = null;

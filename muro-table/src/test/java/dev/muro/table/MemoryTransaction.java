@@ -3,6 +3,7 @@ package dev.muro.table;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.txn.api.KeyValue;
+import dev.muro.txn.api.KvSavepoint;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
@@ -25,7 +26,7 @@ final class MemoryTransaction implements KvTransaction {
   }
 
   /** Returns the action that restores the present contents. */
-  Runnable createSavepoint() {
+  Runnable captureState() {
     NavigableMap<Bytes, Bytes> saved = new TreeMap<>(values);
     return () -> {
       values.clear();
@@ -73,6 +74,11 @@ final class MemoryTransaction implements KvTransaction {
   @Override
   public void putIfAbsent(Bytes key, Bytes value) {
     throw new UnsupportedOperationException("putIfAbsent");
+  }
+
+  @Override
+  public KvSavepoint createSavepoint() {
+    throw new UnsupportedOperationException("savepoints");
   }
 
   @Override

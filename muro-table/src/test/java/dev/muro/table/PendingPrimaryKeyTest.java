@@ -122,7 +122,7 @@ class PendingPrimaryKeyTest {
   }
 
   private void runWrite(Catalog catalog, Consumer<TableWriter> write) {
-    Runnable rollback = store.createSavepoint();
+    Runnable rollback = store.captureState();
     try {
       write.accept(
           new TableWriter(

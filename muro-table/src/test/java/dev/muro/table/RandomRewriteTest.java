@@ -187,7 +187,7 @@ class RandomRewriteTest {
                     StorageKeys.ALL_SUFFIXES)
                 .readAllRows());
     rows.removeIf(row -> !row[0].equals(values[0]));
-    Runnable rollback = store.createSavepoint();
+    Runnable rollback = store.captureState();
     try {
       switch (kind) {
         case 0, 1, 2 -> writer.insertRows(table, Collections.singletonList(values));

@@ -20,6 +20,9 @@ public final class EvaluationContext {
   public static final EvaluationContext EMPTY =
       new EvaluationContext(new Object[0], Instant.EPOCH, Instant.EPOCH, ZoneOffset.UTC, Map.of());
 
+  /** The index of a binding that holds an attachment. Those of parameters are negative. */
+  private static final int ATTACHMENT_INDEX = 0;
+
   private static final Codec<Encoded> CODEC = Codec.of(Encoded.class);
 
   private final @Nullable Object[] parameters;
@@ -133,6 +136,46 @@ public final class EvaluationContext {
             new Binding(index, value, binding));
     copy.cancellation = cancellation;
     return copy;
+  }
+
+  /**
+   * Returns a copy in which {@link #getAttachment} finds {@code service}. It never leaves the node.
+   */
+  public EvaluationContext attach(Object service) {
+    return bindParameter(ATTACHMENT_INDEX, service);
+  }
+
+  /** Returns the service of {@code type} that was attached last. */
+  public <T> @Nullable T findAttachment(Class<T> type) {
+    for (Binding current = binding; current != null; current = current.previous()) {
+      if (current.index() == ATTACHMENT_INDEX && type.isInstance(current.value())) {
+        return type.cast(current.value());
+      }
+    }
+    return null;
+  }
+
+  /** As {@link #findAttachment}, but fails with 0A000 if there is none. */
+  public <T> T getAttachment(Class<T> type) {
+    T service = findAttachment(type);
+    if (service == null) {
+      // The planner gets here when it tries to fold a call, and then leaves it as it is.
+      throw new MuroException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "a function that needs " + type.getSimpleName() + " is not supported here");
+    }
+    return service;
+  }
+
+  /** Returns a copy without attachments and bound parameters, which a cached plan may keep. */
+  public EvaluationContext withoutBindings() {
+    return new EvaluationContext(parameters, transactionTime, statementTime, timeZone, settings);
+  }
+
+  /** Returns a copy with other session settings. */
+  public EvaluationContext withSettings(ZoneId newTimeZone, Map<String, String> newSettings) {
+    return new EvaluationContext(
+        parameters, transactionTime, statementTime, newTimeZone, newSettings, binding);
   }
 
   /** Returns a statement's parameter by its zero-based {@code index}, or a bound one. */

@@ -70,7 +70,9 @@ public enum TypeKind {
   /** A function parameter or result of the call's common element type. */
   ANY_ELEMENT(2283, 4, "anyelement", "anyelement"),
   /** A function parameter or result that is an array of the call's common element type. */
-  ANY_ARRAY(2277, -1, "anyarray", "anyarray");
+  ANY_ARRAY(2277, -1, "anyarray", "anyarray"),
+  /** The result of a function without one. Its value is the empty string. */
+  VOID(2278, 4, "void", "void");
 
   private final int oid;
   private final int lengthBytes;
@@ -171,7 +173,7 @@ public enum TypeKind {
 
   /** Returns whether no column, parameter or result can have this kind. */
   public boolean isPseudoType() {
-    return compareTo(RECORD) >= 0;
+    return compareTo(RECORD) >= 0 && compareTo(ANY_ARRAY) <= 0;
   }
 
   /** Returns whether this is an array or a vector. */
@@ -186,7 +188,7 @@ public enum TypeKind {
 
   /** Returns whether values of this kind can be compared, sorted and grouped. */
   public boolean isComparable() {
-    return this != JSON && this != JSON_ARRAY;
+    return this != JSON && this != JSON_ARRAY && this != VOID;
   }
 
   /** Returns whether a computed value can take far more memory than its inputs. */

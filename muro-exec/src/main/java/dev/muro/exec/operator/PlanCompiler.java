@@ -5,6 +5,7 @@ import dev.muro.types.EvaluationContext;
 import dev.muro.types.expr.Evaluator;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.ExpressionCompiler;
+import dev.muro.types.function.GatewayFunctions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -161,7 +162,13 @@ public final class PlanCompiler {
   }
 
   private OperatorFactory compileProject(PlanNode.Project node) {
-    OperatorFactory input = compileCounted(node.input());
+    OperatorFactory source = compileCounted(node.input());
+    // The input must not see the writes of the calls for its own earlier rows.
+    OperatorFactory input =
+        !(node.input() instanceof PlanNode.ValueRows)
+                && node.expressions().stream().anyMatch(GatewayFunctions::callsWritingRoutine)
+            ? SharedRows.compileReadAhead(source)
+            : source;
     RowProjector projector = new RowProjector(node.expressions());
     if (projector.computesStrings()) {
       return context -> new ProjectOperator(context, input.createOperator(context), projector);

@@ -51,7 +51,22 @@ public final class SharedRows {
             .openScan(columns);
   }
 
-  private Operator openScan(int[] columns) {
+  /** Returns an operator that reads {@code source} to its end before it outputs a row. */
+  static OperatorFactory compileReadAhead(OperatorFactory source) {
+    return context -> {
+      SharedRows rows = new SharedRows(context, source);
+      Operator scan = rows.openScan(null);
+      return () -> {
+        while (!rows.isComplete) {
+          rows.storeNextBatch();
+        }
+        return scan.nextBatch();
+      };
+    };
+  }
+
+  /** Opens a scan of {@code columns}, or of all if that is null. */
+  private Operator openScan(int @Nullable [] columns) {
     return new Operator() {
       private int batchIndex;
 
@@ -68,7 +83,7 @@ public final class SharedRows {
         batches
             .get(batchIndex++)
             .get()
-            .forEach(row -> output.add(Rows.selectColumns(row, columns)));
+            .forEach(row -> output.add(columns == null ? row : Rows.selectColumns(row, columns)));
         return output;
       }
     };

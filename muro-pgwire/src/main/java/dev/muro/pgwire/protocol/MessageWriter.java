@@ -3,6 +3,7 @@ package dev.muro.pgwire.protocol;
 import dev.muro.catalog.ConstraintViolationException;
 import dev.muro.common.MuroException;
 import dev.muro.pgwire.engine.ResultColumn;
+import dev.muro.sql.RaisedException;
 import dev.muro.sql.SqlSyntaxException;
 import dev.muro.types.SqlType;
 import dev.muro.types.format.BinaryFormat;
@@ -149,7 +150,11 @@ public final class MessageWriter {
    * @param context where the error arose, such as the line of COPY's input
    */
   public void writeError(String severity, MuroException error, @Nullable String context) {
-    beginReport('E', severity, error.getSqlState().getCode(), error.getMessage());
+    beginReport('E', severity, RaisedException.getCode(error), error.getMessage());
+    if (error instanceof RaisedException raised) {
+      putField('D', raised.getDetail());
+      putField('H', raised.getHint());
+    }
     if (error instanceof SqlSyntaxException syntaxError) {
       putField('P', Integer.toString(syntaxError.getPosition()));
     }

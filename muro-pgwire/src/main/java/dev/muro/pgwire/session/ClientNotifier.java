@@ -19,7 +19,7 @@ final class ClientNotifier {
     this.transactions = transactions;
   }
 
-  /** Writes a NOTICE or WARNING, unless {@code client_min_messages} suppresses it. */
+  /** Writes a notice, unless {@code client_min_messages} suppresses it. */
   void writeNotice(String severity, String sqlStateCode, String message) {
     if (transactions.getState().settings().admitsSeverity(severity)) {
       writer.writeNotice(severity, sqlStateCode, message);

@@ -37,6 +37,7 @@ final class PortalExecutor {
   private final TransactionController transactions;
   private final ClientNotifier notifier;
   private final SessionCommands commands;
+  private final SessionFunctions functions;
   private final Cancellation cancellation = new Cancellation();
   private final StatementTimer timer;
 
@@ -55,6 +56,7 @@ final class PortalExecutor {
     this.transactions = transactions;
     this.notifier = new ClientNotifier(writer, transactions);
     this.commands = new SessionCommands(transactions, objects, notifier);
+    this.functions = new SessionFunctions(transactions, commands, notifier, this::flushIfFull);
   }
 
   Cancellation getCancellation() {
@@ -174,7 +176,7 @@ final class PortalExecutor {
     EngineTransaction transaction =
         transactions.getOrBeginTransaction(portal.getStatement(), prepared);
     StatementContext context =
-        new Context(createContext(portal.getParameters(), services.readClock()));
+        new Context(createContext(portal.getParameters(), services.readClock()).attach(functions));
     if (syntax instanceof Statement.CopyFrom copy) {
       CopySink sink = transaction.beginCopy(prepared, context);
       return StatementResult.ofTag(

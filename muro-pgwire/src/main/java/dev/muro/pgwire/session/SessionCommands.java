@@ -8,7 +8,9 @@ import dev.muro.pgwire.settings.Settings;
 import dev.muro.sql.ast.Statement;
 import dev.muro.types.SqlType;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,7 @@ final class SessionCommands {
   private final TransactionController transactions;
   private final SessionObjects objects;
   private final ClientNotifier notifier;
+  private final SequencedMap<String, Long> sequenceValues = new LinkedHashMap<>();
 
   /** The values that RESET restores, which include those of the startup message. */
   private final Settings initialSettings;
@@ -112,7 +115,7 @@ final class SessionCommands {
   }
 
   /** A null {@code value} is the default, which is empty for a parameter that the client added. */
-  private void setVariable(String name, @Nullable String value, boolean local) {
+  void setVariable(String name, @Nullable String value, boolean local) {
     String newValue = value != null ? value : initialSettings.getValues().getOrDefault(name, "");
     SessionState changed =
         transactions.getState().withSettings(settings -> settings.withValue(name, newValue), local);
@@ -143,7 +146,11 @@ final class SessionCommands {
     return rows;
   }
 
-  private String getVariable(String name) {
+  SequencedMap<String, Long> getSequenceValues() {
+    return sequenceValues;
+  }
+
+  String getVariable(String name) {
     return switch (name) {
       case Settings.READ_TIMESTAMP -> notifier.getReadTimestamp();
       case Settings.TRANSACTION_READ_ONLY -> transactions.getState().readOnly() ? "on" : "off";
@@ -169,6 +176,9 @@ final class SessionCommands {
       }
       objects.getStatements().clear();
       resetVariables(null);
+    }
+    if (target.equals("ALL") || target.equals("SEQUENCES")) {
+      sequenceValues.clear();
     }
     return "DISCARD " + target;
   }

@@ -6,6 +6,8 @@ import dev.muro.types.SessionValues;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -103,10 +105,13 @@ public final class Settings {
         });
   }
 
-  /** Returns whether {@code client_min_messages} admits the severity WARNING or NOTICE. */
+  /** Returns whether {@code client_min_messages} admits {@code severity}. It always admits INFO. */
   public boolean admitsSeverity(String severity) {
-    String minimum = getValue(CLIENT_MIN_MESSAGES);
-    return !minimum.equals("error") && (!minimum.equals("warning") || severity.equals("WARNING"));
+    List<String> levels = List.of("log", "info", "notice", "warning", "error");
+    // The debug levels have the index -1.
+    return severity.equals("INFO")
+        || levels.indexOf(severity.toLowerCase(Locale.ROOT))
+            >= levels.indexOf(getValue(CLIENT_MIN_MESSAGES));
   }
 
   public ZoneId getTimeZone() {

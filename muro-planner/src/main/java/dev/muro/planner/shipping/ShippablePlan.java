@@ -77,7 +77,7 @@ public final class ShippablePlan {
       }
     }
     Catalog usedCatalog =
-        new Catalog(catalog.version(), catalog.nextKeySpaceId(), tables, Map.of());
+        new Catalog(catalog.version(), catalog.nextKeySpaceId(), tables, Map.of(), List.of());
     return roundCount > 1 ? new ShippablePlan(new PlanDefinition(plan.root(), usedCatalog)) : null;
   }
 

@@ -73,6 +73,11 @@ abstract sealed class AbstractTransaction implements EngineTransaction
 
   final StatementResult createResult(
       CompiledStatement statement, long startedAtNanos, ResultCursor cursor) {
+    // The session fetches nothing from CALL or DO, whose read-only cursor runs on demand.
+    boolean hasUnfetchedRow = statement.getResultColumns().isEmpty();
+    while (hasUnfetchedRow) {
+      hasUnfetchedRow = cursor.nextRow() != null;
+    }
     return new StatementResult() {
       private long rowCount;
       private boolean isRecorded;

@@ -44,7 +44,7 @@ final class CompiledStatement implements PreparedStatement {
     this.source = source;
     this.schema = schema;
     this.bound =
-        source.syntax() instanceof Statement.Call call
+        source.syntax() instanceof Statement.Call call && "muro".equals(call.name().schema())
             ? CallBinder.bindCall(call, services.procedures().listProcedures(), declaredTypes)
             : Binder.bind(source.syntax(), schema.catalog(), services.systemViews(), declaredTypes);
     List<ResultColumn> columns =
@@ -73,6 +73,7 @@ final class CompiledStatement implements PreparedStatement {
   private static boolean isReadOnly(BoundStatement.Action action) {
     return switch (action) {
       case BoundStatement.Query query -> !query.locksRows();
+      case BoundStatement.RoutineCall call -> !call.writesRows();
       case BoundStatement.Explain explain -> !explain.analyze() || isReadOnly(explain.target());
       default -> false;
     };
@@ -194,6 +195,7 @@ final class CompiledStatement implements PreparedStatement {
       case BoundStatement.Update _ -> "UPDATE " + affectedRowCount;
       case BoundStatement.Delete _ -> "DELETE " + affectedRowCount;
       case BoundStatement.Explain _ -> "EXPLAIN";
+      case BoundStatement.RoutineCall call -> call.commandTag();
       default -> "SELECT";
     };
   }

@@ -199,7 +199,7 @@ final class ReadWriteTransaction extends AbstractTransaction {
     return new CopyLoader(
         (BoundStatement.CopyFrom) statement.getAction(),
         writer,
-        context.getEvaluationContext(),
+        services.queries().attachSequences(context.getEvaluationContext(), catalog),
         this::beginBulkLoad,
         this::translateError);
   }

@@ -5,6 +5,7 @@ import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.IndexDefinition;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.LayoutChange;
+import dev.muro.catalog.SchemaObjects;
 import dev.muro.catalog.TableDefinition;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.ViewDescriptor;
@@ -13,6 +14,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.BoundStatement.Notice;
+import dev.muro.sql.plan.CatalogEdit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -27,10 +29,14 @@ record CatalogEditor(
 
   Catalog applyChange(BoundStatement.SchemaChange change) {
     return switch (change) {
-      case BoundStatement.CreateTable(TableDefinition definition, boolean ifNotExists) ->
+      case BoundStatement.CreateTable(
+              TableDefinition definition,
+              boolean ifNotExists,
+              var sequenceEdits) ->
           ifNotExists && reportIfExisting(definition.name())
               ? catalog
-              : catalog.createTable(definition, tableSizes);
+              : applyEdits(catalog.createTable(definition, tableSizes), sequenceEdits);
+      case BoundStatement.ObjectChange objectChange -> applyEdits(catalog, objectChange.edits());
       case BoundStatement.CreateIndex(IndexDefinition definition, boolean ifNotExists) -> {
         // An index that is being built may still fail, and so does not count as existing.
         catalog.getIdleTable(definition.tableName());
@@ -43,12 +49,16 @@ record CatalogEditor(
         alter.notices().forEach(notices);
         Catalog result = catalog.alterTable(alter.alteration(), tableSizes);
         reportCascades(alter.alteration().tableName(), result);
-        yield result;
+        yield applyEdits(result, alter.sequenceEdits());
       }
       case BoundStatement.SetLayout(LayoutChange layoutChange) ->
           catalog.applyLayoutChange(layoutChange);
-      case BoundStatement.Truncate truncate ->
-          catalog.truncateTables(truncate.tableNames(), truncate.cascade());
+      case BoundStatement.Truncate truncate -> {
+        Catalog result = catalog.truncateTables(truncate.tableNames(), truncate.cascade());
+        yield truncate.restartsIdentity()
+            ? SchemaObjects.restartIdentities(catalog, result)
+            : result;
+      }
       case BoundStatement.DropTable drop -> {
         List<TableDescriptor> tables =
             resolveNames("table", drop.tableNames(), catalog::findTable, drop.ifExists());
@@ -112,6 +122,14 @@ record CatalogEditor(
               SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists, skipping"));
     }
     return exists;
+  }
+
+  private Catalog applyEdits(Catalog original, List<CatalogEdit> edits) {
+    Catalog result = original;
+    for (CatalogEdit edit : edits) {
+      result = edit.applyTo(result, notices);
+    }
+    return result;
   }
 
   private <T> List<T> resolveNames(

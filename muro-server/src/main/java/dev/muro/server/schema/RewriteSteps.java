@@ -104,7 +104,7 @@ final class RewriteSteps {
         };
     long version = stored.catalog().version() + 1;
     return stored
-        .withCatalog(new Catalog(version, result.nextKeySpaceId(), result.tables(), result.views()))
+        .withCatalog(result.withVersion(version))
         .withRewrite(job.withPhase(phase, version));
   }
 }

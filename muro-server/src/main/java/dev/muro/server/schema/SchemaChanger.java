@@ -18,6 +18,7 @@ import java.util.function.ToDoubleFunction;
 public final class SchemaChanger {
   private final CatalogStore store;
   private final RewriteService rewrites;
+  private final SequenceAllocator sequences;
   private final ToDoubleFunction<TableDescriptor> tableSizes;
 
   /**
@@ -25,7 +26,11 @@ public final class SchemaChanger {
    * tableSizes}.
    */
   public SchemaChanger(
-      CatalogStore store, RewriteService rewrites, ToDoubleFunction<TableDescriptor> tableSizes) {
+      CatalogStore store,
+      RewriteService rewrites,
+      SequenceAllocator sequences,
+      ToDoubleFunction<TableDescriptor> tableSizes) {
+    this.sequences = sequences;
     this.store = store;
     this.rewrites = rewrites;
     this.tableSizes = tableSizes;
@@ -33,14 +38,14 @@ public final class SchemaChanger {
 
   /** Locks the catalog for the schema changes of {@code transaction}. */
   public SchemaTransaction beginChanges(KvTransaction transaction) {
-    return new SchemaTransaction(store, transaction, tableSizes);
+    return new SchemaTransaction(store, transaction, sequences, tableSizes);
   }
 
   /** Returns whether {@link #changeOnline} can run {@code change}. */
   public static boolean canRunOnline(BoundStatement.SchemaChange change) {
     return change instanceof BoundStatement.TableRewrite
         && !(change instanceof BoundStatement.AlterTable alter
-            && alter.alteration().needsTwoSteps());
+            && (alter.alteration().needsTwoSteps() || alter.needsSession()));
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.muro.server.schema;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.Rewrites;
+import dev.muro.catalog.SchemaObjects;
 import dev.muro.catalog.Shadow;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
@@ -38,6 +39,7 @@ public final class SchemaTransaction {
   private final CatalogStore store;
   private final KvTransaction transaction;
   private final ToDoubleFunction<TableDescriptor> tableSizes;
+  private final SequenceAllocator sequences;
   private final StoredCatalog original;
 
   /** The key spaces of all catalogs since {@code original}. */
@@ -49,7 +51,11 @@ public final class SchemaTransaction {
   private StoredCatalog current;
 
   SchemaTransaction(
-      CatalogStore store, KvTransaction transaction, ToDoubleFunction<TableDescriptor> tableSizes) {
+      CatalogStore store,
+      KvTransaction transaction,
+      SequenceAllocator sequences,
+      ToDoubleFunction<TableDescriptor> tableSizes) {
+    this.sequences = sequences;
     this.store = store;
     this.transaction = transaction;
     this.tableSizes = tableSizes;
@@ -66,11 +72,21 @@ public final class SchemaTransaction {
 
   /** Applies {@code change}, which is bound to {@link #getSchema}. */
   public void applyChange(BoundStatement.SchemaChange change, StatementContext context) {
-    if (change instanceof BoundStatement.AlterTable(var alteration, var notices)
+    if (change
+            instanceof
+            BoundStatement.AlterTable(
+                var alteration,
+                var notices,
+                var sequenceEdits,
+                var needsSession)
         && alteration.needsTwoSteps()) {
-      applyChange(new BoundStatement.AlterTable(alteration.withoutForeignKeys(), notices), context);
       applyChange(
-          new BoundStatement.AlterTable(alteration.selectForeignKeys(current.catalog()), List.of()),
+          new BoundStatement.AlterTable(
+              alteration.withoutForeignKeys(), notices, sequenceEdits, needsSession),
+          context);
+      applyChange(
+          new BoundStatement.AlterTable(
+              alteration.selectForeignKeys(current.catalog()), List.of(), List.of(), false),
           context);
       return;
     }
@@ -84,7 +100,7 @@ public final class SchemaTransaction {
       rewriteTables(target, context);
     } else {
       Rewrites.checkNoConflict(current.catalog(), target);
-      setCatalog(target);
+      setCatalog(SchemaObjects.removeOrphans(target));
     }
   }
 
@@ -137,15 +153,13 @@ public final class SchemaTransaction {
     Catalog after = current.catalog();
     if (after.nextKeySpaceId() == before.nextKeySpaceId()
         && after.tables().equals(before.tables())
-        && after.views().equals(before.views())) {
+        && after.views().equals(before.views())
+        && after.objects().equals(before.objects())) {
       store.requireMajority(transaction, original);
       store.announceCatalog(original, Futures.await(transaction.commit()));
       return;
     }
-    StoredCatalog result =
-        original.withCatalog(
-            new Catalog(
-                before.version() + 1, after.nextKeySpaceId(), after.tables(), after.views()));
+    StoredCatalog result = original.withCatalog(after.withVersion(before.version() + 1));
     try {
       store.writeChange(
           transaction, new CatalogStore.Change(result, listFencedSpans(before, after)));
@@ -181,6 +195,8 @@ public final class SchemaTransaction {
         spans.addAll(Views.listSpans(before, view));
       }
     }
+    SchemaObjects.listAffectedTables(before, after)
+        .forEach(table -> spans.addAll(table.listSpans()));
     return List.copyOf(spans);
   }
 
@@ -216,7 +232,12 @@ public final class SchemaTransaction {
         suffixes =
             backfill
                 .processBatch(
-                    transaction, context.getEvaluationContext(), suffixes, FILL_BATCH_ROWS)
+                    transaction,
+                    context
+                        .getEvaluationContext()
+                        .attach(sequences.createAccess(current.catalog())),
+                    suffixes,
+                    FILL_BATCH_ROWS)
                 .remainder();
       }
     }

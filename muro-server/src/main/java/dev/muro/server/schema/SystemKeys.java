@@ -28,4 +28,9 @@ public final class SystemKeys {
   static Bytes createSessionKey(long rewriteId) {
     return StorageKeys.createKey(1, Bytes.ofUtf8("session " + rewriteId));
   }
+
+  /** Returns the key of a sequence's counter. */
+  static Bytes createCounterKey(long counterId) {
+    return StorageKeys.createKey(1, Bytes.ofUtf8("sequence " + counterId));
+  }
 }

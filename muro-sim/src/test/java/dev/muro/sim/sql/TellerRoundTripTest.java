@@ -48,6 +48,52 @@ class TellerRoundTripTest {
         .allMatch(excess -> excess >= 0 && excess < LOCAL_MILLIS);
   }
 
+  @Test
+  void oneStatementAndOneFunctionCallTakeOnlyTheirBaselines() {
+    createBank();
+    cluster.runStatement(0, "CREATE SEQUENCE transfer_ids START 1000000");
+    cluster.runStatement(
+        0,
+        """
+    CREATE FUNCTION transfer(payer int, payee int) RETURNS int LANGUAGE plpgsql AS $$
+    DECLARE new_id int := nextval('transfer_ids');
+    BEGIN
+      UPDATE accounts SET balance = balance - 1 WHERE id = payer AND balance >= 1;
+      IF NOT FOUND THEN RAISE 'declined'; END IF;
+      UPDATE accounts SET balance = balance + 1 WHERE id = payee;
+      INSERT INTO entries VALUES (payer, new_id), (payee, new_id);
+      RETURN new_id;
+    EXCEPTION WHEN unique_violation THEN RETURN NULL;
+    END $$
+    """);
+    String call = "SELECT transfer(" + EMPLOYER + ", %d)";
+    String statement =
+        "WITH e AS (INSERT INTO entries VALUES (0, %2$d), (%1$d, %2$d) ON CONFLICT DO NOTHING RETURNING account_id)"
+            + " UPDATE accounts SET balance = balance + CASE account_id WHEN 0 THEN -1 ELSE 1 END FROM e WHERE id = account_id";
+    // Gives both nodes of the site their first block of the sequence.
+    for (int round = 0; round < 8; round++) {
+      cluster.runStatement(0, call.formatted(HOME_ACCOUNT));
+    }
+    List<CompletableFuture<Long>> excessMillis = new ArrayList<>();
+    for (int round = 0; round < 120; round++) {
+      for (String form : List.of(call, statement)) {
+        excessMillis.add(
+            measureExcess(
+                REPLICATION_MILLIS,
+                false,
+                List.of(form.formatted(HOME_ACCOUNT, ++lastTransferId))));
+        excessMillis.add(
+            measureExcess(
+                REMOTE_MILLIS + REPLICATION_MILLIS,
+                false,
+                List.of(form.formatted(REMOTE_ACCOUNT, ++lastTransferId))));
+      }
+      cluster.getSimulation().runFor(Duration.ofMillis(5));
+    }
+    assertThat(cluster.await(Futures.collectAll(excessMillis)))
+        .allMatch(excess -> excess >= 0 && excess < LOCAL_MILLIS);
+  }
+
   private void createBank() {
     for (int site = 1; site < SqlCluster.SITE_COUNT; site++) {
       for (int other = 0; other < site; other++) {

@@ -97,6 +97,9 @@ public sealed interface Expr {
   record Case(@Nullable Expr operand, List<When> branches, @Nullable Expr otherwise)
       implements Expr {}
 
+  /** {@code name => value} in a call. */
+  record NamedArgument(String name, Expr value) implements Expr {}
+
   /** One branch of CASE. */
   record When(Expr condition, Expr result) {}
 

@@ -26,6 +26,7 @@ public sealed interface Statement {
       List<Query.CommonTable> with,
       FromItem.Table table,
       List<String> columns,
+      boolean overridesSystemValue,
       @Nullable Query source,
       @Nullable OnConflict onConflict,
       List<SelectItem> returning)
@@ -78,7 +79,51 @@ public sealed interface Statement {
   /** EXPLAIN of a SELECT, INSERT, UPDATE or DELETE. */
   record Explain(boolean analyze, Statement statement) implements Statement {}
 
-  /** CALL of a system procedure. */
+  /** DO with a {@code body} in PL/pgSQL. */
+  record Do(String body) implements Statement {}
+
+  /** CREATE SEQUENCE. */
+  record CreateSequence(QualifiedName name, boolean ifNotExists, SequenceOptions options)
+      implements SchemaStatement {}
+
+  /** ALTER SEQUENCE. */
+  record AlterSequence(QualifiedName name, SequenceOptions options) implements SchemaStatement {}
+
+  /** CREATE [OR REPLACE] FUNCTION or PROCEDURE. */
+  record CreateRoutine(RoutineSpecification routine, boolean replace) implements SchemaStatement {}
+
+  /** The kinds of objects that COMMENT and {@link DropObjects} name. */
+  enum ObjectKind {
+    TABLE,
+    VIEW,
+    INDEX,
+    SEQUENCE,
+    COLUMN,
+    CONSTRAINT,
+    FUNCTION,
+    PROCEDURE,
+    TYPE,
+    SCHEMA
+  }
+
+  /** The name of an object; a routine's may have {@code parameters}. */
+  record ObjectName(
+      QualifiedName name, @Nullable List<RoutineSpecification.Parameter> parameters) {}
+
+  /** DROP SEQUENCE, FUNCTION, PROCEDURE or TYPE. */
+  record DropObjects(ObjectKind kind, List<ObjectName> names, boolean ifExists, boolean cascade)
+      implements SchemaStatement {}
+
+  /**
+   * COMMENT ON.
+   *
+   * @param member the column or constraint of the table {@code name}; otherwise empty
+   * @param text empty to remove the comment
+   */
+  record Comment(ObjectKind kind, ObjectName name, String member, String text)
+      implements SchemaStatement {}
+
+  /** CALL. */
   record Call(QualifiedName name, List<Expr> arguments) implements Statement {}
 
   /** CREATE TABLE. The parser moves column constraints into {@code constraints}. */
@@ -109,7 +154,8 @@ public sealed interface Statement {
       implements SchemaStatement {}
 
   /** TRUNCATE. */
-  record Truncate(List<QualifiedName> names, boolean cascade) implements SchemaStatement {}
+  record Truncate(List<QualifiedName> names, boolean cascade, boolean restartsIdentity)
+      implements SchemaStatement {}
 
   /**
    * VACUUM or ANALYZE.

@@ -30,4 +30,13 @@ public sealed interface TableAction {
 
   /** DROP CONSTRAINT. */
   record DropConstraint(String name, boolean ifExists, boolean cascade) implements TableAction {}
+
+  /** ALTER COLUMN ... ADD GENERATED. */
+  record AddIdentity(String column, ColumnSpecification.Identity identity) implements TableAction {}
+
+  /** ALTER COLUMN ... RESTART. */
+  record AlterIdentity(String column, SequenceOptions options) implements TableAction {}
+
+  /** ALTER COLUMN ... DROP IDENTITY. */
+  record DropIdentity(String column) implements TableAction {}
 }

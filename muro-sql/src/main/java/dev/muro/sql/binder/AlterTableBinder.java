@@ -1,15 +1,21 @@
 package dev.muro.sql.binder;
 
+import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ColumnDescriptor;
+import dev.muro.catalog.SchemaObjects;
+import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.TableAlteration;
 import dev.muro.catalog.TableDefinition;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.TableAction;
 import dev.muro.sql.ast.TableConstraint;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.BoundStatement.Notice;
+import dev.muro.sql.plan.CatalogEdit;
+import dev.muro.types.function.GatewayFunctions;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -19,6 +25,7 @@ import java.util.Set;
 /** Binds the clauses of one ALTER TABLE: first those that drop, then the others in order. */
 final class AlterTableBinder {
   private final SchemaBinder definitions;
+  private final Catalog catalog;
   private final TableDescriptor table;
   private final List<ColumnDescriptor> columns;
   private final Set<String> constraintNames = new LinkedHashSet<>();
@@ -28,7 +35,8 @@ final class AlterTableBinder {
   private String tableName;
   private boolean cascade;
 
-  AlterTableBinder(SchemaBinder definitions, TableDescriptor table) {
+  AlterTableBinder(SchemaBinder definitions, Catalog catalog, TableDescriptor table) {
+    this.catalog = catalog;
     this.definitions = definitions;
     this.table = table;
     this.columns = new ArrayList<>(table.columns());
@@ -46,9 +54,19 @@ final class AlterTableBinder {
     if (result.primaryKey() != null && !table.hasGeneratedKey()) {
       throw SchemaBinder.createSecondPrimaryKeyError(table.name());
     }
+    List<CatalogEdit> sequenceEdits = definitions.getSequenceEdits();
+    boolean fillsFromSequence =
+        columns.stream()
+            .skip(table.columns().size())
+            .anyMatch(
+                column ->
+                    column.defaultValue() != null
+                        && GatewayFunctions.callsGatewayFunction(column.defaultValue()));
     return new BoundStatement.AlterTable(
         new TableAlteration(table.name(), result, List.copyOf(droppedConstraints), cascade),
-        List.copyOf(notices));
+        List.copyOf(notices),
+        sequenceEdits,
+        fillsFromSequence || !sequenceEdits.isEmpty());
   }
 
   private static boolean isDrop(TableAction action) {
@@ -80,6 +98,7 @@ final class AlterTableBinder {
       }
       case TableAction.SetDefault set -> {
         int index = resolveColumn(set.column());
+        checkNotIdentity(index);
         ColumnDescriptor column = columns.get(index);
         columns.set(
             index,
@@ -92,6 +111,9 @@ final class AlterTableBinder {
       }
       case TableAction.SetNotNull(String name, boolean notNull) -> {
         int index = resolveColumn(name);
+        if (!notNull) {
+          checkNotIdentity(index);
+        }
         if (!notNull && table.primaryKey().contains(index)) {
           throw new MuroException(
               SqlState.INVALID_TABLE_DEFINITION, "column \"" + name + "\" is in a primary key");
@@ -101,6 +123,49 @@ final class AlterTableBinder {
       case TableAction.AddConstraint(TableConstraint constraint) ->
           addedConstraints.add(constraint);
       case TableAction.DropConstraint drop -> dropConstraint(drop);
+      case TableAction.AddIdentity(String name, var identity) -> {
+        int index = resolveColumn(name);
+        ColumnDescriptor column = columns.get(index);
+        if (!column.notNull() || column.defaultValue() != null) {
+          throw new MuroException(
+              SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+              describeColumn(name)
+                  + " must be NOT NULL and have no default before identity can be added");
+        }
+        columns.set(
+            index, definitions.addOwnedSequence(tableName, index, name, column.type(), identity));
+      }
+      case TableAction.AlterIdentity(String name, var options) ->
+          definitions
+              .getSequenceEdits()
+              .add(SequenceBinder.bindAlteration(getIdentitySequence(name).name(), options));
+      case TableAction.DropIdentity(String name) -> {
+        SequenceDescriptor sequence = getIdentitySequence(name);
+        int index = resolveColumn(name);
+        columns.set(
+            index, new ColumnDescriptor(name, columns.get(index).type(), true, null, false));
+        definitions
+            .getSequenceEdits()
+            .add((current, _) -> SchemaObjects.dropSequence(current, sequence));
+      }
+    }
+  }
+
+  private SequenceDescriptor getIdentitySequence(String columnName) {
+    return catalog
+        .findOwnedSequence(table.name(), resolveColumn(columnName))
+        .filter(sequence -> sequence.getIdentity() != SequenceDescriptor.Identity.NONE)
+        .orElseThrow(
+            () ->
+                new MuroException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    describeColumn(columnName) + " is not an identity column"));
+  }
+
+  private void checkNotIdentity(int columnIndex) {
+    if (catalog.getIdentity(table.name(), columnIndex) != SequenceDescriptor.Identity.NONE) {
+      throw SqlErrors.createSyntaxError(
+          describeColumn(columns.get(columnIndex).name()) + " is an identity column");
     }
   }
 
@@ -113,7 +178,7 @@ final class AlterTableBinder {
       return;
     }
     SchemaBinder.checkColumnCount(columns.size() + 1);
-    columns.add(definitions.bindColumn(add.column(), false));
+    columns.add(definitions.bindColumn(tableName, columns.size(), add.column(), false));
     addedConstraints.addAll(add.constraints());
   }
 

@@ -2,6 +2,8 @@ package dev.muro.sql.binder;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.parser.SqlParser;
@@ -51,6 +53,8 @@ final class BindContext {
   private int expressionNodeCount;
 
   private boolean locksRows;
+  private final RoutineUsage routineUsage;
+  private @Nullable VariableScope variables;
 
   /** Creates a context. {@code timeLiterals} is null unless the statement is a schema change. */
   BindContext(
@@ -60,6 +64,7 @@ final class BindContext {
     this.timeLiterals = timeLiterals;
     List<SqlType> types = new ArrayList<>(declaredTypes);
     this.relations = relations;
+    this.routineUsage = new RoutineUsage(relations);
     this.parameterTypes = types;
     this.builder =
         new ExpressionBuilder(
@@ -93,6 +98,10 @@ final class BindContext {
   }
 
   Expression createParameter(int index) {
+    if (variables != null && index >= parameterTypes.size()) {
+      throw new MuroException(
+          SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + (index + 1));
+    }
     while (parameterTypes.size() <= index) {
       parameterTypes.add(SqlType.UNKNOWN);
     }
@@ -297,6 +306,19 @@ final class BindContext {
   }
 
   boolean locksRows() {
-    return locksRows;
+    return locksRows || routineUsage.writesRows();
+  }
+
+  RoutineUsage getRoutineUsage() {
+    return routineUsage;
+  }
+
+  void setVariables(VariableScope variables) {
+    this.variables = variables;
+  }
+
+  /** Returns the variables of the enclosing routine, which the text of a view does not see. */
+  @Nullable VariableScope getVariables() {
+    return viewDepth == 0 ? variables : null;
   }
 }

@@ -44,7 +44,27 @@ public final class Binder {
         bound.action(),
         bound.parameterTypes(),
         bound.resultColumns(),
-        List.copyOf(context.getNamedRelations()));
+        List.copyOf(context.getNamedRelations()),
+        context.getRoutineUsage().getEffects());
+  }
+
+  /** Binds a statement of a routine, whose parameters are the slots of its {@code variables}. */
+  public static BoundStatement bindInRoutine(
+      Statement statement,
+      Catalog catalog,
+      List<SystemView> systemViews,
+      List<SqlType> slotTypes,
+      VariableScope variables) {
+    BindContext context =
+        new BindContext(new RelationResolver(catalog, systemViews), slotTypes, null);
+    context.setVariables(variables);
+    BoundStatement bound = bindStatement(statement, context);
+    return new BoundStatement(
+        bound.action(),
+        slotTypes,
+        bound.resultColumns(),
+        List.of(),
+        context.getRoutineUsage().getEffects());
   }
 
   /**
@@ -89,7 +109,8 @@ public final class Binder {
                   EvaluationContext.EMPTY),
               context.getParameterTypes(),
               List.of());
-      case Statement.Call call -> CallBinder.bindCall(call, List.of(), context.getParameterTypes());
+      case Statement.Call call -> new RoutineCallBinder(context).bindCallStatement(call);
+      case Statement.Do block -> new RoutineCallBinder(context).bindBlock(block);
       case Statement.SessionStatement _ ->
           throw new IllegalArgumentException("statement needs no binding: " + statement);
     };

@@ -1,5 +1,6 @@
 package dev.muro.sql.binder;
 
+import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Query;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.plan.BoundStatement;
@@ -26,6 +27,14 @@ final class DataStatementBinder {
     Scope scope =
         new QueryBinder(context).bindWith(getWith(statement), Scope.EMPTY, this::bindItem);
     BoundStatement main = bindBody(statement, scope, !items.isEmpty());
+    // The statement would write rows that it had read before the function changed them.
+    boolean replacesRows =
+        main.action() instanceof BoundStatement.Modification modification
+            && (!(modification instanceof BoundStatement.Insert) || modification.mayRepeatRows());
+    if (context.getRoutineUsage().writesRows() && (replacesRows || !items.isEmpty())) {
+      throw SqlErrors.createUnsupported(
+          "a function that writes rows inside UPDATE, DELETE, ON CONFLICT or a data-modifying WITH");
+    }
     return items.isEmpty()
         ? main
         : new BoundStatement(

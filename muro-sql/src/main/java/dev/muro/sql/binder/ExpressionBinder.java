@@ -5,6 +5,9 @@ import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.Query;
+import dev.muro.sql.ast.RoutineBody;
+import dev.muro.sql.ast.TypeName;
+import dev.muro.types.Identifiers;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
 import dev.muro.types.aggregate.AggregateBuilder;
@@ -14,6 +17,7 @@ import dev.muro.types.expr.Expression.Constant;
 import dev.muro.types.expr.ExpressionBuilder;
 import dev.muro.types.expr.Expressions;
 import dev.muro.types.function.CastContext;
+import dev.muro.types.function.GatewayFunctions;
 import dev.muro.types.function.PlanFunctions;
 import dev.muro.types.function.SetFunctions;
 import dev.muro.types.window.WindowFunction;
@@ -67,6 +71,9 @@ final class ExpressionBinder {
     if (context.hasDeferredValue(expression)) {
       throw SqlErrors.createUnsupported("subquery in " + clauseName);
     }
+    if (GatewayFunctions.callsRoutine(expression)) {
+      throw SqlErrors.createUnsupported("user-defined function in " + clauseName);
+    }
     return expression;
   }
 
@@ -84,7 +91,12 @@ final class ExpressionBinder {
       case Expr.Default _ ->
           throw SqlErrors.createSyntaxError("DEFAULT is not allowed in this context");
       case Expr.Parameter(int number) -> context.createParameter(number - 1);
-      case Expr.Column column -> scope.resolveColumn(column.table(), column.name());
+      case Expr.Column column -> bindName(column);
+      case Expr.NamedArgument named ->
+          throw SqlErrors.createUnsupported(
+              "the named argument \""
+                  + named.name()
+                  + "\", which matches no user-defined function,");
       case Expr.Operator operator -> bindOperator(operator);
       case Expr.And(List<Expr> operands) -> new Expression.And(bindConditions(operands, "AND"));
       case Expr.Or(List<Expr> operands) -> new Expression.Or(bindConditions(operands, "OR"));
@@ -111,6 +123,30 @@ final class ExpressionBinder {
       case Expr.Case choice -> bindCase(choice);
       case Expr.Call call -> bindCall(call);
     };
+  }
+
+  private Expression bindName(Expr.Column name) {
+    VariableScope variables = context.getVariables();
+    if (variables != null) {
+      boolean isColumn = scope.hasColumn(name.table(), name.name());
+      Expression variable =
+          isColumn && variables.getNameConflict() == RoutineBody.NameConflict.USE_COLUMN
+              ? null
+              : variables.findVariable(name);
+      if (variable != null
+          && isColumn
+          && variables.getNameConflict() == RoutineBody.NameConflict.ERROR) {
+        throw new MuroException(
+            SqlState.AMBIGUOUS_COLUMN,
+            "column reference \""
+                + name.name()
+                + "\" is ambiguous: it names both a variable and a column");
+      }
+      if (variable != null) {
+        return variable;
+      }
+    }
+    return scope.resolveColumn(name.table(), name.name());
   }
 
   /** Returns {@code left IS NOT DISTINCT FROM right}. */
@@ -171,7 +207,7 @@ final class ExpressionBinder {
   }
 
   private Expression bindCast(Expr.Cast cast) {
-    SqlType type = SqlType.resolveName(cast.type().name(), cast.type().modifiers());
+    SqlType type = context.getRelations().resolveType(cast.type());
     return builder.cast(
         cast.operand() instanceof Expr.Array(List<Expr> elements) && type.kind().isArray()
             ? builder.buildArray(bindAll(elements), type.getElementType())
@@ -341,12 +377,20 @@ final class ExpressionBinder {
     if (SetFunctions.isSetFunction(call.name())) {
       return bindSetFunction(call);
     }
+    RoutineCallBinder routines = new RoutineCallBinder(context);
+    RoutineCallBinder.BoundCall routineCall = routines.bindCall(call, this, false);
+    if (routineCall != null) {
+      return routines.toValue(routineCall, windows != null);
+    }
+    if (GatewayFunctions.isGatewayFunction(call.name())) {
+      context.getRoutineUsage().recordGatewayCall();
+    }
     Expression result =
         call.name().equals("nullif")
             ? countNodes(
                 builder.buildFunction(
                     call.name(), call.arguments().stream().map(this::bindOnce).toList()))
-            : builder.buildFunction(call.name(), bindAll(call.arguments()));
+            : builder.buildFunction(call.name(), bindArguments(call));
     if (call.star() || call.hasAggregateClause()) {
       throw new MuroException(
           SqlState.WRONG_OBJECT_TYPE,
@@ -356,6 +400,31 @@ final class ExpressionBinder {
     }
 
     return result;
+  }
+
+  /**
+   * Binds the arguments of a built-in function. A sequence is passed by name, and a constant name
+   * must exist.
+   */
+  private List<Expression> bindArguments(Expr.Call call) {
+    List<Expr> arguments = new ArrayList<>(call.arguments());
+    if (GatewayFunctions.SEQUENCE_FUNCTION_NAMES.contains(call.name()) && !arguments.isEmpty()) {
+      if (arguments.getFirst() instanceof Expr.Cast(Expr operand, TypeName type)
+          && type.name().equals("regclass")) {
+        arguments.set(0, operand);
+      }
+      if (arguments.getFirst() instanceof Expr.StringLiteral literal) {
+        String name =
+            context
+                .getRelations()
+                .catalog()
+                .getSequence(GatewayFunctions.parseRelationName(literal.value()))
+                .name();
+        context.getNamedRelations().add(name);
+        arguments.set(0, new Expr.StringLiteral(Identifiers.quoteIfNeeded(name)));
+      }
+    }
+    return bindAll(arguments);
   }
 
   private Expression bindSetFunction(Expr.Call call) {

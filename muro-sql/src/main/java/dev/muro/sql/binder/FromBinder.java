@@ -166,6 +166,11 @@ final class FromBinder {
     Expr.Call call = item.call();
     FromItem.Alias alias = getAlias(item.alias(), call.name());
     ExpressionBinder binder = new ExpressionBinder(context, scope, "functions in FROM");
+    RoutineCallBinder.BoundCall routineCall =
+        new RoutineCallBinder(context).bindCall(call, binder, false);
+    if (routineCall != null) {
+      return bindRoutineRows(item, routineCall);
+    }
     List<SetFunctions.Column> outputs;
     if (SetFunctions.isSetFunction(call.name())) {
       outputs = SetFunctions.buildColumns(builder, call.name(), binder.bindAll(call.arguments()));
@@ -197,6 +202,18 @@ final class FromBinder {
       columns.add(position);
     }
     return createSource(relation.project(columns, columns), alias, names);
+  }
+
+  private Source bindRoutineRows(FromItem.Function item, RoutineCallBinder.BoundCall call) {
+    FromItem.Alias alias = getAlias(item.alias(), call.routine().name());
+    List<String> names = new ArrayList<>();
+    call.routine()
+        .resultColumns()
+        .forEach(column -> names.add(column.name().isEmpty() ? alias.name() : column.name()));
+    if (item.withOrdinality()) {
+      names.add("ordinality");
+    }
+    return createSource(new RoutineCallBinder(context).planRows(call), alias, names);
   }
 
   private Source bindJoin(FromItem.Join join, Scope lateralScope) {

@@ -81,7 +81,7 @@ record LayoutBinder(TableDescriptor table, Map<String, String> parameters) {
   }
 
   private int resolveColumn(String name) {
-    return ModificationBinder.resolveColumn(table, name);
+    return table.getColumnIndex(name);
   }
 
   private static List<String> splitList(String text, String separator) {

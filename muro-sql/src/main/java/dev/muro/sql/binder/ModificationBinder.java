@@ -2,6 +2,7 @@ package dev.muro.sql.binder;
 
 import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.IndexDescriptor;
+import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
@@ -17,6 +18,7 @@ import dev.muro.sql.plan.LogicalPlan;
 import dev.muro.sql.plan.ResultColumn;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
+import dev.muro.types.function.GatewayFunctions;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -29,6 +31,7 @@ final class ModificationBinder {
   private final BindContext context;
   private final QueryBinder queries;
   private final BlockPlanner planner;
+  private boolean overridesSystemValue;
 
   /**
    * The rows of an UPDATE or DELETE.
@@ -53,6 +56,7 @@ final class ModificationBinder {
 
   BoundStatement bindInsert(Statement.Insert insert, Scope scope) {
     TableDescriptor table = context.getRelations().resolveTable(insert.table().name());
+    overridesSystemValue = insert.overridesSystemValue();
     Query query = insert.source();
     Relation source;
     if (query == null) {
@@ -84,6 +88,7 @@ final class ModificationBinder {
       Statement.OnConflict clause,
       FromBinder.Source target,
       FromBinder from) {
+    overridesSystemValue = false;
     List<IndexDescriptor> arbiters =
         new ConflictTargetBinder(context, table, target).findArbiters(clause);
     FromBinder.Source excluded =
@@ -131,7 +136,7 @@ final class ModificationBinder {
   }
 
   /** Returns a value for every column of {@code table}: from {@code values}, or its default. */
-  private static List<Expression> completeRow(
+  private List<Expression> completeRow(
       TableDescriptor table, List<Integer> targets, List<? extends Expression> values) {
     return IntStream.range(0, table.columns().size())
         .mapToObj(i -> targets.contains(i) ? values.get(targets.indexOf(i)) : getDefault(table, i))
@@ -184,7 +189,7 @@ final class ModificationBinder {
     Set<Integer> targets = new HashSet<>();
     List<Assignment> assignments = new ArrayList<>();
     for (Statement.Assignment assignment : clauses) {
-      int target = resolveColumn(table, assignment.column());
+      int target = table.getColumnIndex(assignment.column());
       if (!targets.add(target)) {
         throw SqlErrors.createSyntaxError(
             "multiple assignments to same column \"" + assignment.column() + "\"");
@@ -256,6 +261,9 @@ final class ModificationBinder {
       if (context.hasDeferredValue(output.value())) {
         throw SqlErrors.createUnsupported("subquery in RETURNING");
       }
+      if (GatewayFunctions.callsWritingRoutine(output.value())) {
+        throw SqlErrors.createUnsupported("a function that writes rows in RETURNING");
+      }
       Expression value = context.getBuilder().resolveUnknown(output.value());
       values.add(value);
       columns.add(new ResultColumn(output.name(), value.type()));
@@ -271,13 +279,17 @@ final class ModificationBinder {
   }
 
   private Expression coerceToColumn(TableDescriptor table, int columnIndex, Expression value) {
+    checkAssignable(table, columnIndex);
     ColumnDescriptor column = table.columns().get(columnIndex);
     return context.getBuilder().coerceForAssignment(value, column.type(), column.name());
   }
 
-  private static Expression getDefault(TableDescriptor table, int columnIndex) {
+  private Expression getDefault(TableDescriptor table, int columnIndex) {
     ColumnDescriptor column = table.columns().get(columnIndex);
     Expression defaultValue = column.defaultValue();
+    if (defaultValue != null && GatewayFunctions.callsGatewayFunction(defaultValue)) {
+      context.getRoutineUsage().recordGatewayCall();
+    }
     return defaultValue != null ? defaultValue : Expression.Constant.of(null, column.type());
   }
 
@@ -291,7 +303,7 @@ final class ModificationBinder {
     }
     List<Integer> indexes = new ArrayList<>();
     for (String name : names) {
-      int index = resolveColumn(table, name);
+      int index = table.getColumnIndex(name);
       if (indexes.contains(index)) {
         throw SqlErrors.createDuplicateColumn(name);
       }
@@ -300,16 +312,19 @@ final class ModificationBinder {
     return List.copyOf(indexes);
   }
 
-  static int resolveColumn(TableDescriptor table, String name) {
-    for (int i = 0; i < table.columns().size(); i++) {
-      ColumnDescriptor column = table.columns().get(i);
-      if (column.name().equals(name) && !column.hidden()) {
-        return i;
-      }
+  /**
+   * Fails if the column is an identity column that only {@code OVERRIDING SYSTEM VALUE} may set.
+   */
+  private void checkAssignable(TableDescriptor table, int columnIndex) {
+    if (!overridesSystemValue
+        && table.columns().get(columnIndex).defaultValue() != null
+        && context.getRelations().catalog().getIdentity(table.name(), columnIndex)
+            == SequenceDescriptor.Identity.ALWAYS) {
+      throw new MuroException(
+          SqlState.GENERATED_ALWAYS,
+          "column \"%s\" is GENERATED ALWAYS and can only be set to DEFAULT"
+              .formatted(table.columns().get(columnIndex).name()));
     }
-    throw new MuroException(
-        SqlState.UNDEFINED_COLUMN,
-        "column \"" + name + "\" of relation \"" + table.name() + "\" does not exist");
   }
 
   private BoundStatement createStatement(BoundStatement.Action action, List<ResultColumn> columns) {

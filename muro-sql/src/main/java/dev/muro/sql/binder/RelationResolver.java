@@ -7,7 +7,9 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.QualifiedName;
+import dev.muro.sql.ast.TypeName;
 import dev.muro.sql.plan.SystemView;
+import dev.muro.types.SqlType;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,10 @@ record RelationResolver(Catalog catalog, List<SystemView> systemViews) {
 
   @Nullable ViewDescriptor findView(QualifiedName name) {
     return isInUserSchema(name) ? catalog.views().get(name.name()) : null;
+  }
+
+  SqlType resolveType(TypeName type) {
+    return SqlType.resolveName(type.name(), type.modifiers());
   }
 
   TableDescriptor resolveTable(QualifiedName name) {
@@ -54,7 +60,7 @@ record RelationResolver(Catalog catalog, List<SystemView> systemViews) {
     return name.name();
   }
 
-  private static boolean isInUserSchema(QualifiedName name) {
+  static boolean isInUserSchema(QualifiedName name) {
     return name.schema() == null || name.schema().equals(USER_SCHEMA);
   }
 }

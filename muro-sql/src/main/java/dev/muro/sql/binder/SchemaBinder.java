@@ -1,8 +1,11 @@
 package dev.muro.sql.binder;
 
+import dev.muro.catalog.Catalog;
 import dev.muro.catalog.CheckConstraint;
 import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.IndexDefinition;
+import dev.muro.catalog.SchemaObjects;
+import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.TableDefinition;
 import dev.muro.catalog.TableDefinition.ForeignKeyDefinition;
 import dev.muro.catalog.TableDefinition.KeyDefinition;
@@ -13,17 +16,22 @@ import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.ColumnSpecification;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.QualifiedName;
+import dev.muro.sql.ast.SequenceOptions;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.ast.TableConstraint;
 import dev.muro.sql.plan.BoundStatement;
+import dev.muro.sql.plan.CatalogEdit;
 import dev.muro.types.SqlType;
+import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expression.ColumnReference;
 import dev.muro.types.expr.Expressions;
+import dev.muro.types.function.GatewayFunctions;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -36,7 +44,23 @@ import org.jspecify.annotations.Nullable;
 final class SchemaBinder {
   private static final int MAX_COLUMN_COUNT = 1600;
 
+  private static final Map<String, SqlType> SERIAL_TYPES =
+      Map.of(
+          "smallserial",
+          SqlType.INT2,
+          "serial2",
+          SqlType.INT2,
+          "serial",
+          SqlType.INT4,
+          "serial4",
+          SqlType.INT4,
+          "bigserial",
+          SqlType.INT8,
+          "serial8",
+          SqlType.INT8);
+
   private final BindContext context;
+  private final List<CatalogEdit> sequenceEdits = new ArrayList<>();
   private final List<String> columnNames = new ArrayList<>();
   private final Set<String> constraintNames = new HashSet<>();
 
@@ -47,18 +71,27 @@ final class SchemaBinder {
   BoundStatement.SchemaChange bindChange(Statement.SchemaStatement statement) {
     return switch (statement) {
       case Statement.CreateTable create ->
-          new BoundStatement.CreateTable(bindTable(create), create.ifNotExists());
+          new BoundStatement.CreateTable(bindTable(create), create.ifNotExists(), sequenceEdits);
+      case Statement.CreateSequence create -> new ObjectBinder(context).bindCreateSequence(create);
+      case Statement.AlterSequence alter -> new ObjectBinder(context).bindAlterSequence(alter);
+      case Statement.CreateRoutine create -> new ObjectBinder(context).bindCreateRoutine(create);
+      case Statement.DropObjects drop -> new ObjectBinder(context).bindDrop(drop);
+      case Statement.Comment comment -> new ObjectBinder(context).bindComment(comment);
       case Statement.CreateIndex create ->
           new BoundStatement.CreateIndex(bindIndex(create), create.ifNotExists());
       case Statement.AlterTable alter ->
-          new AlterTableBinder(this, context.getRelations().resolveTable(alter.table()))
+          new AlterTableBinder(
+                  this,
+                  context.getRelations().catalog(),
+                  context.getRelations().resolveTable(alter.table()))
               .bindActions(alter.actions());
       case Statement.SetTableParameters set ->
           new BoundStatement.SetLayout(
               new LayoutBinder(context.getRelations().resolveTable(set.table()), set.parameters())
                   .bindChange());
       case Statement.Truncate truncate ->
-          new BoundStatement.Truncate(getNames(truncate.names()), truncate.cascade());
+          new BoundStatement.Truncate(
+              getNames(truncate.names()), truncate.cascade(), truncate.restartsIdentity());
       case Statement.Maintenance maintenance -> {
         RelationResolver relations = context.getRelations();
         Stream<TableDescriptor> tables =
@@ -99,7 +132,7 @@ final class SchemaBinder {
     List<ColumnDescriptor> columns = new ArrayList<>();
     for (ColumnSpecification column : create.columns()) {
       boolean isKey = primaryKey != null && primaryKey.columns().contains(columns.size());
-      columns.add(bindColumn(column, isKey));
+      columns.add(bindColumn(table, columns.size(), column, isKey));
     }
     return bindConstraints(table, columns, primaryKey, create.constraints());
   }
@@ -222,10 +255,61 @@ final class SchemaBinder {
         "multiple primary keys for table \"" + table + "\" are not allowed");
   }
 
-  ColumnDescriptor bindColumn(ColumnSpecification column, boolean isPrimaryKey) {
-    SqlType type = SqlType.resolveName(column.type().name(), column.type().modifiers());
-    if (type.kind().isNamedOid() || type.kind().isVector()) {
+  /** Returns the mutable list of the changes to the sequences of the statement's columns. */
+  List<CatalogEdit> getSequenceEdits() {
+    return sequenceEdits;
+  }
+
+  /**
+   * Creates the sequence of a serial column, or of an {@code identity} column, and returns the
+   * column.
+   */
+  ColumnDescriptor addOwnedSequence(
+      String table,
+      int columnIndex,
+      String columnName,
+      SqlType type,
+      ColumnSpecification.@Nullable Identity identity) {
+    Catalog catalog = context.getRelations().catalog();
+    SequenceOptions options = identity == null ? SequenceOptions.NONE : identity.options();
+    String name =
+        options.sequenceName() == null
+            ? generateName(table + "_" + columnName + "_seq")
+            : RelationResolver.getUserObjectName(options.sequenceName());
+    SequenceDescriptor.Identity kind =
+        identity == null
+            ? SequenceDescriptor.Identity.NONE
+            : identity.always()
+                ? SequenceDescriptor.Identity.ALWAYS
+                : SequenceDescriptor.Identity.BY_DEFAULT;
+    SequenceDescriptor sequence =
+        SequenceBinder.createSequence(catalog, name, type, options)
+            .withOwner(new SequenceDescriptor.Owner(table, columnIndex, kind));
+    sequenceEdits.add((current, _) -> SchemaObjects.createSequence(current, sequence));
+    return new ColumnDescriptor(
+        columnName,
+        type,
+        true,
+        context
+            .getBuilder()
+            .coerceForAssignment(GatewayFunctions.buildNextValue(name), type, columnName),
+        false);
+  }
+
+  ColumnDescriptor bindColumn(
+      String table, int columnIndex, ColumnSpecification column, boolean isPrimaryKey) {
+    SqlType serialType = SERIAL_TYPES.get(column.type().name());
+    SqlType type =
+        serialType == null ? context.getRelations().resolveType(column.type()) : serialType;
+    if (type.kind().isNamedOid() || type.kind().isVector() || type.kind() == TypeKind.VOID) {
       throw SqlErrors.createUnsupported("a column of type " + type);
+    }
+    if (serialType != null || column.identity() != null) {
+      if (column.defaultValue() != null || (serialType != null && column.identity() != null)) {
+        throw SqlErrors.createSyntaxError(
+            "multiple default values specified for column \"" + column.name() + "\"");
+      }
+      return addOwnedSequence(table, columnIndex, column.name(), type, column.identity());
     }
     return new ColumnDescriptor(
         column.name(),
@@ -293,7 +377,11 @@ final class SchemaBinder {
     if (constraint.name() != null) {
       return constraint.name();
     }
-    String base = String.join("_", Relation.concatenate(List.of(table), columns)) + "_" + suffix;
+    return generateName(
+        String.join("_", Relation.concatenate(List.of(table), columns)) + "_" + suffix);
+  }
+
+  private String generateName(String base) {
     String name = base;
     for (int number = 1;
         context.getRelations().catalog().containsName(name) || !constraintNames.add(name);

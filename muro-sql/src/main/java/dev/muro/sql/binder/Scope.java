@@ -82,6 +82,11 @@ record Scope(
         SqlState.UNDEFINED_TABLE, "missing FROM-clause entry for table \"" + alias + "\"");
   }
 
+  boolean hasColumn(@Nullable String table, String name) {
+    return findColumn(table == null ? columns : tables.getOrDefault(table, List.of()), name) != null
+        || (parent != null && parent.hasColumn(table, name));
+  }
+
   Expression resolveColumn(@Nullable String table, String name) {
     if (table != null) {
       NamedValue column = findColumn(getTableColumns(table), name);

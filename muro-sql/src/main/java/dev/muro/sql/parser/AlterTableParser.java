@@ -69,6 +69,16 @@ record AlterTableParser(
     if (tokens.accept("set", "default")) {
       return new TableAction.SetDefault(column, expressions.parseExpression());
     }
+    if (tokens.accept("add", "generated")) {
+      return new TableAction.AddIdentity(column, new SequenceParser(tokens).parseIdentity());
+    }
+    if (tokens.accept("drop", "identity")) {
+      tokens.rejectUnsupported("if", "exists");
+      return new TableAction.DropIdentity(column);
+    }
+    if (tokens.isAt("restart")) {
+      return new TableAction.AlterIdentity(column, new SequenceParser(tokens).parseOptions());
+    }
     if (tokens.accept("drop", "default")) {
       return new TableAction.SetDefault(column, null);
     }

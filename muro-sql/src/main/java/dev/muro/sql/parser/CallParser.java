@@ -1,6 +1,5 @@
 package dev.muro.sql.parser;
 
-import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.Query;
 import dev.muro.sql.ast.WindowSpecification;
@@ -95,13 +94,22 @@ final class CallParser {
       return new Expr.Call(name, List.of(), false, star, null, List.of(), false, null);
     }
     tokens.rejectUnsupported("variadic");
-    if (tokens.peek(1).is("=>")) {
-      throw SqlErrors.createUnsupported("named function argument");
-    }
+
     boolean distinct = !tokens.accept("all") && tokens.accept("distinct");
-    List<Expr> arguments = tokens.parseList(expressions::parseExpression);
+    List<Expr> arguments = tokens.parseList(this::parseArgument);
     return new Expr.Call(
         name, arguments, distinct, false, null, expressions.parseOrderBy(), false, null);
+  }
+
+  Expr parseArgument() {
+    if (!tokens.peek(1).is("=>") && !(tokens.peek(1).is(":") && tokens.peek(2).is("="))) {
+      return expressions.parseExpression();
+    }
+    String name = tokens.parseIdentifier();
+    if (!tokens.accept("=>")) {
+      tokens.expect(":", "=");
+    }
+    return new Expr.NamedArgument(name, expressions.parseExpression());
   }
 
   private Expr.Call parseExtract() {

@@ -10,7 +10,7 @@ final class Keywords {
   private static final Set<String> UNSUPPORTED_STATEMENTS =
       Identifiers.splitWords(
           """
-          checkpoint close cluster comment declare do execute fetch grant
+          checkpoint close cluster declare execute fetch grant
           import listen load lock merge move notify prepare reassign refresh reindex release revoke
           savepoint security unlisten
           """);

@@ -53,6 +53,10 @@ final class Lexer {
     if (first == '\'') {
       return createToken(Kind.STRING, readString(false), start);
     }
+    if (sql.startsWith("..", offset)) {
+      offset += 2;
+      return createToken(Kind.PUNCTUATION, "..", start);
+    }
     if (first == '"') {
       return readQuotedIdentifier();
     }
@@ -270,7 +274,7 @@ final class Lexer {
   private Token readNumber() {
     int start = offset;
     skipDigits();
-    if (peek(0) == '.') {
+    if (peek(0) == '.' && peek(1) != '.') {
       offset++;
       skipDigits();
     }

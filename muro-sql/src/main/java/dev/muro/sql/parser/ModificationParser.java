@@ -39,13 +39,15 @@ final class ModificationParser {
     FromItem.Table table = parseTarget(false);
     List<String> columns =
         tokens.isAtParenthesizedQuery() ? List.of() : tokens.parseOptionalColumnList();
-    tokens.rejectUnsupported("overriding");
+    tokens.rejectUnsupported("overriding", "user", "value");
+    boolean overridesSystemValue = tokens.accept("overriding", "system", "value");
     Query source =
         columns.isEmpty() && tokens.accept("default", "values")
             ? null
             : queries.parseQuery(queries.parseWith());
     Statement.OnConflict onConflict = tokens.accept("on", "conflict") ? parseOnConflict() : null;
-    return new Statement.Insert(with, table, columns, source, onConflict, parseReturning());
+    return new Statement.Insert(
+        with, table, columns, overridesSystemValue, source, onConflict, parseReturning());
   }
 
   private Statement.OnConflict parseOnConflict() {

@@ -55,11 +55,12 @@ final class SchemaParser {
   Statement parseTruncate() {
     tokens.accept("table");
     List<QualifiedName> names = tokens.parseList(this::parseTableName);
-    // There are no sequences to restart.
+    boolean restartsIdentity = tokens.isAt("restart");
     if (tokens.acceptAny("restart", "continue")) {
       tokens.expect("identity");
     }
-    return new Statement.Truncate(names, !tokens.accept("restrict") && tokens.accept("cascade"));
+    return new Statement.Truncate(
+        names, !tokens.accept("restrict") && tokens.accept("cascade"), restartsIdentity);
   }
 
   Statement parseAlter() {
@@ -125,14 +126,18 @@ final class SchemaParser {
     boolean notNull = false;
     boolean nullable = false;
     Expr defaultValue = null;
+    ColumnSpecification.Identity identity = null;
     while (!tokens.isAt(",") && !tokens.isAt(")") && !tokens.isAtStatementEnd()) {
       String constraintName = parseConstraintName();
-      tokens.rejectUnsupported("generated");
+
       tokens.rejectUnsupported("collate");
       if (tokens.accept("not", "null")) {
         notNull = true;
       } else if (tokens.accept("null")) {
         nullable = true;
+      } else if (identity == null && tokens.accept("generated")) {
+        identity = new SequenceParser(tokens).parseIdentity();
+        notNull = true;
       } else if (defaultValue == null && tokens.accept("default")) {
         defaultValue = expressions.parseOperand();
       } else {
@@ -143,7 +148,7 @@ final class SchemaParser {
       throw SqlErrors.createSyntaxError(
           "conflicting NULL/NOT NULL declarations for column \"" + name + "\"");
     }
-    return new ColumnSpecification(name, type, notNull, defaultValue);
+    return new ColumnSpecification(name, type, notNull, defaultValue, identity);
   }
 
   @Nullable String parseConstraintName() {

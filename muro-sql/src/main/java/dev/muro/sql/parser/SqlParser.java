@@ -20,8 +20,8 @@ public final class SqlParser {
   private final TokenStream tokens;
   private final QueryParser queries;
 
-  private SqlParser(String sql) {
-    this.tokens = new TokenStream(sql);
+  SqlParser(TokenStream tokens) {
+    this.tokens = tokens;
     this.queries = new QueryParser(tokens);
   }
 
@@ -37,7 +37,7 @@ public final class SqlParser {
 
   /** Parses as {@link #parse} does, and keeps the text of each statement. */
   public static List<SourceStatement> parseWithText(String sql) {
-    return new SqlParser(sql).parseStatements();
+    return new SqlParser(new TokenStream(sql)).parseStatements();
   }
 
   private List<SourceStatement> parseStatements() {
@@ -54,13 +54,18 @@ public final class SqlParser {
     return List.copyOf(statements);
   }
 
-  private Statement parseStatement() {
+  Statement parseStatement() {
     if (tokens.peek().kind() != Kind.WORD
         || tokens.isQueryKeyword(0)
         || tokens.isAt("insert")
         || tokens.isAt("update")
         || tokens.isAt("delete")) {
       return parseExplainable();
+    }
+    Statement objectStatement =
+        new ObjectParser(tokens, queries.getExpressionParser()).parseIfPresent();
+    if (objectStatement != null) {
+      return objectStatement;
     }
     SessionParser session = new SessionParser(tokens);
     Token first = tokens.next();
@@ -99,7 +104,8 @@ public final class SqlParser {
     List<Expr> arguments =
         tokens.isAt(")")
             ? List.of()
-            : tokens.parseList(queries.getExpressionParser()::parseExpression);
+            : tokens.parseList(
+                new CallParser(tokens, queries.getExpressionParser())::parseArgument);
     tokens.expect(")");
     return new Statement.Call(name, arguments);
   }

@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The parsers' shared position in the token list and their nesting depth. */
 final class TokenStream {
@@ -19,8 +21,28 @@ final class TokenStream {
   private int depth;
 
   TokenStream(String sql) {
+    this(sql, Lexer.tokenize(sql));
+  }
+
+  private TokenStream(String sql, List<Token> tokens) {
     this.sql = sql;
-    this.tokens = Lexer.tokenize(sql);
+    this.tokens = tokens;
+  }
+
+  /** Returns a stream of {@code selected}, which are tokens of this one. */
+  TokenStream createSubstream(List<Token> selected) {
+    return new TokenStream(
+        sql, Stream.concat(selected.stream(), Stream.of(tokens.getLast())).toList());
+  }
+
+  /** Consumes the name of one of {@code constants} if it is next. */
+  <E extends Enum<E>> @Nullable E acceptConstant(E[] constants) {
+    for (E constant : constants) {
+      if (accept(constant.name().toLowerCase(Locale.ROOT))) {
+        return constant;
+      }
+    }
+    return null;
   }
 
   Token peek() {

@@ -30,6 +30,7 @@ final class TypeParser {
 
   private static TypeName parseElementType(TokenStream tokens) {
     boolean isQualified = tokens.accept("pg_catalog", ".");
+    tokens.accept("public", ".");
     boolean isQuoted = tokens.peek().kind() == Kind.QUOTED_IDENTIFIER;
     String name;
     if (tokens.accept("double", "precision")) {

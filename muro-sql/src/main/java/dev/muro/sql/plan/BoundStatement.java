@@ -25,12 +25,13 @@ public record BoundStatement(
     Action action,
     List<SqlType> parameterTypes,
     List<ResultColumn> resultColumns,
-    List<String> relationNames) {
+    List<String> relationNames,
+    FunctionEffects effects) {
 
-  /** Creates a statement without {@code relationNames}. */
+  /** Creates a statement without {@code relationNames} and {@code effects}. */
   public BoundStatement(
       Action action, List<SqlType> parameterTypes, List<ResultColumn> resultColumns) {
-    this(action, parameterTypes, resultColumns, List.of());
+    this(action, parameterTypes, resultColumns, List.of(), FunctionEffects.NONE);
   }
 
   /** Returns whether the statement has a result set, which may have no columns. */
@@ -58,6 +59,7 @@ public record BoundStatement(
         case CreateView _ -> "CREATE VIEW";
         case DropView _ -> "DROP VIEW";
         case DropIndex _ -> "DROP INDEX";
+        case ObjectChange change -> change.commandTag();
         case Maintenance maintenance -> maintenance.commandTag();
       };
     }
@@ -66,7 +68,8 @@ public record BoundStatement(
   /**
    * A query.
    *
-   * @param locksRows whether it has FOR UPDATE or FOR SHARE, and so needs a read-write transaction
+   * @param locksRows whether it has FOR UPDATE, FOR SHARE or a function that writes, and so needs a
+   *     read-write transaction
    */
   public record Query(LogicalPlan plan, boolean locksRows) implements Action {}
 
@@ -211,8 +214,16 @@ public record BoundStatement(
   /** CALL. {@code arguments} has a value of each parameter's type; omitted ones are NULL. */
   public record Call(SystemProcedure procedure, List<Expression> arguments) implements Action {}
 
-  /** CREATE TABLE. */
-  public record CreateTable(TableDefinition definition, boolean ifNotExists)
+  /** CALL of a user's procedure, or DO. {@code plan} makes the call and outputs one row. */
+  public record RoutineCall(String commandTag, LogicalPlan plan, boolean writesRows)
+      implements Action {}
+
+  /** A change of sequences, routines, types or comments. */
+  public record ObjectChange(String commandTag, List<CatalogEdit> edits) implements SchemaChange {}
+
+  /** CREATE TABLE, with the sequences of its serial and identity columns. */
+  public record CreateTable(
+      TableDefinition definition, boolean ifNotExists, List<CatalogEdit> sequenceEdits)
       implements SchemaChange {}
 
   /** CREATE [OR REPLACE] VIEW. */
@@ -232,15 +243,25 @@ public record BoundStatement(
   /** A message for the client, such as that of IF EXISTS. */
   public record Notice(SqlState sqlState, String message) {}
 
-  /** ALTER TABLE. */
-  public record AlterTable(TableAlteration alteration, List<Notice> notices)
+  /**
+   * ALTER TABLE.
+   *
+   * @param needsSession whether it changes a sequence or fills a column from one, which an online
+   *     rewrite cannot do or undo
+   */
+  public record AlterTable(
+      TableAlteration alteration,
+      List<Notice> notices,
+      List<CatalogEdit> sequenceEdits,
+      boolean needsSession)
       implements TableRewrite {}
 
   /** ALTER TABLE with the parameters of a layout. */
   public record SetLayout(LayoutChange change) implements TableRewrite {}
 
   /** TRUNCATE. */
-  public record Truncate(List<String> tableNames, boolean cascade) implements SchemaChange {}
+  public record Truncate(List<String> tableNames, boolean cascade, boolean restartsIdentity)
+      implements SchemaChange {}
 
   /** VACUUM or ANALYZE, which collect the statistics of {@code tableNames} at once. */
   public record Maintenance(String commandTag, List<String> tableNames) implements SchemaChange {}

@@ -21,6 +21,12 @@ public interface KvTransaction extends KvReader {
   /** Like {@link #read}, with exclusive locks. Use it for every row that will be written. */
   CompletableFuture<List<ReadResult>> readForUpdate(List<ReadRequest> requests);
 
+  /**
+   * Creates a savepoint. Its undo does not cover what was left to the commit: conditions,
+   * operations and deltas.
+   */
+  KvSavepoint createSavepoint();
+
   /** Buffers a write of {@code key}. */
   void put(Bytes key, Bytes value);
 

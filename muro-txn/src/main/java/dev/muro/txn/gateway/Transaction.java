@@ -3,6 +3,7 @@ package dev.muro.txn.gateway;
 import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
+import dev.muro.txn.api.KvSavepoint;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadPolicy;
@@ -87,6 +88,15 @@ final class Transaction implements KvTransaction {
     if (buffer.spillIfFull() && ended.get()) {
       buffer.discardSpill();
     }
+  }
+
+  @Override
+  public KvSavepoint createSavepoint() {
+    KvSavepoint savepoint = buffer.createSavepoint();
+    if (ended.get()) {
+      buffer.discardSpill();
+    }
+    return savepoint;
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.txn.api.ConditionFailedException;
+import dev.muro.txn.api.KvSavepoint;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ValueTransformer;
@@ -22,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +60,11 @@ final class WriteBuffer {
   private final Set<Bytes> absentKeys = new HashSet<>();
 
   private final SpillArea spillArea;
+  private final UndoLog undoLog = new UndoLog(this::restoreWrite);
+
+  /** Whether a savepoint has undone an operation, whose reservation stays at its leader. */
+  private boolean hasUndoneOperation;
+
   private final ValueSizes valueSizes = new ValueSizes();
 
   /** The size of the conditions and of {@link #writes}. */
@@ -116,13 +123,44 @@ final class WriteBuffer {
     chargeBytes(write.getSizeBytes() + KEY_OVERHEAD_BYTES);
     writeBytes += write.getSizeBytes() + KEY_OVERHEAD_BYTES;
     Write replaced = writes.put(write.key(), write);
-    if (replaced != null) {
-      sizeBytes -= replaced.getSizeBytes() + KEY_OVERHEAD_BYTES;
-      writeBytes -= replaced.getSizeBytes() + KEY_OVERHEAD_BYTES;
-    } else if (spill == null) {
+    // The result of a delta has the same effect as the delta, so no savepoint needs that back.
+    if (replaced == null || replaced.kind() != Write.Kind.DELTA) {
+      undoLog.recordWrite(write.key(), replaced);
+    }
+    subtractSize(replaced);
+    if (replaced == null && spill == null) {
       supersededBytes += valueSizes.estimateValueBytes(write.key());
     }
     return replaced;
+  }
+
+  KvSavepoint createSavepoint() {
+    // A spill invalidates the open savepoints, so the outermost one starts with half a buffer.
+    if (!undoLog.hasSavepoint()
+        && Math.max(writeBytes, spill == null ? supersededBytes : 0)
+            > spillArea.getLimits().bufferBytes() / 2) {
+      spillWrites();
+    }
+    return undoLog.createSavepoint();
+  }
+
+  private void restoreWrite(Bytes key, Optional<Write> earlier) {
+    hasUndoneOperation |= operations.remove(key) != null;
+    absentKeys.remove(key);
+    subtractSize(writes.remove(key));
+    earlier.ifPresent(
+        write -> {
+          writes.put(key, write);
+          sizeBytes += write.getSizeBytes() + KEY_OVERHEAD_BYTES;
+          writeBytes += write.getSizeBytes() + KEY_OVERHEAD_BYTES;
+        });
+  }
+
+  private void subtractSize(@Nullable Write removed) {
+    if (removed != null) {
+      sizeBytes -= removed.getSizeBytes() + KEY_OVERHEAD_BYTES;
+      writeBytes -= removed.getSizeBytes() + KEY_OVERHEAD_BYTES;
+    }
   }
 
   /** Checks {@code key} against the buffer, or defers the check if the buffer doesn't decide it. */
@@ -147,7 +185,7 @@ final class WriteBuffer {
   }
 
   boolean acceptsOperation(Bytes key) {
-    return findWrite(key) == null && operations.size() < MAX_TRANSFORMS;
+    return !hasUndoneOperation && findWrite(key) == null && operations.size() < MAX_TRANSFORMS;
   }
 
   boolean addDelta(Bytes key, Bytes delta) {
@@ -252,7 +290,7 @@ final class WriteBuffer {
     boolean isFull =
         spill == null
             ? Math.max(writeBytes, supersededBytes) > bufferBytes
-            : writeBytes > bufferBytes / 8;
+            : writeBytes > bufferBytes / (undoLog.hasSavepoint() ? 1 : 8);
     if (isFull) {
       spillWrites();
     }
@@ -299,6 +337,7 @@ final class WriteBuffer {
     List<Write> retained =
         operations.keySet().stream().map(key -> requireNonNull(writes.get(key))).toList();
     writes.clear();
+    undoLog.invalidateSavepoints();
     absentKeys.clear();
     retained.forEach(write -> writes.put(write.key(), write));
     spilledBytes += movedBytes;

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -91,6 +92,16 @@ public final class Expressions {
     for (Expression child : getChildren(expression)) {
       visit(child, visitor);
     }
+  }
+
+  /** Returns whether any node satisfies {@code predicate}. */
+  public static boolean containsNode(Expression expression, Predicate<Expression> predicate) {
+    for (Expression child : getChildren(expression)) {
+      if (containsNode(child, predicate)) {
+        return true;
+      }
+    }
+    return predicate.test(expression);
   }
 
   /** Replaces each column reference with the expression that {@code replacer} returns for it. */

@@ -50,7 +50,8 @@ public final class BinaryFormat {
           encodeInteger(((NamedOid) value).oid(), kind);
       case JSON -> ((Json) value).text().getBytes(StandardCharsets.UTF_8);
       case JSONB -> (JSONB_VERSION + ((Json) value).text()).getBytes(StandardCharsets.UTF_8);
-      case TEXT, VARCHAR, UNKNOWN, CHAR, NAME -> value.toString().getBytes(StandardCharsets.UTF_8);
+      case TEXT, VARCHAR, UNKNOWN, CHAR, NAME, VOID ->
+          value.toString().getBytes(StandardCharsets.UTF_8);
       case BYTEA -> ((Bytes) value).toByteArray();
       case NUMERIC -> encodeNumeric((BigDecimal) value);
       case BOOLEAN -> encodeInteger((Boolean) value ? 1 : 0, kind);
@@ -115,6 +116,7 @@ public final class BinaryFormat {
       }
       case UUID -> new UUID(buffer.getLong(), buffer.getLong());
       case FLOAT4 -> buffer.getFloat();
+      case VOID -> "";
       case TIME -> DateTimes.toTime(buffer.getLong());
       case BYTE_CHAR -> bytes[offset] == 0 ? "" : Utf8.decode(bytes, offset, length);
       case OID -> Integer.toUnsignedLong(buffer.getInt());

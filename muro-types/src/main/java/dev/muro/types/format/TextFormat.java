@@ -79,6 +79,7 @@ public final class TextFormat {
         switch (kind) {
           case TEXT, VARCHAR, UNKNOWN -> text;
           case CHAR -> PaddedString.of(text);
+          case VOID -> "";
           case INT2, INT4, INT8 -> NumberText.parseInteger(text, kind);
           case NUMERIC -> NumberText.parseNumeric(text);
           case FLOAT8 -> NumberText.parseFloat(text, kind);

@@ -26,10 +26,10 @@ public final class FunctionRegistry {
   private static final Set<String> UNSUPPORTED_NAMES =
       Set.of(
           ("@@ @? array_dims array_fill array_positions bit_and bit_or bit_xor convert_from"
-                  + " convert_to current_time currval json_populate_record json_to_record"
+                  + " convert_to current_time json_populate_record json_to_record"
                   + " json_to_recordset jsonb_insert jsonb_path_exists jsonb_path_query"
-                  + " jsonb_populate_record jsonb_pretty jsonb_to_record jsonb_to_recordset lastval"
-                  + " nextval normalize pg_sleep regexp_instr row_to_json set_config setseed setval"
+                  + " jsonb_populate_record jsonb_pretty jsonb_to_record jsonb_to_recordset"
+                  + " normalize pg_sleep regexp_instr row_to_json setseed"
                   + " to_tsquery to_tsvector xmlagg")
               .split(" ", -1));
 
@@ -54,6 +54,19 @@ public final class FunctionRegistry {
         ? createUndefinedFunctionError(name, arguments)
         : new MuroException(
             SqlState.AMBIGUOUS_FUNCTION, describeCall(name, arguments) + " is not unique");
+  }
+
+  /**
+   * Returns whether an overload of {@code name} accepts {@code arguments}, with {@code exactly}
+   * without any cast.
+   */
+  public static boolean hasOverload(String name, List<TypeKind> arguments, boolean exactly) {
+    return listOverloads(name).stream()
+        .anyMatch(
+            overload ->
+                exactly
+                    ? overload.parameterKinds().equals(arguments)
+                    : overload.acceptsArguments(arguments));
   }
 
   /** Creates the error 42883, or 0A000 for a function that only PostgreSQL has. */
@@ -141,7 +154,8 @@ public final class FunctionRegistry {
         > 1;
   }
 
-  private static boolean isPreferred(TypeKind kind) {
+  /** Returns whether {@code kind} is the preferred type of its category. */
+  public static boolean isPreferred(TypeKind kind) {
     return kind == TypeKind.FLOAT8 || kind == TypeKind.TEXT || kind == TypeKind.TIMESTAMPTZ;
   }
 
@@ -180,6 +194,7 @@ public final class FunctionRegistry {
     ArrayFunctions.register(functions);
     JsonFunctions.register(functions);
     PlanFunctions.register(functions);
+    GatewayFunctions.register(functions);
     CollectedFunctions.register(functions);
     StatisticsFunctions.register(functions);
     SetFunctions.register(functions);

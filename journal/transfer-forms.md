@@ -1,0 +1,48 @@
+# One statement or one function call as a transfer
+
+## Problem
+
+Only a pipeline of plain statements committed in one round. Applications also write a transfer as one statement with
+data-modifying `WITH` items, or as a PL/pgSQL function, and use generated keys. None of these ran.
+
+## Data-modifying WITH
+
+PostgreSQL gives all parts one snapshot by command identifiers on row versions. The write buffer has no such versions.
+
+| Option | Verdict |
+|---|---|
+| Run the parts one after another | Later parts would see earlier writes: wrong answers. |
+| Version the write buffer per part | Touches every read, and the spill files. |
+| Compute all changes, then write all | Chosen. A single modification already read its whole source first. |
+
+Writing in evaluation order failed `WITH p AS (INSERT parent) INSERT child`, since an unread item runs last. The writes are now
+ordered by foreign keys.
+
+An `UPDATE ... FROM p WHERE id = p.id` is a join, which reads and locks the row. The binder also derives it as one point update per row
+of `p`. Each goes through the same code as a plain update, so there is still one deferral mechanism. `RETURNING` of key
+columns needs no read.
+
+## Routines
+
+An interpreter at the gateway binds each statement on first use and runs it through the query engine with the caller's
+`deferChecks`. So no analysis of the body is needed for the fast path: control flow follows assumed row counts, and the commit
+validates them. An exception handler is never entered while checks are deferred, because an earlier deferred check might have
+failed first; the replay enters it, with a savepoint.
+
+Whether a call needs a read-write transaction must be known before it runs. Declared volatility is useless for that, since most read-only
+functions keep the default. Binding the whole body fails for `record` variables. A search of the body's words is conservative and was
+chosen.
+
+## Sequences
+
+One counter in the system group costs a wide-area commit per value. Per-node prefixes in the value cost nothing, but do not fit an
+`integer` and ignore `setval`. Blocks keep PostgreSQL's values on a single node. Fetching the first block when the sequence is created
+would make the first key differ from 1 on all nodes but one, so that block is fetched on first use.
+
+## Result
+
+In the simulator, with a hot payer, 240 calls with a generated key and 240 single statements each took their network baseline plus
+less than 6 ms (`TellerRoundTripTest`), including the calls that began a new block.
+
+The first differential run showed that a replay takes new sequence values, so a failed `INSERT` leaves a gap of two. That is allowed, and
+documented.

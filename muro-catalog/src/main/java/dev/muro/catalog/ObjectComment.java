@@ -1,0 +1,47 @@
+package dev.muro.catalog;
+
+/**
+ * The text of COMMENT ON.
+ *
+ * @param objectName the name of a relation, type or schema, or the signature of a routine
+ * @param member a column's index or a constraint's name; empty for other kinds
+ */
+public record ObjectComment(Kind kind, String objectName, String member, String text)
+    implements SchemaObject {
+  /** What a comment describes. */
+  public enum Kind {
+    RELATION,
+    COLUMN,
+    CONSTRAINT,
+    ROUTINE,
+    TYPE,
+    SCHEMA
+  }
+
+  public boolean hasSameTarget(ObjectComment other) {
+    return kind == other.kind && objectName.equals(other.objectName) && member.equals(other.member);
+  }
+
+  /** Returns whether {@code catalog} has the object that this describes. */
+  public boolean hasTargetIn(Catalog catalog) {
+    return switch (kind) {
+      case RELATION -> catalog.containsName(objectName);
+      case COLUMN ->
+          catalog.views().containsKey(objectName)
+              || SchemaObjects.hasColumn(catalog, objectName, Integer.parseInt(member));
+      case CONSTRAINT ->
+          catalog
+              .findTable(objectName)
+              .filter(
+                  table ->
+                      table.indexes().stream()
+                              .anyMatch(index -> index.constraint() && index.name().equals(member))
+                          || table.foreignKeys().stream().anyMatch(key -> key.name().equals(member))
+                          || table.checks().stream().anyMatch(check -> check.name().equals(member)))
+              .isPresent();
+      case ROUTINE -> catalog.findRoutine(objectName).isPresent();
+      case TYPE -> false;
+      case SCHEMA -> objectName.equals("public");
+    };
+  }
+}

@@ -1,0 +1,104 @@
+package dev.muro.catalog;
+
+import dev.muro.types.Identifiers;
+import dev.muro.types.SqlType;
+import dev.muro.types.TypeKind;
+import dev.muro.types.expr.Expression;
+import dev.muro.types.function.Volatility;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A function or procedure. A node parses {@code body} again for each catalog version.
+ *
+ * @param resultColumns one unnamed column for a scalar or void result
+ * @param strict whether a NULL argument gives NULL without a call
+ */
+public record RoutineDescriptor(
+    String name,
+    boolean isProcedure,
+    Language language,
+    List<Parameter> parameters,
+    List<Column> resultColumns,
+    boolean returnsSet,
+    Volatility volatility,
+    boolean strict,
+    String body)
+    implements SchemaObject {
+  /** The result of a routine that returns nothing. */
+  public static final List<Column> VOID_RESULT = List.of(new Column("", SqlType.of(TypeKind.VOID)));
+
+  /** Starts the key of an anonymous block. No signature starts with it. */
+  private static final String BLOCK_PREFIX = "(";
+
+  /** The language of a body. */
+  public enum Language {
+    SQL,
+    PLPGSQL
+  }
+
+  /** A parameter, whose {@code name} may be empty. */
+  public record Parameter(
+      String name,
+      SqlType type,
+      boolean isInput,
+      boolean isOutput,
+      @Nullable Expression defaultValue) {}
+
+  /** A column of a result. */
+  public record Column(String name, SqlType type) {}
+
+  /** Returns the routine of a DO statement. */
+  public static RoutineDescriptor ofBlock(String body) {
+    return new RoutineDescriptor(
+        "",
+        true,
+        Language.PLPGSQL,
+        List.of(),
+        VOID_RESULT,
+        false,
+        Volatility.VOLATILE,
+        false,
+        body);
+  }
+
+  /**
+   * Returns the routine that {@code key}, a result of {@link #getKey}, denotes in {@code catalog}.
+   */
+  public static RoutineDescriptor resolveKey(Catalog catalog, String key) {
+    return key.startsWith(BLOCK_PREFIX)
+        ? ofBlock(key.substring(BLOCK_PREFIX.length()))
+        : catalog.findRoutine(key).orElseThrow();
+  }
+
+  public static String formatSignature(String name, List<Parameter> parameters) {
+    return parameters.stream()
+        .filter(Parameter::isInput)
+        .map(parameter -> parameter.type().toString())
+        .collect(Collectors.joining(",", Identifiers.quoteIfNeeded(name) + "(", ")"));
+  }
+
+  /** Returns the name with the input types, which is unique in a catalog. */
+  public String getSignature() {
+    return formatSignature(name, parameters);
+  }
+
+  /** Returns the text by which a plan refers to this routine. */
+  public String getKey() {
+    return name.isEmpty() ? BLOCK_PREFIX + body : getSignature();
+  }
+
+  /** Returns the parameters that a call passes. Those of a procedure include its outputs. */
+  public List<Parameter> listCallParameters() {
+    return parameters.stream().filter(parameter -> isProcedure || parameter.isInput()).toList();
+  }
+
+  public boolean hasOutputParameters() {
+    return parameters.stream().anyMatch(Parameter::isOutput);
+  }
+
+  public boolean returnsVoid() {
+    return resultColumns.equals(VOID_RESULT);
+  }
+}

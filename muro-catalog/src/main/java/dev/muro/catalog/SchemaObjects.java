@@ -1,0 +1,170 @@
+package dev.muro.catalog;
+
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.types.expr.Expression;
+import dev.muro.types.expr.Expressions;
+import dev.muro.types.function.GatewayFunctions;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * Adds and removes the {@link SchemaObject}s of a catalog, and keeps them valid when its tables
+ * change.
+ */
+public final class SchemaObjects {
+  private SchemaObjects() {}
+
+  /**
+   * Returns {@code catalog} without the objects that match {@code isRemoved}, and with {@code
+   * added}.
+   */
+  public static Catalog replaceObjects(
+      Catalog catalog, Predicate<SchemaObject> isRemoved, List<? extends SchemaObject> added) {
+    return catalog.withObjects(
+        Stream.concat(catalog.objects().stream().filter(isRemoved.negate()), added.stream())
+            .toList());
+  }
+
+  public static Catalog createSequence(Catalog catalog, SequenceDescriptor sequence) {
+    catalog.checkNameIsFree(sequence.name());
+    return replaceObjects(catalog, _ -> false, List.of(sequence));
+  }
+
+  /** Removes {@code sequence}, or fails with 2BP01 if a column default uses it. */
+  public static Catalog dropSequence(Catalog catalog, SequenceDescriptor sequence) {
+    List<TableDescriptor> users = listTablesUsing(catalog, sequence);
+    if (!users.isEmpty()) {
+      throw new MuroException(
+          SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+          "cannot drop sequence %s because a default of table %s depends on it"
+              .formatted(sequence.name(), users.getFirst().name()));
+    }
+    return replaceObjects(catalog, sequence::equals, List.of());
+  }
+
+  /**
+   * Restarts the sequences of the tables whose identifiers differ between {@code before} and {@code
+   * truncated}.
+   */
+  public static Catalog restartIdentities(Catalog before, Catalog truncated) {
+    return mapObjects(
+        truncated,
+        object ->
+            object instanceof SequenceDescriptor sequence
+                    && sequence.owner() != null
+                    && before.getTable(sequence.owner().tableName()).id()
+                        != truncated.getTable(sequence.owner().tableName()).id()
+                ? sequence.restartAt(sequence.startValue())
+                : object);
+  }
+
+  /**
+   * Removes the sequences and comments whose owners no longer exist. A sequence that another
+   * default uses only loses its owner.
+   */
+  public static Catalog removeOrphans(Catalog catalog) {
+    Catalog result = catalog;
+    for (SequenceDescriptor sequence : catalog.listObjects(SequenceDescriptor.class)) {
+      SequenceDescriptor.Owner owner = sequence.owner();
+      if (owner != null && !hasColumn(catalog, owner.tableName(), owner.columnIndex())) {
+        result =
+            replaceObjects(
+                result,
+                sequence::equals,
+                listTablesUsing(catalog, sequence).isEmpty()
+                    ? List.of()
+                    : List.of(sequence.withOwner(null)));
+      }
+    }
+    Catalog targets = result;
+    return replaceObjects(
+        result,
+        object -> object instanceof ObjectComment comment && !comment.hasTargetIn(targets),
+        List.of());
+  }
+
+  /**
+   * Returns the tables of {@code before} whose statements may use an object that differs in {@code
+   * after}.
+   */
+  public static Set<TableDescriptor> listAffectedTables(Catalog before, Catalog after) {
+    Set<SchemaObject> retained = Set.copyOf(after.objects());
+    Set<TableDescriptor> tables = new LinkedHashSet<>();
+    for (SchemaObject object : before.objects()) {
+      if (!retained.contains(object)) {
+        tables.addAll(
+            switch (object) {
+              case SequenceDescriptor sequence -> listTablesUsing(before, sequence);
+              case RoutineDescriptor _ -> before.tables().values();
+              case ObjectComment _ -> List.of();
+            });
+      }
+    }
+    return tables;
+  }
+
+  static Catalog renameTable(Catalog catalog, String oldName, String newName) {
+    Set<ObjectComment.Kind> tableKinds =
+        Set.of(
+            ObjectComment.Kind.RELATION, ObjectComment.Kind.COLUMN, ObjectComment.Kind.CONSTRAINT);
+    return mapObjects(
+        catalog,
+        object -> {
+          if (object instanceof SequenceDescriptor sequence
+              && sequence.owner()
+                  instanceof SequenceDescriptor.Owner(var tableName, var columnIndex, var identity)
+              && tableName.equals(oldName)) {
+            return sequence.withOwner(new SequenceDescriptor.Owner(newName, columnIndex, identity));
+          }
+          return object instanceof ObjectComment(var kind, var name, var member, var text)
+                  && tableKinds.contains(kind)
+                  && name.equals(oldName)
+              ? new ObjectComment(kind, newName, member, text)
+              : object;
+        });
+  }
+
+  /**
+   * A column of a table that is being rewritten counts as present, since the rewrite may be undone.
+   */
+  static boolean hasColumn(Catalog catalog, String tableName, int columnIndex) {
+    return catalog
+        .findTable(tableName)
+        .filter(
+            table ->
+                table.isBeingRewritten()
+                    || (columnIndex < table.columns().size()
+                        && !table.columns().get(columnIndex).hidden()))
+        .isPresent();
+  }
+
+  private static List<TableDescriptor> listTablesUsing(
+      Catalog catalog, SequenceDescriptor sequence) {
+    Expression call = GatewayFunctions.buildNextValue(sequence.name());
+    return listTablesWithColumn(
+        catalog,
+        column ->
+            column.defaultValue() != null
+                && Expressions.containsNode(column.defaultValue(), call::equals));
+  }
+
+  static List<TableDescriptor> listTablesWithColumn(
+      Catalog catalog, Predicate<ColumnDescriptor> predicate) {
+    return catalog.tables().values().stream()
+        .filter(
+            table ->
+                table.columns().stream().anyMatch(predicate)
+                    || (table.shadow() != null
+                        && table.shadow().table().columns().stream().anyMatch(predicate)))
+        .toList();
+  }
+
+  private static Catalog mapObjects(Catalog catalog, UnaryOperator<SchemaObject> mapper) {
+    return catalog.withObjects(catalog.objects().stream().map(mapper).toList());
+  }
+}

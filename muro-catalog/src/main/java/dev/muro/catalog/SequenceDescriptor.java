@@ -1,0 +1,68 @@
+package dev.muro.catalog;
+
+import dev.muro.types.SqlType;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A sequence. Its counter is stored outside the catalog, and is not transactional.
+ *
+ * @param counterId a random identifier of the counter; a restart chooses a new one
+ * @param startValue the value of a plain RESTART
+ * @param firstValue the first value of the counter
+ */
+public record SequenceDescriptor(
+    String name,
+    long counterId,
+    SqlType type,
+    long startValue,
+    long firstValue,
+    long increment,
+    long minValue,
+    long maxValue,
+    boolean cycles,
+    @Nullable Owner owner)
+    implements SchemaObject {
+  /** The column with which a sequence is dropped. */
+  public record Owner(String tableName, int columnIndex, Identity identity) {}
+
+  /** Whether and how a column is an identity column. */
+  public enum Identity {
+    NONE,
+    BY_DEFAULT,
+    ALWAYS
+  }
+
+  public SequenceDescriptor withOwner(@Nullable Owner newOwner) {
+    return new SequenceDescriptor(
+        name,
+        counterId,
+        type,
+        startValue,
+        firstValue,
+        increment,
+        minValue,
+        maxValue,
+        cycles,
+        newOwner);
+  }
+
+  /** Returns this sequence with an unused counter that begins at {@code value}. */
+  public SequenceDescriptor restartAt(long value) {
+    return new SequenceDescriptor(
+        name,
+        ThreadLocalRandom.current().nextLong(),
+        type,
+        startValue,
+        value,
+        increment,
+        minValue,
+        maxValue,
+        cycles,
+        owner);
+  }
+
+  public Identity getIdentity() {
+    return owner == null ? Identity.NONE : owner.identity();
+  }
+}

@@ -1,0 +1,143 @@
+package dev.muro.exec.routine;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.RoutineDescriptor;
+import dev.muro.sql.SqlErrors;
+import dev.muro.sql.ast.Expr;
+import dev.muro.sql.ast.RoutineBody;
+import dev.muro.sql.binder.Binder;
+import dev.muro.sql.binder.VariableScope;
+import dev.muro.sql.binder.VariableTypeResolver;
+import dev.muro.sql.parser.RoutineParser;
+import dev.muro.sql.plan.BoundStatement;
+import dev.muro.sql.plan.ResultColumn;
+import dev.muro.sql.plan.SystemView;
+import dev.muro.types.SqlType;
+import dev.muro.types.TypeKind;
+import dev.muro.types.expr.Expression;
+import dev.muro.types.function.PlanFunctions;
+import dev.muro.types.function.Volatility;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A parsed routine for one catalog version. As in PostgreSQL, each statement is bound when it first
+ * runs. Thread-safe.
+ */
+public final class CompiledRoutine {
+  final RoutineDescriptor descriptor;
+  final RoutineBody body;
+  final List<SqlType> slotTypes;
+
+  /** The fields of the variables that have the row type of a table, by slot. */
+  final Map<Integer, List<ResultColumn>> rowTypes = new HashMap<>();
+
+  /** The slots of the input parameters, and in PL/pgSQL of the output parameters. */
+  final List<Integer> inputSlots = new ArrayList<>();
+
+  final List<Integer> outputSlots = new ArrayList<>();
+
+  private final Catalog catalog;
+  private final List<SystemView> systemViews;
+
+  /** By {@link RoutineBody.Sql#index}. */
+  private final Map<Integer, List<EmbeddedStatement>> statements = new ConcurrentHashMap<>();
+
+  public CompiledRoutine(
+      RoutineDescriptor descriptor, Catalog catalog, List<SystemView> systemViews) {
+    this.descriptor = descriptor;
+    this.catalog = catalog;
+    this.systemViews = systemViews;
+    this.body = RoutineParser.parseBody(descriptor);
+    VariableTypeResolver types = new VariableTypeResolver(catalog);
+    this.slotTypes =
+        body.variables().stream().map(variable -> types.resolveType(variable.type())).toList();
+    for (int slot = 0; slot < slotTypes.size(); slot++) {
+      List<ResultColumn> fields = types.findRowType(body.variables().get(slot).type());
+      if (fields != null) {
+        rowTypes.put(slot, fields);
+      }
+    }
+    boolean isSql = descriptor.language() == RoutineDescriptor.Language.SQL;
+    for (int index = 0; index < descriptor.parameters().size(); index++) {
+      if (descriptor.parameters().get(index).isInput()) {
+        inputSlots.add(isSql ? inputSlots.size() : index);
+      }
+      if (descriptor.parameters().get(index).isOutput() && !isSql) {
+        outputSlots.add(index);
+      }
+    }
+  }
+
+  /** Runs the routine, and returns its result as {@code RoutineAccess.callRoutine} does. */
+  public @Nullable Object call(@Nullable Object[] arguments, RoutineHost host) {
+    return descriptor.strict() && Arrays.asList(arguments).contains(null)
+        ? null
+        : new Interpreter(this, new Frame(this, arguments, host), host).runRoutine();
+  }
+
+  EmbeddedStatement bindStatement(RoutineBody.Sql sql, Frame frame) {
+    List<EmbeddedStatement> variants =
+        statements.computeIfAbsent(sql.index(), _ -> new CopyOnWriteArrayList<>());
+    for (EmbeddedStatement variant : variants) {
+      if (variant.isValidFor(frame)) {
+        return variant;
+      }
+    }
+    Map<Integer, List<ResultColumn>> fieldsBySlot = new HashMap<>();
+    BoundStatement bound =
+        Binder.bindInRoutine(
+            sql.statement(),
+            catalog,
+            systemViews,
+            slotTypes,
+            new VariableScope() {
+              @Override
+              public @Nullable Expression findVariable(Expr.Column name) {
+                Integer slot =
+                    sql.slots()
+                        .get(name.table() == null ? name.name() : name.table() + "." + name.name());
+                if (slot != null && isRecord(slot)) {
+                  throw SqlErrors.createUnsupported(
+                      "the whole record \"" + name.name() + "\" in an expression");
+                }
+                if (slot != null) {
+                  return new Expression.Parameter(slot, slotTypes.get(slot));
+                }
+                Integer recordSlot = name.table() == null ? null : sql.slots().get(name.table());
+                if (recordSlot == null || !isRecord(recordSlot)) {
+                  return null;
+                }
+                int fieldIndex = frame.getFieldIndex(recordSlot, name.name());
+                fieldsBySlot.put(recordSlot, frame.getFields(recordSlot));
+                return PlanFunctions.getField(
+                    new Expression.Parameter(recordSlot, SqlType.RECORD),
+                    fieldIndex,
+                    frame.getFields(recordSlot).get(fieldIndex).type());
+              }
+
+              @Override
+              public RoutineBody.NameConflict getNameConflict() {
+                return sql.nameConflict();
+              }
+            });
+    if (descriptor.volatility() != Volatility.VOLATILE
+        && !(bound.action() instanceof BoundStatement.Query query && !query.locksRows())) {
+      throw SqlErrors.createUnsupported(
+          "writing or locking rows in the non-volatile function " + descriptor.name());
+    }
+    EmbeddedStatement statement = new EmbeddedStatement(bound, fieldsBySlot);
+    variants.add(statement);
+    return statement;
+  }
+
+  boolean isRecord(int slot) {
+    return slotTypes.get(slot).kind() == TypeKind.RECORD;
+  }
+}

@@ -1,0 +1,58 @@
+package dev.muro.exec.routine;
+
+import dev.muro.sql.plan.BoundStatement;
+import dev.muro.sql.plan.LogicalPlan;
+import dev.muro.sql.plan.ResultColumn;
+import dev.muro.types.expr.Evaluator;
+import dev.muro.types.expr.Expression;
+import dev.muro.types.expr.ExpressionCompiler;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A statement of a routine, bound for certain fields of its record variables. Compared by identity.
+ */
+public final class EmbeddedStatement {
+  private final BoundStatement bound;
+  private final Map<Integer, List<ResultColumn>> fieldsBySlot;
+  private final @Nullable Evaluator evaluator;
+
+  EmbeddedStatement(BoundStatement bound, Map<Integer, List<ResultColumn>> fieldsBySlot) {
+    this.bound = bound;
+    this.fieldsBySlot = fieldsBySlot;
+    List<Expression> outputs =
+        bound.action() instanceof BoundStatement.Query query
+            ? findSingleRow(query.plan())
+            : List.of();
+    this.evaluator = outputs.size() == 1 ? ExpressionCompiler.compile(outputs.getFirst()) : null;
+  }
+
+  public BoundStatement getBound() {
+    return bound;
+  }
+
+  /** Returns the evaluator of a statement that is one expression, and so needs no plan. */
+  @Nullable Evaluator getEvaluator() {
+    return evaluator;
+  }
+
+  boolean isValidFor(Frame frame) {
+    for (Map.Entry<Integer, List<ResultColumn>> entry : fieldsBySlot.entrySet()) {
+      if (!entry.getValue().equals(frame.getFields(entry.getKey()))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static List<Expression> findSingleRow(LogicalPlan plan) {
+    return switch (plan) {
+      case LogicalPlan.Values(var _, var rows) when rows.size() == 1 -> rows.getFirst();
+      case LogicalPlan.Project(LogicalPlan.Values(var types, var rows), var expressions)
+          when types.isEmpty() && rows.size() == 1 ->
+          expressions;
+      default -> List.of();
+    };
+  }
+}

@@ -1,0 +1,174 @@
+package dev.muro.exec.routine;
+
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.exec.operator.Rows;
+import dev.muro.sql.ast.RoutineBody;
+import dev.muro.sql.plan.ResultColumn;
+import dev.muro.types.EvaluationContext;
+import dev.muro.types.SqlArray;
+import dev.muro.types.SqlType;
+import dev.muro.types.TypeKind;
+import dev.muro.types.Values;
+import dev.muro.types.format.TextFormat;
+import dev.muro.types.function.CastContext;
+import dev.muro.types.function.Casts;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The variables of one call. The value of a record is a {@link SqlArray}. */
+final class Frame {
+  private final CompiledRoutine routine;
+  private final RoutineHost host;
+  private final @Nullable Object[] values;
+
+  /** The fields that each variable of type {@code record} got from its last assignment. */
+  private final Map<Integer, List<ResultColumn>> assignedFields = new HashMap<>();
+
+  private long heapBytes;
+
+  Frame(CompiledRoutine routine, @Nullable Object[] arguments, RoutineHost host) {
+    this.routine = routine;
+    this.host = host;
+    this.values = new Object[routine.slotTypes.size()];
+    for (int index = 0; index < arguments.length; index++) {
+      setValue(routine.inputSlots.get(index), arguments[index]);
+    }
+    values[routine.body.foundSlot()] = false;
+  }
+
+  /** Returns a copy of the values, as the parameters of a statement. */
+  @Nullable Object[] copyValues() {
+    return values.clone();
+  }
+
+  @Nullable Object getValue(int slot) {
+    return values[slot];
+  }
+
+  /** Stores {@code value}, which has the variable's type. */
+  void setValue(int slot, @Nullable Object value) {
+    RoutineBody.Variable variable = routine.body.variables().get(slot);
+    if (value == null && variable.notNull()) {
+      throw new MuroException(
+          SqlState.NULL_VALUE_NOT_ALLOWED,
+          "null value cannot be assigned to variable \""
+              + variable.name()
+              + "\" declared NOT NULL");
+    }
+    if (routine.slotTypes.get(slot).kind().isLarge()) {
+      changeHeapBytes(Values.estimateHeapBytes(value) - Values.estimateHeapBytes(values[slot]));
+    }
+    values[slot] = value;
+  }
+
+  /** Charges {@code byteCount} to the calling statement until {@link #releaseMemory}. */
+  void changeHeapBytes(long byteCount) {
+    heapBytes += byteCount;
+    if (byteCount > 0) {
+      host.getMemory().allocate(byteCount);
+    } else {
+      host.getMemory().free(-byteCount);
+    }
+  }
+
+  void releaseMemory() {
+    changeHeapBytes(-heapBytes);
+  }
+
+  List<ResultColumn> getFields(int slot) {
+    List<ResultColumn> fields =
+        routine.rowTypes.containsKey(slot) ? routine.rowTypes.get(slot) : assignedFields.get(slot);
+    if (fields == null) {
+      throw new MuroException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "record \"" + getName(slot) + "\" is not assigned yet");
+    }
+    return fields;
+  }
+
+  int getFieldIndex(int slot, String field) {
+    int index = getFields(slot).stream().map(ResultColumn::name).toList().indexOf(field);
+    if (index < 0) {
+      throw new MuroException(
+          SqlState.UNDEFINED_COLUMN,
+          "record \"%s\" has no field \"%s\"".formatted(getName(slot), field));
+    }
+    return index;
+  }
+
+  /** Returns a copy of the fields of a record. */
+  @Nullable Object[] getRow(int slot) {
+    return values[slot] instanceof SqlArray row
+        ? row.getElements().toArray()
+        : new Object[getFields(slot).size()];
+  }
+
+  void assignValue(RoutineBody.Target target, @Nullable Object value, SqlType type) {
+    int slot = target.slot();
+    if (target.field() == null) {
+      setValue(slot, convertValue(value, type, routine.slotTypes.get(slot)));
+      return;
+    }
+    int index = getFieldIndex(slot, target.field());
+    @Nullable Object[] row = getRow(slot);
+    row[index] = convertValue(value, type, getFields(slot).get(index).type());
+    setValue(slot, SqlArray.of(Arrays.asList(row)));
+  }
+
+  /** Assigns {@code row} to one record or to several variables. Targets beyond its end get NULL. */
+  void assignRow(
+      List<RoutineBody.Target> targets, @Nullable Object[] row, List<ResultColumn> columns) {
+    int slot = targets.getFirst().slot();
+    if (targets.size() > 1 || targets.getFirst().field() != null || !routine.isRecord(slot)) {
+      for (int index = 0; index < targets.size(); index++) {
+        boolean isPresent = index < columns.size();
+        assignValue(
+            targets.get(index),
+            isPresent ? row[index] : null,
+            isPresent ? columns.get(index).type() : SqlType.TEXT);
+      }
+      return;
+    }
+    assignedFields.put(slot, columns);
+    setValue(
+        slot,
+        SqlArray.of(
+            Arrays.asList(
+                convertRow(
+                    row, columns, getFields(slot).stream().map(ResultColumn::type).toList()))));
+  }
+
+  @Nullable Object[] convertRow(
+      @Nullable Object[] row, List<ResultColumn> columns, List<SqlType> types) {
+    @Nullable Object[] converted = new Object[types.size()];
+    for (int index = 0; index < Math.min(converted.length, columns.size()); index++) {
+      converted[index] = convertValue(row[index], columns.get(index).type(), types.get(index));
+    }
+    return converted;
+  }
+
+  /**
+   * Applies the assignment cast, or without one converts through the text format, as PL/pgSQL does.
+   */
+  @Nullable Object convertValue(@Nullable Object value, SqlType source, SqlType target) {
+    if (value == null || source.equals(target)) {
+      return value;
+    }
+    if (target.kind() == TypeKind.RECORD) {
+      throw new MuroException(
+          SqlState.DATATYPE_MISMATCH, "cannot assign a value of type " + source + " to a record");
+    }
+    EvaluationContext evaluation = host.createEvaluation(Rows.EMPTY);
+    return Casts.canCast(source.kind(), target.kind(), CastContext.ASSIGNMENT)
+        ? Casts.castValue(value, source.kind(), target, false, evaluation)
+        : TextFormat.parse(TextFormat.format(value, evaluation.getTimeZone()), target, evaluation);
+  }
+
+  private String getName(int slot) {
+    return routine.body.variables().get(slot).name();
+  }
+}

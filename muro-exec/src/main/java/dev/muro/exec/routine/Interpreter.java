@@ -1,0 +1,510 @@
+package dev.muro.exec.routine;
+
+import dev.muro.catalog.ConstraintViolationException;
+import dev.muro.catalog.RoutineDescriptor;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.exec.operator.MemoryAccount;
+import dev.muro.exec.operator.Rows;
+import dev.muro.sql.RaisedException;
+import dev.muro.sql.SqlErrors;
+import dev.muro.sql.ast.Expr;
+import dev.muro.sql.ast.Query;
+import dev.muro.sql.ast.RoutineBody;
+import dev.muro.sql.ast.RoutineBody.Sql;
+import dev.muro.sql.ast.RoutineBody.Step;
+import dev.muro.sql.ast.SelectItem;
+import dev.muro.sql.ast.Statement;
+import dev.muro.sql.plan.BoundStatement;
+import dev.muro.sql.plan.ResultColumn;
+import dev.muro.types.SessionAccess;
+import dev.muro.types.SqlArray;
+import dev.muro.types.SqlType;
+import dev.muro.types.expr.Evaluator;
+import dev.muro.types.format.TextFormat;
+import dev.muro.types.function.CastContext;
+import dev.muro.types.function.Casts;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the steps of one call. A step's outcome is null, or the {@code Jump} or {@code Return} that
+ * leaves it.
+ */
+final class Interpreter {
+  /**
+   * Conflicts, cancellations and failures of the cluster end the transaction, so no handler catches
+   * them.
+   */
+  private static final Set<String> UNCATCHABLE_CLASSES = Set.of("08", "40", "53", "57", "58", "XX");
+
+  private static final Pattern PLACEHOLDER = Pattern.compile("%%?");
+
+  private final CompiledRoutine routine;
+  private final Frame frame;
+  private final RoutineHost host;
+  private final List<@Nullable Object> results = new ArrayList<>();
+  private long lastRowCount;
+  private @Nullable MuroException handledError;
+
+  Interpreter(CompiledRoutine routine, Frame frame, RoutineHost host) {
+    this.routine = routine;
+    this.frame = frame;
+    this.host = host;
+  }
+
+  @Nullable Object runRoutine() {
+    RoutineDescriptor descriptor = routine.descriptor;
+    try {
+      Step outcome = runSteps(routine.body.steps());
+      if (descriptor.returnsSet()) {
+        return SqlArray.of(results);
+      }
+      if (descriptor.returnsVoid()) {
+        return descriptor.language() == RoutineDescriptor.Language.SQL ? null : "";
+      }
+      if (!routine.outputSlots.isEmpty()) {
+        emitValue(null);
+      } else if (outcome == null) {
+        throw new MuroException(
+            SqlState.FUNCTION_EXECUTED_NO_RETURN_STATEMENT,
+            "control reached end of function " + descriptor.name() + " without RETURN");
+      }
+      return results.isEmpty() ? null : results.getFirst();
+    } finally {
+      frame.releaseMemory();
+    }
+  }
+
+  private @Nullable Step runSteps(List<Step> steps) {
+    host.checkCancellation();
+    for (Step step : steps) {
+      Step outcome = null;
+      switch (step) {
+        case RoutineBody.Block block -> outcome = runBlock(block);
+        case RoutineBody.If choice -> outcome = runSteps(chooseBranch(choice));
+        case RoutineBody.Loop(var label, var condition, var body) ->
+            outcome = runLoop(label, body, () -> condition == null || isTrue(condition));
+        case RoutineBody.RangeLoop loop -> outcome = runRangeLoop(loop);
+        case RoutineBody.RowLoop loop -> outcome = runRowLoop(loop);
+        case RoutineBody.Jump _, RoutineBody.Return _ -> outcome = step;
+        case RoutineBody.Assign(var target, var value) -> assignVariable(target, value);
+        case RoutineBody.Execute execute -> executeStatement(execute);
+        case RoutineBody.EmitValue(var value) -> emitValue(value);
+        case RoutineBody.EmitRows(var query) -> emitRows(query);
+        case RoutineBody.Raise raise -> raiseCondition(raise);
+        case RoutineBody.Reraise _ -> throw getHandledError();
+        case RoutineBody.GetDiagnostics(var target, var item) ->
+            frame.assignValue(
+                target, Objects.requireNonNullElse(readDiagnostics(item), ""), SqlType.TEXT);
+      }
+      if (outcome != null) {
+        return outcome;
+      }
+    }
+    return null;
+  }
+
+  private @Nullable Step runBlock(RoutineBody.Block block) {
+    runSteps(block.declarations());
+    Step outcome = block.handlers().isEmpty() ? runSteps(block.steps()) : runWithHandlers(block);
+    return outcome instanceof RoutineBody.Jump(var _, String label)
+            && label != null
+            && label.equals(block.label())
+        ? null
+        : outcome;
+  }
+
+  private @Nullable Step runWithHandlers(RoutineBody.Block block) {
+    @Nullable Step[] outcome = new Step[1];
+    MuroException error =
+        host.runAtomically(
+            () -> outcome[0] = runSteps(block.steps()),
+            failure -> findHandler(block, failure).isPresent());
+    if (error == null) {
+      return outcome[0];
+    }
+    RoutineBody.Handler handler = findHandler(block, error).orElseThrow();
+    frame.setValue(handler.sqlStateSlot(), RaisedException.getCode(error));
+    frame.setValue(handler.sqlStateSlot() + 1, error.getMessage());
+    MuroException outerError = handledError;
+    handledError = error;
+    try {
+      return runSteps(handler.steps());
+    } finally {
+      handledError = outerError;
+    }
+  }
+
+  private static Optional<RoutineBody.Handler> findHandler(
+      RoutineBody.Block block, MuroException error) {
+    if (UNCATCHABLE_CLASSES.contains(error.getSqlState().getCode().substring(0, 2))
+        || error.getSqlState() == SqlState.LOCK_NOT_AVAILABLE) {
+      return Optional.empty();
+    }
+    String code = RaisedException.getCode(error);
+    return block.handlers().stream()
+        .filter(
+            handler ->
+                handler.codes().contains(code)
+                    || handler.codes().contains(code.substring(0, 2) + "000")
+                    || (handler.codes().contains("")
+                        && !code.equals(SqlState.ASSERT_FAILURE.getCode())))
+        .findFirst();
+  }
+
+  private List<Step> chooseBranch(RoutineBody.If choice) {
+    int index = 0;
+    while (index < choice.conditions().size() && !isTrue(choice.conditions().get(index))) {
+      index++;
+    }
+    return choice.branches().get(index);
+  }
+
+  private @Nullable Step runLoop(
+      @Nullable String label, List<Step> steps, BooleanSupplier iterationStarter) {
+    while (iterationStarter.getAsBoolean()) {
+      Step outcome = runSteps(steps);
+      if (outcome instanceof RoutineBody.Jump jump
+          && (jump.label() == null || jump.label().equals(label))) {
+        if (jump.isExit()) {
+          break;
+        }
+      } else if (outcome != null) {
+        return outcome;
+      }
+    }
+    return null;
+  }
+
+  private <T extends @Nullable Object> @Nullable Step iterateOver(
+      Iterator<T> elements, Consumer<T> assigner, @Nullable String label, List<Step> steps) {
+    boolean hasElements = elements.hasNext();
+    Step outcome =
+        runLoop(
+            label,
+            steps,
+            () -> {
+              boolean hasNext = elements.hasNext();
+              if (hasNext) {
+                assigner.accept(elements.next());
+              }
+              return hasNext;
+            });
+    frame.setValue(routine.body.foundSlot(), hasElements);
+    return outcome;
+  }
+
+  private @Nullable Step runRangeLoop(RoutineBody.RangeLoop loop) {
+    long first = evaluateBound(loop.first());
+    long last = evaluateBound(loop.last());
+    long increment = loop.increment() == null ? 1 : evaluateBound(loop.increment());
+    if (increment <= 0) {
+      throw new MuroException(
+          SqlState.INVALID_PARAMETER_VALUE, "BY value of FOR loop must be greater than zero");
+    }
+    int sign = loop.reverse() ? -1 : 1;
+    return iterateOver(
+        LongStream.iterate(
+                first, value -> sign * value <= sign * last, value -> value + sign * increment)
+            .iterator(),
+        value -> frame.setValue(loop.slot(), value),
+        loop.label(),
+        loop.steps());
+  }
+
+  private long evaluateBound(Sql bound) {
+    return (Long) requireValue(evaluate(bound, SqlType.INT4), "a bound of a FOR loop");
+  }
+
+  private @Nullable Step runRowLoop(RoutineBody.RowLoop loop) {
+    EmbeddedStatement source = routine.bindStatement(loop.source(), frame);
+    List<ResultColumn> columns = source.getBound().resultColumns();
+    if (loop.isArray()) {
+      SqlType type = columns.getFirst().type();
+      if (!type.kind().isArray()) {
+        throw new MuroException(
+            SqlState.DATATYPE_MISMATCH, "FOREACH expression must yield an array, not type " + type);
+      }
+      SqlArray array = (SqlArray) requireValue(evaluate(source), "the array of FOREACH");
+      return iterateOver(
+          IntStream.range(0, array.size()).iterator(),
+          index ->
+              frame.assignValue(loop.targets().getFirst(), array.get(index), type.getElementType()),
+          loop.label(),
+          loop.steps());
+    }
+    List<@Nullable Object[]> rows = host.runStatement(source, frame.copyValues()).rows();
+    long heapBytes = rows.stream().mapToLong(MemoryAccount::estimateRowBytes).sum();
+    frame.changeHeapBytes(heapBytes);
+    try {
+      return iterateOver(
+          rows.iterator(),
+          row -> frame.assignRow(loop.targets(), row, columns),
+          loop.label(),
+          loop.steps());
+    } finally {
+      frame.changeHeapBytes(-heapBytes);
+    }
+  }
+
+  private void assignVariable(RoutineBody.Target target, @Nullable Sql value) {
+    Integer source = value == null ? null : findRecordSlot(value);
+    if (value == null) {
+      frame.setValue(target.slot(), null);
+    } else if (source != null) {
+      frame.assignRow(List.of(target), frame.getRow(source), frame.getFields(source));
+    } else {
+      EmbeddedStatement statement = routine.bindStatement(value, frame);
+      frame.assignRow(
+          List.of(target),
+          new @Nullable Object[] {evaluate(statement)},
+          statement.getBound().resultColumns());
+    }
+  }
+
+  private void executeStatement(RoutineBody.Execute execute) {
+    EmbeddedStatement statement = routine.bindStatement(execute.sql(), frame);
+    BoundStatement bound = statement.getBound();
+    boolean hasTargets = !execute.targets().isEmpty();
+    if (bound.action() instanceof BoundStatement.RoutineCall) {
+      if (bound.returnsRows()) {
+        throw SqlErrors.createUnsupported(
+            "CALL of a procedure with output parameters from a routine");
+      }
+      host.runStatement(statement, frame.copyValues());
+      return;
+    }
+    if (!execute.discardsRows() && bound.returnsRows() != hasTargets) {
+      throw SqlErrors.createSyntaxError(
+          hasTargets
+              ? "INTO used with a command that cannot return data"
+              : "query has no destination for result data");
+    }
+    List<@Nullable Object[]> rows = runAndCountRows(statement);
+    if (execute.strict() && rows.isEmpty()) {
+      throw new MuroException(SqlState.NO_DATA_FOUND, "query returned no rows");
+    }
+    if (hasTargets
+        && rows.size() > 1
+        && (execute.strict() || bound.getMainAction() instanceof BoundStatement.Modification)) {
+      throw new MuroException(SqlState.TOO_MANY_ROWS, "query returned more than one row");
+    }
+    if (hasTargets) {
+      frame.assignRow(
+          execute.targets(),
+          rows.isEmpty() ? new Object[bound.resultColumns().size()] : rows.getFirst(),
+          bound.resultColumns());
+    }
+  }
+
+  private List<@Nullable Object[]> runAndCountRows(EmbeddedStatement statement) {
+    RoutineHost.Result result = host.runStatement(statement, frame.copyValues());
+    lastRowCount = result.rowCount();
+    frame.setValue(routine.body.foundSlot(), lastRowCount > 0);
+    return result.rows();
+  }
+
+  private void emitValue(@Nullable Sql value) {
+    Integer slot = value == null ? null : findRecordSlot(value);
+    if (value == null) {
+      addResult(routine.outputSlots.stream().map(frame::getValue).toArray());
+    } else if (slot != null) {
+      addResult(
+          frame.convertRow(
+              frame.getRow(slot), frame.getFields(slot), matchResultTypes(frame.getFields(slot))));
+    } else if (routine.descriptor.resultColumns().size() == 1) {
+      addResult(
+          new @Nullable Object[] {
+            evaluate(value, routine.descriptor.resultColumns().getFirst().type())
+          });
+    } else if (evaluate(routine.bindStatement(value, frame)) == null) {
+      addResult(new Object[routine.descriptor.resultColumns().size()]);
+    } else {
+      throw new MuroException(
+          SqlState.DATATYPE_MISMATCH, "cannot return a scalar from a function that returns a row");
+    }
+  }
+
+  private void emitRows(Sql query) {
+    EmbeddedStatement statement = routine.bindStatement(query, frame);
+    List<ResultColumn> columns = statement.getBound().resultColumns();
+    List<SqlType> types = matchResultTypes(columns);
+    List<@Nullable Object[]> rows = runAndCountRows(statement);
+    rows.stream()
+        .limit(routine.descriptor.returnsSet() ? rows.size() : 1)
+        .forEach(row -> addResult(frame.convertRow(row, columns, types)));
+  }
+
+  /**
+   * Returns the types of the routine's result, or fails if {@code columns} cannot be assigned to
+   * them.
+   */
+  private List<SqlType> matchResultTypes(List<ResultColumn> columns) {
+    RoutineDescriptor descriptor = routine.descriptor;
+    List<SqlType> types =
+        descriptor.resultColumns().stream().map(RoutineDescriptor.Column::type).toList();
+    if (columns.size() != types.size()
+        || !IntStream.range(0, types.size())
+            .allMatch(
+                index ->
+                    columns.get(index).type().equals(SqlType.TEXT)
+                        || Casts.canCast(
+                            columns.get(index).type().kind(),
+                            types.get(index).kind(),
+                            CastContext.ASSIGNMENT))) {
+      throw new MuroException(
+          descriptor.language() == RoutineDescriptor.Language.SQL
+              ? SqlState.INVALID_FUNCTION_DEFINITION
+              : SqlState.DATATYPE_MISMATCH,
+          "function %s must return %s, not %s"
+              .formatted(
+                  descriptor.name(), types, columns.stream().map(ResultColumn::type).toList()));
+    }
+    return types;
+  }
+
+  private void addResult(@Nullable Object[] row) {
+    frame.changeHeapBytes(MemoryAccount.estimateRowBytes(row));
+    results.add(row.length == 1 ? row[0] : SqlArray.of(Arrays.asList(row)));
+  }
+
+  /** Returns the slot of the record variable that is the whole of the expression {@code value}. */
+  private @Nullable Integer findRecordSlot(Sql value) {
+    return value.statement() instanceof Statement.Select(Query query)
+            && query.body() instanceof Query.SelectBlock select
+            && select.from().isEmpty()
+            && select.items().size() == 1
+            && select.items().getFirst()
+                instanceof SelectItem.Value(Expr.Column(String table, String name), var _)
+            && table == null
+            && value.slots().containsKey(name)
+            && routine.isRecord(value.slots().get(name))
+        ? value.slots().get(name)
+        : null;
+  }
+
+  private void raiseCondition(RoutineBody.Raise raise) {
+    Iterator<Sql> arguments = raise.arguments().iterator();
+    Map<String, String> options = new HashMap<>();
+    if (raise.format() != null) {
+      options.put(
+          "message",
+          PLACEHOLDER
+              .matcher(raise.format())
+              .replaceAll(
+                  match ->
+                      match.group().length() == 2
+                          ? "%"
+                          : Matcher.quoteReplacement(
+                              Objects.requireNonNullElse(
+                                  formatValue(arguments.next()), "<NULL>"))));
+    }
+    raise
+        .options()
+        .forEach(
+            (name, value) ->
+                options.put(name, requireValue(formatValue(value), "RAISE option " + name)));
+    boolean isError = raise.severity().equals("EXCEPTION");
+    SqlState defaultState =
+        isError
+            ? SqlState.RAISE_EXCEPTION
+            : raise.severity().equals("WARNING")
+                ? SqlState.WARNING
+                : SqlState.SUCCESSFUL_COMPLETION;
+    String code =
+        RaisedException.resolveCondition(
+            options.getOrDefault(
+                "errcode", Objects.requireNonNullElse(raise.code(), defaultState.getCode())));
+    String message = options.getOrDefault("message", code);
+    if (isError) {
+      throw new RaisedException(code, message, options.get("detail"), options.get("hint"));
+    }
+    host.createEvaluation(Rows.EMPTY)
+        .getAttachment(SessionAccess.class)
+        .sendNotice(raise.severity(), code, message);
+  }
+
+  private @Nullable String readDiagnostics(RoutineBody.DiagnosticsItem item) {
+    return switch (item) {
+      case ROW_COUNT -> Long.toString(lastRowCount);
+      case RETURNED_SQLSTATE -> RaisedException.getCode(getHandledError());
+      case MESSAGE_TEXT -> getHandledError().getMessage();
+      case CONSTRAINT_NAME ->
+          getHandledError() instanceof ConstraintViolationException violation
+              ? violation.getConstraintName()
+              : null;
+      case PG_EXCEPTION_HINT ->
+          getHandledError() instanceof RaisedException raised ? raised.getHint() : null;
+      case PG_EXCEPTION_DETAIL ->
+          switch (getHandledError()) {
+            case RaisedException raised -> raised.getDetail();
+            case ConstraintViolationException violation -> violation.getDetail();
+            default -> null;
+          };
+    };
+  }
+
+  private MuroException getHandledError() {
+    if (handledError == null) {
+      throw new MuroException(
+          SqlState.STACKED_DIAGNOSTICS_ACCESSED_WITHOUT_ACTIVE_HANDLER,
+          "RAISE without arguments and GET STACKED DIAGNOSTICS need an exception handler");
+    }
+    return handledError;
+  }
+
+  private @Nullable String formatValue(Sql expression) {
+    Object value = evaluate(routine.bindStatement(expression, frame));
+    return value == null
+        ? null
+        : TextFormat.format(value, host.createEvaluation(Rows.EMPTY).getTimeZone());
+  }
+
+  private boolean isTrue(Sql condition) {
+    return Objects.equals(evaluate(condition, SqlType.BOOLEAN), true);
+  }
+
+  private @Nullable Object evaluate(Sql expression, SqlType type) {
+    EmbeddedStatement statement = routine.bindStatement(expression, frame);
+    return frame.convertValue(
+        evaluate(statement), statement.getBound().resultColumns().getFirst().type(), type);
+  }
+
+  private @Nullable Object evaluate(EmbeddedStatement statement) {
+    Evaluator evaluator = statement.getEvaluator();
+    if (evaluator != null) {
+      return evaluator.evaluate(Rows.EMPTY, host.createEvaluation(frame.copyValues()));
+    }
+    int columnCount = statement.getBound().resultColumns().size();
+    if (columnCount != 1) {
+      throw SqlErrors.createSyntaxError("query returned " + columnCount + " columns");
+    }
+    List<@Nullable Object[]> rows = host.runStatement(statement, frame.copyValues()).rows();
+    if (rows.size() > 1) {
+      throw new MuroException(SqlState.CARDINALITY_VIOLATION, "query returned more than one row");
+    }
+    return rows.isEmpty() ? null : rows.getFirst()[0];
+  }
+
+  private static <T> T requireValue(@Nullable T value, String subject) {
+    if (value == null) {
+      throw new MuroException(SqlState.NULL_VALUE_NOT_ALLOWED, subject + " cannot be null");
+    }
+    return value;
+  }
+}

@@ -1,0 +1,30 @@
+package dev.muro.exec.routine;
+
+import dev.muro.common.MuroException;
+import dev.muro.exec.operator.MemoryAccount;
+import dev.muro.types.EvaluationContext;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** What a routine needs from the statement that calls it. */
+public interface RoutineHost {
+  /** The rows that a statement returned, and the rows that it wrote or else returned. */
+  record Result(List<@Nullable Object[]> rows, long rowCount) {}
+
+  /** Returns the context of an expression or statement whose parameters are {@code values}. */
+  EvaluationContext createEvaluation(@Nullable Object[] values);
+
+  /** Runs {@code statement} in the caller's transaction. */
+  Result runStatement(EmbeddedStatement statement, @Nullable Object[] values);
+
+  /**
+   * Runs {@code body}. If it fails with an error that {@code isHandled}, undoes its writes and
+   * returns the error; otherwise returns null or throws.
+   */
+  @Nullable MuroException runAtomically(Runnable body, Predicate<MuroException> isHandled);
+
+  void checkCancellation();
+
+  MemoryAccount getMemory();
+}

@@ -1,0 +1,4 @@
+/**
+ * Interprets user-defined functions and procedures. The caller plans and runs their SQL statements.
+ */
+package dev.muro.exec.routine;

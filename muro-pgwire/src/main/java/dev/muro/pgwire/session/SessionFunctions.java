@@ -1,0 +1,56 @@
+package dev.muro.pgwire.session;
+
+import dev.muro.pgwire.settings.Settings;
+import dev.muro.types.EvaluationContext;
+import dev.muro.types.SessionAccess;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/** The session's side of the functions that its statements call. */
+final class SessionFunctions implements SessionAccess {
+  private final TransactionController transactions;
+  private final SessionCommands commands;
+  private final ClientNotifier notifier;
+  private final Runnable flushIfFull;
+
+  SessionFunctions(
+      TransactionController transactions,
+      SessionCommands commands,
+      ClientNotifier notifier,
+      Runnable flushIfFull) {
+    this.transactions = transactions;
+    this.commands = commands;
+    this.notifier = notifier;
+    this.flushIfFull = flushIfFull;
+  }
+
+  @Override
+  public void sendNotice(String severity, String sqlStateCode, String message) {
+    // The message may contain what the transaction has read.
+    transactions.recordUnconfirmedRows();
+    notifier.writeNotice(severity, sqlStateCode, message);
+    flushIfFull.run();
+  }
+
+  @Override
+  public String setVariable(String name, @Nullable String value, boolean isLocal) {
+    commands.setVariable(name, value, isLocal);
+    return commands.getVariable(name);
+  }
+
+  @Override
+  public EvaluationContext refreshSettings(EvaluationContext context) {
+    Settings settings = transactions.getState().settings();
+    return context.withSettings(settings.getTimeZone(), settings.getValues());
+  }
+
+  @Override
+  public boolean isReadOnly() {
+    return transactions.getState().readOnly();
+  }
+
+  @Override
+  public SequencedMap<String, Long> getSequenceValues() {
+    return commands.getSequenceValues();
+  }
+}

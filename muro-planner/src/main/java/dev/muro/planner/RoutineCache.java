@@ -1,0 +1,58 @@
+package dev.muro.planner;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.RoutineDescriptor;
+import dev.muro.exec.routine.CompiledRoutine;
+import dev.muro.exec.routine.EmbeddedStatement;
+import dev.muro.sql.plan.SystemView;
+import dev.muro.types.EvaluationContext;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The routines of one catalog, and the plans of their statements. Thread-safe. */
+final class RoutineCache {
+  /** Each DO statement adds a routine, so the cache is emptied at this size. */
+  private static final int MAX_TEXT_LENGTH = 1 << 20;
+
+  private final Catalog catalog;
+  private final Map<String, CompiledRoutine> routines = new ConcurrentHashMap<>();
+  private final Map<EmbeddedStatement, StatementPlan> plans = new ConcurrentHashMap<>();
+  private final AtomicLong textLength = new AtomicLong();
+
+  RoutineCache(Catalog catalog) {
+    this.catalog = catalog;
+  }
+
+  @SuppressWarnings(
+      "ReferenceEquality") // The private catalog of a transaction has no version of its own.
+  boolean belongsTo(Catalog other) {
+    return catalog == other;
+  }
+
+  CompiledRoutine getRoutine(String routineKey, List<SystemView> systemViews) {
+    CompiledRoutine routine = routines.get(routineKey);
+    if (routine == null) {
+      RoutineDescriptor descriptor = RoutineDescriptor.resolveKey(catalog, routineKey);
+      if (textLength.addAndGet(descriptor.body().length()) > MAX_TEXT_LENGTH) {
+        textLength.set(descriptor.body().length());
+        routines.clear();
+        plans.clear();
+      }
+      routine = new CompiledRoutine(descriptor, catalog, systemViews);
+      routines.put(routineKey, routine);
+    }
+    return routine;
+  }
+
+  StatementPlan getPlan(
+      EmbeddedStatement statement, QueryEngine engine, EvaluationContext evaluation) {
+    StatementPlan plan = plans.get(statement);
+    if (plan == null || !engine.isCurrent(plan, evaluation)) {
+      plan = engine.plan(statement.getBound(), catalog, true, evaluation);
+      plans.put(statement, plan);
+    }
+    return plan;
+  }
+}

@@ -1,0 +1,30 @@
+package dev.muro.sql.ast;
+
+import dev.muro.catalog.RoutineDescriptor;
+import dev.muro.types.function.Volatility;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What CREATE FUNCTION or CREATE PROCEDURE declares.
+ *
+ * @param parameters include the columns of RETURNS TABLE, as outputs
+ */
+public record RoutineSpecification(
+    QualifiedName name,
+    boolean isProcedure,
+    List<Parameter> parameters,
+    @Nullable VariableType resultType,
+    boolean returnsSet,
+    RoutineDescriptor.Language language,
+    Volatility volatility,
+    boolean strict,
+    String body) {
+  /** A parameter, whose {@code name} may be empty. */
+  public record Parameter(
+      String name,
+      VariableType type,
+      boolean isInput,
+      boolean isOutput,
+      @Nullable Expr defaultValue) {}
+}

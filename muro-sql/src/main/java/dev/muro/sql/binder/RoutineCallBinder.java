@@ -1,0 +1,229 @@
+package dev.muro.sql.binder;
+
+import dev.muro.catalog.RoutineDescriptor;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.sql.SqlErrors;
+import dev.muro.sql.ast.Expr;
+import dev.muro.sql.ast.Statement;
+import dev.muro.sql.plan.BoundStatement;
+import dev.muro.sql.plan.ResultColumn;
+import dev.muro.types.SqlType;
+import dev.muro.types.TypeKind;
+import dev.muro.types.expr.Expression;
+import dev.muro.types.expr.Expression.ColumnReference;
+import dev.muro.types.function.CastContext;
+import dev.muro.types.function.Casts;
+import dev.muro.types.function.FunctionRegistry;
+import dev.muro.types.function.GatewayFunctions;
+import dev.muro.types.function.PlanFunctions;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves calls of user-defined functions and procedures. */
+record RoutineCallBinder(BindContext context) {
+  private static final String USER_SCHEMA_PREFIX = "public.";
+
+  /** An argument of exactly its parameter's type outweighs all casts to preferred types. */
+  private static final int EXACT_SCORE = 10_000;
+
+  /**
+   * A call of {@code routine}.
+   *
+   * @param value as {@code RoutineAccess.callRoutine} returns it
+   */
+  record BoundCall(RoutineDescriptor routine, Expression value) {}
+
+  /** An overload that accepts the arguments, with these in the order of its parameters. */
+  private record Match(RoutineDescriptor routine, List<Expression> arguments, int score) {}
+
+  /**
+   * Returns null if no user-defined routine fits {@code call}, or a built-in function fits as well.
+   */
+  @Nullable BoundCall bindCall(Expr.Call call, ExpressionBinder binder, boolean isProcedure) {
+    boolean isQualified = call.name().startsWith(USER_SCHEMA_PREFIX);
+    String name = isQualified ? call.name().substring(USER_SCHEMA_PREFIX.length()) : call.name();
+    List<RoutineDescriptor> overloads = context.getRelations().catalog().listRoutines(name);
+    if (overloads.isEmpty() || call.star() || call.hasAggregateClause()) {
+      return null;
+    }
+    List<NamedValue> arguments = new ArrayList<>();
+    for (Expr argument : call.arguments()) {
+      arguments.add(
+          argument instanceof Expr.NamedArgument named
+              ? new NamedValue(named.name(), binder.bind(named.value()))
+              : new NamedValue("", binder.bind(argument)));
+    }
+    // JDBC passes a parameter of type void for each output of a function.
+    arguments.removeIf(
+        argument ->
+            !isProcedure
+                && argument.value() instanceof Expression.Parameter(var _, SqlType type)
+                && type.kind() == TypeKind.VOID);
+    List<Match> matches =
+        overloads.stream()
+            .flatMap(routine -> Stream.ofNullable(matchArguments(routine, arguments)))
+            .sorted(Comparator.comparingInt(Match::score).reversed())
+            .toList();
+    List<TypeKind> kinds =
+        arguments.stream().map(argument -> argument.value().type().kind()).toList();
+    if (matches.isEmpty()
+        || (!isQualified
+            && !isProcedure
+            && FunctionRegistry.hasOverload(
+                name, kinds, matches.getFirst().score() == EXACT_SCORE * kinds.size()))) {
+      return null;
+    }
+    if (matches.size() > 1 && matches.get(1).score() == matches.getFirst().score()) {
+      throw new MuroException(
+          SqlState.AMBIGUOUS_FUNCTION, "the call of " + name + " matches several routines");
+    }
+    RoutineDescriptor routine = matches.getFirst().routine();
+    if (routine.isProcedure() != isProcedure) {
+      throw new MuroException(
+          SqlState.WRONG_OBJECT_TYPE,
+          routine.getSignature() + (isProcedure ? " is not a procedure" : " is a procedure"));
+    }
+    List<RoutineDescriptor.Parameter> parameters = routine.listCallParameters();
+    List<Expression> inputs = new ArrayList<>();
+    for (int index = 0; index < parameters.size(); index++) {
+      Expression argument = matches.getFirst().arguments().get(index);
+      if (argument.type().kind() != TypeKind.VOID) {
+        Expression value =
+            context
+                .getBuilder()
+                .coerce(argument, parameters.get(index).type(), CastContext.IMPLICIT);
+        if (parameters.get(index).isInput()) {
+          inputs.add(value);
+        }
+      }
+    }
+    context.getNamedRelations().add(routine.getSignature());
+    return createCall(routine, inputs);
+  }
+
+  /** Returns the value of {@code call} outside FROM. */
+  Expression toValue(BoundCall call, boolean allowsSets) {
+    RoutineDescriptor routine = call.routine();
+    if (routine.resultColumns().size() > 1 || (routine.returnsSet() && !allowsSets)) {
+      throw SqlErrors.createUnsupported("a call of " + routine.name() + " outside FROM");
+    }
+    return routine.returnsSet()
+        ? context.defer(
+            new DeferredValue.Element(call.value()), routine.resultColumns().getFirst().type())
+        : call.value();
+  }
+
+  /** Returns the result columns of {@code call}, followed by the position of each row. */
+  Relation planRows(BoundCall call) {
+    List<RoutineDescriptor.Column> columns = call.routine().resultColumns();
+    ColumnReference row =
+        context.createColumn(columns.size() == 1 ? columns.getFirst().type() : SqlType.RECORD);
+    ColumnReference position = context.createColumn(SqlType.INT8);
+    Expression rows =
+        call.routine().returnsSet()
+            ? call.value()
+            : PlanFunctions.construct(List.of(call.value()), SqlType.RECORD);
+    List<Expression> outputs = new ArrayList<>();
+    for (RoutineDescriptor.Column column : columns) {
+      outputs.add(
+          columns.size() == 1 ? row : PlanFunctions.getField(row, outputs.size(), column.type()));
+    }
+    outputs.add(position);
+    return new RowSetPlanner(context)
+        .expandSets(Relation.SINGLE_ROW, List.of(rows), List.of(row), position)
+        .project(outputs, context.createColumnsFor(outputs));
+  }
+
+  BoundStatement bindCallStatement(Statement.Call statement) {
+    BoundCall call =
+        bindCall(
+            Expr.Call.of(statement.name().toString(), statement.arguments().toArray(Expr[]::new)),
+            new ExpressionBinder(context, Scope.EMPTY, "CALL arguments"),
+            true);
+    if (call == null) {
+      throw new MuroException(
+          SqlState.UNDEFINED_FUNCTION,
+          "procedure " + statement.name() + " does not exist for these arguments");
+    }
+    return createStatement("CALL", call);
+  }
+
+  BoundStatement bindBlock(Statement.Do statement) {
+    return createStatement(
+        "DO", createCall(RoutineDescriptor.ofBlock(statement.body()), List.of()));
+  }
+
+  private BoundStatement createStatement(String commandTag, BoundCall call) {
+    List<ResultColumn> columns =
+        call.routine().returnsVoid()
+            ? List.of()
+            : call.routine().resultColumns().stream()
+                .map(column -> new ResultColumn(column.name(), column.type()))
+                .toList();
+    Relation rows = planRows(call);
+    List<ColumnReference> outputs =
+        rows.columns().subList(0, call.routine().resultColumns().size());
+    return new BoundStatement(
+        new BoundStatement.RoutineCall(
+            commandTag, rows.project(outputs, outputs).plan(), context.locksRows()),
+        context.getParameterTypes(),
+        columns);
+  }
+
+  private BoundCall createCall(RoutineDescriptor routine, List<Expression> inputs) {
+    SqlType type =
+        routine.returnsSet() || routine.resultColumns().size() > 1
+            ? SqlType.RECORD
+            : routine.resultColumns().getFirst().type();
+    return new BoundCall(
+        routine,
+        GatewayFunctions.buildRoutineCall(
+            routine.getKey(),
+            inputs,
+            type,
+            routine.volatility(),
+            context.getRoutineUsage().recordRoutineCall(routine)));
+  }
+
+  private static @Nullable Match matchArguments(
+      RoutineDescriptor routine, List<NamedValue> arguments) {
+    List<RoutineDescriptor.Parameter> parameters = routine.listCallParameters();
+    List<String> names = parameters.stream().map(RoutineDescriptor.Parameter::name).toList();
+    Map<Integer, Expression> values = new HashMap<>();
+    int score = 0;
+    for (NamedValue argument : arguments) {
+      int index = argument.name().isEmpty() ? values.size() : names.indexOf(argument.name());
+      if (index < 0 || index >= parameters.size() || values.put(index, argument.value()) != null) {
+        return null;
+      }
+      TypeKind kind = argument.value().type().kind();
+      TypeKind expected = parameters.get(index).type().kind();
+      if (!Casts.canCast(kind, expected, CastContext.IMPLICIT)
+          && (kind != TypeKind.VOID || parameters.get(index).isInput())) {
+        return null;
+      }
+      score +=
+          kind == expected
+              ? EXACT_SCORE
+              : expected == TypeKind.TEXT ? 2 : FunctionRegistry.isPreferred(expected) ? 1 : 0;
+    }
+    List<Expression> ordered = new ArrayList<>();
+    for (RoutineDescriptor.Parameter parameter : parameters) {
+      Expression value =
+          values.containsKey(ordered.size())
+              ? values.get(ordered.size())
+              : parameter.defaultValue();
+      if (value == null) {
+        return null;
+      }
+      ordered.add(value);
+    }
+    return new Match(routine, ordered, score);
+  }
+}

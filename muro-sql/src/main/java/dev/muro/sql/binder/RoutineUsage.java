@@ -1,0 +1,94 @@
+package dev.muro.sql.binder;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.RoutineDescriptor;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.ViewDescriptor;
+import dev.muro.common.Span;
+import dev.muro.sql.parser.RoutineParser;
+import dev.muro.sql.plan.FunctionEffects;
+import dev.muro.types.function.Volatility;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Collects what the functions of one statement may do. A routine's statements are bound only when
+ * they run, so its words decide.
+ */
+final class RoutineUsage {
+  private static final Set<String> WRITING_KEYWORDS = Set.of("insert", "update", "delete");
+
+  private final RelationResolver relations;
+  private final Set<Span> readSpans = new LinkedHashSet<>();
+  private boolean needsGateway;
+  private boolean writesRows;
+
+  RoutineUsage(RelationResolver relations) {
+    this.relations = relations;
+  }
+
+  void recordGatewayCall() {
+    needsGateway = true;
+  }
+
+  boolean writesRows() {
+    return writesRows;
+  }
+
+  /**
+   * Records a call of {@code routine}, and returns whether it or a routine that it names may write
+   * or lock rows.
+   */
+  boolean recordRoutineCall(RoutineDescriptor routine) {
+    Catalog catalog = relations.catalog();
+    Set<String> words = new TreeSet<>();
+    Deque<RoutineDescriptor> pending = new ArrayDeque<>(List.of(routine));
+    while (!pending.isEmpty()) {
+      for (String word : RoutineParser.collectWords(pending.remove())) {
+        addName(word, words, pending);
+      }
+    }
+    for (String word : words) {
+      // A seek finds the key of its parent row through the ancestors.
+      for (TableDescriptor table = catalog.findTable(word).orElse(null);
+          table != null;
+          table = catalog.findParent(table)) {
+        readSpans.addAll(table.listSpans());
+      }
+    }
+    boolean writes =
+        routine.volatility() == Volatility.VOLATILE
+            && (!Collections.disjoint(words, WRITING_KEYWORDS)
+                || words.containsAll(List.of("for", "share")));
+    needsGateway = true;
+    writesRows |= writes;
+    return writes;
+  }
+
+  FunctionEffects getEffects() {
+    return needsGateway
+        ? new FunctionEffects(true, writesRows, List.copyOf(readSpans), relations.systemViews())
+        : FunctionEffects.NONE;
+  }
+
+  private void addName(String name, Set<String> names, Deque<RoutineDescriptor> pending) {
+    Catalog catalog = relations.catalog();
+    if (names.add(name)) {
+      pending.addAll(catalog.listRoutines(name));
+      ViewDescriptor view = catalog.views().get(name);
+      if (view != null) {
+        for (String dependency : view.dependencies()) {
+          addName(
+              catalog.findRoutine(dependency).map(RoutineDescriptor::name).orElse(dependency),
+              names,
+              pending);
+        }
+      }
+    }
+  }
+}

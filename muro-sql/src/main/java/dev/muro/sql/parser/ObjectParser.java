@@ -1,0 +1,225 @@
+package dev.muro.sql.parser;
+
+import dev.muro.catalog.RoutineDescriptor;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.sql.SqlErrors;
+import dev.muro.sql.ast.QualifiedName;
+import dev.muro.sql.ast.RoutineSpecification;
+import dev.muro.sql.ast.RoutineSpecification.Parameter;
+import dev.muro.sql.ast.Statement;
+import dev.muro.sql.ast.Statement.ObjectKind;
+import dev.muro.sql.ast.TypeName;
+import dev.muro.sql.ast.VariableType;
+import dev.muro.sql.parser.Token.Kind;
+import dev.muro.types.function.Volatility;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Parses the statements about sequences, routines, types and comments. */
+record ObjectParser(TokenStream tokens, ExpressionParser expressions) {
+  private static final Set<String> MULTI_WORD_TYPE_STARTS =
+      Set.of(
+          "double precision",
+          "character varying",
+          "char varying",
+          "timestamp with",
+          "timestamp without",
+          "time with",
+          "time without");
+
+  /** Returns null, and consumes nothing, if the next statement is of another kind. */
+  @Nullable Statement parseIfPresent() {
+    for (ObjectKind kind :
+        List.of(ObjectKind.SEQUENCE, ObjectKind.FUNCTION, ObjectKind.PROCEDURE)) {
+      if (tokens.accept("drop", kind.name().toLowerCase(Locale.ROOT))) {
+        boolean ifExists = tokens.accept("if", "exists");
+        return new Statement.DropObjects(
+            kind,
+            tokens.parseList(() -> parseObjectName(kind)),
+            ifExists,
+            !tokens.accept("restrict") && tokens.accept("cascade"));
+      }
+    }
+    for (String kind : List.of("function", "procedure")) {
+      boolean replace = tokens.accept("create", "or", "replace", kind);
+      if (replace || tokens.accept("create", kind)) {
+        return new Statement.CreateRoutine(parseRoutine(kind.equals("procedure")), replace);
+      }
+    }
+    if (tokens.accept("create", "sequence")) {
+      boolean ifNotExists = tokens.accept("if", "not", "exists");
+      return new Statement.CreateSequence(
+          tokens.parseQualifiedName(), ifNotExists, new SequenceParser(tokens).parseOptions());
+    }
+    if (tokens.accept("alter", "sequence")) {
+      tokens.rejectUnsupported("if", "exists");
+      QualifiedName name = tokens.parseQualifiedName();
+      List.of("rename", "owner", "set").forEach(tokens::rejectUnsupported);
+      return new Statement.AlterSequence(name, new SequenceParser(tokens).parseOptions());
+    }
+    if (tokens.accept("comment", "on")) {
+      return parseComment();
+    }
+    return tokens.accept("do") ? parseDo() : null;
+  }
+
+  static VariableType parseVariableType(TokenStream tokens) {
+    tokens.accept("public", ".");
+    if (tokens.peek(1).is(".") && tokens.peek(3).is("%")) {
+      List<String> names = new SequenceParser(tokens).parseColumnName();
+      tokens.expect("%", "type");
+      return new VariableType.OfColumn(names.getFirst(), names.getLast());
+    }
+    TypeName name = TypeParser.parseType(tokens);
+    tokens.accept("%", "rowtype");
+    return new VariableType.Named(name);
+  }
+
+  private Statement parseDo() {
+    tokens.accept("language", "plpgsql");
+    tokens.rejectUnsupported("language");
+    String body = tokens.expectKind(Kind.STRING);
+    tokens.accept("language", "plpgsql");
+    tokens.rejectUnsupported("language");
+    return new Statement.Do(body);
+  }
+
+  private Statement parseComment() {
+    ObjectKind kind = tokens.acceptConstant(ObjectKind.values());
+    if (kind == null) {
+      throw SqlErrors.createUnsupported(
+          "COMMENT ON " + tokens.parseLabel().toUpperCase(Locale.ROOT));
+    }
+    String member = "";
+    if (kind == ObjectKind.CONSTRAINT) {
+      member = tokens.parseIdentifier();
+      tokens.expect("on");
+    }
+    Statement.ObjectName name;
+    if (kind == ObjectKind.COLUMN) {
+      List<String> names = new SequenceParser(tokens).parseColumnName();
+      name = new Statement.ObjectName(new QualifiedName(null, names.getFirst()), null);
+      member = names.getLast();
+    } else {
+      name = parseObjectName(kind);
+    }
+    tokens.expect("is");
+    return new Statement.Comment(
+        kind, name, member, tokens.accept("null") ? "" : tokens.expectKind(Kind.STRING));
+  }
+
+  private Statement.ObjectName parseObjectName(ObjectKind kind) {
+    return new Statement.ObjectName(
+        tokens.parseQualifiedName(),
+        (kind == ObjectKind.FUNCTION || kind == ObjectKind.PROCEDURE) && tokens.isAt("(")
+            ? parseParameters()
+            : null);
+  }
+
+  private List<Parameter> parseParameters() {
+    return tokens.accept("(", ")")
+        ? List.of()
+        : tokens.parseParenthesizedList(this::parseParameter);
+  }
+
+  private Parameter parseParameter() {
+    tokens.rejectUnsupported("variadic");
+    String name = isAtMode(0) || !isAtMode(1) ? "" : tokens.parseIdentifier();
+    String mode = isAtMode(0) ? tokens.next().text() : "in";
+    if (name.isEmpty()
+        && tokens.peek(1).isIdentifier()
+        && !MULTI_WORD_TYPE_STARTS.contains(tokens.peek().text() + " " + tokens.peek(1).text())) {
+      name = tokens.parseIdentifier();
+    }
+    return new Parameter(
+        name,
+        parseVariableType(tokens),
+        !mode.equals("out"),
+        !mode.equals("in"),
+        tokens.acceptAny("default", "=") ? expressions.parseExpression() : null);
+  }
+
+  private boolean isAtMode(int distance) {
+    return Stream.of("in", "out", "inout").anyMatch(tokens.peek(distance)::is);
+  }
+
+  private RoutineSpecification parseRoutine(boolean isProcedure) {
+    QualifiedName name = tokens.parseQualifiedName();
+    List<Parameter> parameters = new ArrayList<>(parseParameters());
+    VariableType resultType = null;
+    boolean returnsSet = !isProcedure && tokens.accept("returns", "table");
+    if (returnsSet) {
+      parameters.addAll(
+          tokens.parseParenthesizedList(
+              () ->
+                  new Parameter(
+                      tokens.parseIdentifier(), parseVariableType(tokens), false, true, null)));
+    } else if (!isProcedure && !tokens.isAt("returns", "null") && tokens.accept("returns")) {
+      returnsSet = tokens.accept("setof");
+      tokens.rejectUnsupported("trigger");
+      resultType = parseVariableType(tokens);
+    }
+    String language = null;
+    String body = null;
+    Volatility volatility = Volatility.VOLATILE;
+    boolean strict = false;
+    while (!tokens.isAtStatementEnd()) {
+      Volatility declared = tokens.acceptConstant(Volatility.values());
+      if (declared != null) {
+        volatility = declared;
+      } else if (tokens.accept("language")) {
+        language = tokens.next().text();
+      } else if (tokens.accept("as")) {
+        body = tokens.expectKind(Kind.STRING);
+      } else if (tokens.accept("return")) {
+        int start = tokens.getPosition();
+        expressions.parseExpression();
+        body = "SELECT " + tokens.getTextSince(start).sql();
+        language = "sql";
+      } else if (tokens.accept("strict")
+          || tokens.accept("returns", "null", "on", "null", "input")) {
+        strict = true;
+      } else {
+        skipAttribute();
+      }
+    }
+    if (language == null || body == null) {
+      throw new MuroException(
+          SqlState.INVALID_FUNCTION_DEFINITION,
+          language == null ? "no language specified" : "no function body specified");
+    }
+    if (!language.equals("sql") && !language.equals("plpgsql")) {
+      throw SqlErrors.createUnsupported("language " + language);
+    }
+    return new RoutineSpecification(
+        name,
+        isProcedure,
+        List.copyOf(parameters),
+        resultType,
+        returnsSet,
+        RoutineDescriptor.Language.valueOf(language.toUpperCase(Locale.ROOT)),
+        volatility,
+        strict,
+        body);
+  }
+
+  /** Skips a planner hint, or an attribute that has no effect with one role and one schema. */
+  private void skipAttribute() {
+    tokens.rejectUnsupported("begin", "atomic");
+    if (tokens.acceptAny("security", "parallel", "cost", "rows")) {
+      tokens.next();
+    } else if (tokens.accept("set", "search_path")) {
+      tokens.acceptAny("to", "=", "from");
+      tokens.parseList(tokens::next);
+    } else if (!tokens.accept("called", "on", "null", "input")) {
+      tokens.rejectUnsupported("set");
+      tokens.accept("not");
+      tokens.expect("leakproof");
+    }
+  }
+}

@@ -1,0 +1,18 @@
+package dev.muro.sql.plan;
+
+import dev.muro.common.Span;
+import java.util.List;
+
+/**
+ * What the functions of a statement need beyond their arguments.
+ *
+ * @param needsGateway whether one uses the session, a sequence or a routine
+ * @param writesRows whether a routine may write or lock rows
+ * @param readSpans the keys that routines may read
+ * @param systemViews the views that the statements of routines are bound with
+ */
+public record FunctionEffects(
+    boolean needsGateway, boolean writesRows, List<Span> readSpans, List<SystemView> systemViews) {
+  public static final FunctionEffects NONE =
+      new FunctionEffects(false, false, List.of(), List.of());
+}

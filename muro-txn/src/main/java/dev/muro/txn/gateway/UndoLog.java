@@ -1,0 +1,82 @@
+package dev.muro.txn.gateway;
+
+import dev.muro.common.Bytes;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.txn.api.KvSavepoint;
+import dev.muro.txn.protocol.Write;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The buffered writes that the open savepoints of a transaction restore. */
+final class UndoLog {
+  private final BiConsumer<Bytes, Optional<Write>> restorer;
+
+  /** Oldest first. */
+  private final List<Savepoint> savepoints = new ArrayList<>(0);
+
+  /** Creates a log whose {@code restorer} gives a key its earlier write, or none. */
+  UndoLog(BiConsumer<Bytes, Optional<Write>> restorer) {
+    this.restorer = restorer;
+  }
+
+  boolean hasSavepoint() {
+    return !savepoints.isEmpty();
+  }
+
+  KvSavepoint createSavepoint() {
+    savepoints.add(new Savepoint());
+    return savepoints.getLast();
+  }
+
+  void recordWrite(Bytes key, @Nullable Write replaced) {
+    if (hasSavepoint()) {
+      savepoints.getLast().earlierWrites.putIfAbsent(key, Optional.ofNullable(replaced));
+    }
+  }
+
+  /** Makes all savepoints unusable, since their writes have left the buffer. */
+  void invalidateSavepoints() {
+    savepoints.clear();
+  }
+
+  private final class Savepoint implements KvSavepoint {
+    /** The write that each key had before its first write between this savepoint and the next. */
+    private final Map<Bytes, Optional<Write>> earlierWrites = new LinkedHashMap<>();
+
+    @Override
+    public void undoWrites() {
+      int index = savepoints.lastIndexOf(this);
+      if (index < 0) {
+        throw new MuroException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "cannot roll back to the savepoint: the writes since then exceed the transaction's buffer");
+      }
+      releaseFrom(index + 1);
+      earlierWrites.forEach(restorer);
+      earlierWrites.clear();
+    }
+
+    @Override
+    public void release() {
+      int index = savepoints.lastIndexOf(this);
+      if (index >= 0) {
+        releaseFrom(index);
+      }
+    }
+
+    private void releaseFrom(int index) {
+      while (savepoints.size() > index) {
+        savepoints
+            .removeLast()
+            .earlierWrites
+            .forEach((key, write) -> recordWrite(key, write.orElse(null)));
+      }
+    }
+  }
+}

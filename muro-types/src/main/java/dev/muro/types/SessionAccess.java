@@ -1,0 +1,24 @@
+package dev.muro.types;
+
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/** What functions can do to the session that calls them. Used only on the session's thread. */
+public interface SessionAccess {
+  /** Sends a message with {@code severity}, such as NOTICE, unless the client suppresses it. */
+  void sendNotice(String severity, String sqlStateCode, String message);
+
+  /** Runs SET, or RESET for a null {@code value}, and returns the new value. */
+  String setVariable(String name, @Nullable String value, boolean isLocal);
+
+  /** Returns {@code context} with the settings that the session has now. */
+  EvaluationContext refreshSettings(EvaluationContext context);
+
+  boolean isReadOnly();
+
+  /**
+   * Returns the mutable values of {@code currval} by sequence name, with that of {@code lastval}
+   * last.
+   */
+  SequencedMap<String, Long> getSequenceValues();
+}

@@ -1,0 +1,224 @@
+package dev.muro.types.function;
+
+import static dev.muro.types.TypeKind.ANY;
+import static dev.muro.types.TypeKind.BOOLEAN;
+import static dev.muro.types.TypeKind.INT8;
+import static dev.muro.types.TypeKind.TEXT;
+import static java.util.Objects.requireNonNull;
+
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.types.EvaluationContext;
+import dev.muro.types.Identifiers;
+import dev.muro.types.RoutineAccess;
+import dev.muro.types.SequenceAccess;
+import dev.muro.types.SessionAccess;
+import dev.muro.types.SqlType;
+import dev.muro.types.expr.Expression;
+import dev.muro.types.expr.Expressions;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Functions that need the session, its sequences or its transaction, and so run only at the
+ * gateway.
+ */
+public final class GatewayFunctions {
+  /** The functions whose first argument names a sequence. */
+  public static final Set<String> SEQUENCE_FUNCTION_NAMES = Set.of("nextval", "currval", "setval");
+
+  private static final Set<String> OTHER_NAMES =
+      Set.of("lastval", "pg_get_serial_sequence", "set_config");
+  private static final String STABLE_CALL = "routine_stable";
+  private static final String VOLATILE_CALL = "routine_volatile";
+  private static final String WRITING_CALL = "routine_writing";
+
+  private GatewayFunctions() {}
+
+  static void register(FunctionList functions) {
+    functions.addVolatile(
+        "nextval",
+        List.of(TEXT),
+        INT8,
+        (values, context) -> {
+          String name = parseRelationName((String) values[0]);
+          SequencedMap<String, Long> sessionValues =
+              context.findAttachment(SessionAccess.class) == null
+                  ? new LinkedHashMap<>()
+                  : getWritableSession(context).getSequenceValues();
+          long value = context.getAttachment(SequenceAccess.class).getNextValue(name);
+          sessionValues.putLast(name, value);
+          return value;
+        });
+    functions.addVolatile("setval", List.of(TEXT, INT8), INT8, GatewayFunctions::setSequenceValue);
+    functions.addVolatile(
+        "setval", List.of(TEXT, INT8, BOOLEAN), INT8, GatewayFunctions::setSequenceValue);
+    functions.addVolatile(
+        "currval",
+        List.of(TEXT),
+        INT8,
+        (values, context) ->
+            requireDefined(
+                getSequenceValues(context).get(parseRelationName((String) values[0])),
+                "currval of sequence " + values[0]));
+    functions.addVolatile(
+        "lastval",
+        List.of(),
+        INT8,
+        (_, context) ->
+            requireDefined(getSequenceValues(context).lastEntry(), "lastval").getValue());
+    functions.addStable(
+        "pg_get_serial_sequence",
+        List.of(TEXT, TEXT),
+        TEXT,
+        (values, context) -> {
+          String name =
+              context
+                  .getAttachment(SequenceAccess.class)
+                  .findOwnedSequence(parseRelationName((String) values[0]), (String) values[1]);
+          return name == null ? null : "public." + Identifiers.quoteIfNeeded(name);
+        });
+    functions.add(
+        new FunctionDefinition(
+            "set_config",
+            List.of(TEXT, TEXT, BOOLEAN),
+            false,
+            TEXT,
+            Volatility.VOLATILE,
+            (FunctionBody.NullAware) GatewayFunctions::setConfig));
+    FunctionBody.NullAware callBody =
+        (values, context) ->
+            context
+                .getAttachment(RoutineAccess.class)
+                .callRoutine(
+                    (String) requireNonNull(values[0]),
+                    Arrays.copyOfRange(values, 1, values.length));
+    for (String name : List.of(STABLE_CALL, VOLATILE_CALL, WRITING_CALL)) {
+      functions.add(
+          new FunctionDefinition(
+              PlanFunctions.PREFIX + name,
+              List.of(ANY),
+              true,
+              ANY,
+              name.equals(STABLE_CALL) ? Volatility.STABLE : Volatility.VOLATILE,
+              callBody));
+    }
+  }
+
+  public static boolean isGatewayFunction(String name) {
+    return SEQUENCE_FUNCTION_NAMES.contains(name) || OTHER_NAMES.contains(name);
+  }
+
+  public static boolean callsGatewayFunction(Expression expression) {
+    return Expressions.containsNode(
+        expression,
+        node -> node instanceof Expression.Call call && isGatewayFunction(call.getName()));
+  }
+
+  /** Returns a call of {@link RoutineAccess#callRoutine}. */
+  public static Expression buildRoutineCall(
+      String routineKey,
+      List<Expression> arguments,
+      SqlType type,
+      Volatility volatility,
+      boolean writesRows) {
+    return PlanFunctions.call(
+        writesRows ? WRITING_CALL : volatility == Volatility.VOLATILE ? VOLATILE_CALL : STABLE_CALL,
+        Stream.concat(
+                Stream.of(Expression.Constant.of(routineKey, SqlType.TEXT)), arguments.stream())
+            .toList(),
+        type);
+  }
+
+  public static boolean callsRoutine(Expression expression) {
+    return hasCall(expression, PlanFunctions.PREFIX + "routine_");
+  }
+
+  public static boolean callsWritingRoutine(Expression expression) {
+    return hasCall(expression, PlanFunctions.PREFIX + WRITING_CALL);
+  }
+
+  /** Returns the call of {@code nextval} as the binder writes it for a constant name. */
+  public static Expression buildNextValue(String sequenceName) {
+    return new Expression.Call(
+        "nextval(text)",
+        List.of(Expression.Constant.of(Identifiers.quoteIfNeeded(sequenceName), SqlType.TEXT)),
+        SqlType.INT8);
+  }
+
+  /**
+   * Returns the name that {@code text} denotes as an identifier, which {@code public} may qualify.
+   */
+  public static String parseRelationName(String text) {
+    for (String schema : List.of("public.", "\"public\".")) {
+      if (text.regionMatches(true, 0, schema, 0, schema.length())) {
+        return parseIdentifier(text.substring(schema.length()));
+      }
+    }
+    return parseIdentifier(text);
+  }
+
+  private static String parseIdentifier(String text) {
+    return text.length() > 2 && text.startsWith("\"") && text.endsWith("\"")
+        ? text.substring(1, text.length() - 1).replace("\"\"", "\"")
+        : text.toLowerCase(Locale.ROOT);
+  }
+
+  private static boolean hasCall(Expression expression, String signaturePrefix) {
+    return Expressions.containsNode(
+        expression,
+        node ->
+            node instanceof Expression.Call call && call.signature().startsWith(signaturePrefix));
+  }
+
+  private static Object setSequenceValue(Object[] values, EvaluationContext context) {
+    String name = parseRelationName((String) values[0]);
+    boolean isCalled = values.length == 2 || (Boolean) values[2];
+    SessionAccess session = getWritableSession(context);
+    context.getAttachment(SequenceAccess.class).setValue(name, (Long) values[1], isCalled);
+    if (isCalled) {
+      session.getSequenceValues().put(name, (Long) values[1]);
+    }
+    return values[1];
+  }
+
+  private static Object setConfig(@Nullable Object[] values, EvaluationContext context) {
+    if (!(values[0] instanceof String name)) {
+      throw new MuroException(SqlState.NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
+    }
+    return context
+        .getAttachment(SessionAccess.class)
+        .setVariable(
+            name.toLowerCase(Locale.ROOT), (String) values[1], Objects.equals(values[2], true));
+  }
+
+  private static SequencedMap<String, Long> getSequenceValues(EvaluationContext context) {
+    return context.getAttachment(SessionAccess.class).getSequenceValues();
+  }
+
+  private static SessionAccess getWritableSession(EvaluationContext context) {
+    SessionAccess session = context.getAttachment(SessionAccess.class);
+    if (session.isReadOnly()) {
+      throw new MuroException(
+          SqlState.READ_ONLY_SQL_TRANSACTION,
+          "cannot change a sequence in a read-only transaction");
+    }
+    return session;
+  }
+
+  private static <T> T requireDefined(@Nullable T value, String subject) {
+    if (value == null) {
+      throw new MuroException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          subject + " is not yet defined in this session");
+    }
+    return value;
+  }
+}
