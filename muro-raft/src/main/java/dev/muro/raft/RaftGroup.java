@@ -20,7 +20,12 @@ public interface RaftGroup {
    * Appends {@code command} to the log. A command within the size limit is accepted whenever {@link
    * #isLeader()} is true.
    */
-  Proposal propose(Bytes command);
+  Proposal propose(Bytes command, Urgency urgency);
+
+/** Proposes an urgent {@code command}. */
+default Proposal propose(Bytes command) {
+return propose(command, Urgency.URGENT);
+}
 
   /**
    * Returns whether this replica accepts proposals: the state machine has been told that it leads

@@ -1,5 +1,6 @@
 package dev.muro.replica;
 
+import dev.muro.raft.Urgency;
 import dev.muro.common.Bytes;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.GroupId;
@@ -50,5 +51,10 @@ public interface Replica {
    * Appends {@code command} to the log. The outcome of an accepted proposal completes after the
    * command's batch is written to the store.
    */
-  Proposal propose(Bytes command);
+  Proposal propose(Bytes command, Urgency urgency);
+
+/** Proposes an urgent {@code command}. */
+default Proposal propose(Bytes command) {
+return propose(command, Urgency.URGENT);
+}
 }

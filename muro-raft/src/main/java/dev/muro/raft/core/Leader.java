@@ -1,5 +1,6 @@
 package dev.muro.raft.core;
 
+import dev.muro.raft.Urgency;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.NodeId;
 import dev.muro.raft.Configuration;
@@ -28,6 +29,9 @@ public final class Leader implements RoleState {
   private static final List<DiskSpace> SUFFICIENT_SPACES =
       List.of(DiskSpace.AVAILABLE, DiskSpace.LOW);
 
+  /** Bounds the delay of the leader's own sync, which must end before the quorum has answered. */
+  private static final long MAX_SYNC_DELAY_NANOS = 10_000_000;
+
   private final RaftReplica replica;
   private final GroupLog log;
   private final NodeId self;
@@ -47,6 +51,9 @@ public final class Leader implements RoleState {
 
   private long recentCommitIndex;
 
+  private long lastUrgentIndex;
+  private long syncDelayNanos;
+
   Leader(RaftReplica replica) {
     this.replica = replica;
     this.log = replica.getLog();
@@ -59,7 +66,7 @@ public final class Leader implements RoleState {
 
   void start() {
     addReplicators();
-    append(new Payload.NoOp());
+    append(new Payload.NoOp(), Urgency.URGENT);
   }
 
   void close() {
@@ -67,10 +74,13 @@ public final class Leader implements RoleState {
     replicators.values().forEach(Replicator::close);
   }
 
-  /** Appends {@code payload} and returns its index. The next flush sends it. */
-  public long append(Payload payload) {
+  /** Appends {@code payload} and returns its index. */
+public long append(Payload payload, Urgency urgency) {
     long index = log.getLastIndex() + 1;
-    log.append(new Entry(index, log.getTerm(), payload));
+    log.append(new Entry(index, log.getTerm(), payload), syncDelayNanos);
+    if (urgency == Urgency.URGENT) {
+      lastUrgentIndex = index;
+    }
     if (!log.getConfiguration().learners().isEmpty()) {
       replicators.values().forEach(replicator -> replicator.handleAppend(log.getSizeBytes(index)));
     }
@@ -279,15 +289,30 @@ public final class Leader implements RoleState {
   public void flush() {
     advanceCommitIndex();
     leaveJointConfiguration();
-    for (Replicator replicator : replicators.values()) {
-      replicator.flush();
-    }
+    flushReplicators();
     if (transferTarget == null && isRemoved()) {
       log.getConfiguration().voters().stream()
           .max(Comparator.comparingLong(this::getMatchIndex))
           .ifPresent(this::setTransferTarget);
     }
     completeTransfer();
+  }
+
+  /** A commit waits only for the fastest quorum, so entries are urgent for no other follower. */
+  private void flushReplicators() {
+    long nowNanos = replica.getNowNanos();
+    long quorumLatencyNanos =
+        -Quorums.computeQuorumValue(
+            log.getConfiguration(),
+            node -> {
+              Replicator replicator = replicators.get(node);
+              return replicator == null ? 0 : -replicator.estimateLatencyNanos(nowNanos);
+            });
+    syncDelayNanos = Math.min(MAX_SYNC_DELAY_NANOS, quorumLatencyNanos / 2);
+    for (Replicator replicator : replicators.values()) {
+      boolean inFastestQuorum = replicator.estimateLatencyNanos(nowNanos) <= quorumLatencyNanos;
+      replicator.flush(inFastestQuorum ? lastUrgentIndex : 0);
+    }
   }
 
   private void advanceCommitIndex() {
@@ -315,7 +340,7 @@ public final class Leader implements RoleState {
         && replica.getCommitIndex() >= Math.max(termStartIndex, log.getConfigurationIndex())) {
       append(
           new Payload.ConfigurationChange(
-              new Configuration(configuration.voters(), List.of(), configuration.learners())));
+              new Configuration(configuration.voters(), List.of(), configuration.learners())), Urgency.URGENT);
     }
   }
 

@@ -36,13 +36,14 @@ final class Replicator {
     NEEDS_SNAPSHOT
   }
 
-  private record InFlightAppend(long lastIndex, long bytes) {}
+  private record InFlightAppend(long lastIndex, long bytes, long sendNanos) {}
 
   private final RaftReplica replica;
   private final GroupLog log;
   private final NodeId node;
   private final SendWindow sharedWindow;
-  private final LogReader reader;
+  private final AppendPacer pacer;
+private final LogReader reader;
   private final CatchUpBudget catchUpBudget = new CatchUpBudget();
   private final ArrayDeque<InFlightAppend> inFlight = new ArrayDeque<>();
   private long inFlightBytes;
@@ -62,6 +63,9 @@ final class Replicator {
 
   private long responseNanos;
   private long roundTripNanos = Long.MAX_VALUE;
+
+  /** The smoothed time from an append to its acknowledgement, or 0 before the first. */
+  private long latencyNanos;
   private long probeDueNanos;
   private long memberSeenNanos;
   private long snapshotDueNanos;
@@ -75,7 +79,8 @@ final class Replicator {
     this.log = replica.getLog();
     this.node = node;
     this.sharedWindow = replica.getContext().getSendWindow(node);
-    this.reader = new LogReader(log, replica.getContext()::scheduleFlush);
+    this.pacer = replica.getContext().getAppendPacer(node);
+this.reader = new LogReader(log, replica.getContext()::scheduleFlush);
     this.nextIndex = log.getLastIndex() + 1;
     this.responseNanos = replica.getNowNanos();
     this.memberSeenNanos = responseNanos;
@@ -92,12 +97,15 @@ final class Replicator {
     boolean advanced = acknowledgement.matchIndex() > matchIndex;
     echoNanos = acknowledgement.echoNanos();
     roundTripNanos = Math.min(roundTripNanos, responseNanos - echoNanos);
-    sharedWindow.recordRoundTrip(roundTripNanos);
+    pacer.recordRoundTrip(roundTripNanos);
     matchIndex = acknowledgement.matchIndex();
     appliedIndex = acknowledgement.appliedIndex();
     recovering = acknowledgement.recovering();
     diskSpace = acknowledgement.diskSpace();
     retainIndex = Math.max(retainIndex, matchIndex);
+    if (!inFlight.isEmpty() && inFlight.getFirst().lastIndex() <= matchIndex) {
+      recordLatency(responseNanos - inFlight.getFirst().sendNanos());
+    }
     releaseInFlight(matchIndex);
     if (advanced || matchIndex >= nextIndex - 1) {
       probeDueNanos = responseNanos + Timing.STALL_NANOS;
@@ -106,6 +114,20 @@ final class Replicator {
       nextIndex = matchIndex + 1;
       mode = Mode.PIPELINING;
     }
+  }
+
+  /** The estimate falls faster than it rises, so that one pause of the follower changes little. */
+  private void recordLatency(long sampleNanos) {
+    long excessNanos = sampleNanos - latencyNanos;
+    latencyNanos = latencyNanos == 0 ? sampleNanos : latencyNanos + excessNanos / (excessNanos > 0 ? 8 : 2);
+  }
+
+  /** Returns how long a countable acknowledgement takes now. It grows while one is overdue. */
+  long estimateLatencyNanos(long nowNanos) {
+    if (mode != Mode.PIPELINING || recovering) {
+      return Long.MAX_VALUE;
+    }
+    return inFlight.isEmpty() ? latencyNanos : Math.max(latencyNanos, nowNanos - inFlight.getFirst().sendNanos());
   }
 
   void handleRejection(AppendRejected rejection) {
@@ -191,16 +213,14 @@ final class Replicator {
     sendAppend(List.of());
   }
 
-  void flush() {
+  /** Has the unsent entries sent, soon if they include one up to {@code lastUrgentIndex}. */
+  void flush(long lastUrgentIndex) {
     if (mode != Mode.PIPELINING) {
       return;
     }
-    if (nextIndex <= log.getBaseIndex()) {
-      sendProbe();
+    if (nextIndex <= log.getLastIndex()) {
+      pacer.requestSend(this, nextIndex <= lastUrgentIndex);
       return;
-    }
-    while (nextIndex <= log.getLastIndex() && sendBatch()) {
-      // Each batch advances nextIndex or fills the window.
     }
     // In a busy group the next append or heartbeat carries the commit index, which saves a wake-up.
     if (sentCommitIndex < replica.getCommitIndex()
@@ -210,6 +230,18 @@ final class Replicator {
       sentCommitIndex = replica.getCommitIndex();
       replica.send(node, new Commit(log.getTerm(), sentCommitIndex));
     }
+  }
+
+  /** Sends as many entries as the windows allow. Returns false if that is none. */
+  boolean sendEntries() {
+    if (mode == Mode.PIPELINING && nextIndex <= log.getBaseIndex()) {
+      sendProbe();
+    }
+    boolean sent = false;
+    while (mode == Mode.PIPELINING && nextIndex <= log.getLastIndex() && sendBatch()) {
+      sent = true;
+    }
+    return sent;
   }
 
   private boolean sendBatch() {
@@ -237,7 +269,7 @@ final class Replicator {
     }
     sendAppend(entries);
     nextIndex += entries.size();
-    inFlight.add(new InFlightAppend(nextIndex - 1, bytes));
+    inFlight.add(new InFlightAppend(nextIndex - 1, bytes, replica.getNowNanos()));
     inFlightBytes += bytes;
     sharedWindow.acquire(bytes);
     if (paced) {
@@ -277,6 +309,7 @@ final class Replicator {
   }
 
   void close() {
+pacer.cancelSend(this);
     releaseInFlight(Long.MAX_VALUE);
   }
 

@@ -10,7 +10,6 @@ public final class SendWindow {
   private static final long FULL_BYTES = 24 << 20;
 
   private long inFlightBytes;
-  private long roundTripNanos;
 
   void acquire(long bytes) {
     inFlightBytes += bytes;
@@ -28,12 +27,7 @@ public final class SendWindow {
     return inFlightBytes >= FULL_BYTES;
   }
 
-  void recordRoundTrip(long nanos) {
-    roundTripNanos = nanos;
-  }
-
-  /** Returns the peer's round trip without queueing, or 0 if it is unknown. */
-  public long getRoundTripNanos() {
-    return roundTripNanos;
+  public long getInFlightBytes() {
+    return inFlightBytes;
   }
 }

@@ -1,5 +1,7 @@
 package dev.muro.raft.host;
 
+import dev.muro.raft.Urgency;
+import dev.muro.raft.core.AppendPacer;
 import dev.muro.common.Bytes;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.GroupId;
@@ -215,7 +217,7 @@ final class HostedGroup implements RaftGroup {
   }
 
   @Override
-  public Proposal propose(Bytes command) {
+  public Proposal propose(Bytes command, Urgency urgency) {
     Leader leader = getActiveLeader();
     if (leader == null) {
       return new Proposal.Rejected(Proposal.Reason.NOT_LEADER);
@@ -223,7 +225,7 @@ final class HostedGroup implements RaftGroup {
     if (command.length() > MAX_COMMAND_BYTES) {
       return new Proposal.Rejected(Proposal.Reason.TOO_LARGE);
     }
-    return trackProposal(leader.append(new Payload.Command(command)));
+    return trackProposal(leader.append(new Payload.Command(command), urgency));
   }
 
   private Proposal trackProposal(long index) {
@@ -285,7 +287,7 @@ final class HostedGroup implements RaftGroup {
     if (next == null) {
       return new Proposal.Rejected(Proposal.Reason.INVALID_CHANGE);
     }
-    long index = leader.append(new Payload.ConfigurationChange(next));
+    long index = leader.append(new Payload.ConfigurationChange(next), Urgency.URGENT);
     if (!next.isJoint()) {
       return trackProposal(index);
     }
@@ -490,6 +492,11 @@ final class HostedGroup implements RaftGroup {
     @Override
     public SendWindow getSendWindow(NodeId destination) {
       return host.getSendWindow(destination);
+    }
+
+    @Override
+    public AppendPacer getAppendPacer(NodeId destination) {
+      return host.getAppendPacer(destination);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.muro.raft.host;
 
+import dev.muro.raft.core.AppendPacer;
 import dev.muro.common.Bytes;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.Environment;
@@ -230,7 +231,10 @@ public final class MultiRaft implements AutoCloseable {
     List<HostedGroup> flushed = groupsToFlush;
     groupsToFlush = new ArrayList<>();
     flushed.forEach(HostedGroup::flushProtocol);
-    outboxes.values().forEach(Outbox::flush);
+    long nowNanos = getMonotonicNanos();
+for (Outbox outbox : outboxes.values()) {
+outbox.flush(nowNanos);
+}
     flushScheduled = false;
     if (!groupsToFlush.isEmpty()) {
       scheduleFlush();
@@ -247,7 +251,11 @@ public final class MultiRaft implements AutoCloseable {
     return getOutbox(destination).getSendWindow();
   }
 
-  private Outbox getOutbox(NodeId destination) {
+  AppendPacer getAppendPacer(NodeId destination) {
+return getOutbox(destination).getPacer();
+}
+
+private Outbox getOutbox(NodeId destination) {
     return outboxes.computeIfAbsent(
         destination, node -> new Outbox(environment, transport, node, this::scheduleFlush));
   }

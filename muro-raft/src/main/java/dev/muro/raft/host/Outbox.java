@@ -1,5 +1,7 @@
 package dev.muro.raft.host;
 
+import dev.muro.common.DeadlineTimer;
+import dev.muro.raft.core.AppendPacer;
 import dev.muro.common.Environment;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
@@ -20,40 +22,26 @@ import java.util.List;
  * so that heartbeats and votes never queue behind large entries.
  */
 final class Outbox {
-
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
-  /**
-   * A busy leader sends entries to a distant peer at most this often. Each message costs system
-   * calls on both nodes and a sync, so this saves far more queueing than the 0.5 ms that it adds on
-   * average.
-   */
-  private static final long MAX_SEND_INTERVAL_NANOS = 1_000_000;
-
-  /** The interval is at most the peer's round trip divided by this. */
-  private static final long ROUND_TRIP_DIVISOR = 20;
-
-  /** After a quiet period, this many messages are sent without an interval. */
-  private static final long BURST_MESSAGE_COUNT = 4;
-
-  private final Environment environment;
-  private final Runnable flushScheduler;
   private final Transport transport;
   private final NodeId destination;
+  private final DeadlineTimer flushTimer;
   private final SendWindow sendWindow = new SendWindow();
+  private final AppendPacer pacer = new AppendPacer();
   private final List<GroupMessage> controlMessages = new ArrayList<>();
   private final List<GroupMessage> logMessages = new ArrayList<>();
   private long logMessageBytes;
-  private long sendDueNanos;
-  private boolean timerRunning;
 
   Outbox(
       Environment environment, Transport transport, NodeId destination, Runnable flushScheduler) {
-    this.environment = environment;
-    this.flushScheduler = flushScheduler;
-    this.sendDueNanos = environment.clock().getMonotonicNanos();
+    this.flushTimer = new DeadlineTimer(environment, flushScheduler);
     this.transport = transport;
     this.destination = destination;
+  }
+
+  AppendPacer getPacer() {
+    return pacer;
   }
 
   SendWindow getSendWindow() {
@@ -77,30 +65,14 @@ final class Outbox {
     }
   }
 
-  void flush() {
+  void flush(long nowNanos) {
     sendBatch(controlMessages, TrafficClass.CONTROL);
-    if (logMessages.isEmpty()) {
-      return;
+    if (nowNanos >= pacer.getDueNanos()) {
+      flushTimer.cancel();
+      pacer.sendEntries(nowNanos);
     }
-    long nowNanos = environment.clock().getMonotonicNanos();
-    if (nowNanos >= sendDueNanos) {
-      long intervalNanos =
-          Math.min(MAX_SEND_INTERVAL_NANOS, sendWindow.getRoundTripNanos() / ROUND_TRIP_DIVISOR);
-      sendDueNanos =
-          Math.max(sendDueNanos, nowNanos - (BURST_MESSAGE_COUNT - 1) * intervalNanos)
-              + intervalNanos;
-      sendLogMessages();
-    } else if (!timerRunning) {
-      timerRunning = true;
-      environment
-          .loop()
-          .schedule(
-              sendDueNanos - nowNanos,
-              () -> {
-                timerRunning = false;
-                flushScheduler.run();
-              });
-    }
+    flushTimer.requestRunBy(pacer.getDueNanos());
+    sendLogMessages();
   }
 
   private void sendLogMessages() {

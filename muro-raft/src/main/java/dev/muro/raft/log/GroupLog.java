@@ -169,6 +169,11 @@ public final class GroupLog {
 
   /** Appends {@code entry}, replacing the entries at and above its index. */
   public void append(Entry entry) {
+    append(entry, 0);
+  }
+
+  /** As above. The write may wait for up to {@code maxDelayNanos} to share a sync with others. */
+  public void append(Entry entry, long maxDelayNanos) {
     Invariants.check(
         entry.index() > base.index() && entry.index() <= getLastIndex() + 1,
         "entry %s is not adjacent to the log of %s",
@@ -176,7 +181,7 @@ public final class GroupLog {
         groupId);
     addEntry(
         entry,
-        storage.write(new EntryRecord(groupId, entry, Math.min(commitIndex, entry.index() - 1))));
+        storage.write(new EntryRecord(groupId, entry, Math.min(commitIndex, entry.index() - 1)), maxDelayNanos));
   }
 
   private void addEntry(Entry entry, long sequenceNumber) {
@@ -214,7 +219,7 @@ public final class GroupLog {
     base = newBase;
     removed = nowRemoved;
     clearEntries(base.index() + 1);
-    storage.write(new StateRecord(groupId, term, voteCast, votedFor, base, true, removed));
+    storage.write(new StateRecord(groupId, term, voteCast, votedFor, base, true, removed), 0);
   }
 
   private void clearEntries(long nextIndex) {
@@ -302,7 +307,7 @@ public final class GroupLog {
   }
 
   void writeState() {
-    storage.write(new StateRecord(groupId, term, voteCast, votedFor, base, false, removed));
+    storage.write(new StateRecord(groupId, term, voteCast, votedFor, base, false, removed), 0);
   }
 
   /**

@@ -1,5 +1,7 @@
 package dev.muro.raft.log;
 
+import dev.muro.common.Clock;
+import dev.muro.common.DeadlineTimer;
 import dev.muro.common.Environment;
 import dev.muro.common.EventLoop;
 import dev.muro.common.GroupId;
@@ -37,12 +39,20 @@ public final class SharedLog implements AutoCloseable {
 
   private static final long FULL_DISK_RETRY_NANOS = 100_000_000;
 
+  /** A write with less slack than a slow sync takes starts at once. */
+  private static final long MIN_DELAY_NANOS = 2_000_000;
+
+  /** The write of a larger entry starts at once, since it needs much of its slack. */
+  private static final long MAX_DELAYED_BYTES = 32 << 10;
+
   private record Waiter(long sequenceNumber, Runnable action) {}
 
   private record PendingRead(int segmentNumber, long bytes) {}
 
   private final Environment environment;
   private final EventLoop loop;
+private final Clock clock;
+private final DeadlineTimer writeTimer;
   private final SegmentStore segments;
   private final DiskMonitor diskMonitor;
   private final long cacheBytes;
@@ -63,6 +73,9 @@ public final class SharedLog implements AutoCloseable {
   private int firstRequiredSegmentNumber;
 
   private boolean writing;
+
+/** Whether a queued record may not wait for {@link #writeTimer}. */
+private boolean writeDue;
   private boolean closed;
 
   /**
@@ -77,6 +90,8 @@ public final class SharedLog implements AutoCloseable {
       Consumer<GroupId> onEntriesDurable) {
     this.environment = environment;
     this.loop = environment.loop();
+this.clock = environment.clock();
+this.writeTimer = new DeadlineTimer(environment, this::scheduleWrite);
     this.cacheBytes = cacheBytes;
     this.onEntriesDurable = onEntriesDurable;
     this.segments =
@@ -150,7 +165,12 @@ public final class SharedLog implements AutoCloseable {
     }
   }
 
+  private static long getEntryBytes(LogRecord record) {
+    return record instanceof EntryRecord entry ? entry.entry().estimateSizeBytes() : 0;
+  }
+
   private void scheduleWrite() {
+    writeDue = true;
     if (!writing) {
       writing = true;
       loop.execute(this::startWrite);
@@ -171,8 +191,10 @@ public final class SharedLog implements AutoCloseable {
     while (!queue.isEmpty() && bytes < MAX_WRITE_BYTES) {
       LogRecord record = queue.removeFirst();
       batch.add(record);
-      bytes += record instanceof EntryRecord entry ? entry.entry().estimateSizeBytes() : 0;
-    }
+      bytes += getEntryBytes(record);
+}
+writeDue = !queue.isEmpty();
+writeTimer.cancel();
     int firstRequired = firstRequiredSegmentNumber;
     offload(
         WorkClass.LOG,
@@ -205,7 +227,7 @@ public final class SharedLog implements AutoCloseable {
     }
     if (!unwritten.isEmpty()) {
       loop.schedule(FULL_DISK_RETRY_NANOS, this::startWrite);
-    } else if (!queue.isEmpty() || firstRemainingSegmentNumber < firstRequiredSegmentNumber) {
+    } else if ((writeDue && !queue.isEmpty()) || firstRemainingSegmentNumber < firstRequiredSegmentNumber) {
       startWrite();
     } else {
       writing = false;
@@ -263,9 +285,13 @@ public final class SharedLog implements AutoCloseable {
   private final class Storage implements LogStorage {
 
     @Override
-    public long write(LogRecord record) {
+    public long write(LogRecord record, long maxDelayNanos) {
       queue.add(record);
-      scheduleWrite();
+      if (maxDelayNanos < MIN_DELAY_NANOS || getEntryBytes(record) > MAX_DELAYED_BYTES) {
+        scheduleWrite();
+      } else {
+        writeTimer.requestRunBy(clock.getMonotonicNanos() + maxDelayNanos);
+      }
       return ++queuedSequenceNumber;
     }
 

@@ -1,5 +1,6 @@
 package dev.muro.replica.host;
 
+import dev.muro.raft.Urgency;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
 import dev.muro.common.DiskSpace;
@@ -366,10 +367,10 @@ final class HostedReplica implements Replica, StateMachine {
   }
 
   @Override
-  public Proposal propose(Bytes command) {
+  public Proposal propose(Bytes command, Urgency urgency) {
     return isFrozen()
         ? new Proposal.Rejected(Proposal.Reason.NOT_LEADER)
-        : proposeCommand(new Command.Application(command));
+        : getRaftGroup().propose(COMMAND_CODEC.encode(new Command.Application(command)), urgency);
   }
 
   /** Proposes {@code command}, and serves nothing from now on unless it turns out to be void. */

@@ -1,5 +1,6 @@
 package dev.muro.txn.server;
 
+import dev.muro.raft.Urgency;
 import dev.muro.common.Bytes;
 import dev.muro.raft.Proposal;
 import dev.muro.storage.mvcc.Mvcc;
@@ -184,7 +185,9 @@ final class LeaderLog {
       @Nullable Call call,
       @Nullable Response reply) {
     Bytes encoded = GroupState.COMMAND_CODEC.encode(command);
-    if (!(group.replica().propose(encoded) instanceof Proposal.Accepted accepted)) {
+    // A resolution takes effect at this leader when it is appended.
+    Urgency urgency = command instanceof Command.Resolve ? Urgency.DEFERRABLE : Urgency.URGENT;
+    if (!(group.replica().propose(encoded, urgency) instanceof Proposal.Accepted accepted)) {
       return false;
     }
     lastIndex = accepted.index();
