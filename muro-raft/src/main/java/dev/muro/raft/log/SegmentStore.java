@@ -1,5 +1,7 @@
 package dev.muro.raft.log;
 
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
 import dev.muro.common.CorruptDataException;
@@ -29,7 +31,14 @@ final class SegmentStore {
   private static final Codec<LogRecord> CODEC = Codec.ofStored(LogRecord.class);
   private static final String SEGMENT_PREFIX = "raft-segment-";
   private static final String SPARE_PREFIX = "raft-spare-";
+  private static final String NEW_SPARE_NAME = SPARE_PREFIX + "new";
   private static final int MAX_SPARE_COUNT = 8;
+
+  /** Larger writes would create large folios in the page cache, which cost each later sync more. */
+  private static final int PREWRITE_BYTES = 16 << 10;
+
+  /** A sync of the log may have to wait for one of a spare, so that has at most this much to write. */
+  private static final int PREWRITE_SYNC_BYTES = 512 << 10;
   private static final int WRITE_BUFFER_BYTES = 256 << 10;
 
   private final Disk disk;
@@ -38,7 +47,7 @@ final class SegmentStore {
   private final ConcurrentSkipListMap<Integer, Segment> segments = new ConcurrentSkipListMap<>();
 
   /** The names of files that are allocated already and wait to be reused. */
-  private final ArrayDeque<String> spareNames = new ArrayDeque<>();
+  private final Queue<String> spareNames = new ConcurrentLinkedQueue<>();
 
   private final ByteBuffer writeBuffer;
 
@@ -124,7 +133,7 @@ final class SegmentStore {
 
   private void startSegment(int number) throws IOException {
     String name = formatName(SEGMENT_PREFIX, number);
-    String spareName = spareNames.pollFirst();
+    String spareName = spareNames.poll();
     if (spareName != null) {
       disk.rename(spareName, name);
     }
@@ -245,6 +254,35 @@ final class SegmentStore {
         disk.delete(name);
       }
     }
+  }
+
+  /** Thread-safe and non-blocking. */
+  boolean hasSpare() {
+    return !spareNames.isEmpty();
+  }
+
+  /**
+   * Adds a spare of zeros, unless the disk is full. A sync within written blocks takes half the
+   * time of one that extends its file. Call it only without a spare; it may run beside a write.
+   */
+  boolean tryPrewriteSpare() throws IOException {
+    ByteBuffer zeros = ByteBuffer.allocate(Math.min(PREWRITE_BYTES, segmentBytes));
+    try (DiskFile file = disk.open(NEW_SPARE_NAME)) {
+      for (int offset = 0; offset < segmentBytes; offset += zeros.capacity()) {
+        file.write(offset, zeros.clear());
+        if (offset % PREWRITE_SYNC_BYTES == 0) {
+          file.sync();
+        }
+      }
+      file.sync();
+    } catch (IOException e) {
+      if (!DiskFullException.isCauseOf(e)) {
+        throw e;
+      }
+      disk.delete(NEW_SPARE_NAME);
+      return false;
+    }
+    return spareNames.add(NEW_SPARE_NAME);
   }
 
   int getFirstSegmentNumber() {

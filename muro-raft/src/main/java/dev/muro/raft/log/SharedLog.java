@@ -1,5 +1,6 @@
 package dev.muro.raft.log;
 
+import dev.muro.common.DiskSpace;
 import dev.muro.common.Clock;
 import dev.muro.common.DeadlineTimer;
 import dev.muro.common.Environment;
@@ -45,6 +46,9 @@ public final class SharedLog implements AutoCloseable {
   /** The write of a larger entry starts at once, since it needs much of its slack. */
   private static final long MAX_DELAYED_BYTES = 32 << 10;
 
+  /** A log whose syncs are larger than this on average would only write its bytes twice. */
+  private static final long MAX_PREWRITTEN_SYNC_BYTES = 64 << 10;
+
   private record Waiter(long sequenceNumber, Runnable action) {}
 
   private record PendingRead(int segmentNumber, long bytes) {}
@@ -55,7 +59,8 @@ private final Clock clock;
 private final DeadlineTimer writeTimer;
   private final SegmentStore segments;
   private final DiskMonitor diskMonitor;
-  private final long cacheBytes;
+  private final int segmentBytes;
+private final long cacheBytes;
   private final Consumer<GroupId> onEntriesDurable;
   private final Storage storage = new Storage();
   private final Map<GroupId, GroupLog> logs = new LinkedHashMap<>();
@@ -65,6 +70,9 @@ private final DeadlineTimer writeTimer;
   private long queuedSequenceNumber;
   private long durableSequenceNumber;
   private int currentSegmentNumber;
+
+/** The syncs of the current segment since the start of the last prewrite. */
+private int segmentSyncCount;
 
   /** Segments below this are deleted, or will be once the checkpoint that allows it is durable. */
   private int firstLiveSegmentNumber;
@@ -76,7 +84,8 @@ private final DeadlineTimer writeTimer;
 
 /** Whether a queued record may not wait for {@link #writeTimer}. */
 private boolean writeDue;
-  private boolean closed;
+  private boolean prewriting;
+private boolean closed;
 
   /**
    * Replays the stored segments, blocking meanwhile.
@@ -92,7 +101,8 @@ private boolean writeDue;
     this.loop = environment.loop();
 this.clock = environment.clock();
 this.writeTimer = new DeadlineTimer(environment, this::scheduleWrite);
-    this.cacheBytes = cacheBytes;
+    this.segmentBytes = segmentBytes;
+this.cacheBytes = cacheBytes;
     this.onEntriesDurable = onEntriesDurable;
     this.segments =
         new SegmentStore(environment.disk(), segmentBytes, environment.random().nextLong());
@@ -213,7 +223,10 @@ writeTimer.cancel();
     List<LogRecord> unwritten = batch.subList(locations.size(), batch.size());
     unwritten.reversed().forEach(queue::addFirst);
     diskMonitor.recordWriteEnd(/* diskFull= */ !unwritten.isEmpty());
-    for (int i = 0; i < locations.size(); i++) {
+    if (!locations.isEmpty()) {
+recordSync(locations.getLast());
+}
+for (int i = 0; i < locations.size(); i++) {
       durableSequenceNumber++;
       currentSegmentNumber = locations.get(i).segmentNumber();
       if (batch.get(i) instanceof EntryRecord record) {
@@ -231,6 +244,20 @@ writeTimer.cancel();
       startWrite();
     } else {
       writing = false;
+    }
+  }
+
+  /** Starts to prewrite the next segment once small syncs have filled half of the current one. */
+  private void recordSync(RecordLocation last) {
+    segmentSyncCount = last.segmentNumber() == currentSegmentNumber ? segmentSyncCount + 1 : 1;
+    if (last.offset() >= segmentBytes / 2
+        && last.offset() <= segmentSyncCount * MAX_PREWRITTEN_SYNC_BYTES
+        && !prewriting
+        && !segments.hasSpare()
+        && diskMonitor.getSpace() == DiskSpace.AVAILABLE) {
+      prewriting = true;
+      segmentSyncCount = 0;
+      offload(WorkClass.BACKGROUND, segments::tryPrewriteSpare, _ -> prewriting = false);
     }
   }
 
