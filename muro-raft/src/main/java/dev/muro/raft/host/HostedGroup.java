@@ -52,6 +52,10 @@ final class HostedGroup implements RaftGroup {
   private final StateMachine stateMachine;
   private final RaftReplica replica;
   private final LogReader reader;
+  private final ApplySchedule applySchedule = new ApplySchedule();
+
+  /** Committed entries that {@link #reader} has returned, and that no turn has reached yet. */
+  private final ArrayDeque<Entry> polledEntries = new ArrayDeque<>();
   private final ArrayDeque<PendingProposal> pendingProposals = new ArrayDeque<>();
 
   /** Completes when the configuration that ends a joint one is applied. */
@@ -61,6 +65,7 @@ final class HostedGroup implements RaftGroup {
   private long announcedTerm = NOT_LEADING;
 
   private boolean flushScheduled;
+private boolean turnScheduled;
   private boolean suspended;
   private boolean closed;
 
@@ -120,23 +125,46 @@ final class HostedGroup implements RaftGroup {
 
   void applyEntries() {
     announceLeadership();
-    if (hasEntriesToApply()) {
-      long maxIndex = Math.min(replica.getCommitIndex(), log.getDurableIndex());
-      List<Entry> entries = reader.poll(getAppliedIndex() + 1, maxIndex, APPLY_BATCH_BYTES);
-      for (Entry entry : entries) {
-        // The state machine may have suspended or removed the group, or installed a snapshot.
-        if (!suspended && !closed && entry.index() == getAppliedIndex() + 1) {
-          applyEntry(entry);
-          announceLeadership();
-        }
-      }
-      if (!entries.isEmpty() && (hasEntriesToApply() || needsFlushAfterApply())) {
-        scheduleFlush();
-      }
+    if (!turnScheduled && hasEntriesToApply() && (replica.getLeaderRole() != null || applySchedule.isFollowerTurnDue(host.getMonotonicNanos()))) {
+      runApplyTurn();
     }
     Leader leader = replica.getLeaderRole();
     log.evictThrough(
         Math.min(getAppliedIndex(), leader == null ? Long.MAX_VALUE : leader.getSentIndex()));
+  }
+
+  private void runApplyTurn() {
+    if (!hasNextEntry()) {
+      long maxIndex = Math.min(replica.getCommitIndex(), log.getDurableIndex());
+      polledEntries.clear();
+      polledEntries.addAll(reader.poll(getAppliedIndex() + 1, maxIndex, APPLY_BATCH_BYTES));
+      if (polledEntries.isEmpty()) {
+        return;
+      }
+    }
+    long nowNanos = host.getMonotonicNanos();
+    long endNanos = applySchedule.computeTurnEndNanos(nowNanos);
+    // The state machine may suspend or remove the group, or install a snapshot.
+    while (nowNanos < endNanos && !suspended && !closed && hasNextEntry()) {
+      applyEntry(polledEntries.removeFirst());
+      announceLeadership();
+      nowNanos = host.getMonotonicNanos();
+    }
+    applySchedule.recordTurnEnd(nowNanos, hasEntriesToApply());
+    if (hasEntriesToApply()) {
+      turnScheduled = true;
+      host.executeAfterInput(
+          () -> {
+            turnScheduled = false;
+            scheduleFlush();
+          });
+    } else if (needsFlushAfterApply()) {
+      scheduleFlush();
+    }
+  }
+
+  private boolean hasNextEntry() {
+    return !polledEntries.isEmpty() && polledEntries.getFirst().index() == getAppliedIndex() + 1;
   }
 
   private boolean needsFlushAfterApply() {
