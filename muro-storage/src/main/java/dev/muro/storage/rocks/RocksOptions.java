@@ -12,8 +12,16 @@ import org.rocksdb.Options;
 final class RocksOptions implements AutoCloseable {
   private static final long MIB = 1 << 20;
 
-  /** Small, because a split waits for a flush; larger memtables would save compaction work. */
-  private static final long MEMTABLE_BYTES = 16 * MIB;
+  private static final long MIN_MEMTABLE_BYTES = 16 * MIB;
+
+  /** A split waits for a flush, and each insertion into a larger memtable misses the caches more. */
+  private static final long MAX_MEMTABLE_BYTES = 32 * MIB;
+
+  /**
+   * Scattered writes make each compaction of level 0 rewrite the whole next level, so its cost falls
+   * with this count. Each file costs a read one more probe.
+   */
+  private static final int LEVEL_0_FILE_COUNT = 8;
 
   /** RocksDB delays writes when all but one are waiting for a flush. */
   private static final int MAX_MEMTABLES = 5;
@@ -35,20 +43,21 @@ final class RocksOptions implements AutoCloseable {
             .setCacheIndexAndFilterBlocks(true)
             .setCacheIndexAndFilterBlocksWithHighPriority(true)
             .setPinL0FilterAndIndexBlocksInCache(true);
-    options =
-        new Options()
+    long memtableBytes = Math.clamp(blockCacheBytes / 8, MIN_MEMTABLE_BYTES, MAX_MEMTABLE_BYTES);
+options = new Options()
             .setCreateIfMissing(true)
             .setTableFormatConfig(table)
-            .setWriteBufferSize(MEMTABLE_BYTES)
+            .setWriteBufferSize(memtableBytes)
             .setMaxWriteBufferNumber(MAX_MEMTABLES)
             .setMemtableWholeKeyFiltering(true)
             .setMemtablePrefixBloomSizeRatio(0.02)
             .setAllowConcurrentMemtableWrite(false)
             .setTargetFileSizeBase(32 * MIB)
-            .setMaxBytesForLevelBase(128 * MIB)
-            // Flushes stay cheap without compression; most data lies in the lower levels.
-            .setCompressionPerLevel(
-                List.of(CompressionType.NO_COMPRESSION, CompressionType.LZ4_COMPRESSION))
+            .setLevel0FileNumCompactionTrigger(LEVEL_0_FILE_COUNT)
+.setMaxBytesForLevelBase(2 * LEVEL_0_FILE_COUNT * memtableBytes)
+            // The last level holds most of the data, and the others are rewritten most often.
+            .setCompressionType(CompressionType.NO_COMPRESSION)
+            .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)
             // A write stall would stop the node loop, and with it every lease on the node. Reads
             // get slower instead when compaction falls behind, which slows the writers down.
             .setLevel0SlowdownWritesTrigger(10_000)
