@@ -11,13 +11,13 @@ public final class AppendPacer {
   
 
   /** The shortest mean interval between messages that a commit waits for. */
-  private static final long URGENT_INTERVAL_NANOS = 1_000_000;
+  private static final long URGENT_INTERVAL_NANOS = 2_000_000;
 
   /** After a quiet period, this many urgent messages are sent without an interval. */
   private static final long BURST_MESSAGE_COUNT = 4;
 
   /** How long after the previous message other entries wait for an urgent one. */
-  private static final long DEFERRED_INTERVAL_NANOS = 5_000_000;
+  private static final long DEFERRED_INTERVAL_NANOS = 8_000_000;
 
   /** For a peer with a shorter round trip, both intervals shrink in proportion. */
   private static final long WIDE_AREA_ROUND_TRIP_NANOS = 20_000_000;

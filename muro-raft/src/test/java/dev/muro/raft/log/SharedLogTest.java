@@ -220,6 +220,36 @@ final class SharedLogTest {
   }
 
   @Test
+  void delayedEntryIsWrittenAtItsDeadlineOrWithAnotherRecord() {
+    awaitSync();
+    log.append(createEntry(2, 2), 50_000_000);
+    simulation.runFor(Duration.ofMillis(40));
+    log.append(createEntry(3, 2), 50_000_000);
+    assertThat(log.getDurableIndex()).isEqualTo(1);
+    simulation.runFor(Duration.ofMillis(20));
+    assertThat(log.getDurableIndex()).isEqualTo(3);
+
+    log.append(createEntry(4, 2), 50_000_000);
+    sharedLog.getOrCreateLog(new GroupId(2)).advanceTerm(1);
+    simulation.runFor(Duration.ofMillis(10));
+    assertThat(log.getDurableIndex()).isEqualTo(4);
+  }
+
+  @Test
+  void busyLogContinuesInAPrewrittenSegment() throws IOException {
+    int firstSegmentNumber = sharedLog.getCurrentSegmentNumber();
+    while (sharedLog.getCurrentSegmentNumber() == firstSegmentNumber) {
+      appendEntries(2, 1);
+      awaitSync();
+    }
+    long lastIndex = log.getLastIndex();
+
+    assertThat(node.getDisk().open(node.getDisk().list().getLast()).size()).isEqualTo(1024);
+    restartNode();
+    assertThat(log.getLastIndex()).isEqualTo(lastIndex);
+  }
+
+  @Test
   void fullDiskDelaysEntriesAndLosesNone() {
     for (int round = 0; round < 40; round++) {
       long durableIndex = log.getLastIndex();
