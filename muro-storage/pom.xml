@@ -20,6 +20,10 @@
       <artifactId>rocksdbjni</artifactId>
     </dependency>
     <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.muro</groupId>
       <artifactId>muro-simenv</artifactId>
       <scope>test</scope>

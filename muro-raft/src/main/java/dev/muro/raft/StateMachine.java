@@ -17,6 +17,11 @@ public interface StateMachine {
 
   void apply(long index, long term, Bytes command);
 
+  /** Returns false while applying an entry of {@code entryBytes} could block. It is polled. */
+  default boolean canApply(int entryBytes) {
+    return true;
+  }
+
   void applyConfiguration(long index, long term, Configuration configuration);
 
   /** Applies the entry that starts a term. It must advance the durable index like any other. */

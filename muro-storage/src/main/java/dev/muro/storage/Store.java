@@ -13,7 +13,10 @@ import java.util.List;
  * loop. I/O errors are thrown as {@link StoreException}.
  */
 public interface Store extends StoreReader, AutoCloseable {
-  /** Creates an empty batch whose reads fall through to this store. */
+  /** The size above which a batch yields to smaller ones in {@link #hasCapacity}. */
+int LARGE_BATCH_BYTES = 32 << 10;
+
+/** Creates an empty batch whose reads fall through to this store. */
   default WriteBatch createBatch() {
     return new WriteBatch(this);
   }
@@ -27,6 +30,14 @@ public interface Store extends StoreReader, AutoCloseable {
    */
   default StoreReader getNonBlockingReader() {
     return this;
+  }
+
+  /**
+   * Returns false while earlier batches wait for the processor or the disk. A caller that must not
+   * block then postpones its write of about {@code batchBytes}.
+   */
+  default boolean hasCapacity(int batchBytes) {
+    return true;
   }
 
   /** Opens a view whose point reads and iterators fill the block cache. */

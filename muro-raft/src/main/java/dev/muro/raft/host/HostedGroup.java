@@ -43,7 +43,8 @@ final class HostedGroup implements RaftGroup {
   /** Bounds one turn of the node loop, so that catching up does not delay heartbeats. */
   private static final int APPLY_BATCH_BYTES = 128 << 10;
 
-  private static final long NOT_LEADING = 0;
+  private static final long CONGESTION_POLL_NANOS = 1_000_000;
+private static final long NOT_LEADING = 0;
 
   private record PendingProposal(long index, CompletableFuture<ProposalOutcome> outcome) {}
 
@@ -144,16 +145,23 @@ private boolean turnScheduled;
     }
     long nowNanos = host.getMonotonicNanos();
     long endNanos = applySchedule.computeTurnEndNanos(nowNanos);
-    // The state machine may suspend or remove the group, or install a snapshot.
+    boolean congested = false;
+// The state machine may suspend or remove the group, or install a snapshot.
     while (nowNanos < endNanos && !suspended && !closed && hasNextEntry()) {
-      applyEntry(polledEntries.removeFirst());
+      if (!stateMachine.canApply(polledEntries.getFirst().estimateSizeBytes())) {
+congested = true;
+break;
+}
+applyEntry(polledEntries.removeFirst());
       announceLeadership();
       nowNanos = host.getMonotonicNanos();
     }
-    applySchedule.recordTurnEnd(nowNanos, hasEntriesToApply());
+    long delayNanos = congested ? CONGESTION_POLL_NANOS : 0;
+applySchedule.recordTurnEnd(nowNanos + delayNanos, hasEntriesToApply());
     if (hasEntriesToApply()) {
       turnScheduled = true;
-      host.executeAfterInput(
+      // Unlike a task, a timer lets the messages that have arrived go first.
+host.schedule(delayNanos,
           () -> {
             turnScheduled = false;
             scheduleFlush();

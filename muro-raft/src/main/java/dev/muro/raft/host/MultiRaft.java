@@ -260,9 +260,8 @@ private Outbox getOutbox(NodeId destination) {
         destination, node -> new Outbox(environment, transport, node, this::scheduleFlush));
   }
 
-  /** Runs {@code task} after the messages that have arrived. Queued tasks would precede those. */
-  void executeAfterInput(Runnable task) {
-    environment.loop().schedule(0, task);
+  void schedule(long delayNanos, Runnable task) {
+environment.loop().schedule(delayNanos, task);
   }
 
   void execute(Runnable task) {

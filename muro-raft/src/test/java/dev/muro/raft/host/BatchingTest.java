@@ -1,5 +1,6 @@
 package dev.muro.raft.host;
 
+import dev.muro.raft.ProposalOutcome;
 import dev.muro.common.ClusterTopology;
 import static dev.muro.raft.host.TestCluster.ROOT;
 import static java.time.Duration.ofMillis;
@@ -120,6 +121,17 @@ final class BatchingTest {
 
     assertThat(appliedIndexes).hasSizeBetween(80, 130);
     assertThat(follower.getAppliedIndex()).isEqualTo(leader.getLastIndex());
+  }
+
+  @Test
+  void congestedStoreDelaysCommitsAndCostsNoLease() {
+    TestProcess process = cluster.getProcesses().getFirst();
+    process.setStoreCongested(true);
+    var outcome = cluster.proposeWrite(leader, ENTRY_BYTES);
+
+    assertThat(cluster.tryRunUntil(() -> outcome.isDone() || !leader.hasLease(), ofSeconds(5))).isFalse();
+    process.setStoreCongested(false);
+    assertThat(cluster.await(outcome, ofMillis(2))).isEqualTo(ProposalOutcome.APPLIED);
   }
 
   /** Returns the longest time from a proposal to its outcome. */

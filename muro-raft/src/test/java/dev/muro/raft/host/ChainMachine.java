@@ -63,7 +63,12 @@ final class ChainMachine implements StateMachine {
   }
 
   @Override
-  public void applyConfiguration(long index, long term, Configuration configuration) {
+  public boolean canApply(int entryBytes) {
+return !process.isStoreCongested();
+}
+
+@Override
+public void applyConfiguration(long index, long term, Configuration configuration) {
     advanceState(index, term, configuration, configuration.hashCode(), state.children());
   }
 

@@ -31,8 +31,9 @@ final class TestProcess {
   /** Groups that wait for a flush after a split, or ingest a snapshot. */
   private final Set<GroupId> busyGroups = new TreeSet<>();
 
-  TestProcess(
-      TestCluster cluster,
+  private boolean storeCongested;
+
+TestProcess(TestCluster cluster,
       Environment environment,
       Transport transport,
       RaftOptions options,
@@ -172,4 +173,12 @@ final class TestProcess {
   ChainMachine findMachine(GroupId groupId) {
     return machines.get(groupId);
   }
+
+boolean isStoreCongested() {
+return storeCongested;
+}
+
+void setStoreCongested(boolean congested) {
+storeCongested = congested;
+}
 }

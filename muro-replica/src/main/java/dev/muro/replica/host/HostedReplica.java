@@ -166,7 +166,12 @@ final class HostedReplica implements Replica, StateMachine {
     }
   }
 
-  private boolean isChangeable(long expectedGeneration) {
+  @Override
+public boolean canApply(int entryBytes) {
+return context.store().hasCapacity(entryBytes);
+}
+
+private boolean isChangeable(long expectedGeneration) {
     return expectedGeneration == descriptor.generation() && descriptor.freeze() == null;
   }
 

@@ -1,5 +1,7 @@
 package dev.muro.storage.buffer;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.stream.IntStream;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.storage.WriteBatch;
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * <p>One thread appends while any number read without a lock. A reader passes a {@code limit} that
  * {@link #getEntryCount} has returned, and sees the entries below it, which are whole batches.
  */
-final class Segment {
+final class Segment implements NetWrites {
   /** Bounds the linear search of {@link #visitRange}. */
   static final int MAX_ENTRY_COUNT = 4096;
 
@@ -28,44 +30,61 @@ final class Segment {
 
   static final int NO_ENTRY = -1;
 
-  private static final int SLOT_BITS = Integer.numberOfTrailingZeros(2 * MAX_ENTRY_COUNT);
-  private static final int SLOT_MASK = (1 << SLOT_BITS) - 1;
   private static final int HASH_MULTIPLIER = 0x9E3779B9;
-  private static final int INDEX_MASK = (1 << SLOT_BITS) - 1;
 
   private final List<Span> deletedRanges;
   private final long createdNanos;
+  private final int slotBits;
+  private final int slotMask;
 
   /** Each entry's key and then its value. One array costs a collection less than thousands. */
-  private final byte[] data = new byte[MAX_BYTES];
+  private final byte[] data;
 
   /** Where each entry starts in {@link #data}, which is where the preceding one ends. */
-  private final int[] keyOffsets = new int[MAX_ENTRY_COUNT + 1];
+  private final int[] keyOffsets;
 
-  private final int[] valueOffsets = new int[MAX_ENTRY_COUNT];
-  private final boolean[] deletions = new boolean[MAX_ENTRY_COUNT];
-  private final long[] keyPrefixes = new long[MAX_ENTRY_COUNT];
+  private final int[] valueOffsets;
+  private final boolean[] deletions;
+  private final long[] keyPrefixes;
 
   /** The index of the preceding entry with the same key, or {@link #NO_ENTRY}. */
-  private final short[] previousIndexes = new short[MAX_ENTRY_COUNT];
+  private final short[] previousIndexes;
 
   /** The index of the following entry with the same key, or 0. Read racily above a limit. */
-  private final short[] nextIndexes = new short[MAX_ENTRY_COUNT];
+  private final short[] nextIndexes;
 
   /** Open addressing. A slot is 0, or hash bits above 1 + the index of its key's newest entry. */
-  private final AtomicIntegerArray slots = new AtomicIntegerArray(1 << SLOT_BITS);
+  private final AtomicIntegerArray slots;
 
   /** The entries whose key was absent before this segment. Read only after the last append. */
-  private final BitSet insertedEntries = new BitSet(MAX_ENTRY_COUNT);
+  private final BitSet insertedEntries = new BitSet();
+
+  /** The entries in key order, if the first batch alone exceeds {@link #MAX_ENTRY_COUNT}. */
+  private final int @Nullable [] sortedIndexes;
 
   private volatile int entryCount;
 
-  Segment(List<Span> deletedRanges, long createdNanos) {
-    this.deletedRanges = List.copyOf(deletedRanges);
+  /** Starts with {@code first}. If that exceeds a limit, the segment is as large as it needs. */
+  Segment(WriteBatch first, long createdNanos) {
+    this.deletedRanges = List.copyOf(first.getDeletedRanges());
     this.createdNanos = createdNanos;
+    int capacity = Math.max(MAX_ENTRY_COUNT, first.getPointWrites().size());
+    slotBits = Integer.SIZE - Integer.numberOfLeadingZeros(2 * capacity - 1);
+    slotMask = (1 << slotBits) - 1;
+    slots = new AtomicIntegerArray(1 << slotBits);
+    data = new byte[Math.toIntExact(Math.max(MAX_BYTES, first.getSizeBytes()))];
+    keyOffsets = new int[capacity + 1];
+    valueOffsets = new int[capacity];
+    deletions = new boolean[capacity];
+    keyPrefixes = new long[capacity];
+    previousIndexes = new short[capacity];
+    nextIndexes = new short[capacity];
+    appendWrites(first);
+    sortedIndexes = capacity > MAX_ENTRY_COUNT ? sortNetEntries() : null;
   }
 
-  List<Span> getDeletedRanges() {
+  @Override
+  public List<Span> getDeletedRanges() {
     return deletedRanges;
   }
 
@@ -73,14 +92,29 @@ final class Segment {
     return createdNanos;
   }
 
-  int getEntryCount() {
+  @Override
+  public int getEntryCount() {
     return entryCount;
+  }
+
+  @Override
+  public int getSizeBytes() {
+    return keyOffsets[entryCount];
+  }
+
+  int getCapacityBytes() {
+    return data.length;
+  }
+
+  /** Returns whether the first batch exceeded a limit, so that no other can follow. */
+  boolean isOversized() {
+    return sortedIndexes != null || data.length > MAX_BYTES;
   }
 
   boolean canAppend(WriteBatch batch) {
     return batch.getDeletedRanges().isEmpty()
         && entryCount + batch.getPointWrites().size() <= MAX_ENTRY_COUNT
-        && keyOffsets[entryCount] + batch.getSizeBytes() <= MAX_BYTES;
+        && getSizeBytes() + batch.getSizeBytes() <= MAX_BYTES;
   }
 
   /** Appends the point writes of {@code batch}, and then publishes them all at once. */
@@ -91,7 +125,7 @@ final class Segment {
       Bytes value = write.getValue();
       int hash = key.hashCode() * HASH_MULTIPLIER;
       int slot = findSlot(key.unwrap(), hash);
-      int previousIndex = (slots.getPlain(slot) & INDEX_MASK) - 1;
+      int previousIndex = (slots.getPlain(slot) & slotMask) - 1;
       valueOffsets[index] = copyToData(key, keyOffsets[index]);
       keyOffsets[index + 1] = copyToData(value == null ? Bytes.EMPTY : value, valueOffsets[index]);
       deletions[index] = value == null;
@@ -104,7 +138,7 @@ final class Segment {
         nextIndexes[previousIndex] = (short) index;
       }
       index++;
-      slots.setRelease(slot, hash << SLOT_BITS | index);
+      slots.setRelease(slot, hash << slotBits | index);
     }
     entryCount = index;
   }
@@ -112,7 +146,7 @@ final class Segment {
   /** Returns the index of the newest entry of {@code key} below {@code limit}, or NO_ENTRY. */
   int findEntry(Bytes key, int keyHashCode, int limit) {
     int hash = keyHashCode * HASH_MULTIPLIER;
-    int index = (slots.getAcquire(findSlot(key.unwrap(), hash)) & INDEX_MASK) - 1;
+    int index = (slots.getAcquire(findSlot(key.unwrap(), hash)) & slotMask) - 1;
     // If another key has just taken the empty slot, all its entries are at or above the limit.
     while (index >= limit) {
       index = previousIndexes[index];
@@ -133,7 +167,11 @@ final class Segment {
 
   /** Visits the newest entry below {@code limit} of each key in {@code range}, in no order. */
   void visitRange(Span range, int limit, IntConsumer visitor) {
-    long firstPrefix = computePrefix(range.start().unwrap());
+    if (sortedIndexes != null) {
+visitSortedRange(sortedIndexes, range, visitor);
+return;
+}
+long firstPrefix = computePrefix(range.start().unwrap());
     long lastPrefix = computePrefix(range.end().unwrap());
     for (int index = 0; index < limit; index++) {
       long prefix = keyPrefixes[index];
@@ -147,32 +185,42 @@ final class Segment {
     }
   }
 
-  /** Adds the net effect to {@code batch} in key order, in which a skip list inserts fastest. */
-  void addNetWrites(WriteBatch batch) {
-    int limit = entryCount;
-    List<Integer> indexes = new ArrayList<>(limit);
-    for (int index = 0; index < limit; index++) {
-      if (isNewest(index, limit) && !(deletions[index] && insertedEntries.get(index))) {
-        indexes.add(index);
-      }
-    }
-    indexes.sort(
-        (first, second) ->
-            Arrays.compareUnsigned(
-                data,
-                keyOffsets[first],
-                valueOffsets[first],
-                data,
-                keyOffsets[second],
-                valueOffsets[second]));
-    deletedRanges.forEach(batch::deleteRange);
-    for (int index : indexes) {
-      if (deletions[index]) {
-        batch.delete(getKey(index));
+  private void visitSortedRange(int[] sorted, Span range, IntConsumer visitor) {
+    int low = 0;
+    for (int high = sorted.length; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (compareKey(sorted[middle], range.start().unwrap()) < 0) {
+        low = middle + 1;
       } else {
-        batch.put(getKey(index), Objects.requireNonNull(getValue(index)));
+        high = middle;
       }
     }
+    for (; low < sorted.length && compareKey(sorted[low], range.end().unwrap()) < 0; low++) {
+      visitor.accept(sorted[low]);
+    }
+  }
+
+  @Override
+  public int visitWrites(Visitor visitor) {
+    int[] indexes = sortedIndexes == null ? sortNetEntries() : sortedIndexes;
+    for (int index : indexes) {
+      visitor.visitWrite(data, keyOffsets[index], valueOffsets[index], keyOffsets[index + 1], deletions[index]);
+    }
+    return indexes.length;
+  }
+
+  private int[] sortNetEntries() {
+    int limit = entryCount;
+    int[] indexes =
+        IntStream.range(0, limit)
+            .filter(index -> isNewest(index, limit) && !(deletions[index] && insertedEntries.get(index)))
+            .toArray();
+    // A merge sort takes linear time for a batch that is in key order already.
+    IntArrays.mergeSort(
+        indexes,
+        (first, second) ->
+            Arrays.compareUnsigned(data, keyOffsets[first], valueOffsets[first], data, keyOffsets[second], valueOffsets[second]));
+    return indexes;
   }
 
   /** Returns the offset after the copy. */
@@ -193,11 +241,11 @@ final class Segment {
 
   /** Returns the slot of {@code key}, or else an empty one. At most half of the slots are used. */
   private int findSlot(byte[] key, int hash) {
-    for (int slot = hash >>> (Integer.SIZE - SLOT_BITS); ; slot = (slot + 1) & SLOT_MASK) {
+    for (int slot = hash >>> (Integer.SIZE - slotBits); ; slot = (slot + 1) & slotMask) {
       int content = slots.getAcquire(slot);
       if (content == 0
-          || ((content & ~INDEX_MASK) == hash << SLOT_BITS
-              && compareKey((content & INDEX_MASK) - 1, key) == 0)) {
+          || ((content & ~slotMask) == hash << slotBits
+              && compareKey((content & slotMask) - 1, key) == 0)) {
         return slot;
       }
     }

@@ -23,11 +23,19 @@ import org.jspecify.annotations.Nullable;
  * key that is overwritten within a segment only once. Thread-safe.
  */
 public final class WriteBehindBuffer implements StoreReader, AutoCloseable {
-  /** With more segments than this, a caller of {@link #write} writes the oldest itself. */
-  private static final int MAX_SEGMENT_COUNT = 5;
+  /** Beyond this size of all segments, a large batch should wait, which leaves room for small ones. */
+  private static final long LARGE_BATCH_LIMIT_BYTES = 3 << 20;
+
+  /** Beyond this many segments, every batch should wait, since a read searches all of them. */
+  private static final int SMALL_BATCH_LIMIT_COUNT = 12;
+
+  /** Beyond either of these limits, a caller of {@link #write} writes the oldest segment itself. */
+  private static final int MAX_SEGMENT_COUNT = 16;
+
+  private static final long MAX_BUFFERED_BYTES = 24 << 20;
 
   private final StoreReader base;
-  private final Consumer<WriteBatch> baseWriter;
+  private final Consumer<NetWrites> baseWriter;
   private final long delayNanos;
   private final Thread thread;
 
@@ -49,7 +57,7 @@ public final class WriteBehindBuffer implements StoreReader, AutoCloseable {
    * @param baseWriter applies a batch to {@code base} atomically
    * @param delayNanos the age at which a segment that is not full is written
    */
-  public WriteBehindBuffer(StoreReader base, Consumer<WriteBatch> baseWriter, long delayNanos) {
+  public WriteBehindBuffer(StoreReader base, Consumer<NetWrites> baseWriter, long delayNanos) {
     this.base = base;
     this.baseWriter = baseWriter;
     this.delayNanos = delayNanos;
@@ -59,19 +67,26 @@ public final class WriteBehindBuffer implements StoreReader, AutoCloseable {
   /** Applies {@code batch} atomically. Throws if the base has failed to write an earlier one. */
   public void write(WriteBatch batch) {
     checkNoFailure();
-    if (batch.getPointWrites().size() > Segment.MAX_ENTRY_COUNT
-        || batch.getSizeBytes() > Segment.MAX_BYTES) {
-      writeDirectly(batch);
-      return;
-    }
+    
     if (!appendBatch(batch)) {
       return;
     }
     LockSupport.unpark(thread);
-    List<Segment> current = segments;
-    if (current.size() > MAX_SEGMENT_COUNT) {
-      writeSegment(current.getFirst());
+    for (Segment oldest : segments) {
+      if (segments.size() > MAX_SEGMENT_COUNT || countBufferedBytes() > MAX_BUFFERED_BYTES) {
+        writeSegment(oldest);
+      } else {
+        break;
+      }
     }
+  }
+
+  /** See {@link Store#hasCapacity}. After a failure, a write does not wait either: it throws. */
+  public boolean hasCapacity(int batchBytes) {
+    return failure != null
+        || (batchBytes > Store.LARGE_BATCH_BYTES
+            ? countBufferedBytes() <= LARGE_BATCH_LIMIT_BYTES
+            : segments.size() <= SMALL_BATCH_LIMIT_COUNT);
   }
 
   /** Writes every batch that was applied before the call to the base. Blocking. */
@@ -163,8 +178,7 @@ public final class WriteBehindBuffer implements StoreReader, AutoCloseable {
       openSegment.appendWrites(batch);
       return false;
     }
-    Segment segment = new Segment(batch.getDeletedRanges(), System.nanoTime());
-    segment.appendWrites(batch);
+    Segment segment = new Segment(batch, System.nanoTime());
     List<Segment> extended = new ArrayList<>(segments);
     extended.add(segment);
     segments = List.copyOf(extended);
@@ -172,14 +186,12 @@ public final class WriteBehindBuffer implements StoreReader, AutoCloseable {
     return true;
   }
 
-  private void writeDirectly(WriteBatch batch) {
-    baseLock.lock();
-    try {
-      drain();
-      baseWriter.accept(batch);
-    } finally {
-      baseLock.unlock();
+  private long countBufferedBytes() {
+    long byteCount = 0;
+    for (Segment segment : segments) {
+      byteCount += segment.getCapacityBytes();
     }
+    return byteCount;
   }
 
   /** Writes {@code segment}, whose predecessors have been written, unless it has been too. */
@@ -191,9 +203,7 @@ public final class WriteBehindBuffer implements StoreReader, AutoCloseable {
       }
       checkNoFailure();
       sealSegment(segment);
-      WriteBatch batch = new WriteBatch(base);
-      segment.addNetWrites(batch);
-      baseWriter.accept(batch);
+      baseWriter.accept(segment);
       removeFirstSegment();
     } catch (RuntimeException e) {
       failure = failure == null ? e : failure;
@@ -227,7 +237,7 @@ public final class WriteBehindBuffer implements StoreReader, AutoCloseable {
       long waitNanos =
           switch (current.size()) {
             case 0 -> Long.MAX_VALUE;
-            case 1 -> delayNanos - (System.nanoTime() - current.getFirst().getCreatedNanos());
+            case 1 -> current.getFirst().isOversized() ? 0 : delayNanos - (System.nanoTime() - current.getFirst().getCreatedNanos());
             default -> 0;
           };
       if (waitNanos > 0) {

@@ -48,7 +48,12 @@ public final class ObservedStore implements Store {
   }
 
   @Override
-  public List<Long> listImports() {
+  public boolean hasCapacity(int batchBytes) {
+return store.hasCapacity(batchBytes);
+}
+
+@Override
+public List<Long> listImports() {
     return store.listImports();
   }
 

@@ -1,5 +1,7 @@
 package dev.muro.storage.rocks;
 
+import java.nio.ByteBuffer;
+import dev.muro.storage.buffer.NetWrites;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
 import dev.muro.common.Span;
@@ -19,35 +21,30 @@ final class BatchEncoder {
   private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
 
   /** The tag and the two lengths of a typical record. */
-  private static final int RECORD_OVERHEAD_BYTES = 4;
+  private static final int RECORD_OVERHEAD_BYTES = 6;
 
   private BatchEncoder() {}
 
-  static byte[] encodeBatch(WriteBatch batch) {
-    List<Span> ranges =
-        batch.getDeletedRanges().isEmpty()
-            ? List.of()
-            : batch.getDeletedRanges().stream().filter(range -> !range.isEmpty()).toList();
-    Map<Bytes, @Nullable Bytes> writes = batch.getPointWrites();
+  static byte[] encodeBatch(NetWrites writes) {
+    List<Span> ranges = writes.getDeletedRanges().stream().filter(range -> !range.isEmpty()).toList();
     // The header is a sequence number, which RocksDB assigns, and the little-endian record count.
     BytesWriter writer =
-        new BytesWriter(
-                Math.toIntExact(
-                    HEADER_BYTES
-                        + batch.getSizeBytes()
-                        + (long) RECORD_OVERHEAD_BYTES * writes.size()))
+        new BytesWriter(HEADER_BYTES + writes.getSizeBytes() + RECORD_OVERHEAD_BYTES * (writes.getEntryCount() + 2))
             .writeLong(0)
-            .writeInt(Integer.reverseBytes(ranges.size() + writes.size()));
+            .writeInt(0);
     for (Span range : ranges) {
       writer.writeByte(RANGE_DELETION_TAG).writeBytes(range.start()).writeBytes(range.end());
     }
-    writes.forEach(
-        (key, value) -> {
-          writer.writeByte(value == null ? DELETION_TAG : VALUE_TAG).writeBytes(key);
-          if (value != null) {
-            writer.writeBytes(value);
+    int writeCount = writes.visitWrites(
+        (data, keyOffset, valueOffset, endOffset, isDeletion) -> {
+          writer.writeByte(isDeletion ? DELETION_TAG : VALUE_TAG);
+          writer.writeVarInt(valueOffset - keyOffset).writeRaw(data, keyOffset, valueOffset - keyOffset);
+          if (!isDeletion) {
+            writer.writeVarInt(endOffset - valueOffset).writeRaw(data, valueOffset, endOffset - valueOffset);
           }
         });
-    return writer.toBytes().unwrap();
+    return ByteBuffer.wrap(writer.toBytes().unwrap())
+        .putInt(Long.BYTES, Integer.reverseBytes(ranges.size() + writeCount))
+        .array();
   }
 }

@@ -1,5 +1,6 @@
 package dev.muro.storage.rocks;
 
+import dev.muro.storage.buffer.NetWrites;
 import dev.muro.common.Bytes;
 import dev.muro.common.CorruptDataException;
 import dev.muro.common.Span;
@@ -197,10 +198,15 @@ public final class RocksStore implements Store {
     }
   }
 
-  /** Takes no reference, because the destructor drains the buffer before it closes the database. */
-  private void writeToDatabase(WriteBatch batch) {
+  @Override
+public boolean hasCapacity(int batchBytes) {
+return buffer.hasCapacity(batchBytes);
+}
+
+/** Takes no reference, because the destructor drains the buffer before it closes the database. */
+  private void writeToDatabase(NetWrites writes) {
     try (org.rocksdb.WriteBatch nativeBatch =
-        new org.rocksdb.WriteBatch(BatchEncoder.encodeBatch(batch))) {
+        new org.rocksdb.WriteBatch(BatchEncoder.encodeBatch(writes))) {
       database.write(writeOptions, nativeBatch);
     } catch (RocksDBException e) {
       throw failures.reportFailure("write failed: " + e.getMessage(), e);

@@ -76,8 +76,8 @@ final class WriteBehindBufferTest {
     try (WriteBehindBuffer buffer =
         new WriteBehindBuffer(
             base,
-            batch -> {
-              base.write(batch);
+            writes -> {
+base.write(toBatch(writes, base));
               baseHashes.add(readAll(base).hashCode());
             },
             1_000_000)) {
@@ -124,7 +124,7 @@ final class WriteBehindBufferTest {
   void baseGetsOnlyTheNetWrites() {
     Store base = createMemoryStore();
     List<WriteBatch> written = new ArrayList<>();
-    try (WriteBehindBuffer buffer = new WriteBehindBuffer(base, written::add, NO_DELAY_EXPIRY)) {
+    try (WriteBehindBuffer buffer = new WriteBehindBuffer(base, writes -> written.add(toBatch(writes, base)), NO_DELAY_EXPIRY)) {
       WriteBatch first = base.createBatch();
       first.put(Bytes.of(3), Bytes.of(0));
       first.insert(Bytes.of(2), Bytes.of(0));
@@ -163,6 +163,68 @@ final class WriteBehindBufferTest {
     }
   }
 
+  @Test
+  void stalledBaseWithdrawsCapacityBeforeItBlocksAWriter() {
+    Store base = createMemoryStore();
+    CompletableFuture<Void> stall = new CompletableFuture<>();
+    try (WriteBehindBuffer buffer = new WriteBehindBuffer(base, _ -> stall.join(), NO_DELAY_EXPIRY)) {
+      assertThat(writeUntilFull(buffer, 1 << 20)).isBetween(1, 5);
+      assertThat(writeUntilFull(buffer, 1 << 10)).isBetween(1000, 5000);
+
+      stall.complete(null);
+      buffer.drain();
+      assertThat(buffer.hasCapacity(1 << 20)).isTrue();
+    }
+  }
+
+  @Test
+  void readsSeeAnOversizedBatchThatTheBaseLacks() {
+    SplittableRandom random = new SplittableRandom(5);
+    Store expected = createMemoryStore();
+    WriteBatch batch = expected.createBatch();
+    while (batch.getPointWrites().size() <= Segment.MAX_ENTRY_COUNT) {
+      batch.put(generateKey(random), generateKey(random));
+      batch.put(generateKey(random).concat(generateKey(random)), Bytes.EMPTY);
+    }
+    expected.write(batch);
+    CompletableFuture<Void> stall = new CompletableFuture<>();
+    try (WriteBehindBuffer buffer = new WriteBehindBuffer(createMemoryStore(), _ -> stall.join(), NO_DELAY_EXPIRY)) {
+      try {
+        buffer.write(batch);
+        for (int step = 0; step < 200; step++) {
+          compareReads(buffer, expected, random);
+        }
+      } finally {
+        stall.complete(null);
+      }
+    }
+  }
+
+  private static int writeUntilFull(WriteBehindBuffer buffer, int batchBytes) {
+    int batchCount = 0;
+    for (; buffer.hasCapacity(batchBytes); batchCount++) {
+      WriteBatch batch = new WriteBatch(buffer);
+      batch.put(Bytes.of(1), Bytes.wrap(new byte[batchBytes]));
+      buffer.write(batch);
+    }
+    return batchCount;
+  }
+
+  private static WriteBatch toBatch(NetWrites writes, Store base) {
+    WriteBatch batch = base.createBatch();
+    writes.getDeletedRanges().forEach(batch::deleteRange);
+    writes.visitWrites(
+        (data, keyOffset, valueOffset, endOffset, isDeletion) -> {
+          Bytes key = Bytes.wrap(data).slice(keyOffset, valueOffset);
+          if (isDeletion) {
+            batch.delete(key);
+          } else {
+            batch.put(key, Bytes.wrap(data).slice(valueOffset, endOffset));
+          }
+        });
+    return batch;
+  }
+
   private static Store createMemoryStore() {
     return new MemoryStore(
         new Simulation(1, ClusterTopology.createUniform(1, 1)).getNodes().getFirst().getDisk());
@@ -183,7 +245,7 @@ final class WriteBehindBufferTest {
     return Integer.parseInt(Objects.requireNonNull(reader.get(Bytes.of(1))).toUtf8());
   }
 
-  /** One change in {@code rangeDeletionPeriod} deletes a range. A few batches bypass the buffer. */
+  /** One change in {@code rangeDeletionPeriod} deletes a range. A few batches exceed a segment's limits. */
   private static WriteBatch generateBatch(
       Store store, SplittableRandom random, int rangeDeletionPeriod) {
     WriteBatch batch = store.createBatch();
@@ -205,8 +267,7 @@ final class WriteBehindBufferTest {
       batch.put(
           Bytes.of(0xFF, 0xFF, 1), Bytes.wrap(new byte[random.nextInt(2 * Segment.MAX_BYTES)]));
     }
-    if (random.nextInt(700) == 0) {
-      for (int index = 0; index <= Segment.MAX_ENTRY_COUNT; index++) {
+    if (random.nextInt(700) == 0) { for (int index = 0; index <= Segment.MAX_ENTRY_COUNT; index++) {
         batch.delete(Bytes.of(9, index >> 8, index));
       }
     }
