@@ -14,6 +14,9 @@ public interface RaftGroup {
   /** Room for a 32 MiB write set and its framing. */
   int MAX_COMMAND_BYTES = 40 << 20;
 
+/** See {@link #hasBulkCapacity}. */
+int BULK_COMMAND_BYTES = 16 << 10;
+
   GroupId getGroupId();
 
   /**
@@ -49,6 +52,12 @@ return propose(command, Urgency.URGENT);
    * does not check it: an entry waits in memory until a quorum has the space to store it.
    */
   DiskSpace getQuorumDiskSpace();
+
+  /**
+   * Returns false while a command above {@link #BULK_COMMAND_BYTES} should wait for a slow voter.
+   * {@link #propose} does not check it, and nothing reports a change.
+   */
+  boolean hasBulkCapacity();
 
   Role getRole();
 

@@ -36,6 +36,7 @@ public final class Leader implements RoleState {
   private final GroupLog log;
   private final NodeId self;
   private final long termStartIndex;
+private final BulkWindow bulkWindow;
 
   /** Every other member, and recently removed ones. */
   private final Map<NodeId, Replicator> replicators = new LinkedHashMap<>();
@@ -59,7 +60,8 @@ public final class Leader implements RoleState {
     this.log = replica.getLog();
     this.self = replica.getSelf();
     this.termStartIndex = log.getLastIndex() + 1;
-    this.olderCommitIndex = replica.getCommitIndex();
+    this.bulkWindow = new BulkWindow(replica.getCommitIndex());
+this.olderCommitIndex = replica.getCommitIndex();
     this.recentCommitIndex = olderCommitIndex;
     this.quorumDeadlineNanos = replica.getNowNanos() + Timing.QUORUM_TIMEOUT_NANOS;
   }
@@ -78,7 +80,8 @@ public final class Leader implements RoleState {
 public long append(Payload payload, Urgency urgency) {
     long index = log.getLastIndex() + 1;
     log.append(new Entry(index, log.getTerm(), payload), syncDelayNanos);
-    if (urgency == Urgency.URGENT) {
+    bulkWindow.recordAppend(index, log.getSizeBytes(index), replica.getNowNanos());
+if (urgency == Urgency.URGENT) {
       lastUrgentIndex = index;
     }
     if (!log.getConfiguration().learners().isEmpty()) {
@@ -166,6 +169,22 @@ public long append(Payload payload, Urgency urgency) {
     transferTarget = target;
     transferDeadlineNanos = replica.getNowNanos() + Timing.TRANSFER_TIMEOUT_NANOS;
     replica.getContext().scheduleFlush();
+  }
+
+  /** See {@link BulkWindow}. */
+  public boolean hasBulkCapacity() {
+    if (bulkWindow.isFull()) {
+      long nowNanos = replica.getNowNanos();
+      long lowestAppliedIndex =
+          replicators.values().stream()
+              .filter(replicator -> replicator.isResponsive(nowNanos) && log.getConfiguration().isVoter(replicator.getNode()))
+              .mapToLong(Replicator::getAppliedIndex)
+              .filter(bulkWindow::isTracked)
+              .min()
+              .orElse(Long.MAX_VALUE);
+      bulkWindow.advance(lowestAppliedIndex, nowNanos);
+    }
+    return !bulkWindow.isFull();
   }
 
   public List<FollowerStatus> getFollowers() {

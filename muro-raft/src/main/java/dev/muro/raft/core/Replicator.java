@@ -345,7 +345,11 @@ pacer.cancelSend(this);
     return mode == Mode.PIPELINING ? nextIndex - 1 : Long.MAX_VALUE;
   }
 
-  NodeId getNode() {
+  long getAppliedIndex() {
+return appliedIndex;
+}
+
+NodeId getNode() {
     return node;
   }
 

@@ -400,7 +400,13 @@ host.schedule(delayNanos,
   }
 
   @Override
-  public void forceRecovery() {
+  public boolean hasBulkCapacity() {
+Leader leader = replica.getLeaderRole();
+return leader == null || leader.hasBulkCapacity();
+}
+
+@Override
+public void forceRecovery() {
     replica.forceRecovery();
   }
 

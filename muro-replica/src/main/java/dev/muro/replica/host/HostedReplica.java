@@ -459,7 +459,12 @@ private boolean isChangeable(long expectedGeneration) {
   }
 
   @Override
-  public long getTerm() {
+  public boolean hasBulkCapacity() {
+return getRaftGroup().hasBulkCapacity();
+}
+
+@Override
+public long getTerm() {
     return getRaftGroup().getTerm();
   }
 

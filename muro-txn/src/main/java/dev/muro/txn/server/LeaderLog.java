@@ -1,5 +1,7 @@
 package dev.muro.txn.server;
 
+import dev.muro.raft.RaftGroup;
+import dev.muro.txn.protocol.Timeouts;
 import dev.muro.raft.Urgency;
 import dev.muro.common.Bytes;
 import dev.muro.raft.Proposal;
@@ -32,6 +34,8 @@ final class LeaderLog {
 
   /** A read of a wide span searches the unapplied entries, so their number is bounded too. */
   private static final int MAX_UNAPPLIED_ENTRIES = 4096;
+
+private static final long CAPACITY_POLL_NANOS = 10 * Timeouts.MILLISECOND;
 
   /**
    * Unapplied writes that a locked read has met.
@@ -70,7 +74,8 @@ final class LeaderLog {
   /** One for each of {@link #entries}, in the same order. */
   private final ArrayDeque<WrittenKeys.Registration<Entry>> registrations = new ArrayDeque<>();
 
-  private long unappliedBytes;
+  private boolean capacityPollScheduled;
+private long unappliedBytes;
   private long lastIndex;
   private long highestVisibleTimestamp;
 
@@ -226,6 +231,21 @@ final class LeaderLog {
 
   boolean hasCapacity() {
     return unappliedBytes < MAX_UNAPPLIED_BYTES && entries.size() < MAX_UNAPPLIED_ENTRIES;
+  }
+
+  /** As above, and a large entry with {@code writes} also waits for a slow voter. */
+  boolean hasCapacity(List<Write> writes) {
+    if (SortedWrites.computeSizeBytes(writes) <= RaftGroup.BULK_COMMAND_BYTES || group.replica().hasBulkCapacity()) {
+      return hasCapacity();
+    }
+    if (!capacityPollScheduled) {
+      capacityPollScheduled = true;
+      group.node().schedule(CAPACITY_POLL_NANOS, () -> {
+        capacityPollScheduled = false;
+        group.waitList().wakeWaiters();
+      });
+    }
+    return false;
   }
 
   /** Drops the applied entries and answers their calls. */

@@ -243,7 +243,7 @@ final class LockingService {
       call.sendReply(rejection == null ? new Response.DiskFull() : rejection);
       return;
     }
-    BooleanSupplier admissible = () -> !gate.overlapsDrain(ranges) && log.hasCapacity();
+    BooleanSupplier admissible = () -> !gate.overlapsDrain(ranges) && log.hasCapacity(request.writes());
     if (!admissible.getAsBoolean()) {
       group.waitList().waitUntil(call, admissible, () -> stageChunk(request, call));
       return;
@@ -355,8 +355,7 @@ final class LockingService {
     BooleanSupplier admissible =
         () ->
             !gate.overlapsDrain(ranges)
-                && log.hasCapacity()
-                && (!writes || leases.revokeLeases())
+                && log.hasCapacity(request.part().writes()) && (!writes || leases.revokeLeases())
                 && (!request.appendsEntry() || gate.coversEarlierReads());
     if (admissible.getAsBoolean()) {
       return true;
