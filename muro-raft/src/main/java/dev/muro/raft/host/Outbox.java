@@ -1,5 +1,6 @@
 package dev.muro.raft.host;
 
+import dev.muro.common.BufferedEncoder;
 import dev.muro.common.DeadlineTimer;
 import dev.muro.raft.core.AppendPacer;
 import dev.muro.common.Environment;
@@ -24,7 +25,8 @@ import java.util.List;
 final class Outbox {
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
-  private final Transport transport;
+  private final BufferedEncoder<MessageBatch> encoder = new BufferedEncoder<>(MessageBatch.CODEC);
+private final Transport transport;
   private final NodeId destination;
   private final DeadlineTimer flushTimer;
   private final SendWindow sendWindow = new SendWindow();
@@ -86,7 +88,7 @@ final class Outbox {
           destination,
           Service.RAFT,
           trafficClass,
-          MessageBatch.CODEC.encode(new MessageBatch(messages)));
+          encoder.encode(new MessageBatch(messages)));
       messages.clear();
     }
   }

@@ -1,5 +1,6 @@
 package dev.muro.raft.log;
 
+import dev.muro.common.BufferedEncoder;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import dev.muro.common.Bytes;
@@ -41,7 +42,8 @@ final class SegmentStore {
   private static final int PREWRITE_SYNC_BYTES = 512 << 10;
   private static final int WRITE_BUFFER_BYTES = 256 << 10;
 
-  private final Disk disk;
+  private final BufferedEncoder<LogRecord> encoder = new BufferedEncoder<>(CODEC);
+private final Disk disk;
   private final int segmentBytes;
   private final SplittableRandom salts;
   private final ConcurrentSkipListMap<Integer, Segment> segments = new ConcurrentSkipListMap<>();
@@ -182,7 +184,7 @@ final class SegmentStore {
         startSegment(segment.number() + 1);
         segment = getLastSegment();
       }
-      byte[] body = encodeRecord(record);
+      byte[] body = encoder.encode(record).unwrap();
       locations.add(
           new RecordLocation(
               segment.number(), lengthBytes, Segment.RECORD_HEADER_BYTES + body.length));
@@ -307,9 +309,7 @@ final class SegmentStore {
     }
   }
 
-  private static byte[] encodeRecord(LogRecord record) {
-    return CODEC.encode(record).unwrap();
-  }
+  
 
   private static LogRecord decodeRecord(byte[] body) {
     return CODEC.decode(Bytes.wrap(body));

@@ -83,7 +83,7 @@ final class FaultRun {
     return cluster;
   }
 
-  private List<RaftGroup> findRunningLeaders() {
+  List<RaftGroup> findRunningLeaders() {
     List<RaftGroup> leaders = new ArrayList<>();
     for (GroupId groupId : cluster.getGroupIds()) {
       for (NodeId node : cluster.getNodeIds()) {
@@ -295,4 +295,8 @@ final class FaultRun {
   private <T> T pickElement(List<T> elements) {
     return elements.get(random.nextInt(elements.size()));
   }
+
+TestCluster getCluster() {
+return cluster;
+}
 }

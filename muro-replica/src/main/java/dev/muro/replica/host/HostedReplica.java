@@ -1,5 +1,6 @@
 package dev.muro.replica.host;
 
+import dev.muro.common.BufferedEncoder;
 import dev.muro.raft.Urgency;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
@@ -62,6 +63,7 @@ final class HostedReplica implements Replica, StateMachine {
 
   private final NodeContext context;
   private final Host host;
+private final BufferedEncoder<Command> encoder = new BufferedEncoder<>(COMMAND_CODEC);
   private final Bytes positionKey;
   private GroupDescriptor descriptor;
   private Configuration appliedConfiguration;
@@ -375,7 +377,7 @@ private boolean isChangeable(long expectedGeneration) {
   public Proposal propose(Bytes command, Urgency urgency) {
     return isFrozen()
         ? new Proposal.Rejected(Proposal.Reason.NOT_LEADER)
-        : getRaftGroup().propose(COMMAND_CODEC.encode(new Command.Application(command)), urgency);
+        : getRaftGroup().propose(encoder.encode(new Command.Application(command)), urgency);
   }
 
   /** Proposes {@code command}, and serves nothing from now on unless it turns out to be void. */
@@ -398,7 +400,7 @@ private boolean isChangeable(long expectedGeneration) {
   }
 
   Proposal proposeCommand(Command command) {
-    return getRaftGroup().propose(COMMAND_CODEC.encode(command));
+    return getRaftGroup().propose(encoder.encode(command));
   }
 
   /** Unlike {@link #isLeader}, also true for a new leader and during a leadership transfer. */

@@ -1,5 +1,6 @@
 package dev.muro.txn.server;
 
+import dev.muro.common.BufferedEncoder;
 import dev.muro.raft.RaftGroup;
 import dev.muro.txn.protocol.Timeouts;
 import dev.muro.raft.Urgency;
@@ -67,6 +68,7 @@ private static final long CAPACITY_POLL_NANOS = 10 * Timeouts.MILLISECOND;
       @Nullable Response reply) {}
 
   private final GroupContext group;
+private final BufferedEncoder<Command> encoder = new BufferedEncoder<>(GroupState.COMMAND_CODEC);
   private final PendingWrites pendingWrites;
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
   private final WrittenKeys<Entry> writtenKeys = new WrittenKeys<>();
@@ -189,7 +191,7 @@ private long unappliedBytes;
       List<Write> writes,
       @Nullable Call call,
       @Nullable Response reply) {
-    Bytes encoded = GroupState.COMMAND_CODEC.encode(command);
+    Bytes encoded = encoder.encode(command);
     // A resolution takes effect at this leader when it is appended.
     Urgency urgency = command instanceof Command.Resolve ? Urgency.DEFERRABLE : Urgency.URGENT;
     if (!(group.replica().propose(encoded, urgency) instanceof Proposal.Accepted accepted)) {
