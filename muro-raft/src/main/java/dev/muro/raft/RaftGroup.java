@@ -14,8 +14,8 @@ public interface RaftGroup {
   /** Room for a 32 MiB write set and its framing. */
   int MAX_COMMAND_BYTES = 40 << 20;
 
-/** See {@link #hasBulkCapacity}. */
-int BULK_COMMAND_BYTES = 16 << 10;
+  /** See {@link #hasBulkCapacity}. */
+  int BULK_COMMAND_BYTES = 16 << 10;
 
   GroupId getGroupId();
 
@@ -25,10 +25,10 @@ int BULK_COMMAND_BYTES = 16 << 10;
    */
   Proposal propose(Bytes command, Urgency urgency);
 
-/** Proposes an urgent {@code command}. */
-default Proposal propose(Bytes command) {
-return propose(command, Urgency.URGENT);
-}
+  /** Proposes an urgent {@code command}. */
+  default Proposal propose(Bytes command) {
+    return propose(command, Urgency.URGENT);
+  }
 
   /**
    * Returns whether this replica accepts proposals: the state machine has been told that it leads

@@ -1,11 +1,11 @@
 package dev.muro.replica;
 
-import dev.muro.raft.Urgency;
 import dev.muro.common.Bytes;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.raft.Proposal;
+import dev.muro.raft.Urgency;
 import dev.muro.storage.Store;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -37,8 +37,8 @@ public interface Replica {
   /** Returns the most disk space that a quorum of voters has. Valid while {@link #hasLease()}. */
   DiskSpace getQuorumDiskSpace();
 
-/** See {@link dev.muro.raft.RaftGroup#hasBulkCapacity}. */
-boolean hasBulkCapacity();
+  /** See {@link dev.muro.raft.RaftGroup#hasBulkCapacity}. */
+  boolean hasBulkCapacity();
 
   long getTerm();
 
@@ -56,8 +56,8 @@ boolean hasBulkCapacity();
    */
   Proposal propose(Bytes command, Urgency urgency);
 
-/** Proposes an urgent {@code command}. */
-default Proposal propose(Bytes command) {
-return propose(command, Urgency.URGENT);
-}
+  /** Proposes an urgent {@code command}. */
+  default Proposal propose(Bytes command) {
+    return propose(command, Urgency.URGENT);
+  }
 }

@@ -14,9 +14,9 @@ import java.util.List;
  */
 public interface Store extends StoreReader, AutoCloseable {
   /** The size above which a batch yields to smaller ones in {@link #hasCapacity}. */
-int LARGE_BATCH_BYTES = 32 << 10;
+  int LARGE_BATCH_BYTES = 32 << 10;
 
-/** Creates an empty batch whose reads fall through to this store. */
+  /** Creates an empty batch whose reads fall through to this store. */
   default WriteBatch createBatch() {
     return new WriteBatch(this);
   }

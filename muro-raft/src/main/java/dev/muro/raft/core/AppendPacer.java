@@ -8,7 +8,6 @@ import java.util.SequencedSet;
  * calls on both nodes and a sync, so all groups send together. A quiet peer is sent to at once.
  */
 public final class AppendPacer {
-  
 
   /** The shortest mean interval between messages that a commit waits for. */
   private static final long URGENT_INTERVAL_NANOS = 2_000_000;
@@ -63,7 +62,8 @@ public final class AppendPacer {
     if (sent && hasUrgentEntries) {
       long intervalNanos = scaleInterval(URGENT_INTERVAL_NANOS);
       urgentDueNanos =
-          Math.max(urgentDueNanos, nowNanos - (BURST_MESSAGE_COUNT - 1) * intervalNanos) + intervalNanos;
+          Math.max(urgentDueNanos, nowNanos - (BURST_MESSAGE_COUNT - 1) * intervalNanos)
+              + intervalNanos;
     }
     hasUrgentEntries = false;
   }

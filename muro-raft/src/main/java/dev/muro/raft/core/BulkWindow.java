@@ -5,8 +5,8 @@ import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Bounds the large entries that a slow voter has not applied. A load that only the majority keeps up
- * with would leave the group with fewer usable copies than voters.
+ * Bounds the large entries that a slow voter has not applied. A load that only the majority keeps
+ * up with would leave the group with fewer usable copies than voters.
  *
  * <p>The window holds the latest large entries. A voter that is behind all of them, after an outage
  * or a stall, does not count until it has caught up, so it never blocks a load for long.

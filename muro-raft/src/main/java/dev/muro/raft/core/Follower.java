@@ -150,6 +150,7 @@ final class Follower implements RoleState {
         || (!acknowledgementDue && durableMatchIndex <= acknowledgedIndex)) {
       return;
     }
+    boolean solicited = acknowledgementDue;
     acknowledgementDue = false;
     acknowledgedIndex = durableMatchIndex;
     replica.send(
@@ -160,6 +161,7 @@ final class Follower implements RoleState {
             durableMatchIndex,
             replica.isSuspended() ? 0 : replica.getAppliedIndex(),
             replica.isRecovering(),
-            replica.getContext().getDiskSpace()));
+            replica.getContext().getDiskSpace(),
+            solicited));
   }
 }

@@ -1,10 +1,10 @@
 package dev.muro.raft.core;
 
-import dev.muro.raft.Urgency;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.NodeId;
 import dev.muro.raft.Configuration;
 import dev.muro.raft.FollowerStatus;
+import dev.muro.raft.Urgency;
 import dev.muro.raft.core.Message.Acknowledgement;
 import dev.muro.raft.core.Message.AppendRejected;
 import dev.muro.raft.core.Message.Heartbeat;
@@ -36,7 +36,7 @@ public final class Leader implements RoleState {
   private final GroupLog log;
   private final NodeId self;
   private final long termStartIndex;
-private final BulkWindow bulkWindow;
+  private final BulkWindow bulkWindow;
 
   /** Every other member, and recently removed ones. */
   private final Map<NodeId, Replicator> replicators = new LinkedHashMap<>();
@@ -61,7 +61,7 @@ private final BulkWindow bulkWindow;
     this.self = replica.getSelf();
     this.termStartIndex = log.getLastIndex() + 1;
     this.bulkWindow = new BulkWindow(replica.getCommitIndex());
-this.olderCommitIndex = replica.getCommitIndex();
+    this.olderCommitIndex = replica.getCommitIndex();
     this.recentCommitIndex = olderCommitIndex;
     this.quorumDeadlineNanos = replica.getNowNanos() + Timing.QUORUM_TIMEOUT_NANOS;
   }
@@ -77,11 +77,11 @@ this.olderCommitIndex = replica.getCommitIndex();
   }
 
   /** Appends {@code payload} and returns its index. */
-public long append(Payload payload, Urgency urgency) {
+  public long append(Payload payload, Urgency urgency) {
     long index = log.getLastIndex() + 1;
     log.append(new Entry(index, log.getTerm(), payload), syncDelayNanos);
     bulkWindow.recordAppend(index, log.getSizeBytes(index), replica.getNowNanos());
-if (urgency == Urgency.URGENT) {
+    if (urgency == Urgency.URGENT) {
       lastUrgentIndex = index;
     }
     if (!log.getConfiguration().learners().isEmpty()) {
@@ -177,7 +177,10 @@ if (urgency == Urgency.URGENT) {
       long nowNanos = replica.getNowNanos();
       long lowestAppliedIndex =
           replicators.values().stream()
-              .filter(replicator -> replicator.isResponsive(nowNanos) && log.getConfiguration().isVoter(replicator.getNode()))
+              .filter(
+                  replicator ->
+                      replicator.isResponsive(nowNanos)
+                          && log.getConfiguration().isVoter(replicator.getNode()))
               .mapToLong(Replicator::getAppliedIndex)
               .filter(bulkWindow::isTracked)
               .min()
@@ -359,7 +362,8 @@ if (urgency == Urgency.URGENT) {
         && replica.getCommitIndex() >= Math.max(termStartIndex, log.getConfigurationIndex())) {
       append(
           new Payload.ConfigurationChange(
-              new Configuration(configuration.voters(), List.of(), configuration.learners())), Urgency.URGENT);
+              new Configuration(configuration.voters(), List.of(), configuration.learners())),
+          Urgency.URGENT);
     }
   }
 

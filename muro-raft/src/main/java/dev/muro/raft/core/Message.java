@@ -55,6 +55,7 @@ public sealed interface Message {
    * @param appliedIndex the last applied index, or 0 while the sender is suspended
    * @param recovering whether the sender must not be counted in any quorum
    * @param diskSpace the space on the sender's disk
+   * @param solicited whether it answers a heartbeat or a probe, rather than only new entries
    */
   record Acknowledgement(
       long term,
@@ -62,7 +63,8 @@ public sealed interface Message {
       long matchIndex,
       long appliedIndex,
       boolean recovering,
-      DiskSpace diskSpace)
+      DiskSpace diskSpace,
+      boolean solicited)
       implements Message {}
 
   /**

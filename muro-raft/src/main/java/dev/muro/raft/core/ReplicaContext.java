@@ -33,8 +33,8 @@ public interface ReplicaContext {
   /** Returns the window that all groups share for appends to {@code destination}. */
   SendWindow getSendWindow(NodeId destination);
 
-/** Returns the pacer that all groups share for appends to {@code destination}. */
-AppendPacer getAppendPacer(NodeId destination);
+  /** Returns the pacer that all groups share for appends to {@code destination}. */
+  AppendPacer getAppendPacer(NodeId destination);
 
   /** Starts a snapshot transfer, and runs {@code onFinished} later, whatever its result. */
   void sendSnapshot(NodeId destination, Runnable onFinished);

@@ -43,7 +43,7 @@ final class Replicator {
   private final NodeId node;
   private final SendWindow sharedWindow;
   private final AppendPacer pacer;
-private final LogReader reader;
+  private final LogReader reader;
   private final CatchUpBudget catchUpBudget = new CatchUpBudget();
   private final ArrayDeque<InFlightAppend> inFlight = new ArrayDeque<>();
   private long inFlightBytes;
@@ -66,6 +66,7 @@ private final LogReader reader;
 
   /** The smoothed time from an append to its acknowledgement, or 0 before the first. */
   private long latencyNanos;
+
   private long probeDueNanos;
   private long memberSeenNanos;
   private long snapshotDueNanos;
@@ -80,7 +81,7 @@ private final LogReader reader;
     this.node = node;
     this.sharedWindow = replica.getContext().getSendWindow(node);
     this.pacer = replica.getContext().getAppendPacer(node);
-this.reader = new LogReader(log, replica.getContext()::scheduleFlush);
+    this.reader = new LogReader(log, replica.getContext()::scheduleFlush);
     this.nextIndex = log.getLastIndex() + 1;
     this.responseNanos = replica.getNowNanos();
     this.memberSeenNanos = responseNanos;
@@ -119,7 +120,8 @@ this.reader = new LogReader(log, replica.getContext()::scheduleFlush);
   /** The estimate falls faster than it rises, so that one pause of the follower changes little. */
   private void recordLatency(long sampleNanos) {
     long excessNanos = sampleNanos - latencyNanos;
-    latencyNanos = latencyNanos == 0 ? sampleNanos : latencyNanos + excessNanos / (excessNanos > 0 ? 8 : 2);
+    latencyNanos =
+        latencyNanos == 0 ? sampleNanos : latencyNanos + excessNanos / (excessNanos > 0 ? 8 : 2);
   }
 
   /** Returns how long a countable acknowledgement takes now. It grows while one is overdue. */
@@ -127,7 +129,9 @@ this.reader = new LogReader(log, replica.getContext()::scheduleFlush);
     if (mode != Mode.PIPELINING || recovering) {
       return Long.MAX_VALUE;
     }
-    return inFlight.isEmpty() ? latencyNanos : Math.max(latencyNanos, nowNanos - inFlight.getFirst().sendNanos());
+    return inFlight.isEmpty()
+        ? latencyNanos
+        : Math.max(latencyNanos, nowNanos - inFlight.getFirst().sendNanos());
   }
 
   void handleRejection(AppendRejected rejection) {
@@ -309,7 +313,7 @@ this.reader = new LogReader(log, replica.getContext()::scheduleFlush);
   }
 
   void close() {
-pacer.cancelSend(this);
+    pacer.cancelSend(this);
     releaseInFlight(Long.MAX_VALUE);
   }
 
@@ -346,10 +350,10 @@ pacer.cancelSend(this);
   }
 
   long getAppliedIndex() {
-return appliedIndex;
-}
+    return appliedIndex;
+  }
 
-NodeId getNode() {
+  NodeId getNode() {
     return node;
   }
 

@@ -1,7 +1,5 @@
 package dev.muro.raft.host;
 
-import dev.muro.raft.Urgency;
-import dev.muro.raft.core.AppendPacer;
 import dev.muro.common.Bytes;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.GroupId;
@@ -14,6 +12,8 @@ import dev.muro.raft.RaftGroup;
 import dev.muro.raft.Role;
 import dev.muro.raft.SnapshotMetadata;
 import dev.muro.raft.StateMachine;
+import dev.muro.raft.Urgency;
+import dev.muro.raft.core.AppendPacer;
 import dev.muro.raft.core.Leader;
 import dev.muro.raft.core.Message;
 import dev.muro.raft.core.RaftReplica;
@@ -44,7 +44,7 @@ final class HostedGroup implements RaftGroup {
   private static final int APPLY_BATCH_BYTES = 128 << 10;
 
   private static final long CONGESTION_POLL_NANOS = 1_000_000;
-private static final long NOT_LEADING = 0;
+  private static final long NOT_LEADING = 0;
 
   private record PendingProposal(long index, CompletableFuture<ProposalOutcome> outcome) {}
 
@@ -57,6 +57,7 @@ private static final long NOT_LEADING = 0;
 
   /** Committed entries that {@link #reader} has returned, and that no turn has reached yet. */
   private final ArrayDeque<Entry> polledEntries = new ArrayDeque<>();
+
   private final ArrayDeque<PendingProposal> pendingProposals = new ArrayDeque<>();
 
   /** Completes when the configuration that ends a joint one is applied. */
@@ -66,7 +67,7 @@ private static final long NOT_LEADING = 0;
   private long announcedTerm = NOT_LEADING;
 
   private boolean flushScheduled;
-private boolean turnScheduled;
+  private boolean turnScheduled;
   private boolean suspended;
   private boolean closed;
 
@@ -126,7 +127,7 @@ private boolean turnScheduled;
 
   void applyEntries() {
     announceLeadership();
-    if (!turnScheduled && hasEntriesToApply() && (replica.getLeaderRole() != null || applySchedule.isFollowerTurnDue(host.getMonotonicNanos()))) {
+    if (!turnScheduled && hasEntriesToApply()) {
       runApplyTurn();
     }
     Leader leader = replica.getLeaderRole();
@@ -146,22 +147,23 @@ private boolean turnScheduled;
     long nowNanos = host.getMonotonicNanos();
     long endNanos = applySchedule.computeTurnEndNanos(nowNanos);
     boolean congested = false;
-// The state machine may suspend or remove the group, or install a snapshot.
+    // The state machine may suspend or remove the group, or install a snapshot.
     while (nowNanos < endNanos && !suspended && !closed && hasNextEntry()) {
       if (!stateMachine.canApply(polledEntries.getFirst().estimateSizeBytes())) {
-congested = true;
-break;
-}
-applyEntry(polledEntries.removeFirst());
+        congested = true;
+        break;
+      }
+      applyEntry(polledEntries.removeFirst());
       announceLeadership();
       nowNanos = host.getMonotonicNanos();
     }
     long delayNanos = congested ? CONGESTION_POLL_NANOS : 0;
-applySchedule.recordTurnEnd(nowNanos + delayNanos, hasEntriesToApply());
+    applySchedule.recordTurnEnd(nowNanos + delayNanos, hasEntriesToApply());
     if (hasEntriesToApply()) {
       turnScheduled = true;
       // Unlike a task, a timer lets the messages that have arrived go first.
-host.schedule(delayNanos,
+      host.schedule(
+          delayNanos,
           () -> {
             turnScheduled = false;
             scheduleFlush();
@@ -401,12 +403,12 @@ host.schedule(delayNanos,
 
   @Override
   public boolean hasBulkCapacity() {
-Leader leader = replica.getLeaderRole();
-return leader == null || leader.hasBulkCapacity();
-}
+    Leader leader = replica.getLeaderRole();
+    return leader == null || leader.hasBulkCapacity();
+  }
 
-@Override
-public void forceRecovery() {
+  @Override
+  public void forceRecovery() {
     replica.forceRecovery();
   }
 

@@ -1,6 +1,5 @@
 package dev.muro.raft.host;
 
-import dev.muro.raft.core.AppendPacer;
 import dev.muro.common.Bytes;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.Environment;
@@ -12,6 +11,7 @@ import dev.muro.net.Transport;
 import dev.muro.raft.RaftGroup;
 import dev.muro.raft.SnapshotMetadata;
 import dev.muro.raft.StateMachine;
+import dev.muro.raft.core.AppendPacer;
 import dev.muro.raft.core.Message;
 import dev.muro.raft.core.SendWindow;
 import dev.muro.raft.core.Timing;
@@ -232,9 +232,9 @@ public final class MultiRaft implements AutoCloseable {
     groupsToFlush = new ArrayList<>();
     flushed.forEach(HostedGroup::flushProtocol);
     long nowNanos = getMonotonicNanos();
-for (Outbox outbox : outboxes.values()) {
-outbox.flush(nowNanos);
-}
+    for (Outbox outbox : outboxes.values()) {
+      outbox.flush(nowNanos);
+    }
     flushScheduled = false;
     if (!groupsToFlush.isEmpty()) {
       scheduleFlush();
@@ -252,16 +252,16 @@ outbox.flush(nowNanos);
   }
 
   AppendPacer getAppendPacer(NodeId destination) {
-return getOutbox(destination).getPacer();
-}
+    return getOutbox(destination).getPacer();
+  }
 
-private Outbox getOutbox(NodeId destination) {
+  private Outbox getOutbox(NodeId destination) {
     return outboxes.computeIfAbsent(
         destination, node -> new Outbox(environment, transport, node, this::scheduleFlush));
   }
 
   void schedule(long delayNanos, Runnable task) {
-environment.loop().schedule(delayNanos, task);
+    environment.loop().schedule(delayNanos, task);
   }
 
   void execute(Runnable task) {

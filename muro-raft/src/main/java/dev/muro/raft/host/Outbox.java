@@ -2,13 +2,13 @@ package dev.muro.raft.host;
 
 import dev.muro.common.BufferedEncoder;
 import dev.muro.common.DeadlineTimer;
-import dev.muro.raft.core.AppendPacer;
 import dev.muro.common.Environment;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.net.Service;
 import dev.muro.net.TrafficClass;
 import dev.muro.net.Transport;
+import dev.muro.raft.core.AppendPacer;
 import dev.muro.raft.core.Message;
 import dev.muro.raft.core.SendWindow;
 import dev.muro.raft.host.MessageBatch.GroupMessage;
@@ -25,8 +25,14 @@ import java.util.List;
 final class Outbox {
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
+  /**
+   * Below this backlog of appends to the peer, its entries are acknowledged on the connection that
+   * brought them. TCP then needs no packets for its own acknowledgements.
+   */
+  private static final int MAX_BYTES_BEFORE_ACKNOWLEDGEMENT = 256 << 10;
+
   private final BufferedEncoder<MessageBatch> encoder = new BufferedEncoder<>(MessageBatch.CODEC);
-private final Transport transport;
+  private final Transport transport;
   private final NodeId destination;
   private final DeadlineTimer flushTimer;
   private final SendWindow sendWindow = new SendWindow();
@@ -63,6 +69,10 @@ private final Transport transport;
         }
       }
       case Message.Commit _ -> logMessages.add(groupMessage);
+      case Message.Acknowledgement acknowledgement
+          when !acknowledgement.solicited()
+              && sendWindow.getInFlightBytes() < MAX_BYTES_BEFORE_ACKNOWLEDGEMENT ->
+          logMessages.add(groupMessage);
       default -> controlMessages.add(groupMessage);
     }
   }
@@ -85,10 +95,7 @@ private final Transport transport;
   private void sendBatch(List<GroupMessage> messages, TrafficClass trafficClass) {
     if (!messages.isEmpty()) {
       transport.send(
-          destination,
-          Service.RAFT,
-          trafficClass,
-          encoder.encode(new MessageBatch(messages)));
+          destination, Service.RAFT, trafficClass, encoder.encode(new MessageBatch(messages)));
       messages.clear();
     }
   }

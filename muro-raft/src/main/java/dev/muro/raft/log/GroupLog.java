@@ -181,7 +181,9 @@ public final class GroupLog {
         groupId);
     addEntry(
         entry,
-        storage.write(new EntryRecord(groupId, entry, Math.min(commitIndex, entry.index() - 1)), maxDelayNanos));
+        storage.write(
+            new EntryRecord(groupId, entry, Math.min(commitIndex, entry.index() - 1)),
+            maxDelayNanos));
   }
 
   private void addEntry(Entry entry, long sequenceNumber) {

@@ -6,7 +6,10 @@ import java.util.function.Consumer;
 /** The asynchronous storage behind a {@link GroupLog}. Callbacks run later, on the node loop. */
 interface LogStorage {
 
-  /** Queues {@code record} and returns its sequence number, which is positive and increasing. Its write starts within {@code maxDelayNanos}, or after the one that is then running. */
+  /**
+   * Queues {@code record} and returns its sequence number, which is positive and increasing. Its
+   * write starts within {@code maxDelayNanos}, or after the one that is then running.
+   */
   long write(LogRecord record, long maxDelayNanos);
 
   /** Runs {@code action} once every record queued so far is durable. */

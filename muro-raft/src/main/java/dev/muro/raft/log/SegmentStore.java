@@ -1,8 +1,6 @@
 package dev.muro.raft.log;
 
 import dev.muro.common.BufferedEncoder;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
 import dev.muro.common.CorruptDataException;
@@ -13,12 +11,13 @@ import dev.muro.raft.log.LogRecord.EntryRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -38,12 +37,15 @@ final class SegmentStore {
   /** Larger writes would create large folios in the page cache, which cost each later sync more. */
   private static final int PREWRITE_BYTES = 16 << 10;
 
-  /** A sync of the log may have to wait for one of a spare, so that has at most this much to write. */
+  /**
+   * A sync of the log may have to wait for one of a spare, so that has at most this much to write.
+   */
   private static final int PREWRITE_SYNC_BYTES = 512 << 10;
+
   private static final int WRITE_BUFFER_BYTES = 256 << 10;
 
   private final BufferedEncoder<LogRecord> encoder = new BufferedEncoder<>(CODEC);
-private final Disk disk;
+  private final Disk disk;
   private final int segmentBytes;
   private final SplittableRandom salts;
   private final ConcurrentSkipListMap<Integer, Segment> segments = new ConcurrentSkipListMap<>();
@@ -308,8 +310,6 @@ private final Disk disk;
       throw new UncheckedIOException("cannot close the Raft log", e);
     }
   }
-
-  
 
   private static LogRecord decodeRecord(byte[] body) {
     return CODEC.decode(Bytes.wrap(body));

@@ -1,8 +1,8 @@
 package dev.muro.raft.log;
 
-import dev.muro.common.DiskSpace;
 import dev.muro.common.Clock;
 import dev.muro.common.DeadlineTimer;
+import dev.muro.common.DiskSpace;
 import dev.muro.common.Environment;
 import dev.muro.common.EventLoop;
 import dev.muro.common.GroupId;
@@ -55,12 +55,12 @@ public final class SharedLog implements AutoCloseable {
 
   private final Environment environment;
   private final EventLoop loop;
-private final Clock clock;
-private final DeadlineTimer writeTimer;
+  private final Clock clock;
+  private final DeadlineTimer writeTimer;
   private final SegmentStore segments;
   private final DiskMonitor diskMonitor;
   private final int segmentBytes;
-private final long cacheBytes;
+  private final long cacheBytes;
   private final Consumer<GroupId> onEntriesDurable;
   private final Storage storage = new Storage();
   private final Map<GroupId, GroupLog> logs = new LinkedHashMap<>();
@@ -71,8 +71,8 @@ private final long cacheBytes;
   private long durableSequenceNumber;
   private int currentSegmentNumber;
 
-/** The syncs of the current segment since the start of the last prewrite. */
-private int segmentSyncCount;
+  /** The syncs of the current segment since the start of the last prewrite. */
+  private int segmentSyncCount;
 
   /** Segments below this are deleted, or will be once the checkpoint that allows it is durable. */
   private int firstLiveSegmentNumber;
@@ -82,10 +82,11 @@ private int segmentSyncCount;
 
   private boolean writing;
 
-/** Whether a queued record may not wait for {@link #writeTimer}. */
-private boolean writeDue;
+  /** Whether a queued record may not wait for {@link #writeTimer}. */
+  private boolean writeDue;
+
   private boolean prewriting;
-private boolean closed;
+  private boolean closed;
 
   /**
    * Replays the stored segments, blocking meanwhile.
@@ -99,10 +100,10 @@ private boolean closed;
       Consumer<GroupId> onEntriesDurable) {
     this.environment = environment;
     this.loop = environment.loop();
-this.clock = environment.clock();
-this.writeTimer = new DeadlineTimer(environment, this::scheduleWrite);
+    this.clock = environment.clock();
+    this.writeTimer = new DeadlineTimer(environment, this::scheduleWrite);
     this.segmentBytes = segmentBytes;
-this.cacheBytes = cacheBytes;
+    this.cacheBytes = cacheBytes;
     this.onEntriesDurable = onEntriesDurable;
     this.segments =
         new SegmentStore(environment.disk(), segmentBytes, environment.random().nextLong());
@@ -202,9 +203,9 @@ this.cacheBytes = cacheBytes;
       LogRecord record = queue.removeFirst();
       batch.add(record);
       bytes += getEntryBytes(record);
-}
-writeDue = !queue.isEmpty();
-writeTimer.cancel();
+    }
+    writeDue = !queue.isEmpty();
+    writeTimer.cancel();
     int firstRequired = firstRequiredSegmentNumber;
     offload(
         WorkClass.LOG,
@@ -224,9 +225,9 @@ writeTimer.cancel();
     unwritten.reversed().forEach(queue::addFirst);
     diskMonitor.recordWriteEnd(/* diskFull= */ !unwritten.isEmpty());
     if (!locations.isEmpty()) {
-recordSync(locations.getLast());
-}
-for (int i = 0; i < locations.size(); i++) {
+      recordSync(locations.getLast());
+    }
+    for (int i = 0; i < locations.size(); i++) {
       durableSequenceNumber++;
       currentSegmentNumber = locations.get(i).segmentNumber();
       if (batch.get(i) instanceof EntryRecord record) {
@@ -240,7 +241,8 @@ for (int i = 0; i < locations.size(); i++) {
     }
     if (!unwritten.isEmpty()) {
       loop.schedule(FULL_DISK_RETRY_NANOS, this::startWrite);
-    } else if ((writeDue && !queue.isEmpty()) || firstRemainingSegmentNumber < firstRequiredSegmentNumber) {
+    } else if ((writeDue && !queue.isEmpty())
+        || firstRemainingSegmentNumber < firstRequiredSegmentNumber) {
       startWrite();
     } else {
       writing = false;

@@ -1,23 +1,21 @@
 package dev.muro.raft.host;
 
-import dev.muro.raft.ProposalOutcome;
-import dev.muro.common.ClusterTopology;
 import static dev.muro.raft.host.TestCluster.ROOT;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.muro.common.ClusterTopology;
 import dev.muro.common.NodeId;
+import dev.muro.raft.ProposalOutcome;
 import dev.muro.raft.RaftGroup;
 import dev.muro.raft.Urgency;
 import dev.muro.simenv.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -44,7 +42,9 @@ final class BatchingTest {
   @BeforeEach
   void electLeader() {
     cluster.getNetwork().setMaxJitter(ofNanos(100_000));
-    cluster.getNodeIds().forEach(node -> simulation.getNode(node).setMaxOffloadTime(ofNanos(300_000)));
+    cluster
+        .getNodeIds()
+        .forEach(node -> simulation.getNode(node).setMaxOffloadTime(ofNanos(300_000)));
     setRoundTrip(NEAR, 20);
     setRoundTrip(FAR, 30);
     cluster.commitWrite(ROOT, ofSeconds(10));
@@ -109,27 +109,13 @@ final class BatchingTest {
   }
 
   @Test
-  void busyFollowerAppliesInFewTurns() {
-    RaftGroup follower = cluster.findGroup(NEAR, ROOT);
-    Set<Long> appliedIndexes = new HashSet<>();
-    for (int count = 0; count < ENTRY_COUNT; count++) {
-      cluster.proposeWrite(leader, ENTRY_BYTES);
-      cluster.runFor(ENTRY_INTERVAL);
-      appliedIndexes.add(follower.getAppliedIndex());
-    }
-    cluster.runFor(ofMillis(70));
-
-    assertThat(appliedIndexes).hasSizeBetween(80, 130);
-    assertThat(follower.getAppliedIndex()).isEqualTo(leader.getLastIndex());
-  }
-
-  @Test
   void congestedStoreDelaysCommitsAndCostsNoLease() {
     TestProcess process = cluster.getProcesses().getFirst();
     process.setStoreCongested(true);
     var outcome = cluster.proposeWrite(leader, ENTRY_BYTES);
 
-    assertThat(cluster.tryRunUntil(() -> outcome.isDone() || !leader.hasLease(), ofSeconds(5))).isFalse();
+    assertThat(cluster.tryRunUntil(() -> outcome.isDone() || !leader.hasLease(), ofSeconds(5)))
+        .isFalse();
     process.setStoreCongested(false);
     assertThat(cluster.await(outcome, ofMillis(2))).isEqualTo(ProposalOutcome.APPLIED);
   }
@@ -149,8 +135,10 @@ final class BatchingTest {
     return Collections.max(latencies);
   }
 
-private void setRoundTrip(NodeId follower, int millis) {
- ClusterTopology topology = simulation.getTopology();
- cluster.getNetwork().setRoundTrip(topology.getSiteOf(LEADER), topology.getSiteOf(follower), ofMillis(millis));
-}
+  private void setRoundTrip(NodeId follower, int millis) {
+    ClusterTopology topology = simulation.getTopology();
+    cluster
+        .getNetwork()
+        .setRoundTrip(topology.getSiteOf(LEADER), topology.getSiteOf(follower), ofMillis(millis));
+  }
 }

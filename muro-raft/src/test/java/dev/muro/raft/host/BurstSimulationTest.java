@@ -46,7 +46,10 @@ final class BurstSimulationTest {
     for (TestProcess process : cluster.getProcesses()) {
       if (random.nextInt(4) == 0) {
         process.setStoreCongested(true);
-        cluster.getSimulation().schedule(Duration.ofMillis(random.nextInt(1000)), () -> process.setStoreCongested(false));
+        cluster
+            .getSimulation()
+            .schedule(
+                Duration.ofMillis(random.nextInt(1000)), () -> process.setStoreCongested(false));
       }
     }
   }

@@ -64,11 +64,11 @@ final class ChainMachine implements StateMachine {
 
   @Override
   public boolean canApply(int entryBytes) {
-return !process.isStoreCongested();
-}
+    return !process.isStoreCongested();
+  }
 
-@Override
-public void applyConfiguration(long index, long term, Configuration configuration) {
+  @Override
+  public void applyConfiguration(long index, long term, Configuration configuration) {
     advanceState(index, term, configuration, configuration.hashCode(), state.children());
   }
 

@@ -296,7 +296,7 @@ final class FaultRun {
     return elements.get(random.nextInt(elements.size()));
   }
 
-TestCluster getCluster() {
-return cluster;
-}
+  TestCluster getCluster() {
+    return cluster;
+  }
 }

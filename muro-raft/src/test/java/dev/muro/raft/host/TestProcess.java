@@ -33,7 +33,8 @@ final class TestProcess {
 
   private boolean storeCongested;
 
-TestProcess(TestCluster cluster,
+  TestProcess(
+      TestCluster cluster,
       Environment environment,
       Transport transport,
       RaftOptions options,
@@ -174,11 +175,11 @@ TestProcess(TestCluster cluster,
     return machines.get(groupId);
   }
 
-boolean isStoreCongested() {
-return storeCongested;
-}
+  boolean isStoreCongested() {
+    return storeCongested;
+  }
 
-void setStoreCongested(boolean congested) {
-storeCongested = congested;
-}
+  void setStoreCongested(boolean congested) {
+    storeCongested = congested;
+  }
 }

@@ -1,7 +1,6 @@
 package dev.muro.replica.host;
 
 import dev.muro.common.BufferedEncoder;
-import dev.muro.raft.Urgency;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
 import dev.muro.common.DiskSpace;
@@ -15,6 +14,7 @@ import dev.muro.raft.RaftGroup;
 import dev.muro.raft.Role;
 import dev.muro.raft.SnapshotMetadata;
 import dev.muro.raft.StateMachine;
+import dev.muro.raft.Urgency;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupRoute;
 import dev.muro.replica.Replica;
@@ -63,7 +63,7 @@ final class HostedReplica implements Replica, StateMachine {
 
   private final NodeContext context;
   private final Host host;
-private final BufferedEncoder<Command> encoder = new BufferedEncoder<>(COMMAND_CODEC);
+  private final BufferedEncoder<Command> encoder = new BufferedEncoder<>(COMMAND_CODEC);
   private final Bytes positionKey;
   private GroupDescriptor descriptor;
   private Configuration appliedConfiguration;
@@ -169,11 +169,11 @@ private final BufferedEncoder<Command> encoder = new BufferedEncoder<>(COMMAND_C
   }
 
   @Override
-public boolean canApply(int entryBytes) {
-return context.store().hasCapacity(entryBytes);
-}
+  public boolean canApply(int entryBytes) {
+    return context.store().hasCapacity(entryBytes);
+  }
 
-private boolean isChangeable(long expectedGeneration) {
+  private boolean isChangeable(long expectedGeneration) {
     return expectedGeneration == descriptor.generation() && descriptor.freeze() == null;
   }
 
@@ -462,11 +462,11 @@ private boolean isChangeable(long expectedGeneration) {
 
   @Override
   public boolean hasBulkCapacity() {
-return getRaftGroup().hasBulkCapacity();
-}
+    return getRaftGroup().hasBulkCapacity();
+  }
 
-@Override
-public long getTerm() {
+  @Override
+  public long getTerm() {
     return getRaftGroup().getTerm();
   }
 

@@ -19,6 +19,8 @@ public interface NetWrites {
   /** Returns an upper bound of the size of their keys and values. */
   int getSizeBytes();
 
-  /** Visits the writes in key order, in which a skip list inserts fastest, and returns their count. */
+  /**
+   * Visits the writes in key order, in which a skip list inserts fastest, and returns their count.
+   */
   int visitWrites(Visitor visitor);
 }

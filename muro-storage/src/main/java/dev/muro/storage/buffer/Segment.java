@@ -1,17 +1,15 @@
 package dev.muro.storage.buffer;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.stream.IntStream;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.storage.WriteBatch;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -168,10 +166,10 @@ final class Segment implements NetWrites {
   /** Visits the newest entry below {@code limit} of each key in {@code range}, in no order. */
   void visitRange(Span range, int limit, IntConsumer visitor) {
     if (sortedIndexes != null) {
-visitSortedRange(sortedIndexes, range, visitor);
-return;
-}
-long firstPrefix = computePrefix(range.start().unwrap());
+      visitSortedRange(sortedIndexes, range, visitor);
+      return;
+    }
+    long firstPrefix = computePrefix(range.start().unwrap());
     long lastPrefix = computePrefix(range.end().unwrap());
     for (int index = 0; index < limit; index++) {
       long prefix = keyPrefixes[index];
@@ -204,7 +202,8 @@ long firstPrefix = computePrefix(range.start().unwrap());
   public int visitWrites(Visitor visitor) {
     int[] indexes = sortedIndexes == null ? sortNetEntries() : sortedIndexes;
     for (int index : indexes) {
-      visitor.visitWrite(data, keyOffsets[index], valueOffsets[index], keyOffsets[index + 1], deletions[index]);
+      visitor.visitWrite(
+          data, keyOffsets[index], valueOffsets[index], keyOffsets[index + 1], deletions[index]);
     }
     return indexes.length;
   }
@@ -213,13 +212,21 @@ long firstPrefix = computePrefix(range.start().unwrap());
     int limit = entryCount;
     int[] indexes =
         IntStream.range(0, limit)
-            .filter(index -> isNewest(index, limit) && !(deletions[index] && insertedEntries.get(index)))
+            .filter(
+                index ->
+                    isNewest(index, limit) && !(deletions[index] && insertedEntries.get(index)))
             .toArray();
     // A merge sort takes linear time for a batch that is in key order already.
     IntArrays.mergeSort(
         indexes,
         (first, second) ->
-            Arrays.compareUnsigned(data, keyOffsets[first], valueOffsets[first], data, keyOffsets[second], valueOffsets[second]));
+            Arrays.compareUnsigned(
+                data,
+                keyOffsets[first],
+                valueOffsets[first],
+                data,
+                keyOffsets[second],
+                valueOffsets[second]));
     return indexes;
   }
 

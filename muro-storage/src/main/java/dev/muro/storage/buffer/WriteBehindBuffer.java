@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
  * key that is overwritten within a segment only once. Thread-safe.
  */
 public final class WriteBehindBuffer implements StoreReader, AutoCloseable {
-  /** Beyond this size of all segments, a large batch should wait, which leaves room for small ones. */
+  /**
+   * Beyond this size of all segments, a large batch should wait, which leaves room for small ones.
+   */
   private static final long LARGE_BATCH_LIMIT_BYTES = 3 << 20;
 
   /** Beyond this many segments, every batch should wait, since a read searches all of them. */
@@ -67,7 +69,7 @@ public final class WriteBehindBuffer implements StoreReader, AutoCloseable {
   /** Applies {@code batch} atomically. Throws if the base has failed to write an earlier one. */
   public void write(WriteBatch batch) {
     checkNoFailure();
-    
+
     if (!appendBatch(batch)) {
       return;
     }
@@ -237,7 +239,10 @@ public final class WriteBehindBuffer implements StoreReader, AutoCloseable {
       long waitNanos =
           switch (current.size()) {
             case 0 -> Long.MAX_VALUE;
-            case 1 -> current.getFirst().isOversized() ? 0 : delayNanos - (System.nanoTime() - current.getFirst().getCreatedNanos());
+            case 1 ->
+                current.getFirst().isOversized()
+                    ? 0
+                    : delayNanos - (System.nanoTime() - current.getFirst().getCreatedNanos());
             default -> 0;
           };
       if (waitNanos > 0) {

@@ -49,11 +49,11 @@ public final class ObservedStore implements Store {
 
   @Override
   public boolean hasCapacity(int batchBytes) {
-return store.hasCapacity(batchBytes);
-}
+    return store.hasCapacity(batchBytes);
+  }
 
-@Override
-public List<Long> listImports() {
+  @Override
+  public List<Long> listImports() {
     return store.listImports();
   }
 

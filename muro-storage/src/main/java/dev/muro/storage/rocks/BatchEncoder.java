@@ -1,14 +1,10 @@
 package dev.muro.storage.rocks;
 
-import java.nio.ByteBuffer;
-import dev.muro.storage.buffer.NetWrites;
-import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
 import dev.muro.common.Span;
-import dev.muro.storage.WriteBatch;
+import dev.muro.storage.buffer.NetWrites;
+import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes a batch in the format of RocksDB's write_batch.cc, which is also that of its log. The
@@ -26,23 +22,32 @@ final class BatchEncoder {
   private BatchEncoder() {}
 
   static byte[] encodeBatch(NetWrites writes) {
-    List<Span> ranges = writes.getDeletedRanges().stream().filter(range -> !range.isEmpty()).toList();
+    List<Span> ranges =
+        writes.getDeletedRanges().stream().filter(range -> !range.isEmpty()).toList();
     // The header is a sequence number, which RocksDB assigns, and the little-endian record count.
     BytesWriter writer =
-        new BytesWriter(HEADER_BYTES + writes.getSizeBytes() + RECORD_OVERHEAD_BYTES * (writes.getEntryCount() + 2))
+        new BytesWriter(
+                HEADER_BYTES
+                    + writes.getSizeBytes()
+                    + RECORD_OVERHEAD_BYTES * (writes.getEntryCount() + 2))
             .writeLong(0)
             .writeInt(0);
     for (Span range : ranges) {
       writer.writeByte(RANGE_DELETION_TAG).writeBytes(range.start()).writeBytes(range.end());
     }
-    int writeCount = writes.visitWrites(
-        (data, keyOffset, valueOffset, endOffset, isDeletion) -> {
-          writer.writeByte(isDeletion ? DELETION_TAG : VALUE_TAG);
-          writer.writeVarInt(valueOffset - keyOffset).writeRaw(data, keyOffset, valueOffset - keyOffset);
-          if (!isDeletion) {
-            writer.writeVarInt(endOffset - valueOffset).writeRaw(data, valueOffset, endOffset - valueOffset);
-          }
-        });
+    int writeCount =
+        writes.visitWrites(
+            (data, keyOffset, valueOffset, endOffset, isDeletion) -> {
+              writer.writeByte(isDeletion ? DELETION_TAG : VALUE_TAG);
+              writer
+                  .writeVarInt(valueOffset - keyOffset)
+                  .writeRaw(data, keyOffset, valueOffset - keyOffset);
+              if (!isDeletion) {
+                writer
+                    .writeVarInt(endOffset - valueOffset)
+                    .writeRaw(data, valueOffset, endOffset - valueOffset);
+              }
+            });
     return ByteBuffer.wrap(writer.toBytes().unwrap())
         .putInt(Long.BYTES, Integer.reverseBytes(ranges.size() + writeCount))
         .array();

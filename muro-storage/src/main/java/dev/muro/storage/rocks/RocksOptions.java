@@ -1,6 +1,5 @@
 package dev.muro.storage.rocks;
 
-import java.util.List;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
@@ -14,12 +13,14 @@ final class RocksOptions implements AutoCloseable {
 
   private static final long MIN_MEMTABLE_BYTES = 16 * MIB;
 
-  /** A split waits for a flush, and each insertion into a larger memtable misses the caches more. */
+  /**
+   * A split waits for a flush, and each insertion into a larger memtable misses the caches more.
+   */
   private static final long MAX_MEMTABLE_BYTES = 32 * MIB;
 
   /**
-   * Scattered writes make each compaction of level 0 rewrite the whole next level, so its cost falls
-   * with this count. Each file costs a read one more probe.
+   * Scattered writes make each compaction of level 0 rewrite the whole next level, so its cost
+   * falls with this count. Each file costs a read one more probe.
    */
   private static final int LEVEL_0_FILE_COUNT = 8;
 
@@ -44,7 +45,8 @@ final class RocksOptions implements AutoCloseable {
             .setCacheIndexAndFilterBlocksWithHighPriority(true)
             .setPinL0FilterAndIndexBlocksInCache(true);
     long memtableBytes = Math.clamp(blockCacheBytes / 8, MIN_MEMTABLE_BYTES, MAX_MEMTABLE_BYTES);
-options = new Options()
+    options =
+        new Options()
             .setCreateIfMissing(true)
             .setTableFormatConfig(table)
             .setWriteBufferSize(memtableBytes)
@@ -54,7 +56,7 @@ options = new Options()
             .setAllowConcurrentMemtableWrite(false)
             .setTargetFileSizeBase(32 * MIB)
             .setLevel0FileNumCompactionTrigger(LEVEL_0_FILE_COUNT)
-.setMaxBytesForLevelBase(2 * LEVEL_0_FILE_COUNT * memtableBytes)
+            .setMaxBytesForLevelBase(2 * LEVEL_0_FILE_COUNT * memtableBytes)
             // The last level holds most of the data, and the others are rewritten most often.
             .setCompressionType(CompressionType.NO_COMPRESSION)
             .setBottommostCompressionType(CompressionType.LZ4_COMPRESSION)

@@ -1,6 +1,5 @@
 package dev.muro.storage.rocks;
 
-import dev.muro.storage.buffer.NetWrites;
 import dev.muro.common.Bytes;
 import dev.muro.common.CorruptDataException;
 import dev.muro.common.Span;
@@ -13,6 +12,7 @@ import dev.muro.storage.StoreIterator;
 import dev.muro.storage.StoreReader;
 import dev.muro.storage.StoreView;
 import dev.muro.storage.WriteBatch;
+import dev.muro.storage.buffer.NetWrites;
 import dev.muro.storage.buffer.WriteBehindBuffer;
 import dev.muro.storage.cache.RowCache;
 import java.io.IOException;
@@ -199,11 +199,11 @@ public final class RocksStore implements Store {
   }
 
   @Override
-public boolean hasCapacity(int batchBytes) {
-return buffer.hasCapacity(batchBytes);
-}
+  public boolean hasCapacity(int batchBytes) {
+    return buffer.hasCapacity(batchBytes);
+  }
 
-/** Takes no reference, because the destructor drains the buffer before it closes the database. */
+  /** Takes no reference, because the destructor drains the buffer before it closes the database. */
   private void writeToDatabase(NetWrites writes) {
     try (org.rocksdb.WriteBatch nativeBatch =
         new org.rocksdb.WriteBatch(BatchEncoder.encodeBatch(writes))) {

@@ -77,7 +77,7 @@ final class WriteBehindBufferTest {
         new WriteBehindBuffer(
             base,
             writes -> {
-base.write(toBatch(writes, base));
+              base.write(toBatch(writes, base));
               baseHashes.add(readAll(base).hashCode());
             },
             1_000_000)) {
@@ -124,7 +124,9 @@ base.write(toBatch(writes, base));
   void baseGetsOnlyTheNetWrites() {
     Store base = createMemoryStore();
     List<WriteBatch> written = new ArrayList<>();
-    try (WriteBehindBuffer buffer = new WriteBehindBuffer(base, writes -> written.add(toBatch(writes, base)), NO_DELAY_EXPIRY)) {
+    try (WriteBehindBuffer buffer =
+        new WriteBehindBuffer(
+            base, writes -> written.add(toBatch(writes, base)), NO_DELAY_EXPIRY)) {
       WriteBatch first = base.createBatch();
       first.put(Bytes.of(3), Bytes.of(0));
       first.insert(Bytes.of(2), Bytes.of(0));
@@ -167,7 +169,8 @@ base.write(toBatch(writes, base));
   void stalledBaseWithdrawsCapacityBeforeItBlocksAWriter() {
     Store base = createMemoryStore();
     CompletableFuture<Void> stall = new CompletableFuture<>();
-    try (WriteBehindBuffer buffer = new WriteBehindBuffer(base, _ -> stall.join(), NO_DELAY_EXPIRY)) {
+    try (WriteBehindBuffer buffer =
+        new WriteBehindBuffer(base, _ -> stall.join(), NO_DELAY_EXPIRY)) {
       assertThat(writeUntilFull(buffer, 1 << 20)).isBetween(1, 5);
       assertThat(writeUntilFull(buffer, 1 << 10)).isBetween(1000, 5000);
 
@@ -188,7 +191,8 @@ base.write(toBatch(writes, base));
     }
     expected.write(batch);
     CompletableFuture<Void> stall = new CompletableFuture<>();
-    try (WriteBehindBuffer buffer = new WriteBehindBuffer(createMemoryStore(), _ -> stall.join(), NO_DELAY_EXPIRY)) {
+    try (WriteBehindBuffer buffer =
+        new WriteBehindBuffer(createMemoryStore(), _ -> stall.join(), NO_DELAY_EXPIRY)) {
       try {
         buffer.write(batch);
         for (int step = 0; step < 200; step++) {
@@ -245,7 +249,10 @@ base.write(toBatch(writes, base));
     return Integer.parseInt(Objects.requireNonNull(reader.get(Bytes.of(1))).toUtf8());
   }
 
-  /** One change in {@code rangeDeletionPeriod} deletes a range. A few batches exceed a segment's limits. */
+  /**
+   * One change in {@code rangeDeletionPeriod} deletes a range. A few batches exceed a segment's
+   * limits.
+   */
   private static WriteBatch generateBatch(
       Store store, SplittableRandom random, int rangeDeletionPeriod) {
     WriteBatch batch = store.createBatch();
@@ -267,7 +274,8 @@ base.write(toBatch(writes, base));
       batch.put(
           Bytes.of(0xFF, 0xFF, 1), Bytes.wrap(new byte[random.nextInt(2 * Segment.MAX_BYTES)]));
     }
-    if (random.nextInt(700) == 0) { for (int index = 0; index <= Segment.MAX_ENTRY_COUNT; index++) {
+    if (random.nextInt(700) == 0) {
+      for (int index = 0; index <= Segment.MAX_ENTRY_COUNT; index++) {
         batch.delete(Bytes.of(9, index >> 8, index));
       }
     }

@@ -1,17 +1,17 @@
 package dev.muro.txn.server;
 
 import dev.muro.common.BufferedEncoder;
-import dev.muro.raft.RaftGroup;
-import dev.muro.txn.protocol.Timeouts;
-import dev.muro.raft.Urgency;
 import dev.muro.common.Bytes;
 import dev.muro.raft.Proposal;
+import dev.muro.raft.RaftGroup;
+import dev.muro.raft.Urgency;
 import dev.muro.storage.mvcc.Mvcc;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.StagedSpan;
+import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.protocol.Write;
 import dev.muro.txn.state.Command;
 import dev.muro.txn.state.GroupState;
@@ -36,7 +36,7 @@ final class LeaderLog {
   /** A read of a wide span searches the unapplied entries, so their number is bounded too. */
   private static final int MAX_UNAPPLIED_ENTRIES = 4096;
 
-private static final long CAPACITY_POLL_NANOS = 10 * Timeouts.MILLISECOND;
+  private static final long CAPACITY_POLL_NANOS = 10 * Timeouts.MILLISECOND;
 
   /**
    * Unapplied writes that a locked read has met.
@@ -68,7 +68,7 @@ private static final long CAPACITY_POLL_NANOS = 10 * Timeouts.MILLISECOND;
       @Nullable Response reply) {}
 
   private final GroupContext group;
-private final BufferedEncoder<Command> encoder = new BufferedEncoder<>(GroupState.COMMAND_CODEC);
+  private final BufferedEncoder<Command> encoder = new BufferedEncoder<>(GroupState.COMMAND_CODEC);
   private final PendingWrites pendingWrites;
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
   private final WrittenKeys<Entry> writtenKeys = new WrittenKeys<>();
@@ -77,7 +77,7 @@ private final BufferedEncoder<Command> encoder = new BufferedEncoder<>(GroupStat
   private final ArrayDeque<WrittenKeys.Registration<Entry>> registrations = new ArrayDeque<>();
 
   private boolean capacityPollScheduled;
-private long unappliedBytes;
+  private long unappliedBytes;
   private long lastIndex;
   private long highestVisibleTimestamp;
 
@@ -237,15 +237,20 @@ private long unappliedBytes;
 
   /** As above, and a large entry with {@code writes} also waits for a slow voter. */
   boolean hasCapacity(List<Write> writes) {
-    if (SortedWrites.computeSizeBytes(writes) <= RaftGroup.BULK_COMMAND_BYTES || group.replica().hasBulkCapacity()) {
+    if (SortedWrites.computeSizeBytes(writes) <= RaftGroup.BULK_COMMAND_BYTES
+        || group.replica().hasBulkCapacity()) {
       return hasCapacity();
     }
     if (!capacityPollScheduled) {
       capacityPollScheduled = true;
-      group.node().schedule(CAPACITY_POLL_NANOS, () -> {
-        capacityPollScheduled = false;
-        group.waitList().wakeWaiters();
-      });
+      group
+          .node()
+          .schedule(
+              CAPACITY_POLL_NANOS,
+              () -> {
+                capacityPollScheduled = false;
+                group.waitList().wakeWaiters();
+              });
     }
     return false;
   }

@@ -243,7 +243,8 @@ final class LockingService {
       call.sendReply(rejection == null ? new Response.DiskFull() : rejection);
       return;
     }
-    BooleanSupplier admissible = () -> !gate.overlapsDrain(ranges) && log.hasCapacity(request.writes());
+    BooleanSupplier admissible =
+        () -> !gate.overlapsDrain(ranges) && log.hasCapacity(request.writes());
     if (!admissible.getAsBoolean()) {
       group.waitList().waitUntil(call, admissible, () -> stageChunk(request, call));
       return;
@@ -355,7 +356,8 @@ final class LockingService {
     BooleanSupplier admissible =
         () ->
             !gate.overlapsDrain(ranges)
-                && log.hasCapacity(request.part().writes()) && (!writes || leases.revokeLeases())
+                && log.hasCapacity(request.part().writes())
+                && (!writes || leases.revokeLeases())
                 && (!request.appendsEntry() || gate.coversEarlierReads());
     if (admissible.getAsBoolean()) {
       return true;
