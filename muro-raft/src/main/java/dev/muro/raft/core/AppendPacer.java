@@ -10,7 +10,7 @@ import java.util.SequencedSet;
 public final class AppendPacer {
 
   /** The shortest mean interval between messages that a commit waits for. */
-  private static final long URGENT_INTERVAL_NANOS = 2_000_000;
+  private static final long URGENT_INTERVAL_NANOS = 1_500_000;
 
   /** After a quiet period, this many urgent messages are sent without an interval. */
   private static final long BURST_MESSAGE_COUNT = 4;

@@ -65,7 +65,7 @@ final class BatchingTest {
   void followerOutsideTheFastestQuorumGetsFewerMessages() {
     assertThat(commitEntries(ENTRY_COUNT)).isLessThan(ofMillis(23));
 
-    assertThat(Collections.frequency(destinations, NEAR)).isBetween(450, 550);
+    assertThat(Collections.frequency(destinations, NEAR)).isBetween(620, 720);
     assertThat(Collections.frequency(destinations, FAR)).isBetween(100, 140);
   }
 
