@@ -276,7 +276,10 @@ public record Catalog(
         version + 1, nextKeySpaceId, Collections.unmodifiableMap(remaining), views, objects);
   }
 
-  /** Returns the next version with the same tables. */
+  /** Returns this version with {@code newTables}. */
+public Catalog withTables(Map<Integer, TableDescriptor> newTables) { return new Catalog(version, nextKeySpaceId, newTables, views); }
+
+/** Returns the next version with the same tables. */
   public Catalog incrementVersion() {
     return new Catalog(version + 1, nextKeySpaceId, tables, views, objects);
   }

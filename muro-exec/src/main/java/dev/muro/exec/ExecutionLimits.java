@@ -1,5 +1,6 @@
 package dev.muro.exec;
 
+import dev.muro.common.resource.MemoryLedger;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.function.LongSupplier;
@@ -7,25 +8,28 @@ import java.util.function.LongSupplier;
 /**
  * What the queries of one node may use together.
  *
- * @param memoryBytes heap for hash tables, sorts, buffered writes and exchange buffers
+ * @param memory limits hash tables, sorts, buffered writes and exchange buffers
  * @param cpuPermits how many tasks of distributed queries compute at once
  * @param maxTaskCount how many such tasks may exist; each has a thread
  * @param cpuClock the CPU time of the node in nanoseconds; tasks yield while it rises fast
  */
 public record ExecutionLimits(
-    long memoryBytes, int cpuPermits, int maxTaskCount, LongSupplier cpuClock) {
+    MemoryLedger memory, int cpuPermits, int maxTaskCount, LongSupplier cpuClock) {
   /** Creates limits under which tasks never yield to other work. */
   public ExecutionLimits(long memoryBytes, int cpuPermits, int maxTaskCount) {
-    this(memoryBytes, cpuPermits, maxTaskCount, () -> 0);
+    this(new MemoryLedger(memoryBytes), cpuPermits, maxTaskCount, () -> 0);
   }
 
-  /** Returns limits that leave two thirds of the heap and half of the cores to other work. */
-  public static ExecutionLimits createDefault() {
+  /** Returns limits that leave half of the cores to other work. */
+  public static ExecutionLimits createDefault(MemoryLedger memory) {
     Runtime runtime = Runtime.getRuntime();
     return new ExecutionLimits(
-        runtime.maxMemory() / 3,
+        memory,
         Math.max(1, runtime.availableProcessors() / 2),
         128,
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)::getProcessCpuTime);
   }
+
+/** Returns the heap that all queries may use together. */
+public long memoryBytes() { return memory.getUseLimitBytes(); }
 }

@@ -1,5 +1,6 @@
 package dev.muro.pgwire;
 
+import dev.muro.pgwire.protocol.SessionMemory;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.pgwire.auth.ScramAuthenticator;
@@ -50,10 +51,10 @@ final class ConnectionHandler {
 
   /** Serves {@code connection} until it ends. The caller closes it. */
   void serveConnection(ClientConnection connection) {
-    MessageReader reader = new MessageReader(connection);
+    SessionMemory memory = new SessionMemory(services.controls().memory());
+MessageReader reader = new MessageReader(connection, memory);
     MessageWriter writer = new MessageWriter(connection);
-    try {
-      startUp(connection, reader, writer)
+    try (memory) { startUp(connection, reader, writer)
           .ifPresent(parameters -> runSession(connection, parameters, reader, writer));
     } catch (ConnectionClosedException exception) {
       exception.getFatalError().ifPresent(error -> sendFatalError(connection, error));

@@ -24,7 +24,7 @@ public final class PgServer implements AutoCloseable {
   private PgServer(PgServerConfig config, Engine engine, ResourceControls controls) {
     SecureRandom random = new SecureRandom();
     SessionServices services =
-        new SessionServices(engine, new StatementCache(engine), config.clock(), timer);
+        new SessionServices(engine, new StatementCache(engine), config.clock(), timer, controls);
     timer.setRemoveOnCancelPolicy(true);
     registry = new SessionRegistry(config.maxConnections(), random);
     ConnectionHandler handler = new ConnectionHandler(config, services, registry, random);

@@ -1,5 +1,7 @@
 package dev.muro.planner;
 
+import dev.muro.common.resource.LedgerAccount;
+import dev.muro.exec.operator.MemoryAccount;
 import dev.muro.catalog.Catalog;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
@@ -51,6 +53,8 @@ import org.jspecify.annotations.Nullable;
 public final class QueryEngine implements AutoCloseable {
   /** A short query with more rows than this runs again on a fixed snapshot, and streams. */
   private static final int MAX_BUFFERED_ROWS = 10_000;
+
+private static final long MAX_BUFFERED_BYTES = 512 * 1024;
 
   /** A cached plan is replaced when a table has grown or shrunk by this factor. */
   private static final double REPLAN_FACTOR = 3;
@@ -192,7 +196,7 @@ public final class QueryEngine implements AutoCloseable {
                 ? local.readRows(snapshot, node.hints())
                 : shipper.readRows(shippable, snapshot, evaluation, cancellationCheck, local);
         if (rows != null) {
-          return ResultCursor.ofRows(rows, 0, () -> {});
+          return openAccountedCursor(rows);
         }
       }
     }
@@ -256,7 +260,16 @@ public final class QueryEngine implements AutoCloseable {
     tasks.close();
   }
 
-  /** Returns all rows, or null if they are too many to hold back until no restart can occur. */
+  /** The rows outlive their execution, for as long as the client takes to read them. */
+private ResultCursor openAccountedCursor(List<@Nullable Object[]> rows) {
+ long sizeBytes = 0;
+ for (@Nullable Object[] row : rows) { sizeBytes += MemoryAccount.estimateRowBytes(row); }
+ LedgerAccount memory = tasks.getMemoryPool().openAccount();
+ memory.growTo(sizeBytes);
+ return ResultCursor.ofRows(rows, 0, memory::close);
+}
+
+/** Returns all rows, or null if they are too many to hold back until no restart can occur. */
   private @Nullable List<@Nullable Object[]> readWithRestarts(
       StatementPlan plan,
       KvSnapshot snapshot,
@@ -268,8 +281,10 @@ public final class QueryEngine implements AutoCloseable {
           createExecution(plan, node.withHints(hints), evaluation, cancellationCheck)
               .runQuery(snapshot, () -> {})) {
         List<@Nullable Object[]> rows = new ArrayList<>();
-        for (var row = cursor.nextRow(); row != null; row = cursor.nextRow()) {
-          if (rows.size() == MAX_BUFFERED_ROWS) {
+        long sizeBytes = 0;
+for (var row = cursor.nextRow(); row != null; row = cursor.nextRow()) {
+          sizeBytes += rows.isEmpty() ? 0 : MemoryAccount.estimateRowBytes(row);
+if (rows.size() == MAX_BUFFERED_ROWS || sizeBytes > MAX_BUFFERED_BYTES) {
             return null;
           }
           rows.add(row);

@@ -1,5 +1,6 @@
 package dev.muro.server;
 
+import dev.muro.common.resource.MemoryLedger;
 import dev.muro.allocator.PlannerAccess;
 import dev.muro.catalog.Catalog;
 import dev.muro.common.ClusterTopology;
@@ -143,7 +144,8 @@ public final class MuroNode implements AutoCloseable {
                     Path.of(config.tls().authorityCertificate()),
                     Path.of(config.tls().certificate()),
                     Path.of(config.tls().privateKey()))));
-    PrometheusMetrics metrics = register(new PrometheusMetrics());
+    MemoryLedger memory = MemoryLedger.createForHeap();
+PrometheusMetrics metrics = register(new PrometheusMetrics(memory));
     Environment environment =
         new Environment(
             nodeId,
@@ -151,7 +153,7 @@ public final class MuroNode implements AutoCloseable {
             loop,
             new FileDisk(directory.getLogDirectory()),
             new SplittableRandom(),
-            new ResourceControls(metrics));
+            new ResourceControls(metrics, memory));
     new LoopMonitor(environment).scheduleProbe();
     Transport transport = new RelayingTransport(environment, sockets);
     DataServices data =
@@ -214,7 +216,7 @@ public final class MuroNode implements AutoCloseable {
             this::executeUnlessClosed,
             data,
             new SqlServices.Resources(
-                ExecutionLimits.createDefault(),
+                ExecutionLimits.createDefault(environment.controls().memory()),
                 Runtime.getRuntime().maxMemory() / HINT_HEAP_DIVISOR,
                 new LocalStorage(columns, directory.getSpillDirectory())));
     QueryEngine queries = register(services.engine().queries());

@@ -1,5 +1,6 @@
 package dev.muro.table;
 
+import java.util.function.LongConsumer;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.StorageKeys;
@@ -43,6 +44,7 @@ public final class TableReader {
 
   private long fetchedBytes;
   private @Nullable Consumer<TableDescriptor> readCheck;
+private LongConsumer roundListener = _ -> {};
 
   /** Creates a reader of the tables of {@code catalog}. */
   public TableReader(Catalog catalog, KvReader source, KeyHints hints) {
@@ -63,7 +65,10 @@ public final class TableReader {
     }
   }
 
-  /** Opens a cursor over {@code ranges} of the scan's index. */
+    /** Passes the bytes that each round has fetched to {@code listener}. Returns this reader. */
+public TableReader reportRoundsTo(LongConsumer listener) { roundListener = listener; return this; }
+
+/** Opens a cursor over {@code ranges} of the scan's index. */
   public TableCursor seek(TableScan scan, List<IndexRange> ranges) {
     checkReadable(scan.table());
     IndexDescriptor index = scan.index();
@@ -204,13 +209,10 @@ public final class TableReader {
     List<ReadResult> results =
         Futures.await(
             forUpdate ? ((KvTransaction) source).readForUpdate(requests) : source.read(requests));
-    if (requests.size() > MAX_UNCOUNTED_REQUESTS) {
-      for (ReadResult result : results) {
-        for (KeyValue row : result.rows()) {
-          fetchedBytes += row.key().length() + row.value().length();
-        }
-      }
-    }
+    long roundBytes = 0;
+for (ReadResult result : results) { for (KeyValue row : result.rows()) { roundBytes += row.key().length() + row.value().length(); } }
+roundListener.accept(roundBytes);
+if (requests.size() > MAX_UNCOUNTED_REQUESTS) { fetchedBytes += roundBytes; }
     if (recentRows != null) {
       recentRows.addResults(results);
     }

@@ -58,7 +58,7 @@ public final class TxnNode {
             caller,
             resolver,
             observer,
-            new SpillArea(store, environment.disk(), stagingLimits),
+            new SpillArea(store, environment, stagingLimits),
             transformer);
     wallClockSampler = new WallClockSampler(node);
   }

@@ -1,5 +1,6 @@
 package dev.muro.types;
 
+import dev.muro.common.resource.HeapGuard;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import java.util.ArrayList;
@@ -18,7 +19,8 @@ public final class SqlArray implements Comparable<SqlArray> {
   /** Bounds the heap that one array can take. */
   public static final int MAX_LENGTH = 4 * 1024 * 1024;
 
-  private static final int MAX_LINEAR_SEARCH_LENGTH = 8;
+  private static final long ELEMENT_HEAP_BYTES = 32;
+private static final int MAX_LINEAR_SEARCH_LENGTH = 8;
 
   private final List<@Nullable Object> elements;
   private final boolean isVector;
@@ -28,6 +30,7 @@ public final class SqlArray implements Comparable<SqlArray> {
 
   private SqlArray(Collection<? extends @Nullable Object> elements, boolean isVector) {
     checkLength(elements.size());
+HeapGuard.PROCESS.checkRoomFor(elements.size() * ELEMENT_HEAP_BYTES);
     this.elements = Collections.unmodifiableList(new ArrayList<@Nullable Object>(elements));
     this.isVector = isVector;
   }

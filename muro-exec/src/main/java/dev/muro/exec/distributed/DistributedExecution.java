@@ -1,5 +1,6 @@
 package dev.muro.exec.distributed;
 
+import dev.muro.common.resource.LedgerAccount;
 import dev.muro.common.Futures;
 import dev.muro.common.NodeId;
 import dev.muro.exec.operator.Counter;
@@ -31,7 +32,13 @@ public final class DistributedExecution implements Operator, AutoCloseable {
   /** After this many restarts for moved data, the tasks read it over the network. */
   private static final int MAX_MOVE_RESTARTS = 3;
 
-  /** The session and the coordinator race to leave the first state. */
+  /**
+ * Reserved until the first rows, by when a query accounts for its actual buffers. So a burst of
+ * queries waits for memory, instead of starting together and failing together.
+ */
+private static final long START_BYTES = 4 << 20;
+
+/** The session and the coordinator race to leave the first state. */
   private enum Phase {
     RESTARTABLE,
     RESTARTING,
@@ -46,6 +53,7 @@ public final class DistributedExecution implements Operator, AutoCloseable {
   private final Runnable cancellationCheck;
   private final Set<NodeId> excludedNodes = new HashSet<>();
   private final MemoryAccount memory;
+private final LedgerAccount startMemory;
   private final CompletableFuture<ExecutionActuals> actuals = new CompletableFuture<>();
 
   private AtomicReference<Phase> phase = new AtomicReference<>(Phase.RESTARTABLE);
@@ -70,7 +78,8 @@ public final class DistributedExecution implements Operator, AutoCloseable {
     this.snapshot = snapshot;
     this.copies = copies;
     this.cancellationCheck = cancellationCheck;
-    this.memory = new MemoryAccount(service.getMemoryPool());
+    this.startMemory = service.getMemoryPool().openAccount();
+this.memory = new MemoryAccount(service.getMemoryPool());
   }
 
   @Override
@@ -78,7 +87,8 @@ public final class DistributedExecution implements Operator, AutoCloseable {
     while (true) {
       try {
         if (rootOperator == null) {
-          rootOperator = startAttempt();
+          startMemory.awaitGrowth(Math.min(START_BYTES, service.getMaxBufferBytes()), cancellationCheck);
+rootOperator = startAttempt();
         }
         RowBatch batch = rootOperator.nextBatch();
         if (batch != null
@@ -86,8 +96,10 @@ public final class DistributedExecution implements Operator, AutoCloseable {
             && phase.compareAndExchange(Phase.RESTARTABLE, Phase.HAS_OUTPUT) == Phase.RESTARTING) {
           throw new DataMovedException();
         }
-        return batch;
-      } catch (NodeLostException e) {
+        if (batch != null && !batch.isEmpty()) {
+ memory.recordInputBatch(batch.size() * MemoryAccount.estimateRowBytes(batch.iterator().next()));
+ startMemory.close(); }
+return batch; } catch (NodeLostException e) {
         if (phase.get() == Phase.HAS_OUTPUT || lostAttemptCount == MAX_LOST_NODES) {
           throw e;
         }
@@ -119,6 +131,7 @@ public final class DistributedExecution implements Operator, AutoCloseable {
       var _ = finishAttempt().thenAccept(actuals::complete);
     }
     isClosed = true;
+startMemory.close();
   }
 
   private CompletableFuture<ExecutionActuals> finishAttempt() {

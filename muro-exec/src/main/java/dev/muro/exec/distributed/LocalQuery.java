@@ -145,6 +145,7 @@ final class LocalQuery {
     switch (request) {
       case TaskRequest.Data data -> {
         getInbox(data.channelId()).addPage(data.sender(), data.page());
+accountBufferedPages();
         if (data.channelId() >= 0
             && data.sender() != null
             && graph.getChannel(data.channelId()).isBroadcast()) {
@@ -170,12 +171,15 @@ final class LocalQuery {
     return new TaskResponse.Accepted();
   }
 
-  /** Accounts for buffered pages and reports any progress. Confined to the control thread. */
-  void reportProgress() {
-    long bytes = inboxes.values().stream().mapToLong(Inbox::getMemoryBytes).sum();
+  private void accountBufferedPages() {
+    long bytes = sender.getUnsentBytes() + inboxes.values().stream().mapToLong(Inbox::getMemoryBytes).sum();
     bufferMemory.free(Math.max(0, bufferedBytes - bytes));
     bufferMemory.allocate(Math.max(0, bytes - bufferedBytes));
-    bufferedBytes = bytes;
+    bufferedBytes = bytes; }
+
+/** Accounts for buffered pages and reports any progress. Confined to the control thread. */
+void reportProgress() {
+accountBufferedPages();
     List<StageProgress> stages =
         workers.values().stream().map(StageWorker::takeProgress).filter(Objects::nonNull).toList();
     List<Integer> completeIds =
@@ -234,7 +238,7 @@ final class LocalQuery {
       EvaluationContext evaluation, TaskHost host, TaskThread thread, MemoryAccount memory) {
     TableReader reader =
         new TableReader(
-            graph.getDefinition().catalog(), thread.permit().wrapReader(snapshot), node.hints());
+            graph.getDefinition().catalog(), thread.permit().wrapReader(snapshot), node.hints()).reportRoundsTo(memory::recordInputBatch);
     return new TaskContext(evaluation, reader, node.systemViews(), memory, host, counters);
   }
 

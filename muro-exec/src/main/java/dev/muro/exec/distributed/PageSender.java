@@ -1,5 +1,6 @@
 package dev.muro.exec.distributed;
 
+import java.util.concurrent.atomic.AtomicLong;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.NodeId;
 import dev.muro.exec.exchange.Page;
@@ -27,7 +28,9 @@ final class PageSender {
   private final ClusterTopology topology;
   private final Map<Integer, List<NodeId>> relaysByChannel = new ConcurrentHashMap<>();
 
-  /** Guarded by this object. */
+  private final AtomicLong unsentBytes = new AtomicLong();
+
+/** Guarded by this object. */
   private final Map<StreamId, Long> outstandingBytes = new HashMap<>();
 
   PageSender(LocalQuery query, TaskService service) {
@@ -37,7 +40,10 @@ final class PageSender {
     this.topology = service.getNode().topology();
   }
 
-  boolean isInOtherSite(NodeId node) {
+  /** Returns the size of the pages that wait for their link. */
+long getUnsentBytes() { return unsentBytes.get(); }
+
+boolean isInOtherSite(NodeId node) {
     return !topology.getSiteOf(node).equals(topology.getSiteOf(self));
   }
 
@@ -53,10 +59,12 @@ final class PageSender {
       }
       if (isInOtherSite(node)) {
         query.getCounters().add(channel.planNodeId(), Counter.WIDE_AREA_BYTES, page.getSizeBytes());
-        service.submitPage(
+        unsentBytes.addAndGet(page.getSizeBytes());
+service.submitPage(
             topology.getSiteOf(node),
             page.getSizeBytes(),
-            () -> query.hasEnded() ? null : query.sendRequest(node, data));
+            () -> { unsentBytes.addAndGet(-page.getSizeBytes());
+return query.hasEnded() ? null : query.sendRequest(node, data); });
       } else {
         var _ = query.sendRequest(node, data);
       }

@@ -92,7 +92,7 @@ public final class TaskService implements AutoCloseable {
   private TaskService(NodeServices node, SpanSampler sampler, ExecutionLimits limits) {
     this.node = node;
     this.limits = limits;
-    this.memoryPool = new MemoryPool(limits.memoryBytes(), node.storage().spillDirectory());
+    this.memoryPool = new MemoryPool(limits.memory(), node.storage().spillDirectory());
     this.cpuPermits = new Semaphore(limits.cpuPermits(), true);
     int coreCount = Runtime.getRuntime().availableProcessors();
 
@@ -246,7 +246,7 @@ public final class TaskService implements AutoCloseable {
     Schedule schedule = Schedule.create(definition.plan(), context);
     QuerySpecification specification =
         new QuerySpecification(
-            definition, schedule.nodesByStage(), limits.memoryBytes() / BUFFER_DIVISOR);
+            definition, schedule.nodesByStage(), computeBufferBytes());
     Bytes encoded = Compression.compress(SPECIFICATIONS.encode(specification));
     QueryId queryId = new QueryId(node.nodeId(), nextSequence.getAndIncrement());
     LocalQuery query =
@@ -264,7 +264,15 @@ public final class TaskService implements AutoCloseable {
     return new Attempt(query, coordinator);
   }
 
-  private CompletableFuture<TaskResponse> receiveRequest(TaskRequest request) {
+  long getMaxBufferBytes() { return limits.memoryBytes() / BUFFER_DIVISOR; }
+
+/** Falls with the square of the query count, so all channels together get half of the memory. */
+private long computeBufferBytes() {
+ long queryCount = queries.size() + 1L;
+ return limits.memoryBytes() / Math.max(BUFFER_DIVISOR, queryCount * queryCount);
+}
+
+private CompletableFuture<TaskResponse> receiveRequest(TaskRequest request) {
     CompletableFuture<TaskResponse> response =
         CompletableFuture.supplyAsync(() -> handleRequest(request), control);
     // The sender's pacer takes any delay of a page's acknowledgement for a queue on the link.

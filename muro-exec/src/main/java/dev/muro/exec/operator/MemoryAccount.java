@@ -1,5 +1,6 @@
 package dev.muro.exec.operator;
 
+import dev.muro.common.resource.LedgerAccount;
 import dev.muro.types.Values;
 import java.util.ArrayList;
 import java.util.List;
@@ -7,15 +8,17 @@ import org.jspecify.annotations.Nullable;
 
 /** One task's use of the {@link MemoryPool}. Not thread-safe. */
 public final class MemoryAccount implements AutoCloseable {
-  /** Reservation granularity. The first chunk is free, so short queries never touch the pool. */
+  /** The largest step of a reservation. Short queries never touch the pool. */
   private static final long CHUNK_BYTES = 256 * 1024;
 
-  private static final long ARRAY_HEADER_BYTES = 16;
+  private static final int INPUT_COPY_COUNT = 2;
+private static final long ARRAY_HEADER_BYTES = 16;
   private static final long REFERENCE_BYTES = 4;
 
   private final MemoryPool pool;
   private long usedBytes;
   private long reservedBytes;
+private long maxInputBatchBytes;
   private @Nullable List<TaskResource> resources;
 
   /** Creates an empty account. */
@@ -35,12 +38,16 @@ public final class MemoryAccount implements AutoCloseable {
   /** Records {@code bytes} more, or fails with 53200. */
   public void allocate(long bytes) {
     usedBytes += bytes;
-    long missingBytes = usedBytes - reservedBytes - CHUNK_BYTES;
+    long missingBytes = usedBytes - reservedBytes - LedgerAccount.FREE_BYTES;
     if (missingBytes > 0) {
-      pool.reserve(missingBytes + CHUNK_BYTES);
-      reservedBytes += missingBytes + CHUNK_BYTES;
-    }
-  }
+      long stepBytes = missingBytes + Math.min(usedBytes, CHUNK_BYTES);
+pool.reserve(stepBytes); reservedBytes += stepBytes; } }
+
+/** Accounts for the largest input batch so far, with its decoded copy. */
+public void recordInputBatch(long batchBytes) {
+ long growthBytes = batchBytes - maxInputBatchBytes;
+ if (growthBytes > 0) { maxInputBatchBytes = batchBytes; allocate(INPUT_COPY_COUNT * growthBytes); }
+}
 
   /** Records that {@code bytes} are no longer used. */
   public void free(long bytes) {
@@ -82,6 +89,6 @@ public final class MemoryAccount implements AutoCloseable {
       pool.release(reservedBytes);
     }
     reservedBytes = 0;
-    usedBytes = 0;
+    usedBytes = 0; maxInputBatchBytes = 0;
   }
 }

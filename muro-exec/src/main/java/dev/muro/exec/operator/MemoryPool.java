@@ -1,5 +1,8 @@
 package dev.muro.exec.operator;
 
+import dev.muro.common.resource.MemoryLedger;
+import dev.muro.common.resource.LedgerAccount;
+import dev.muro.common.resource.MemoryUse;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import java.nio.file.Path;
@@ -11,36 +14,34 @@ public final class MemoryPool {
   private static final long SPILL_FACTOR = 64;
 
   private final long capacityBytes;
-  private final AtomicLong reservedBytes = new AtomicLong();
+  private final MemoryLedger ledger;
 
   private final Path spillDirectory;
   private final AtomicLong spillBytes = new AtomicLong();
   private final AtomicLong totalSpilledBytes = new AtomicLong();
 
-  /** Creates a pool of {@code capacityBytes} that spills to {@code spillDirectory}. */
-  public MemoryPool(long capacityBytes, Path spillDirectory) {
-    this.capacityBytes = capacityBytes;
+  /** Creates a pool in {@code ledger} that spills to {@code spillDirectory}. */
+  public MemoryPool(MemoryLedger ledger, Path spillDirectory) {
+    this.ledger = ledger;
+this.capacityBytes = ledger.getUseLimitBytes();
     this.spillDirectory = spillDirectory;
   }
 
   /** Reserves {@code bytes}, or fails with 53200 and reserves nothing. */
   public void reserve(long bytes) {
-    if (reservedBytes.addAndGet(bytes) > capacityBytes) {
-      reservedBytes.addAndGet(-bytes);
-      throw new MuroException(
-          SqlState.OUT_OF_MEMORY,
-          "queries on this node exceed their memory limit of " + capacityBytes + " bytes");
-    }
-  }
+ledger.reserve(MemoryUse.QUERIES, bytes);
+}
 
   /** Returns {@code bytes} of an earlier reservation. */
   public void release(long bytes) {
-    reservedBytes.addAndGet(-bytes);
+    ledger.release(MemoryUse.QUERIES, bytes);
   }
 
   public long getReservedBytes() {
-    return reservedBytes.get();
-  }
+    return ledger.getReservedBytes(MemoryUse.QUERIES); }
+
+/** Opens an account for memory that belongs to no single task. */
+public LedgerAccount openAccount() { return new LedgerAccount(ledger, MemoryUse.QUERIES); }
 
   /** Returns the bytes that were ever written to spill files. */
   public long getTotalSpilledBytes() {
@@ -59,7 +60,7 @@ public final class MemoryPool {
    */
   boolean hasRoomFor(long usedBytes, long bytes) {
     return usedBytes + bytes <= capacityBytes / 3
-        && reservedBytes.get() + bytes <= capacityBytes / 3 * 2;
+        && getReservedBytes() + bytes <= capacityBytes / 3 * 2;
   }
 
   Path getSpillDirectory() {

@@ -1,5 +1,6 @@
 package dev.muro.exec.exchange;
 
+import dev.muro.common.resource.MemoryLedger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,7 +29,7 @@ class InboxTest {
   private final Inbox inbox =
       new Inbox(
           WINDOW_BYTES,
-          new MemoryPool(1 << 20, LocalStorage.TEMPORARY.spillDirectory()),
+          new MemoryPool(new MemoryLedger(1 << 20), LocalStorage.TEMPORARY.spillDirectory()),
           (_, bytes) -> creditedBytes.addAndGet(bytes));
 
   @Test

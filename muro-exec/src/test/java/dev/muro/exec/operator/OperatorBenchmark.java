@@ -1,5 +1,6 @@
 package dev.muro.exec.operator;
 
+import dev.muro.common.resource.MemoryLedger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
@@ -277,7 +278,7 @@ class OperatorBenchmark {
                 (span, _) -> new LocalView.Open(span, columns.getObservedStore().openScanView()));
           }
         };
-    try (MemoryAccount memory = new MemoryAccount(new MemoryPool(4L << 30, directory))) {
+    try (MemoryAccount memory = new MemoryAccount(new MemoryPool(new MemoryLedger(4L << 30), directory))) {
       TaskContext context =
           new TaskContext(EvaluationContext.EMPTY, null, _ -> List.of(), memory, host, null);
       return OperatorFixture.readSortedRows(PlanCompiler.compile(plan, 0).createOperator(context));

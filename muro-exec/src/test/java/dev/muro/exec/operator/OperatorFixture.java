@@ -1,5 +1,6 @@
 package dev.muro.exec.operator;
 
+import dev.muro.common.resource.MemoryLedger;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.EvaluationContext;
@@ -18,7 +19,7 @@ final class OperatorFixture {
   volatile boolean isCancelled;
 
   OperatorFixture(long memoryBytes, Path spillDirectory) {
-    pool = new MemoryPool(memoryBytes, spillDirectory);
+    pool = new MemoryPool(new MemoryLedger(memoryBytes), spillDirectory);
     TaskHost host =
         () -> {
           if (isCancelled) {

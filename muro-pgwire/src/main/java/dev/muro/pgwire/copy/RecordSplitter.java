@@ -1,5 +1,6 @@
 package dev.muro.pgwire.copy;
 
+import dev.muro.common.resource.HeapGuard;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.ast.CopyOptions;
@@ -131,7 +132,8 @@ final class RecordSplitter {
       return;
     }
     if (length > record.length - recordLength) {
-      record = Arrays.copyOf(record, Math.min(2 * (recordLength + length), MAX_RECORD_BYTES));
+      HeapGuard.PROCESS.checkRoomFor(2L * (recordLength + length));
+record = Arrays.copyOf(record, Math.min(2 * (recordLength + length), MAX_RECORD_BYTES));
     }
     System.arraycopy(chunk, start, record, recordLength, length);
     recordLength += length;

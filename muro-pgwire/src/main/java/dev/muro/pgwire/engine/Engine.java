@@ -28,6 +28,9 @@ public interface Engine {
    */
   default void startBatch(Cancellation cancellation) {}
 
-  /** Begins a transaction. The session calls it just before the first statement executes. */
+  /** Returns a number that changes when prepared statements stop being current. */
+default long getSchemaVersion() { return 0; }
+
+/** Begins a transaction. The session calls it just before the first statement executes. */
   EngineTransaction begin(TransactionOptions options);
 }

@@ -17,7 +17,8 @@ final class ClientStatement {
 
   private final TransactionController transactions;
 
-  private final List<SqlType> parameterTypes;
+  private final long retainedBytes;
+private final List<SqlType> parameterTypes;
   private final Optional<List<ResultColumn>> resultColumns;
 
   /** Null for an empty query or a session statement. */
@@ -26,7 +27,8 @@ final class ClientStatement {
   ClientStatement(
       @Nullable ParsedStatement parsed,
       List<Integer> declaredOids,
-      TransactionController transactions) {
+      TransactionController transactions, long retainedBytes) {
+this.retainedBytes = retainedBytes;
     this.transactions = transactions;
     this.parsed = parsed;
 
@@ -52,7 +54,10 @@ final class ClientStatement {
     return parsed == null ? null : parsed.getSyntax();
   }
 
-  List<SqlType> getParameterTypes() {
+  /** Returns the estimated heap that no other session shares. */
+long getRetainedBytes() { return retainedBytes; }
+
+List<SqlType> getParameterTypes() {
     return parameterTypes;
   }
 

@@ -48,5 +48,7 @@ final class ParsedStatement {
     return prepared;
   }
 
-  private record Variant(List<SqlType> declaredTypes, PreparedStatement prepared) {}
+  void discardOutdatedVariants() { variants = variants.stream().filter(variant -> variant.prepared().isCurrent()).toList(); }
+
+private record Variant(List<SqlType> declaredTypes, PreparedStatement prepared) {}
 }

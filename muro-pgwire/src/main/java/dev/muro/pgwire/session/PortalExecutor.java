@@ -159,7 +159,8 @@ final class PortalExecutor {
         break;
       }
       writer.writeDataRow(row, columns, formats, timeZone);
-      rowCount++;
+      reader.getMemory().reserveOutput(writer.getBufferedBytes());
+rowCount++;
       cancellation.throwIfCancelled();
       flushIfFull();
     }
@@ -207,7 +208,8 @@ final class PortalExecutor {
     switch (message) {
       case FrontendMessage.CopyData(ByteBuffer data) -> parser.acceptChunk(data);
       case FrontendMessage.CopyDone _, FrontendMessage.Sync _, FrontendMessage.Flush _ -> {}
-      case FrontendMessage.CopyFail(String reason) ->
+      case FrontendMessage.Invalid invalid when invalid.type() == 'd' -> throw invalid.error();
+case FrontendMessage.CopyFail(String reason) ->
           throw new MuroException(SqlState.QUERY_CANCELED, "COPY from stdin failed: " + reason);
       default ->
           throw new ConnectionClosedException(

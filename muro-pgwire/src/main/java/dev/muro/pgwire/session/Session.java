@@ -1,5 +1,6 @@
 package dev.muro.pgwire.session;
 
+import dev.muro.pgwire.protocol.SessionMemory;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.pgwire.engine.Engine;
@@ -74,7 +75,7 @@ public final class Session {
         engine.startBatch(executor.getCancellation());
         executor.getCancellation().reset();
         runBatch();
-      }
+reader.getMemory().endBatch(objects::estimateRetainedBytes); }
     } catch (ConnectionClosedException closed) {
       throwIfTerminated();
       throw closed;
@@ -195,7 +196,8 @@ public final class Session {
       case FrontendMessage.Sync _ -> finishQuery();
       case FrontendMessage.Flush _ -> transactions.releaseOutput();
       case FrontendMessage.Terminate _ -> throw new ConnectionClosedException();
-      case FrontendMessage.Invalid invalid -> throw invalid.error();
+      case FrontendMessage.Invalid invalid when invalid.type() == 'd' -> {}
+case FrontendMessage.Invalid invalid -> throw invalid.error();
       // The rest of the input of a COPY that failed.
       case FrontendMessage.CopyData _, FrontendMessage.CopyDone _, FrontendMessage.CopyFail _ -> {}
     }
@@ -212,7 +214,7 @@ public final class Session {
 
   private void executeSimpleStatement(ParsedStatement parsed) {
     transactions.checkNotFailed(parsed.getSyntax());
-    ClientStatement statement = new ClientStatement(parsed, List.of(), transactions);
+    ClientStatement statement = new ClientStatement(parsed, List.of(), transactions, 0);
     if (!statement.getParameterTypes().isEmpty()) {
       throw new MuroException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $1");
     }
@@ -238,7 +240,7 @@ public final class Session {
         .getStatements()
         .add(
             parse.statementName(),
-            new ClientStatement(parsed, parse.parameterOids(), transactions));
+            new ClientStatement(parsed, parse.parameterOids(), transactions, SessionMemory.estimateStatementBytes(parse.sql())));
     writer.writeEmptyMessage(EmptyMessage.PARSE_COMPLETE);
   }
 

@@ -1,5 +1,7 @@
 package dev.muro.pgwire.session;
 
+import dev.muro.types.Values;
+import java.util.Arrays;
 import dev.muro.common.SqlState;
 
 /** A session's prepared statements and portals. Removing a portal closes its cursor. */
@@ -21,7 +23,13 @@ final class SessionObjects {
     return statements;
   }
 
-  Portal getPortal(String name) {
+  /** Estimates the heap of the statements and of the portals' parameters. */
+long estimateRetainedBytes() {
+ return statements.getEntries().stream().mapToLong(ClientStatement::getRetainedBytes).sum()
+  + portals.getEntries().stream().flatMap(portal -> Arrays.stream(portal.getParameters())).mapToLong(Values::estimateHeapBytes).sum();
+}
+
+Portal getPortal(String name) {
     return portals.get(name);
   }
 

@@ -1,5 +1,6 @@
 package dev.muro.pgwire.session;
 
+import dev.muro.common.resource.ResourceControls;
 import dev.muro.pgwire.engine.Engine;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -16,7 +17,7 @@ public record SessionServices(
     Engine engine,
     StatementCache statementCache,
     InstantSource clock,
-    ScheduledExecutorService timer) {
+    ScheduledExecutorService timer, ResourceControls controls) {
 
   /** Returns the time at the precision of a timestamp. */
   Instant readClock() {

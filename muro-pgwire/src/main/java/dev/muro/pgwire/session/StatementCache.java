@@ -1,5 +1,7 @@
 package dev.muro.pgwire.session;
 
+import dev.muro.pgwire.protocol.SessionMemory;
+import java.util.stream.Stream;
 import dev.muro.pgwire.engine.Engine;
 import dev.muro.sql.parser.SqlParser;
 import java.util.List;
@@ -11,7 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * in the current one writes nothing, and a text that is unused for a whole generation is evicted.
  */
 public final class StatementCache {
-  private static final int MAX_CACHED_SQL_LENGTH = 16 * 1024;
+  
 
   /** The weight of an entry is the length of its text, but at least this, for its plan. */
   private static final int MIN_ENTRY_WEIGHT = 512;
@@ -22,6 +24,7 @@ public final class StatementCache {
   private volatile Map<String, List<ParsedStatement>> currentGeneration = new ConcurrentHashMap<>();
   private volatile Map<String, List<ParsedStatement>> previousGeneration = Map.of();
   private int currentWeight;
+private long schemaVersion;
 
   public StatementCache(Engine engine) {
     this.engine = engine;
@@ -29,7 +32,7 @@ public final class StatementCache {
 
   /** Returns the statements of {@code sql}, which are none for an empty query. */
   List<ParsedStatement> parse(String sql) {
-    if (sql.length() > MAX_CACHED_SQL_LENGTH) {
+    if (sql.length() > SessionMemory.MAX_SHARED_SQL_LENGTH) {
       return parseUncached(sql);
     }
     List<ParsedStatement> statements = currentGeneration.get(sql);
@@ -50,7 +53,12 @@ public final class StatementCache {
   }
 
   private synchronized void addEntry(String sql, List<ParsedStatement> statements) {
-    if (currentWeight >= MAX_GENERATION_WEIGHT) {
+    if (schemaVersion != engine.getSchemaVersion()) {
+ schemaVersion = engine.getSchemaVersion();
+ // A bound form retains the whole catalog of its version.
+ Stream.concat(currentGeneration.values().stream(), previousGeneration.values().stream()).flatMap(List::stream).forEach(ParsedStatement::discardOutdatedVariants);
+}
+if (currentWeight >= MAX_GENERATION_WEIGHT) {
       previousGeneration = currentGeneration;
       currentGeneration = new ConcurrentHashMap<>();
       currentWeight = 0;

@@ -1,5 +1,6 @@
 package dev.muro.server.engine;
 
+import dev.muro.common.resource.HeapGuard;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.Views;
 import dev.muro.common.MuroException;
@@ -25,7 +26,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A statement that is bound to one catalog version, with its cached plans. Thread-safe. */
 final class CompiledStatement implements PreparedStatement {
-  private final EngineServices services;
+  /** A typical syntax tree with its bound form and plan. Sessions share and retain them. */
+private static final long PLAN_HEAP_BYTES = 8 * 1024;
+
+private final EngineServices services;
   private final SourceStatement source;
   private final StoredCatalog schema;
   private final BoundStatement bound;
@@ -40,7 +44,8 @@ final class CompiledStatement implements PreparedStatement {
       SourceStatement source,
       List<SqlType> declaredTypes,
       StoredCatalog schema) {
-    this.services = services;
+    HeapGuard.PROCESS.checkRoomFor(PLAN_HEAP_BYTES);
+this.services = services;
     this.source = source;
     this.schema = schema;
     this.bound =

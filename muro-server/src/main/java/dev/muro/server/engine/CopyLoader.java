@@ -1,5 +1,6 @@
 package dev.muro.server.engine;
 
+import dev.muro.common.resource.LedgerAccount;
 import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.MuroException;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class CopyLoader implements CopySink {
   private static final long BATCH_HEAP_BYTES = 4 << 20;
 
+/** The size of a batch while memory is short. */
+private static final long MIN_BATCH_HEAP_BYTES = 128 << 10;
+
   private final BoundStatement.CopyFrom copy;
   private final TableDescriptor table;
   private final TableWriter writer;
@@ -35,7 +39,8 @@ final class CopyLoader implements CopySink {
   private final boolean isSelfReferencing;
 
   private final List<@Nullable Object[]> batch = new ArrayList<>();
-  private long batchHeapBytes;
+  private final LedgerAccount memory;
+private long batchHeapBytes;
 
   /** Asked once, when the first batch is full. */
   private @Nullable Function<TableDescriptor, @Nullable BulkLoad> bulkLoads;
@@ -45,11 +50,10 @@ final class CopyLoader implements CopySink {
   CopyLoader(
       BoundStatement.CopyFrom copy,
       TableWriter writer,
-      EvaluationContext evaluation,
-      Function<TableDescriptor, @Nullable BulkLoad> bulkLoads,
+      EvaluationContext evaluation, LedgerAccount memory, Function<TableDescriptor, @Nullable BulkLoad> bulkLoads,
       UnaryOperator<MuroException> errorTranslator) {
     this.bulkLoads = bulkLoads;
-    this.copy = copy;
+    this.copy = copy; this.memory = memory;
     this.table = copy.table();
     this.writer = writer;
     this.evaluation = evaluation;
@@ -82,23 +86,22 @@ final class CopyLoader implements CopySink {
     for (Object value : row) {
       batchHeapBytes += Long.BYTES + Values.estimateHeapBytes(value);
     }
-    if (!isSelfReferencing && batchHeapBytes >= BATCH_HEAP_BYTES) {
+    // The writer holds as much again, in encoded entries.
+boolean isFull = batchHeapBytes >= BATCH_HEAP_BYTES || (batchHeapBytes >= MIN_BATCH_HEAP_BYTES && !memory.tryGrowTo(2 * batchHeapBytes));
+if (!isSelfReferencing && isFull) {
+if (bulkLoads != null) { bulkLoad = bulkLoads.apply(table); bulkLoads = null; }
       finish();
     } else if (batchHeapBytes > KvTransaction.MAX_WRITE_BYTES) {
       throw new MuroException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "COPY into the self-referencing table \"%s\" exceeds %d bytes"
-              .formatted(table.name(), KvTransaction.MAX_WRITE_BYTES));
-    }
+              .formatted(table.name(), KvTransaction.MAX_WRITE_BYTES)); } else { memory.growTo(2 * batchHeapBytes); }
   }
 
   @Override
   public void finish() {
     try {
-      if (bulkLoads != null && batchHeapBytes >= BATCH_HEAP_BYTES) {
-        bulkLoad = bulkLoads.apply(table);
-        bulkLoads = null;
-      }
+      
       if (bulkLoad == null) {
         writer.insertCheckedRows(table, batch);
       } else {

@@ -1,5 +1,7 @@
 package dev.muro.server.engine;
 
+import dev.muro.common.resource.MemoryUse;
+import dev.muro.common.resource.LedgerAccount;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.RewriteInProgressException;
 import dev.muro.catalog.TableDescriptor;
@@ -52,6 +54,8 @@ final class ReadWriteTransaction extends AbstractTransaction {
 
   /** Set when a COPY, which can't be replayed, leaves its unique checks to the commit. */
   private @Nullable TableWriter copyWriter;
+
+private @Nullable LedgerAccount copyMemory;
 
   ReadWriteTransaction(EngineServices services, TransactionOptions options) {
     super(services, options);
@@ -196,11 +200,12 @@ final class ReadWriteTransaction extends AbstractTransaction {
             context.getEvaluationContext(),
             options.singleStatement() ? DeferredChecks.UNIQUE_KEYS : DeferredChecks.NONE);
     copyWriter = options.singleStatement() ? writer : null;
-    return new CopyLoader(
+    if (copyMemory == null) { copyMemory = new LedgerAccount(services.controls().memory(), MemoryUse.SESSIONS); }
+return new CopyLoader(
         (BoundStatement.CopyFrom) statement.getAction(),
         writer,
         services.queries().attachSequences(context.getEvaluationContext(), catalog),
-        this::beginBulkLoad,
+        copyMemory, this::beginBulkLoad,
         this::translateError);
   }
 
@@ -252,6 +257,7 @@ final class ReadWriteTransaction extends AbstractTransaction {
 
   @Override
   public void commit() {
+releaseCopyMemory();
     watchCancellation();
     long startNanos = services.clock().getMonotonicNanos();
     try {
@@ -274,6 +280,7 @@ final class ReadWriteTransaction extends AbstractTransaction {
 
   @Override
   public void rollback() {
+releaseCopyMemory();
     unregisterTransaction();
     readPolicies.endTransaction();
     if (schemaChanges != null) {
@@ -297,4 +304,6 @@ final class ReadWriteTransaction extends AbstractTransaction {
     }
     return super.translateError(error);
   }
+
+private void releaseCopyMemory() { if (copyMemory != null) { copyMemory.close(); } }
 }

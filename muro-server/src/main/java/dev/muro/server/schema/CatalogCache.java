@@ -54,7 +54,7 @@ public final class CatalogCache {
     if (candidate.catalog().version() <= current.catalog().version()) {
       return;
     }
-    current = candidate;
+    current = candidate.shareTablesWith(current.catalog());
     try {
       try (DiskFile file = disk.open(TEMPORARY_FILE_NAME)) {
         file.truncate(0);

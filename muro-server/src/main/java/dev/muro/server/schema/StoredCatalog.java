@@ -1,5 +1,9 @@
 package dev.muro.server.schema;
 
+import dev.muro.catalog.TableDescriptor;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.RewriteJob;
 import dev.muro.common.Bytes;
@@ -57,7 +61,17 @@ public record StoredCatalog(Catalog catalog, long minimumTimestamp, List<Rewrite
     return new StoredCatalog(newCatalog, minimumTimestamp, rewrites);
   }
 
-  @Nullable RewriteJob findRewrite(long rewriteId) {
+  /**
+ * Returns an equal catalog that reuses the unchanged tables of {@code previous}, since prepared
+ * statements keep the versions that they were bound to reachable.
+ */
+StoredCatalog shareTablesWith(Catalog previous) {
+ Map<Integer, TableDescriptor> tables = new LinkedHashMap<>(catalog.tables());
+ previous.tables().forEach((id, table) -> tables.replace(id, table, table));
+ return withCatalog(catalog.withTables(Collections.unmodifiableMap(tables)));
+}
+
+@Nullable RewriteJob findRewrite(long rewriteId) {
     return rewrites.stream().filter(job -> job.id() == rewriteId).findFirst().orElse(null);
   }
 

@@ -1,5 +1,8 @@
 package dev.muro.server.status;
 
+import dev.muro.common.resource.MemoryLedger;
+import io.micrometer.core.instrument.Gauge;
+import dev.muro.common.resource.MemoryUse;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.resource.Event;
@@ -35,7 +38,7 @@ public final class PrometheusMetrics implements Metrics, AutoCloseable {
   private final Map<Timing, Timer> timers = new EnumMap<>(Timing.class);
   private final Map<Event, Counter> counters = new EnumMap<>(Event.class);
 
-  public PrometheusMetrics() {
+  public PrometheusMetrics(MemoryLedger memory) {
     registry
         .config()
         .meterFilter(
@@ -55,7 +58,9 @@ public final class PrometheusMetrics implements Metrics, AutoCloseable {
     for (Timing timing : Timing.values()) {
       timers.put(timing, registry.timer(formatName(timing)));
     }
-    for (Event event : Event.values()) {
+    for (MemoryUse use : MemoryUse.values()) {
+Gauge.builder("muro.reserved.memory.bytes", () -> memory.getReservedBytes(use)).tag("use", use.name().toLowerCase(Locale.ROOT)).register(registry); }
+for (Event event : Event.values()) {
       counters.put(event, registry.counter(formatName(event)));
     }
   }

@@ -1,5 +1,8 @@
 package dev.muro.txn.gateway;
 
+import dev.muro.common.resource.MemoryUse;
+import dev.muro.common.resource.LedgerAccount;
+import dev.muro.common.Environment;
 import dev.muro.common.Disk;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.MuroException;
@@ -13,13 +16,13 @@ import java.util.concurrent.atomic.AtomicLong;
 /** Where a gateway's large transactions keep their writes, and from what size on. Thread-safe. */
 public final class SpillArea {
   private final Store store;
-  private final Disk disk;
+  private final Environment environment;
   private final StagingLimits limits;
   private final AtomicLong lastId = new AtomicLong();
 
   /** Creates the area in {@code store}, and deletes that of an earlier process. */
-  public SpillArea(Store store, Disk disk, StagingLimits limits) {
-    this.disk = disk;
+  public SpillArea(Store store, Environment environment, StagingLimits limits) {
+    this.environment = environment;
     this.store = store;
     this.limits = limits;
     SpilledWrites.deleteAll(store);
@@ -34,7 +37,7 @@ public final class SpillArea {
    */
   void checkDiskSpace() {
     try {
-      if (disk.measureSpace().isAtLeast(DiskSpace.AVAILABLE)) {
+      if (environment.disk().measureSpace().isAtLeast(DiskSpace.AVAILABLE)) {
         return;
       }
     } catch (IOException e) {
@@ -46,7 +49,14 @@ public final class SpillArea {
         "disk full: the gateway has no space for the writes of a large transaction");
   }
 
-  StoreView openView() {
+  /** Opens the account of a transaction. Those of the node loop are exempt: they cannot wait. */
+LedgerAccount openAccount() {
+ LedgerAccount account = new LedgerAccount(environment.controls().memory(), MemoryUse.TRANSACTIONS);
+ if (environment.loop().isInLoop()) { account.close(); }
+ return account;
+}
+
+StoreView openView() {
     return store.openScanView();
   }
 

@@ -57,12 +57,14 @@ final class Transaction implements KvTransaction {
 
   @Override
   public CompletableFuture<List<ReadResult>> read(List<ReadRequest> requests) {
-    return readThroughBuffer(requests, false);
+    buffer.reserveReads(requests.size());
+return readThroughBuffer(requests, false);
   }
 
   @Override
   public CompletableFuture<List<ReadResult>> readForUpdate(List<ReadRequest> requests) {
-    return readThroughBuffer(requests, true);
+    buffer.reserveReads(requests.size());
+return readThroughBuffer(requests, true);
   }
 
   @Override
@@ -83,7 +85,9 @@ final class Transaction implements KvTransaction {
     spillIfFull();
   }
 
-  private void spillIfFull() {
+  private void checkNotEnded() { if (ended.get()) { throw LockingSession.createCancellation(); } }
+
+private void spillIfFull() {
     // A rollback on another thread may have missed the new spill.
     if (buffer.spillIfFull() && ended.get()) {
       buffer.discardSpill();
@@ -204,7 +208,7 @@ final class Transaction implements KvTransaction {
   public CompletableFuture<Long> commit() {
     SpilledWrites spill;
     try {
-      spill = buffer.finishSpilling();
+      spill = buffer.finishSpilling(this::checkNotEnded);
     } catch (MuroException refusal) {
       rollback();
       return CompletableFuture.failedFuture(refusal);
@@ -216,16 +220,14 @@ final class Transaction implements KvTransaction {
     return gateway.submit(
         () -> {
           CompletableFuture<Long> result = session.commit(part.writes(), part.conditions(), spill);
-          return spill == null ? result : result.whenComplete((_, _) -> spill.discard());
+          return result.whenComplete((_, _) -> buffer.close());
         });
   }
 
   @Override
   public void rollback() {
     if (ended.getAndSet(true)) {
-      return;
-    }
-    buffer.discardSpill();
+      return; } buffer.close();
     if (started) {
       session.cancel();
     }

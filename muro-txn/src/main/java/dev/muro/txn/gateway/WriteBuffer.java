@@ -1,5 +1,6 @@
 package dev.muro.txn.gateway;
 
+import dev.muro.common.resource.LedgerAccount;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
@@ -50,7 +51,15 @@ final class WriteBuffer {
 
   private static final int MAX_OVERLAY_BYTES = 1 << 20;
 
-  private final NavigableMap<Bytes, Write> writes = new TreeMap<>();
+  /** A write is also held in the commit's request and in its encoded message. */
+private static final int COPY_COUNT = 3;
+
+private static final long ENTRY_HEAP_BYTES = 128;
+
+/** A smaller buffer does not spill when memory is short, since a staged commit needs as much. */
+private static final int MIN_SPILL_BYTES = 64 << 10;
+
+private final NavigableMap<Bytes, Write> writes = new TreeMap<>();
   private final Map<Bytes, Condition> conditions = new LinkedHashMap<>();
 
   /** The operations and deltas, by key. The new values of these keys are unknown. */
@@ -65,6 +74,8 @@ final class WriteBuffer {
   /** Whether a savepoint has undone an operation, whose reservation stays at its leader. */
   private boolean hasUndoneOperation;
 
+private final LedgerAccount memory;
+private int readCount;
   private final ValueSizes valueSizes = new ValueSizes();
 
   /** The size of the conditions and of {@link #writes}. */
@@ -80,8 +91,21 @@ final class WriteBuffer {
   private volatile @Nullable SpilledWrites spill;
 
   WriteBuffer(SpillArea spillArea) {
-    this.spillArea = spillArea;
-  }
+    this.spillArea = spillArea; this.memory = spillArea.openAccount(); }
+
+/** Accounts for {@code count} more entries of the read set, or fails with 53200. */
+void reserveReads(int count) {
+ // Beyond this limit, one span covers many reads.
+ readCount = Math.min(readCount + count, spillArea.getLimits().keyLockCount());
+ memory.growTo(estimateHeapBytes());
+}
+
+/** Releases the memory and the spill. Thread-safe. */
+void close() { memory.close(); discardSpill(); }
+
+private long estimateHeapBytes() {
+ return COPY_COUNT * sizeBytes + ENTRY_HEAP_BYTES * (writes.size() + conditions.size() + readCount);
+}
 
   ValueSizes getValueSizes() {
     return valueSizes;
@@ -280,7 +304,7 @@ final class WriteBuffer {
   }
 
   /**
-   * Moves the writes to the store if there are too many. Returns whether it did. Not for the node
+   * Moves the writes to the store if there are too many, or memory is short. Returns whether it did. Not for the node
    * loop.
    */
   boolean spillIfFull() {
@@ -291,18 +315,17 @@ final class WriteBuffer {
         spill == null
             ? Math.max(writeBytes, supersededBytes) > bufferBytes
             : writeBytes > bufferBytes / (undoLog.hasSavepoint() ? 1 : 8);
-    if (isFull) {
-      spillWrites();
-    }
+    isFull = isFull || (writeBytes > MIN_SPILL_BYTES && !undoLog.hasSavepoint() && !memory.tryGrowTo(estimateHeapBytes()));
+if (isFull) { spillWrites(); }
+memory.growTo(estimateHeapBytes());
     return isFull;
   }
 
   /**
-   * Returns null for a small transaction. Otherwise spills all writes but those with an operation.
+   * Returns null for a small transaction. Otherwise spills all writes but those with an operation, and waits for the memory to stage them.
    */
-  @Nullable SpilledWrites finishSpilling() {
-    if (spill != null) {
-      spillWrites();
+  @Nullable SpilledWrites finishSpilling(Runnable cancellationCheck) { if (spill != null) { spillWrites();
+memory.awaitGrowth(estimateHeapBytes() + COPY_COUNT * Math.min(spilledBytes, StagingAttempt.MAX_PENDING_BYTES), cancellationCheck);
     }
     return spill;
   }
@@ -343,6 +366,7 @@ final class WriteBuffer {
     spilledBytes += movedBytes;
     writeBytes -= movedBytes;
     sizeBytes -= movedBytes;
+memory.shrinkTo(estimateHeapBytes());
   }
 
   /** Returns a copy of all writes and conditions, without reads. */

@@ -93,7 +93,9 @@ final class LockIndex {
     keyLocksByHolder.computeIfAbsent(holder, _ -> new ArrayList<>()).add(added);
   }
 
-  void removeLocks(LockHolder holder) {
+  long countKeyLocks() { return keyLocksByHolder.values().stream().mapToLong(List::size).sum(); }
+
+void removeLocks(LockHolder holder) {
     spanLocksByHolder.remove(holder);
     List<KeyLock> removed = keyLocksByHolder.remove(holder);
     if (removed != null) {

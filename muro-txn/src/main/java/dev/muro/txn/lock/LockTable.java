@@ -72,7 +72,10 @@ public final class LockTable {
     return holders.get(id);
   }
 
-  /** Returns a copy of the list of holders. */
+  /** Returns the number of held locks on single keys. */
+public long countKeyLocks() { return heldLocks.countKeyLocks(); }
+
+/** Returns a copy of the list of holders. */
   public List<LockHolder> listHolders() {
     return List.copyOf(holders.values());
   }

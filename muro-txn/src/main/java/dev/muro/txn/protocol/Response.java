@@ -138,6 +138,9 @@ public sealed interface Response {
   /** No majority of the group has the disk space for the commit. Nothing was appended. */
   record DiskFull() implements Response {}
 
+/** The leader has no memory for the requested locks. */
+record OutOfMemory() implements Response {}
+
   /** Answers {@code GetUptime}. Readings with the same {@code bootId} are comparable. */
   record Uptime(long bootId, long nanos) implements Response {}
 

@@ -43,7 +43,9 @@ final class Leader {
     snapshots = new LeaderSnapshots(group, gate, log, prepares, advancer);
   }
 
-  boolean hasLease() {
+  long countKeyLocks() { return prepares.getLocks().countKeyLocks(); }
+
+boolean hasLease() {
     return gate.hasLease();
   }
 

@@ -1,5 +1,6 @@
 package dev.muro.txn.server;
 
+import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Environment;
@@ -32,6 +33,7 @@ public final class TxnServer implements ReplicaStateMachine.Factory {
   private final ValueTransformer transformer;
   private final RetentionTracker retention;
   private final DirectReads directReads;
+private final LeaderMemory memory;
   private final FreshnessArchive freshnessArchive;
   private final ClockHandoffs handoffs = new ClockHandoffs();
   private final Map<GroupId, GroupServer> servers = new LinkedHashMap<>();
@@ -49,6 +51,7 @@ public final class TxnServer implements ReplicaStateMachine.Factory {
     retention = new RetentionTracker(node);
     directReads = new DirectReads(store.getNonBlockingReader(), environment.loop());
     node.setDirectReader(directReads);
+memory = new LeaderMemory(node, this::countKeyLocks);
     freshnessArchive = new FreshnessArchive(node, environment, servers);
   }
 
@@ -83,7 +86,8 @@ public final class TxnServer implements ReplicaStateMachine.Factory {
   public void handleRequest(Request.ToGroup request, Consumer<Response> reply) {
     GroupServer server = servers.get(request.group());
     if (server != null) {
-      server.handleRequest(request, new Call(reply, node.getMonotonicNanos()));
+      Consumer<Response> accountedReply = memory.reserveRequest(request, reply);
+if (accountedReply != null) { server.handleRequest(request, new Call(accountedReply, node.getMonotonicNanos())); }
       return;
     }
     GroupRoute route = node.getLayout().findGroupOrSuccessor(request.group());
@@ -170,6 +174,7 @@ public final class TxnServer implements ReplicaStateMachine.Factory {
   /** Runs the periodic work of all replicas, so that their entries and polls share messages. */
   public void runTick() {
     retention.runTick();
+memory.recountLocks();
     freshnessArchive.runTick();
     Map<NodeId, Map<GroupId, Consumer<Response.Closed>>> pollsByLeader = new LinkedHashMap<>();
     for (GroupServer server : List.copyOf(servers.values())) {
@@ -199,4 +204,6 @@ public final class TxnServer implements ReplicaStateMachine.Factory {
           }
         });
   }
+
+private long countKeyLocks() { return servers.values().stream().map(GroupServer::getLeader).filter(Objects::nonNull).mapToLong(Leader::countKeyLocks).sum(); }
 }

@@ -1,5 +1,6 @@
 package dev.muro.txn.gateway;
 
+import dev.muro.common.Environment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.Bytes;
@@ -17,10 +18,9 @@ final class WriteBufferTest {
 
   @Test
   void absentWriteIsAnUncheckedInsertOnlyIfTheStoreLacksItsKey() {
-    Disk disk =
-        new Simulation(1, ClusterTopology.createUniform(1, 1)).getNodes().getFirst().getDisk();
+    Environment environment = new Simulation(1, ClusterTopology.createUniform(1, 1)).getNodes().getFirst().start((started, _) -> started);
     WriteBuffer buffer =
-        new WriteBuffer(new SpillArea(new MemoryStore(disk), disk, StagingLimits.DEFAULT));
+        new WriteBuffer(new SpillArea(new MemoryStore(environment.disk()), environment, StagingLimits.DEFAULT));
     buffer.addAbsentWrite(Bytes.of(1), VALUE);
     buffer.addWrite(Bytes.of(2), null);
     buffer.addAbsentWrite(Bytes.of(2), VALUE);

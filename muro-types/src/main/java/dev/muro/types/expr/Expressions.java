@@ -1,5 +1,6 @@
 package dev.muro.types.expr;
 
+import dev.muro.types.Values;
 import dev.muro.common.MuroException;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.expr.Expression.And;
@@ -33,7 +34,9 @@ import org.jspecify.annotations.Nullable;
 public final class Expressions {
   private static final Object[] EMPTY_ROW = new Object[0];
 
-  private Expressions() {}
+  private static final long MAX_FOLDED_GROWTH_BYTES = 16 * 1024;
+
+private Expressions() {}
 
   /** Returns the direct subexpressions of {@code expression}. */
   public static List<Expression> getChildren(Expression expression) {
@@ -205,7 +208,11 @@ public final class Expressions {
       return node;
     }
     try {
-      return Constant.of(evaluate(node, context), node.type());
+      Object value = evaluate(node, context);
+// A cached plan retains its constants, which must stay in proportion to the statement's text.
+boolean isTooLarge = node instanceof Call && maxVolatility == Volatility.IMMUTABLE
+  && Values.estimateHeapBytes(value) > MAX_FOLDED_GROWTH_BYTES + 2 * getChildren(node).stream().mapToLong(child -> Long.BYTES + Values.estimateHeapBytes(evaluate(child, context))).sum();
+return isTooLarge ? node : Constant.of(value, node.type());
     } catch (MuroException _) {
       // The node may be in a CASE branch that never runs; otherwise execution raises the error.
       return node;

@@ -1,0 +1,88 @@
+package dev.muro.common.resource;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The memory of one session, transaction or query in the {@link MemoryLedger}. One thread at a time
+ * may resize it; any thread may close it.
+ */
+public final class LedgerAccount implements AutoCloseable {
+  /** An account up to this size never touches the ledger. The limit on sessions bounds their sum. */
+  public static final long FREE_BYTES = 16 * 1024;
+
+  private static final long MAX_OVERTAKING_BYTES = 128 * 1024;
+
+/** Above any size, so that a closed account reserves nothing more. */
+  private static final long CLOSED = Long.MAX_VALUE;
+
+  private final MemoryLedger ledger;
+  private final MemoryUse use;
+  private final AtomicLong reservedBytes = new AtomicLong();
+
+  public LedgerAccount(MemoryLedger ledger, MemoryUse use) {
+    this.ledger = ledger;
+    this.use = use;
+  }
+
+  /** Grows to at least {@code sizeBytes}, or fails with 53200. */
+  public void growTo(long sizeBytes) {
+    if (!tryGrowWithin(sizeBytes, ledger.getUseLimitBytes())) {
+      throw ledger.createRefusal(use);
+    }
+  }
+
+  /** Grows to at least {@code sizeBytes}, or returns false beyond the ledger's soft limit. */
+  public boolean tryGrowTo(long sizeBytes) {
+    return tryGrowWithin(sizeBytes, ledger.getSoftLimitBytes());
+  }
+
+  /**
+   * Blocks until {@link #tryGrowTo} succeeds, or fails with 53200 if the waiters make no progress.
+   * A huge estimate reserves most of the soft limit, so the largest work runs alone.
+   */
+  public void awaitGrowth(long sizeBytes, Runnable cancellationCheck) {
+    long targetBytes = Math.min(sizeBytes, ledger.getSoftLimitBytes() / 8 * 7);
+// The waiters may need the memory that this account already holds.
+boolean mayOvertake = targetBytes <= MAX_OVERTAKING_BYTES || !isEmpty();
+if (!mayOvertake || !tryGrowWithin(targetBytes, ledger.getUseLimitBytes())) {
+      ledger.awaitReservation(use, () -> tryGrowTo(targetBytes), cancellationCheck);
+    }
+  }
+
+  /** Releases what exceeds {@code sizeBytes}. */
+  public void shrinkTo(long sizeBytes) {
+    long heldBytes = reservedBytes.get();
+    long targetBytes = sizeBytes <= FREE_BYTES ? 0 : sizeBytes;
+    if (heldBytes > targetBytes && heldBytes != CLOSED && reservedBytes.compareAndSet(heldBytes, targetBytes)) {
+      ledger.release(use, heldBytes - targetBytes);
+    }
+  }
+
+  /** Returns whether this account holds nothing in the ledger. */
+  public boolean isEmpty() {
+    return reservedBytes.get() == 0;
+  }
+
+  /** Idempotent. */
+  @Override
+  public void close() {
+    long heldBytes = reservedBytes.getAndSet(CLOSED);
+    if (heldBytes != 0 && heldBytes != CLOSED) {
+      ledger.release(use, heldBytes);
+    }
+  }
+
+  private boolean tryGrowWithin(long sizeBytes, long limitBytes) {
+    long heldBytes = reservedBytes.get();
+    if (sizeBytes - FREE_BYTES <= heldBytes) {
+      return true;
+    }
+    if (!ledger.tryReserve(use, sizeBytes - heldBytes, limitBytes)) {
+      return false;
+    }
+    if (!reservedBytes.compareAndSet(heldBytes, sizeBytes)) {
+      ledger.release(use, sizeBytes - heldBytes);
+    }
+    return true;
+  }
+}

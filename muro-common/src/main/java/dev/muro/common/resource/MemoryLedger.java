@@ -1,0 +1,148 @@
+package dev.muro.common.resource;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+
+/**
+ * The heap that the work of a node has reserved. One {@link MemoryUse} may take two thirds of the
+ * total, so it cannot starve the others. Thread-safe and lock-free, so the node loop may use it.
+ */
+public final class MemoryLedger {
+  /** A wait fails when no waiter of its use has been served for this long. */
+  private static final Duration DEFAULT_STALL_TIMEOUT = Duration.ofSeconds(10);
+
+  /** The first waiter polls, which spares every release a test for waiters. */
+  private static final long POLL_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
+
+  private static final long CANCELLATION_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
+
+  private static final class Balance {
+    final AtomicLong reservedBytes = new AtomicLong();
+
+    /** Holds at most one thread per session. */
+    final Queue<Thread> waiters = new ConcurrentLinkedQueue<>();
+
+    volatile long lastGrantNanos = System.nanoTime();
+  }
+
+  private final long useLimitBytes;
+  private final Duration stallTimeout;
+  private final AtomicLong totalBytes = new AtomicLong();
+  private final Map<MemoryUse, Balance> balances = new EnumMap<>(MemoryUse.class);
+
+  /** Creates a ledger in which each use may reserve {@code useLimitBytes}. */
+  public MemoryLedger(long useLimitBytes) {
+    this(useLimitBytes, DEFAULT_STALL_TIMEOUT);
+  }
+
+  MemoryLedger(long useLimitBytes, Duration stallTimeout) {
+    this.useLimitBytes = useLimitBytes;
+    this.stallTimeout = stallTimeout;
+    for (MemoryUse use : MemoryUse.values()) {
+      balances.put(use, new Balance());
+    }
+  }
+
+  /** Returns a ledger that leaves half of the heap to fixed-size caches and to the collector. */
+  public static MemoryLedger createForHeap() {
+    return new MemoryLedger(Runtime.getRuntime().maxMemory() / 3);
+  }
+
+  public long getUseLimitBytes() {
+    return useLimitBytes;
+  }
+
+  /** Returns the limit for work that can spill or wait, and so leaves room for work that can't. */
+  public long getSoftLimitBytes() {
+    return useLimitBytes / 4 * 3;
+  }
+
+  public long getReservedBytes(MemoryUse use) {
+    return getBalance(use).reservedBytes.get();
+  }
+
+  /** Reserves {@code bytes}, or fails with 53200 and reserves nothing. */
+  public void reserve(MemoryUse use, long bytes) {
+    if (!tryReserve(use, bytes, useLimitBytes)) {
+      throw createRefusal(use);
+    }
+  }
+
+  public void release(MemoryUse use, long bytes) {
+    getBalance(use).reservedBytes.addAndGet(-bytes);
+    totalBytes.addAndGet(-bytes);
+  }
+
+  public MuroException createRefusal(MemoryUse use) {
+    return new MuroException(
+        SqlState.OUT_OF_MEMORY,
+        "out of memory: %s on this node hold %d of at most %d bytes, and all work %d of %d"
+            .formatted(use.name().toLowerCase(Locale.ROOT), getReservedBytes(use), useLimitBytes, totalBytes.get(), computeTotalLimit(useLimitBytes)));
+  }
+
+  /** Reserves {@code bytes} if {@code use} then stays within {@code limitBytes}. */
+  boolean tryReserve(MemoryUse use, long bytes, long limitBytes) {
+    AtomicLong reservedBytes = getBalance(use).reservedBytes;
+    if (!tryAdd(reservedBytes, bytes, limitBytes)) {
+      return false;
+    }
+    if ((use == MemoryUse.LEADERS || HeapGuard.PROCESS.hasRoomFor(bytes))
+        && tryAdd(totalBytes, bytes, computeTotalLimit(limitBytes))) {
+      return true;
+    }
+    reservedBytes.addAndGet(-bytes);
+    return false;
+  }
+
+  /** Repeats {@code attempt} after all earlier waiters of {@code use}, or fails with 53200. */
+  void awaitReservation(MemoryUse use, BooleanSupplier attempt, Runnable cancellationCheck) {
+    Balance balance = getBalance(use);
+    if (balance.waiters.isEmpty() && attempt.getAsBoolean()) {
+      return;
+    }
+    Thread self = Thread.currentThread();
+    long startNanos = System.nanoTime();
+    balance.waiters.add(self);
+    try {
+      while (true) {
+        boolean isFirst = self.equals(balance.waiters.peek());
+        if (isFirst && attempt.getAsBoolean()) {
+          balance.lastGrantNanos = System.nanoTime();
+          return;
+        }
+        cancellationCheck.run();
+        if (System.nanoTime() - Math.max(startNanos, balance.lastGrantNanos) > stallTimeout.toNanos()) {
+          throw createRefusal(use);
+        }
+        LockSupport.parkNanos(isFirst ? POLL_INTERVAL_NANOS : CANCELLATION_INTERVAL_NANOS);
+      }
+    } finally {
+      balance.waiters.remove(self);
+      LockSupport.unpark(balance.waiters.peek());
+    }
+  }
+
+  /** Never exceeds the limit, even briefly: a large failing request must not fail a small one. */
+  private static boolean tryAdd(AtomicLong counter, long bytes, long limitBytes) {
+    return counter.getAndUpdate(value -> value + bytes <= limitBytes ? value + bytes : value) + bytes <= limitBytes;
+  }
+
+  private static long computeTotalLimit(long limitBytes) {
+    return limitBytes / 2 * 3;
+  }
+
+  private Balance getBalance(MemoryUse use) {
+    return requireNonNull(balances.get(use));
+  }
+}

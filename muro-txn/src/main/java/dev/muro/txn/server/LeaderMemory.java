@@ -1,0 +1,97 @@
+package dev.muro.txn.server;
+
+import dev.muro.common.resource.LedgerAccount;
+import dev.muro.common.resource.MemoryLedger;
+import dev.muro.common.resource.MemoryUse;
+import dev.muro.txn.protocol.Request;
+import dev.muro.txn.protocol.Response;
+import dev.muro.txn.protocol.Timeouts;
+import dev.muro.txn.protocol.Write;
+import dev.muro.txn.routing.NodeServices;
+import dev.muro.txn.state.SortedWrites;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Bounds the locks and the pending writes that all gateways together have at this node. */
+final class LeaderMemory {
+  private static final long LOCK_HEAP_BYTES = 256;
+
+  /** A request for at most this many locks is never refused; its gateway accounts for it. */
+  private static final int MAX_FREE_LOCK_COUNT = 64;
+
+  /** A write is held in the request and in its log entry. */
+  private static final int COPY_COUNT = 2;
+
+  private static final long RESEND_DELAY_NANOS = 100 * Timeouts.MILLISECOND;
+
+  private final NodeServices node;
+  private final MemoryLedger ledger;
+  private final LongSupplier lockCounter;
+  private final LedgerAccount lockMemory;
+
+  /** The last count, plus the locks of the large requests since. */
+  private long lockCount;
+
+  private int pendingRequestCount;
+
+  LeaderMemory(NodeServices node, LongSupplier lockCounter) {
+    this.node = node;
+    this.ledger = node.getControls().memory();
+    this.lockCounter = lockCounter;
+    this.lockMemory = new LedgerAccount(ledger, MemoryUse.LEADERS);
+  }
+
+  /** Returns the callback for the answer to {@code request}, or null if it must not be served. */
+  @Nullable Consumer<Response> reserveRequest(Request.ToGroup request, Consumer<Response> reply) {
+    return switch (request) {
+      case Request.LockedRead read -> reserveLocks(read.listRanges().size(), reply);
+      case Request.LockPart lock -> reserveLocks(lock.part().writes().size() + lock.part().conditions().size() + lock.part().reads().size(), reply);
+      case Request.Commit commit -> reserveWrites(commit.part().writes(), reply);
+      case Request.Stage stage -> reserveWrites(stage.writes(), reply);
+      default -> reply;
+    };
+  }
+
+  /** Releases the memory of the locks that have ended. */
+  void recountLocks() {
+    lockCount = lockCounter.getAsLong();
+    lockMemory.shrinkTo(lockCount * LOCK_HEAP_BYTES);
+  }
+
+  private @Nullable Consumer<Response> reserveLocks(int count, Consumer<Response> reply) {
+    if (count <= MAX_FREE_LOCK_COUNT) {
+      return reply;
+    }
+    if (!lockMemory.tryGrowTo((lockCount + count) * LOCK_HEAP_BYTES)) {
+      recountLocks();
+      if (!lockMemory.tryGrowTo((lockCount + count) * LOCK_HEAP_BYTES)) {
+        reply.accept(new Response.OutOfMemory());
+        return null;
+      }
+    }
+    lockCount += count;
+    return reply;
+  }
+
+  /** One request always proceeds: its own transaction may hold the memory that is missing. */
+  private @Nullable Consumer<Response> reserveWrites(List<Write> writes, Consumer<Response> reply) {
+    long sizeBytes = COPY_COUNT * SortedWrites.computeSizeBytes(writes);
+    if (sizeBytes <= LedgerAccount.FREE_BYTES) {
+      return reply;
+    }
+    LedgerAccount account = new LedgerAccount(ledger, MemoryUse.LEADERS);
+    if (!account.tryGrowTo(sizeBytes) && pendingRequestCount > 0) {
+      // The gateway still has the writes, and sends them again.
+      node.schedule(RESEND_DELAY_NANOS, () -> reply.accept(new Response.Waiting(false)));
+      return null;
+    }
+    pendingRequestCount++;
+    return response -> {
+      pendingRequestCount--;
+      account.close();
+      reply.accept(response);
+    };
+  }
+}
