@@ -1,31 +1,39 @@
 package dev.muro.server;
 
 import dev.muro.common.Environment;
+import dev.muro.common.resource.AdmissionQueue;
 import dev.muro.common.resource.Timing;
 import java.time.Duration;
+import java.util.function.LongSupplier;
 
 /**
- * Measures the queueing delay of the node loop as the lateness of a timer. Unlike the wait of a
- * task, that includes the time in which the loop does not read its sockets.
+ * Measures the queueing delay of the node loop, and drives admission with it. The delay is the
+ * lateness of a timer, which includes the time in which the loop does not read its sockets.
  */
 final class LoopMonitor {
-  private static final long PROBE_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
+  private static final long IDLE_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
+  private static final long BACKLOG_INTERVAL_NANOS = Duration.ofMillis(5).toNanos();
 
   private final Environment environment;
+  private final AdmissionQueue admission;
+  private final LongSupplier sessionDelayNanos;
 
-  LoopMonitor(Environment environment) {
+  LoopMonitor(Environment environment, LongSupplier sessionDelayNanos) {
     this.environment = environment;
+    this.admission = environment.controls().admission();
+    this.sessionDelayNanos = sessionDelayNanos;
   }
 
   void scheduleProbe() {
-    long dueNanos = environment.clock().getMonotonicNanos() + PROBE_INTERVAL_NANOS;
-    environment
-        .loop()
-        .schedule(
-            PROBE_INTERVAL_NANOS,
-            () -> {
-              environment.recordDurationSince(Timing.NODE_LOOP_DELAY, dueNanos);
-              scheduleProbe();
-            });
+    long intervalNanos = admission.getWaitingCount() > 0 ? BACKLOG_INTERVAL_NANOS : IDLE_INTERVAL_NANOS;
+    long dueNanos = environment.clock().getMonotonicNanos() + intervalNanos;
+    environment.loop().schedule(intervalNanos, () -> runProbe(dueNanos));
+  }
+
+  private void runProbe(long dueNanos) {
+    long delayNanos = environment.clock().getMonotonicNanos() - dueNanos;
+    environment.controls().metrics().recordDuration(Timing.NODE_LOOP_DELAY, delayNanos);
+    admission.runTick(Math.max(delayNanos, sessionDelayNanos.getAsLong()));
+    scheduleProbe();
   }
 }

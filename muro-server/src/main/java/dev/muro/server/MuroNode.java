@@ -1,5 +1,7 @@
 package dev.muro.server;
 
+import dev.muro.common.resource.Timing;
+import dev.muro.common.resource.AdmissionQueue;
 import dev.muro.common.resource.MemoryLedger;
 import dev.muro.allocator.PlannerAccess;
 import dev.muro.catalog.Catalog;
@@ -144,8 +146,9 @@ public final class MuroNode implements AutoCloseable {
                     Path.of(config.tls().authorityCertificate()),
                     Path.of(config.tls().certificate()),
                     Path.of(config.tls().privateKey()))));
-    MemoryLedger memory = MemoryLedger.createForHeap();
-PrometheusMetrics metrics = register(new PrometheusMetrics(memory));
+PrometheusMetrics metrics = register(new PrometheusMetrics());
+ResourceControls controls = new ResourceControls(metrics, MemoryLedger.createForHeap(), new AdmissionQueue(System::nanoTime, metrics));
+metrics.registerGauges(controls);
     Environment environment =
         new Environment(
             nodeId,
@@ -153,8 +156,8 @@ PrometheusMetrics metrics = register(new PrometheusMetrics(memory));
             loop,
             new FileDisk(directory.getLogDirectory()),
             new SplittableRandom(),
-            new ResourceControls(metrics, memory));
-    new LoopMonitor(environment).scheduleProbe();
+            controls);
+    new LoopMonitor(environment, metrics.createMeanSampler(Timing.SESSION_LOOP_DELAY)).scheduleProbe();
     Transport transport = new RelayingTransport(environment, sockets);
     DataServices data =
         Futures.await(

@@ -1,5 +1,6 @@
 package dev.muro.txn;
 
+import dev.muro.txn.server.LeaderAdmission;
 import dev.muro.common.Clock;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
@@ -35,7 +36,8 @@ public final class TxnNode {
   private final GroupCaller caller;
   private final CommitResolver resolver;
   private final TxnServer server;
-  private final Gateway gateway;
+  private final LeaderAdmission admission;
+private final Gateway gateway;
   private final WallClockSampler wallClockSampler;
 
   /** Creates the service and registers it with {@code transport}. */
@@ -52,6 +54,7 @@ public final class TxnNode {
     caller = new GroupCaller(node);
     resolver = new CommitResolver(caller);
     server = new TxnServer(node, environment, store, resolver, transformer);
+admission = new LeaderAdmission(node, server);
     gateway =
         new Gateway(
             node,
@@ -92,7 +95,9 @@ public final class TxnNode {
 
   private void handleRequest(NodeId source, Request request, Consumer<Response> reply) {
     switch (request) {
-      case Request.ToGroup toGroup -> server.handleRequest(toGroup, reply);
+      // This node's own sessions were admitted before they began their transactions.
+case Request.ToGroup toGroup when source.equals(node.getSelf()) -> server.handleRequest(toGroup, reply);
+case Request.ToGroup toGroup -> admission.handleRequest(toGroup, reply);
       case Request.Poll poll -> reply.accept(server.answerPoll(source, poll));
       case Request.RevokeReadLease revoke -> reply.accept(server.revokeReadLease(revoke.group()));
       case Request.ProbeTransactions probe -> reply.accept(gateway.answerProbe(probe));

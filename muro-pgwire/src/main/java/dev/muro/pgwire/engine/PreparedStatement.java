@@ -20,4 +20,7 @@ public interface PreparedStatement {
    * session checks it before every execution and replay, so it must be cheap.
    */
   boolean isCurrent();
+
+/** Returns false for a statement that must also run on an overloaded node. */
+default boolean needsAdmission() { return true; }
 }

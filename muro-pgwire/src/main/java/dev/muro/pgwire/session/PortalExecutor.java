@@ -174,6 +174,7 @@ rowCount++;
     cancellation.throwIfCancelled();
     notifier.clearReadTimestamp();
     PreparedStatement prepared = portal.getStatement().getCurrentPrepared();
+transactions.awaitAdmission(prepared, cancellation);
     EngineTransaction transaction =
         transactions.getOrBeginTransaction(portal.getStatement(), prepared);
     StatementContext context =

@@ -1,5 +1,6 @@
 package dev.muro.pgwire.session;
 
+import dev.muro.pgwire.engine.Cancellation;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.pgwire.engine.EngineTransaction;
@@ -39,7 +40,8 @@ final class TransactionController {
   private final MessageWriter writer;
   private final TransactionLookahead lookahead;
 
-  private SessionState state;
+  private final SessionAdmission admission;
+private SessionState state;
   private @Nullable Instant startTime;
 
   // Both are null until the first statement, and after the transaction.
@@ -66,6 +68,7 @@ final class TransactionController {
       Settings settings) {
     this.services = services;
     this.batch = batch;
+this.admission = new SessionAdmission(services.controls().admission());
     this.objects = objects;
     this.writer = writer;
     this.lookahead = new TransactionLookahead(batch, objects, services.statementCache());
@@ -114,7 +117,12 @@ final class TransactionController {
     }
   }
 
-  /** Returns the transaction for {@code statement}. Call it before the step writes any output. */
+  /** Blocks until the node admits the transaction of {@code prepared}, or fails with 53000. */
+void awaitAdmission(PreparedStatement prepared, Cancellation cancellation) {
+ if (prepared.needsAdmission()) { admission.acquirePermit(cancellation); }
+}
+
+/** Returns the transaction for {@code statement}. Call it before the step writes any output. */
   EngineTransaction getOrBeginTransaction(ClientStatement statement, PreparedStatement prepared) {
     if (!prepared.isReadOnly() && (state.readOnly() || (options != null && options.readOnly()))) {
       throw new MuroException(
@@ -284,6 +292,7 @@ final class TransactionController {
   }
 
   private void endTransaction(Settings settings) {
+admission.releasePermit();
     discardCheckpoint();
     state = SessionState.createIdle(settings);
     confirmedOutputBytes = null;

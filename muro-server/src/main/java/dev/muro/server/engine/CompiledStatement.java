@@ -35,6 +35,7 @@ private final EngineServices services;
   private final BoundStatement bound;
   private final Optional<List<ResultColumn>> resultColumns;
   private final List<ViewDescriptor> views;
+private final boolean needsAdmission;
   private volatile @Nullable StatementPlan snapshotPlan;
   private volatile @Nullable StatementPlan lockingPlan;
   private volatile StatementRegistry.@Nullable Entry statistics;
@@ -58,7 +59,14 @@ this.services = services;
             .toList();
     this.resultColumns = bound.returnsRows() ? Optional.of(columns) : Optional.empty();
     this.views = Views.listViews(schema.catalog(), bound.relationNames());
-  }
+// Connection checks, system views and an operator's remedies must work during an overload.
+this.needsAdmission = switch (bound.action()) {
+ case BoundStatement.Call _, BoundStatement.SchemaChange _ -> false;
+ default -> !isReadOnly() || bound.relationNames().stream().anyMatch(schema.catalog()::containsName);
+};
+}
+
+@Override public boolean needsAdmission() { return needsAdmission; }
 
   @Override
   public List<SqlType> getParameterTypes() {

@@ -1,5 +1,7 @@
 package dev.muro.server.status;
 
+import java.util.function.LongSupplier;
+import dev.muro.common.resource.ResourceControls;
 import dev.muro.common.resource.MemoryLedger;
 import io.micrometer.core.instrument.Gauge;
 import dev.muro.common.resource.MemoryUse;
@@ -38,7 +40,7 @@ public final class PrometheusMetrics implements Metrics, AutoCloseable {
   private final Map<Timing, Timer> timers = new EnumMap<>(Timing.class);
   private final Map<Event, Counter> counters = new EnumMap<>(Event.class);
 
-  public PrometheusMetrics(MemoryLedger memory) {
+  public PrometheusMetrics() {
     registry
         .config()
         .meterFilter(
@@ -58,9 +60,7 @@ public final class PrometheusMetrics implements Metrics, AutoCloseable {
     for (Timing timing : Timing.values()) {
       timers.put(timing, registry.timer(formatName(timing)));
     }
-    for (MemoryUse use : MemoryUse.values()) {
-Gauge.builder("muro.reserved.memory.bytes", () -> memory.getReservedBytes(use)).tag("use", use.name().toLowerCase(Locale.ROOT)).register(registry); }
-for (Event event : Event.values()) {
+    for (Event event : Event.values()) {
       counters.put(event, registry.counter(formatName(event)));
     }
   }
@@ -75,7 +75,30 @@ for (Event event : Event.values()) {
     requireNonNull(counters.get(event)).increment();
   }
 
-  /** Returns all values in Prometheus' text format. */
+  /** Publishes the state of {@code controls}. */
+public void registerGauges(ResourceControls controls) {for (MemoryUse use : MemoryUse.values()) {
+Gauge.builder("muro.reserved.memory.bytes", () -> controls.memory().getReservedBytes(use)).tag("use", use.name().toLowerCase(Locale.ROOT)).register(registry); }
+
+Gauge.builder("muro.admission.waiting", controls.admission()::getWaitingCount).register(registry);
+Gauge.builder("muro.admission.limit", controls.admission()::getConcurrencyLimit).register(registry);
+}
+
+/** Returns a supplier of the mean nanoseconds of {@code timing} since its previous call. */
+public LongSupplier createMeanSampler(Timing timing) {
+ Timer timer = requireNonNull(timers.get(timing));
+ return new LongSupplier() {
+  private long count;
+  private double totalNanos;
+
+  @Override public long getAsLong() {
+   long previousCount = count; double previousNanos = totalNanos;
+   count = timer.count(); totalNanos = timer.totalTime(TimeUnit.NANOSECONDS);
+   return (long) ((totalNanos - previousNanos) / Math.max(1, count - previousCount));
+  }
+ };
+}
+
+/** Returns all values in Prometheus' text format. */
   String formatText() {
     return registry.scrape();
   }

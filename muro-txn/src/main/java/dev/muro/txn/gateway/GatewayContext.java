@@ -116,6 +116,7 @@ record GatewayContext(
       case Response.TooLarge(String message) ->
           new MuroException(SqlState.PROGRAM_LIMIT_EXCEEDED, message);
       case Response.OutOfMemory _ -> new MuroException(SqlState.OUT_OF_MEMORY, "out of memory: the leader of group %d (%s) holds too many locks".formatted(group.value(), describeGroup(group)));
+case Response.Overloaded _ -> new MuroException(SqlState.INSUFFICIENT_RESOURCES, "the leader of group " + group.value() + " is overloaded; retry after a delay");
 case Response.DiskFull _ ->
           new MuroException(
               SqlState.DISK_FULL,

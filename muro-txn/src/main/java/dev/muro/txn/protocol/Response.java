@@ -141,6 +141,9 @@ public sealed interface Response {
 /** The leader has no memory for the requested locks. */
 record OutOfMemory() implements Response {}
 
+/** The node sheds load, and has not started the request. */
+record Overloaded() implements Response {}
+
   /** Answers {@code GetUptime}. Readings with the same {@code bootId} are comparable. */
   record Uptime(long bootId, long nanos) implements Response {}
 

@@ -1,5 +1,6 @@
 package dev.muro.txn.server;
 
+import dev.muro.txn.protocol.TransactionId;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.txn.api.KvClient;
@@ -44,6 +45,8 @@ final class Leader {
   }
 
   long countKeyLocks() { return prepares.getLocks().countKeyLocks(); }
+
+boolean hasHolder(TransactionId transaction) { return prepares.getLocks().findHolder(transaction) != null; }
 
 boolean hasLease() {
     return gate.hasLease();

@@ -1,5 +1,6 @@
 package dev.muro.txn.server;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
@@ -83,11 +84,13 @@ memory = new LeaderMemory(node, this::countKeyLocks);
   }
 
   /** Serves {@code request} and passes its one answer to {@code reply}. */
-  public void handleRequest(Request.ToGroup request, Consumer<Response> reply) {
+  public void handleRequest(Request.ToGroup request, Consumer<Response> reply) { handleRequest(request, node.getMonotonicNanos(), reply); }
+
+void handleRequest(Request.ToGroup request, long arrivalNanos, Consumer<Response> reply) {
     GroupServer server = servers.get(request.group());
     if (server != null) {
       Consumer<Response> accountedReply = memory.reserveRequest(request, reply);
-if (accountedReply != null) { server.handleRequest(request, new Call(accountedReply, node.getMonotonicNanos())); }
+if (accountedReply != null) { server.handleRequest(request, new Call(accountedReply, arrivalNanos)); }
       return;
     }
     GroupRoute route = node.getLayout().findGroupOrSuccessor(request.group());
@@ -204,6 +207,8 @@ memory.recountLocks();
           }
         });
   }
+
+@Nullable Leader findLeader(GroupId groupId) { GroupServer server = servers.get(groupId); return server == null ? null : server.getLeader(); }
 
 private long countKeyLocks() { return servers.values().stream().map(GroupServer::getLeader).filter(Objects::nonNull).mapToLong(Leader::countKeyLocks).sum(); }
 }

@@ -1,0 +1,34 @@
+package dev.muro.common.resource;
+
+import java.time.Duration;
+
+/**
+ * The work that passes the {@link AdmissionQueue}. Consensus, and the later requests of an admitted
+ * transaction, never wait there.
+ */
+public enum AdmissionClass {
+  /** Another gateway's prepare, for which other groups have already worked and hold locks. */
+  REMOTE_PREPARE(3, Duration.ofMillis(400)),
+  /** The first request of another gateway's transaction. */
+  REMOTE_TRANSACTION(1, Duration.ofMillis(400)),
+  /** A new transaction of a session on this node. */
+  LOCAL_TRANSACTION(1, Duration.ofSeconds(1));
+
+  private final int weight;
+  private final long timeoutNanos;
+
+  AdmissionClass(int weight, Duration timeout) {
+    this.weight = weight;
+    this.timeoutNanos = timeout.toNanos();
+  }
+
+  /** Returns this class's share of the admissions while all classes wait. */
+  int getWeight() {
+    return weight;
+  }
+
+  /** Returns the longest wait. A gateway takes a leader that is silent for 1 s for dead. */
+  long getTimeoutNanos() {
+    return timeoutNanos;
+  }
+}

@@ -1,0 +1,229 @@
+package dev.muro.common.resource;
+
+import java.util.function.LongSupplier;
+import dev.muro.common.resource.Admission.Permit;
+import dev.muro.common.resource.Admission.Refusal;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a node's backlog in front of its loops instead of inside them, where it would delay
+ * heartbeats and running transactions. Thread-safe and lock-free.
+ *
+ * <p>Requests beyond the {@link ConcurrencyLimit} wait in order of arrival, so a pause or a burst
+ * refuses nothing. Once one times out in a lasting backlog, the queue <em>sheds</em>: it admits the
+ * newest requests, whose clients still wait, and refuses the others early.
+ *
+ * <p>A session has at most a few requests here, so the limit on sessions bounds the queue.
+ */
+public final class AdmissionQueue {
+  /** A backlog must last this long to start the shedding, which ends this long after a refusal. */
+  private static final long OVERLOAD_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private static final long SHEDDING_TIMEOUT_NANOS = Duration.ofMillis(100).toNanos();
+
+  /**
+   * Early refusals are this far apart on average. A refusal costs half of a point read, so clients
+   * that retry at once could otherwise keep the node busy with refusals alone.
+   */
+  private static final long REFUSAL_INTERVAL_NANOS = 100_000;
+
+  /** A permit counts for one to two periods. A request that takes longer waits for something else. */
+  private static final long PERMIT_PERIOD_NANOS = Duration.ofMillis(400).toNanos();
+
+  /** After this long without a tick, the node loop is behind with its sockets. */
+  private static final long OVERDUE_TICK_NANOS = Duration.ofMillis(70).toNanos();
+
+  private static final long DEMAND_WINDOW_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private record Waiter(long arrivalNanos, CompletableFuture<Admission> decision) {}
+
+  private final LongSupplier monotonicNanos;
+  private final Metrics metrics;
+  private final ConcurrencyLimit limit = new ConcurrencyLimit();
+  private final Map<AdmissionClass, Deque<Waiter>> queues = new EnumMap<>(AdmissionClass.class);
+
+  /** Each queue as often as its weight. */
+  private final List<Deque<Waiter>> rotation = new ArrayList<>();
+
+  private final AtomicInteger rotationIndex = new AtomicInteger();
+  private final AtomicInteger waitingCount = new AtomicInteger();
+  private final LongAdder admittedCount = new LongAdder();
+  private volatile Permit currentPermit = new Permit();
+  private volatile Permit previousPermit = new Permit();
+  private volatile boolean started;
+  private volatile boolean shedding;
+  private volatile long lastTickNanos;
+  private volatile double demandFactor = 1;
+
+  /** Confined to {@link #runTick}, as are the following fields. */
+  private long backlogStartNanos;
+
+  private long lastRefusalNanos;
+  private long periodStartNanos;
+  private long windowStartNanos;
+  private long windowRefusalCount;
+
+  /** Creates a queue that admits everything until the first {@link #runTick}. */
+  public AdmissionQueue(LongSupplier monotonicNanos, Metrics metrics) {
+    this.monotonicNanos = monotonicNanos;
+    this.metrics = metrics;
+    for (AdmissionClass type : AdmissionClass.values()) {
+      Deque<Waiter> queue = new ConcurrentLinkedDeque<>();
+      queues.put(type, queue);
+      rotation.addAll(Collections.nCopies(type.getWeight(), queue));
+    }
+    periodStartNanos = monotonicNanos.getAsLong();
+    windowStartNanos = periodStartNanos;
+    lastTickNanos = periodStartNanos;
+  }
+
+  /** Returns a permit, or null if the request must {@link #enqueueRequest wait}. */
+  public @Nullable Permit tryAdmit(AdmissionClass type) {
+    // A remote read ends before the next is decoded, so only the tick shows a backlog of them.
+    if (started && (waitingCount.get() > 0 || !hasFreePermit()
+        || (type != AdmissionClass.LOCAL_TRANSACTION && monotonicNanos.getAsLong() - lastTickNanos > OVERDUE_TICK_NANOS))) {
+      return null;
+    }
+    return issuePermit();
+  }
+
+  /** Returns the decision, which completes on any thread. The caller may complete it to cancel. */
+  public CompletableFuture<Admission> enqueueRequest(AdmissionClass type) {
+    Waiter waiter = new Waiter(monotonicNanos.getAsLong(), new CompletableFuture<>());
+    waitingCount.incrementAndGet();
+    Objects.requireNonNull(queues.get(type)).addLast(waiter);
+    admitWaiters();
+    return waiter.decision();
+  }
+
+  /** Ends the request that got {@code permit}. A permit that is never released expires. */
+  public void releasePermit(Permit permit) {
+    permit.holderCount.decrementAndGet();
+    admitWaiters();
+  }
+
+  public int getWaitingCount() {
+    return waitingCount.get();
+  }
+
+  public int getConcurrencyLimit() {
+    return limit.getLimit();
+  }
+
+  /** Returns the last second's admitted, refused and waiting requests per admitted request. */
+  public double getDemandFactor() {
+    return demandFactor;
+  }
+
+  /** Adapts to the loops' present queueing delay, and ends overdue waits. For one thread. */
+  public void runTick(long delayNanos) {
+    long nowNanos = monotonicNanos.getAsLong();
+    long refusalBudget = (nowNanos - lastTickNanos) / REFUSAL_INTERVAL_NANOS;
+    lastTickNanos = nowNanos;
+    started = true;
+    limit.recordDelay(delayNanos, countRunning());
+    if (nowNanos - periodStartNanos >= PERMIT_PERIOD_NANOS) {
+      periodStartNanos = nowNanos;
+      previousPermit = currentPermit;
+      currentPermit = new Permit();
+    }
+    admitWaiters();
+    if (waitingCount.get() == 0) {
+      backlogStartNanos = nowNanos;
+    }
+    for (AdmissionClass type : AdmissionClass.values()) {
+      refusalBudget -= refuseOverdue(type, refusalBudget, nowNanos);
+    }
+    if (nowNanos - lastRefusalNanos > OVERLOAD_NANOS) {
+      shedding = false;
+    }
+    if (nowNanos - windowStartNanos >= DEMAND_WINDOW_NANOS) {
+      demandFactor = 1 + (double) (windowRefusalCount + waitingCount.get()) / Math.max(1, admittedCount.sumThenReset());
+      windowStartNanos = nowNanos;
+      windowRefusalCount = 0;
+    }
+  }
+
+  /** Returns the number of refusals, of which at most {@code budget} are early. */
+  private int refuseOverdue(AdmissionClass type, long budget, long nowNanos) {
+    Deque<Waiter> queue = Objects.requireNonNull(queues.get(type));
+    int count = 0;
+    for (Waiter oldest = queue.peekFirst(); oldest != null; oldest = queue.peekFirst()) {
+      long timeoutNanos = shedding && count < budget ? SHEDDING_TIMEOUT_NANOS : type.getTimeoutNanos();
+      if (nowNanos - oldest.arrivalNanos() < timeoutNanos) {
+        break;
+      }
+      if (queue.removeFirstOccurrence(oldest)) {
+        waitingCount.decrementAndGet();
+        count++;
+        oldest.decision().complete(chooseRefusal(nowNanos));
+      }
+    }
+    return count;
+  }
+
+  private Refusal chooseRefusal(long nowNanos) {
+    if (!shedding && nowNanos - backlogStartNanos < OVERLOAD_NANOS) {
+      return Refusal.POSTPONED;
+    }
+    shedding = true;
+    lastRefusalNanos = nowNanos;
+    windowRefusalCount++;
+    metrics.countEvent(Event.OVERLOAD_REFUSALS);
+    return Refusal.OVERLOADED;
+  }
+
+  /** Concurrent calls may exceed the limit by one each, which is harmless. */
+  private void admitWaiters() {
+    while (waitingCount.get() > 0 && hasFreePermit()) {
+      Waiter waiter = pollWaiter();
+      if (waiter == null) {
+        return;
+      }
+      waitingCount.decrementAndGet();
+      metrics.recordDuration(Timing.ADMISSION_WAIT, monotonicNanos.getAsLong() - waiter.arrivalNanos());
+      Permit permit = issuePermit();
+      if (!waiter.decision().complete(permit)) {
+        permit.holderCount.decrementAndGet();
+      }
+    }
+  }
+
+  private @Nullable Waiter pollWaiter() {
+    Waiter waiter = null;
+    int index = rotationIndex.get();
+    for (int step = 0; step < rotation.size() && waiter == null; step++) {
+      index = (index + 1) % rotation.size();
+      waiter = shedding ? rotation.get(index).pollLast() : rotation.get(index).pollFirst();
+    }
+    rotationIndex.set(index);
+    return waiter;
+  }
+
+  private Permit issuePermit() {
+    Permit permit = currentPermit;
+    permit.holderCount.incrementAndGet();
+    admittedCount.increment();
+    return permit;
+  }
+
+  private boolean hasFreePermit() {
+    return countRunning() < limit.getLimit();
+  }
+
+  private int countRunning() {
+    return currentPermit.holderCount.get() + previousPermit.holderCount.get();
+  }
+}

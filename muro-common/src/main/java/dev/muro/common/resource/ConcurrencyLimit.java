@@ -1,0 +1,45 @@
+package dev.muro.common.resource;
+
+import java.time.Duration;
+
+/**
+ * How many admitted requests may be in progress. It follows the queueing delay of the node's loops,
+ * not the requests' latency, so waits for locks, links and other nodes only raise it.
+ */
+final class ConcurrencyLimit {
+  /** A lower target wastes capacity on small batches; a transfer meets this delay several times. */
+  private static final long TARGET_DELAY_NANOS = Duration.ofMillis(10).toNanos();
+
+  /** A delay of this much above the target would take the whole limit. */
+  private static final double DECREASE_NANOS = Duration.ofMillis(400).toNanos();
+
+  /** One pause, however long, is no proof of overload. */
+  private static final double MAX_DECREASE = 0.3;
+
+  private static final double MAX_INCREASE = 0.2;
+
+  /** Keeps the node working when the delay has another cause, such as a busy machine. */
+  private static final int MIN_LIMIT = 48;
+
+  /** The burst that an idle node admits. Its work must take far less than a lease period. */
+  private static final int IDLE_LIMIT = 512;
+
+  private volatile int limit = IDLE_LIMIT;
+
+  /** Thread-safe. */
+  int getLimit() {
+    return limit;
+  }
+
+  /** Adapts to one sample of the delay, taken while {@code runningCount} requests ran. */
+  void recordDelay(long delayNanos, int runningCount) {
+    double next = limit;
+    if (delayNanos > TARGET_DELAY_NANOS) {
+      next *= 1 - Math.min(MAX_DECREASE, (delayNanos - TARGET_DELAY_NANOS) / DECREASE_NANOS);
+    } else {
+      double slack = 1 - (double) Math.max(0, delayNanos) / TARGET_DELAY_NANOS;
+      next = next * (1 + MAX_INCREASE * slack * slack) + 1;
+    }
+    limit = Math.clamp((long) next, MIN_LIMIT, Math.max(IDLE_LIMIT, 2 * runningCount));
+  }
+}

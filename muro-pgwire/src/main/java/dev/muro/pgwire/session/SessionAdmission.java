@@ -1,0 +1,50 @@
+package dev.muro.pgwire.session;
+
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.common.resource.Admission;
+import dev.muro.common.resource.AdmissionClass;
+import dev.muro.common.resource.AdmissionQueue;
+import dev.muro.pgwire.engine.Cancellation;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The permit of a session's transaction, which also covers the transaction's replays. */
+final class SessionAdmission {
+  /** Shared, since a stack trace would be a large part of a refusal's cost. */
+  @SuppressWarnings("StaticAssignmentOfThrowable")
+  private static final MuroException OVERLOADED =
+      new MuroException(SqlState.INSUFFICIENT_RESOURCES, "this node is overloaded and did not start the transaction; retry after a delay");
+
+  private final AdmissionQueue queue;
+  private Admission.@Nullable Permit permit;
+
+  SessionAdmission(AdmissionQueue queue) {
+    this.queue = queue;
+  }
+
+  /** Blocks until the transaction has a permit, or fails with 53000. */
+  void acquirePermit(Cancellation cancellation) {
+    if (permit == null) {
+      permit = queue.tryAdmit(AdmissionClass.LOCAL_TRANSACTION);
+    }
+    if (permit == null) {
+      CompletableFuture<Admission> decision = queue.enqueueRequest(AdmissionClass.LOCAL_TRANSACTION);
+      cancellation.setListener(() -> decision.complete(Admission.Refusal.CANCELLED));
+      permit = decision.join() instanceof Admission.Permit granted ? granted : null;
+      cancellation.setListener(null);
+      cancellation.throwIfCancelled();
+      if (permit == null) {
+        throw OVERLOADED;
+      }
+    }
+  }
+
+  /** Idempotent. */
+  void releasePermit() {
+    if (permit != null) {
+      queue.releasePermit(permit);
+      permit = null;
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package dev.muro.txn.server;
+
+import dev.muro.common.resource.Admission;
+import dev.muro.common.resource.AdmissionClass;
+import dev.muro.common.resource.AdmissionQueue;
+import dev.muro.replica.GroupDescriptor;
+import dev.muro.txn.protocol.Request;
+import dev.muro.txn.protocol.Response;
+import dev.muro.txn.protocol.SnapshotMode;
+import dev.muro.txn.protocol.TransactionId;
+import dev.muro.txn.routing.NodeServices;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Passes the first requests of other gateways' transactions through the node's admission queue. */
+public final class LeaderAdmission {
+  private final NodeServices node;
+  private final TxnServer server;
+  private final AdmissionQueue queue;
+
+  public LeaderAdmission(NodeServices node, TxnServer server) {
+    this.node = node;
+    this.server = server;
+    this.queue = node.getControls().admission();
+  }
+
+  /** Serves or refuses {@code request} of another node, and passes one answer to {@code reply}. */
+  public void handleRequest(Request.ToGroup request, Consumer<Response> reply) {
+    AdmissionClass type = request.group().equals(GroupDescriptor.SYSTEM_GROUP) ? null : classifyRequest(request);
+    if (type == null) {
+      server.handleRequest(request, reply);
+      return;
+    }
+    long arrivalNanos = node.getMonotonicNanos();
+    Admission.Permit permit = queue.tryAdmit(type);
+    if (permit != null) {
+      applyDecision(permit, request, arrivalNanos, reply);
+    } else {
+      var _ = queue.enqueueRequest(type).thenAccept(decision -> node.execute(() -> applyDecision(decision, request, arrivalNanos, reply)));
+    }
+  }
+
+  private void applyDecision(Admission decision, Request.ToGroup request, long arrivalNanos, Consumer<Response> reply) {
+    switch (decision) {
+      case Admission.Permit permit ->
+          server.handleRequest(request, arrivalNanos, response -> {
+            queue.releasePermit(permit);
+            reply.accept(response);
+          });
+      case Admission.Refusal refusal ->
+          reply.accept(refusal == Admission.Refusal.POSTPONED ? new Response.Waiting(false) : new Response.Overloaded());
+    }
+  }
+
+  /** Returns null for a request that continues or ends work, and so never waits. */
+  private @Nullable AdmissionClass classifyRequest(Request.ToGroup request) {
+    return switch (request) {
+      case Request.SnapshotRead read when read.mode() == SnapshotMode.PICK -> AdmissionClass.REMOTE_TRANSACTION;
+      case Request.LockedRead read when isNew(request, read.contender().id()) -> AdmissionClass.REMOTE_TRANSACTION;
+      case Request.LockPart lock when isNew(request, lock.contender().id()) -> AdmissionClass.REMOTE_TRANSACTION;
+      case Request.Commit commit when isNew(request, commit.id().transaction()) ->
+          commit.participants().isEmpty() ? AdmissionClass.REMOTE_TRANSACTION : AdmissionClass.REMOTE_PREPARE;
+      default -> null;
+    };
+  }
+
+  private boolean isNew(Request.ToGroup request, TransactionId transaction) {
+    Leader leader = server.findLeader(request.group());
+    return leader != null && !leader.hasHolder(transaction);
+  }
+}
