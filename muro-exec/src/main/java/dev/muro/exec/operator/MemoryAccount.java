@@ -13,7 +13,7 @@ public final class MemoryAccount implements AutoCloseable {
 
   private static final int INPUT_COPY_COUNT = 2;
 private static final long ARRAY_HEADER_BYTES = 16;
-  private static final long REFERENCE_BYTES = 4;
+  private static final long REFERENCE_BYTES = 8;
 
   private final MemoryPool pool;
   private long usedBytes;
@@ -26,7 +26,7 @@ private long maxInputBatchBytes;
     this.pool = pool;
   }
 
-  /** Estimates the heap that {@code row} retains, with compressed object pointers. */
+  /** Estimates the heap that {@code row} retains. */
   public static long estimateRowBytes(@Nullable Object[] row) {
     long bytes = ARRAY_HEADER_BYTES + REFERENCE_BYTES * row.length;
     for (Object value : row) {

@@ -1,0 +1,215 @@
+package dev.muro.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.muro.cli.cluster.ClusterDescription;
+import dev.muro.cli.cluster.ClusterDirectory;
+import dev.muro.cli.cluster.LocalCluster;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each test asks a node process for more than its heap of 400 MiB. */
+@Timeout(300)
+class MemoryLimitTest {
+  private static final String OUT_OF_MEMORY = "SQLSTATE 53200";
+
+  @TempDir private static Path directory;
+  private static ClusterDescription cluster;
+
+  private final List<Connection> connections = new ArrayList<>();
+
+  @BeforeAll
+  static void startNode() throws IOException {
+    Files.createFile(new ClusterDirectory(directory).getSmallNodesFile());
+    runClusterCommand("start", "--sites=1", "--base-port=" + ClusterCommandTest.findBasePort());
+    cluster = LocalCluster.open(ClusterDirectory.of(directory)).getDescription();
+  }
+
+  @AfterAll
+  static void stopNode() {
+    runClusterCommand("stop");
+  }
+
+  /** Also fails if the node has ended. */
+  @AfterEach
+  @Timeout(120)
+  void awaitEmptyLedger() throws Exception {
+    for (Connection connection : connections) {
+      connection.close();
+    }
+    while (!fetchReservations().stream().allMatch(line -> line.endsWith(" 0.0"))) {
+      Thread.sleep(50);
+    }
+    assertThat(fetchReservations()).isNotEmpty();
+  }
+
+  @Test
+  void concurrentRangeReadsWaitForMemory() throws Exception {
+    createTable("scanned", 2000);
+    assertThat(runConcurrently(100, _ -> "SELECT * FROM scanned")).containsOnly("2000 rows");
+  }
+
+  @Test
+  void abandonedCursorsLeaveRoomForPointReads() throws Exception {
+    createTable("paged", 2000);
+    for (int index = 0; index < 40; index++) {
+      Connection connection = connect();
+      connection.setReadOnly(true);
+      connection.setAutoCommit(false);
+      Statement statement = connection.createStatement();
+      statement.setFetchSize(1);
+      assertThat(statement.executeQuery("SELECT *, upper(document) FROM paged").next()).isTrue();
+    }
+    assertThat(execute(connect(), "SELECT * FROM paged WHERE id = 1")).isEqualTo("1 rows");
+  }
+
+  @Test
+  void openTransactionsSpillAndStillCommit() throws Exception {
+    createTable("buffered", 0);
+    for (int index = 0; index < 70; index++) {
+      Connection connection = connect();
+      connection.setAutoCommit(false);
+      assertThat(execute(connection, formatInsert("buffered", index, 2000))).isEqualTo("2000 rows");
+    }
+    connections.getLast().commit();
+    assertThat(execute(connect(), "SELECT id FROM buffered")).isEqualTo("2000 rows");
+  }
+
+  @Test
+  void concurrentLargeCommitsAreAppliedWholeOrRefused() throws Exception {
+    createTable("loaded", 0);
+    List<String> results = runConcurrently(80, index -> formatInsert("loaded", index, 1000));
+    results.removeIf(OUT_OF_MEMORY::equals);
+    assertThat(results).containsOnly("1000 rows");
+    assertThat(execute(connect(), "SELECT id FROM loaded")).isEqualTo(1000 * results.size() + " rows");
+  }
+
+  @Test
+  void largeMessagesWaitForMemory() throws Exception {
+    String sql = "SELECT length('" + "x".repeat(12_000_000) + "')";
+    assertThat(runConcurrently(24, _ -> sql)).containsOnly("1 rows");
+  }
+
+  @Test
+  void readSetsAreLimitedTogether() throws Exception {
+    createTable("locked", 0);
+    List<String> results = new ArrayList<>();
+    while (results.size() < 200 && !results.contains(OUT_OF_MEMORY)) {
+      Connection connection = connect();
+      connection.setAutoCommit(false);
+      String keys = IntStream.range(0, 15_000).mapToObj(key -> Integer.toString(15_000 * results.size() + key)).collect(Collectors.joining(","));
+      results.add(execute(connection, "DELETE FROM locked WHERE id = ANY ('{" + keys + "}')"));
+    }
+    assertThat(results).containsOnly("0 rows", OUT_OF_MEMORY);
+  }
+
+  @Test
+  void computedValuesBeyondTheHeapAreRefused() throws Exception {
+    Connection connection = connect();
+    String columns = IntStream.range(0, 100).mapToObj(index -> "repeat('x', 8000000 + n + " + index + ")").collect(Collectors.joining(", "));
+    assertThat(execute(connection, "SELECT " + columns + " FROM generate_series(1, 2) n")).isEqualTo(OUT_OF_MEMORY);
+    assertThat(execute(connection, "SELECT repeat('y', 8000000)")).isEqualTo("1 rows");
+  }
+
+  @Test
+  void cachedStatementsRetainNoComputedValues() throws Exception {
+    Connection connection = connect();
+    for (int index = 0; index < 100; index++) {
+      assertThat(execute(connection, "SELECT length(repeat('x', 5000000) || random()), " + index)).isEqualTo("1 rows");
+    }
+  }
+
+  @Test
+  void cachedStatementsRetainNoOldCatalogs() throws Exception {
+    Connection connection = connect();
+    String definition = " (note text DEFAULT '" + "x".repeat(15_000) + "')";
+    List<String> names = IntStream.range(0, 250).mapToObj(index -> "created" + index).toList();
+    for (String name : names) {
+      assertThat(execute(connection, "CREATE TABLE " + name + definition)).isEqualTo("0 rows");
+    }
+    assertThat(execute(connection, "DROP TABLE " + String.join(", ", names))).isEqualTo("0 rows");
+  }
+
+  private void createTable(String name, int rowCount) throws SQLException {
+    Connection connection = connect();
+    execute(connection, "CREATE TABLE " + name + " (id int PRIMARY KEY, document text)");
+    assertThat(execute(connection, formatInsert(name, 0, rowCount))).isEqualTo(rowCount + " rows");
+  }
+
+  private static String formatInsert(String tableName, int batchIndex, int rowCount) {
+    return "INSERT INTO %s SELECT %d + n, repeat('x', 2900) FROM generate_series(1, %d) n".formatted(tableName, batchIndex * rowCount, rowCount);
+  }
+
+  private List<String> runConcurrently(int clientCount, IntFunction<String> statements) throws Exception {
+    List<Future<String>> futures = new ArrayList<>();
+    List<Connection> clients = new ArrayList<>();
+    while (clients.size() < clientCount) {
+      clients.add(connect());
+    }
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Connection client : clients) {
+        String sql = statements.apply(futures.size());
+        futures.add(executor.submit(() -> execute(client, sql)));
+      }
+    }
+    return futures.stream().map(Future::resultNow).collect(Collectors.toCollection(ArrayList::new));
+  }
+
+  /** Returns the row count or the SQLSTATE. */
+  private static String execute(Connection connection, String sql) {
+    try (Statement statement = connection.createStatement()) {
+      statement.setEscapeProcessing(false);
+      if (!statement.execute(sql)) {
+        return statement.getUpdateCount() + " rows";
+      }
+      int rowCount = 0;
+      for (ResultSet rows = statement.getResultSet(); rows.next(); ) {
+        rowCount++;
+      }
+      return rowCount + " rows";
+    } catch (SQLException e) {
+      return "SQLSTATE " + e.getSQLState();
+    }
+  }
+
+  private Connection connect() throws SQLException {
+    connections.add(DriverManager.getConnection("jdbc:postgresql://127.0.0.1:" + cluster.listNodes().getFirst().sqlPort() + "/muro?sslmode=disable", cluster.user(), cluster.password()));
+    return connections.getLast();
+  }
+
+  private static List<String> fetchReservations() throws IOException {
+    URI uri = URI.create("http://127.0.0.1:" + cluster.listNodes().getFirst().httpPort() + "/metrics");
+    try (InputStream body = uri.toURL().openStream()) {
+      return new String(body.readAllBytes(), StandardCharsets.UTF_8).lines().filter(line -> line.startsWith("muro_reserved_memory_bytes")).toList();
+    }
+  }
+
+  private static void runClusterCommand(String command, String... options) {
+    List<String> line = new ArrayList<>(List.of("cluster", command, "--dir=" + directory));
+    line.addAll(List.of(options));
+    assertThat(Main.createCommandLine().execute(line.toArray(String[]::new))).isZero();
+  }
+}

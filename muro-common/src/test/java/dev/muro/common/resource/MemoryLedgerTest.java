@@ -1,0 +1,60 @@
+package dev.muro.common.resource;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class MemoryLedgerTest {
+  private static final long MIB = 1 << 20;
+
+  private final MemoryLedger ledger = new MemoryLedger(8 * MIB, Duration.ofMillis(50));
+  private final LedgerAccount first = new LedgerAccount(ledger, MemoryUse.QUERIES);
+  private final LedgerAccount second = new LedgerAccount(ledger, MemoryUse.QUERIES);
+
+  @Test
+  void fullUseLeavesRoomForSmallAccountsAndOtherUses() {
+    first.growTo(8 * MIB);
+    second.growTo(LedgerAccount.FREE_BYTES);
+    assertRefused(() -> second.growTo(MIB));
+    LedgerAccount session = new LedgerAccount(ledger, MemoryUse.SESSIONS);
+    session.growTo(4 * MIB);
+    assertRefused(() -> session.growTo(5 * MIB));
+    assertThat(ledger.getReservedBytes(MemoryUse.SESSIONS)).isEqualTo(4 * MIB);
+  }
+
+  @Test
+  void optionalGrowthEndsAtTheSoftLimit() {
+    assertThat(first.tryGrowTo(6 * MIB)).isTrue();
+    assertThat(second.tryGrowTo(MIB)).isFalse();
+    first.shrinkTo(5 * MIB);
+    assertThat(second.tryGrowTo(MIB)).isTrue();
+  }
+
+  @Test
+  void closedAccountReservesNothing() {
+    first.growTo(MIB);
+    first.close();
+    first.growTo(2 * MIB);
+    first.shrinkTo(0);
+    first.close();
+    assertThat(ledger.getReservedBytes(MemoryUse.QUERIES)).isZero();
+  }
+
+  @Test
+  void waitEndsWithACancellationOrAStall() {
+    first.awaitGrowth(100 * MIB, () -> {});
+    assertThatThrownBy(() -> second.awaitGrowth(MIB, () -> { throw new IllegalStateException("cancelled"); })).hasMessage("cancelled");
+    assertRefused(() -> second.awaitGrowth(MIB, () -> {}));
+    first.close();
+    second.awaitGrowth(MIB, () -> {});
+    assertThat(ledger.getReservedBytes(MemoryUse.QUERIES)).isEqualTo(MIB);
+  }
+
+  private static void assertRefused(Runnable action) {
+    assertThatThrownBy(action::run).isInstanceOfSatisfying(MuroException.class, e -> assertThat(e.getSqlState()).isEqualTo(SqlState.OUT_OF_MEMORY));
+  }
+}
