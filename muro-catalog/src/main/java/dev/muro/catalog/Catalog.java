@@ -277,9 +277,11 @@ public record Catalog(
   }
 
   /** Returns this version with {@code newTables}. */
-public Catalog withTables(Map<Integer, TableDescriptor> newTables) { return new Catalog(version, nextKeySpaceId, newTables, views); }
+  public Catalog withTables(Map<Integer, TableDescriptor> newTables) {
+    return new Catalog(version, nextKeySpaceId, newTables, views, objects);
+  }
 
-/** Returns the next version with the same tables. */
+  /** Returns the next version with the same tables. */
   public Catalog incrementVersion() {
     return new Catalog(version + 1, nextKeySpaceId, tables, views, objects);
   }

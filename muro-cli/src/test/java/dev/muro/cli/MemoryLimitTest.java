@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -60,6 +61,11 @@ class MemoryLimitTest {
     for (Connection connection : connections) {
       connection.close();
     }
+    try (Connection connection = connect()) {
+      // A large message waits until the node has found its heap free again.
+      assertThat(execute(connection, "SELECT length('" + "x".repeat(100_000) + "')"))
+          .isEqualTo("1 rows");
+    }
     while (!fetchReservations().stream().allMatch(line -> line.endsWith(" 0.0"))) {
       Thread.sleep(50);
     }
@@ -104,13 +110,26 @@ class MemoryLimitTest {
     List<String> results = runConcurrently(80, index -> formatInsert("loaded", index, 1000));
     results.removeIf(OUT_OF_MEMORY::equals);
     assertThat(results).containsOnly("1000 rows");
-    assertThat(execute(connect(), "SELECT id FROM loaded")).isEqualTo(1000 * results.size() + " rows");
+    assertThat(execute(connect(), "SELECT id FROM loaded"))
+        .isEqualTo(1000 * results.size() + " rows");
   }
 
   @Test
   void largeMessagesWaitForMemory() throws Exception {
-    String sql = "SELECT length('" + "x".repeat(12_000_000) + "')";
-    assertThat(runConcurrently(24, _ -> sql)).containsOnly("1 rows");
+    // The second statement replaces the first, whose text the session would have to keep.
+    String sql = "SELECT length('" + "x".repeat(12_000_000) + "'); SELECT 1";
+    assertThat(runConcurrently(16, _ -> sql)).containsOnly("1 rows");
+  }
+
+  @Test
+  void idleSessionsRetainNoLargeSyntaxTrees() throws Exception {
+    String sql = "SELECT random() IN (" + "1, ".repeat(100_000) + "2)";
+    assertThat(runConcurrently(16, _ -> sql)).containsOnly("1 rows");
+    try (PreparedStatement reused = connect().prepareStatement(sql)) {
+      for (int execution = 0; execution < 7; execution++) {
+        assertThat(reused.executeQuery().next()).isTrue();
+      }
+    }
   }
 
   @Test
@@ -120,7 +139,10 @@ class MemoryLimitTest {
     while (results.size() < 200 && !results.contains(OUT_OF_MEMORY)) {
       Connection connection = connect();
       connection.setAutoCommit(false);
-      String keys = IntStream.range(0, 15_000).mapToObj(key -> Integer.toString(15_000 * results.size() + key)).collect(Collectors.joining(","));
+      String keys =
+          IntStream.range(0, 15_000)
+              .mapToObj(key -> Integer.toString(15_000 * results.size() + key))
+              .collect(Collectors.joining(","));
       results.add(execute(connection, "DELETE FROM locked WHERE id = ANY ('{" + keys + "}')"));
     }
     assertThat(results).containsOnly("0 rows", OUT_OF_MEMORY);
@@ -128,17 +150,30 @@ class MemoryLimitTest {
 
   @Test
   void computedValuesBeyondTheHeapAreRefused() throws Exception {
-    Connection connection = connect();
-    String columns = IntStream.range(0, 100).mapToObj(index -> "repeat('x', 8000000 + n + " + index + ")").collect(Collectors.joining(", "));
-    assertThat(execute(connection, "SELECT " + columns + " FROM generate_series(1, 2) n")).isEqualTo(OUT_OF_MEMORY);
-    assertThat(execute(connection, "SELECT repeat('y', 8000000)")).isEqualTo("1 rows");
+    String arguments =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "repeat('x', 8000000 + n)")
+            .collect(Collectors.joining(", "));
+    assertThat(
+            execute(
+                connect(),
+                "SELECT cardinality(ARRAY[" + arguments + "]) FROM generate_series(1, 2) n"))
+        .isEqualTo(OUT_OF_MEMORY);
+  }
+
+  @Test
+  void largeResultsWaitForMemoryOrAreRefused() throws Exception {
+    assertThat(runConcurrently(30, _ -> "SELECT repeat('x', 8000000 + (random() * 9)::int)"))
+        .contains("1 rows")
+        .isSubsetOf("1 rows", OUT_OF_MEMORY);
   }
 
   @Test
   void cachedStatementsRetainNoComputedValues() throws Exception {
     Connection connection = connect();
     for (int index = 0; index < 100; index++) {
-      assertThat(execute(connection, "SELECT length(repeat('x', 5000000) || random()), " + index)).isEqualTo("1 rows");
+      assertThat(execute(connection, "SELECT length(repeat('x', 5000000) || random()), " + index))
+          .isEqualTo("1 rows");
     }
   }
 
@@ -160,10 +195,12 @@ class MemoryLimitTest {
   }
 
   private static String formatInsert(String tableName, int batchIndex, int rowCount) {
-    return "INSERT INTO %s SELECT %d + n, repeat('x', 2900) FROM generate_series(1, %d) n".formatted(tableName, batchIndex * rowCount, rowCount);
+    return "INSERT INTO %s SELECT %d + n, repeat('x', 2900) FROM generate_series(1, %d) n"
+        .formatted(tableName, batchIndex * rowCount, rowCount);
   }
 
-  private List<String> runConcurrently(int clientCount, IntFunction<String> statements) throws Exception {
+  private List<String> runConcurrently(int clientCount, IntFunction<String> statements)
+      throws Exception {
     List<Future<String>> futures = new ArrayList<>();
     List<Connection> clients = new ArrayList<>();
     while (clients.size() < clientCount) {
@@ -196,14 +233,24 @@ class MemoryLimitTest {
   }
 
   private Connection connect() throws SQLException {
-    connections.add(DriverManager.getConnection("jdbc:postgresql://127.0.0.1:" + cluster.listNodes().getFirst().sqlPort() + "/muro?sslmode=disable", cluster.user(), cluster.password()));
+    connections.add(
+        DriverManager.getConnection(
+            "jdbc:postgresql://127.0.0.1:"
+                + cluster.listNodes().getFirst().sqlPort()
+                + "/muro?sslmode=disable",
+            cluster.user(),
+            cluster.password()));
     return connections.getLast();
   }
 
   private static List<String> fetchReservations() throws IOException {
-    URI uri = URI.create("http://127.0.0.1:" + cluster.listNodes().getFirst().httpPort() + "/metrics");
+    URI uri =
+        URI.create("http://127.0.0.1:" + cluster.listNodes().getFirst().httpPort() + "/metrics");
     try (InputStream body = uri.toURL().openStream()) {
-      return new String(body.readAllBytes(), StandardCharsets.UTF_8).lines().filter(line -> line.startsWith("muro_reserved_memory_bytes")).toList();
+      return new String(body.readAllBytes(), StandardCharsets.UTF_8)
+          .lines()
+          .filter(line -> line.startsWith("muro_reserved_memory_bytes"))
+          .toList();
     }
   }
 

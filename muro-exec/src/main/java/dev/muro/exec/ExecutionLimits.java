@@ -1,7 +1,7 @@
 package dev.muro.exec;
 
-import dev.muro.common.resource.MemoryLedger;
 import com.sun.management.OperatingSystemMXBean;
+import dev.muro.common.resource.MemoryLedger;
 import java.lang.management.ManagementFactory;
 import java.util.function.LongSupplier;
 
@@ -30,6 +30,8 @@ public record ExecutionLimits(
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)::getProcessCpuTime);
   }
 
-/** Returns the heap that all queries may use together. */
-public long memoryBytes() { return memory.getUseLimitBytes(); }
+  /** Returns the heap that all queries may use together. */
+  public long memoryBytes() {
+    return memory.getUseLimitBytes();
+  }
 }

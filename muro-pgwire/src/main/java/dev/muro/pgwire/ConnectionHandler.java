@@ -1,6 +1,5 @@
 package dev.muro.pgwire;
 
-import dev.muro.pgwire.protocol.SessionMemory;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.pgwire.auth.ScramAuthenticator;
@@ -9,6 +8,7 @@ import dev.muro.pgwire.protocol.ConnectionClosedException;
 import dev.muro.pgwire.protocol.MessageBody;
 import dev.muro.pgwire.protocol.MessageReader;
 import dev.muro.pgwire.protocol.MessageWriter;
+import dev.muro.pgwire.protocol.SessionMemory;
 import dev.muro.pgwire.session.Session;
 import dev.muro.pgwire.session.SessionServices;
 import dev.muro.pgwire.settings.Settings;
@@ -52,9 +52,10 @@ final class ConnectionHandler {
   /** Serves {@code connection} until it ends. The caller closes it. */
   void serveConnection(ClientConnection connection) {
     SessionMemory memory = new SessionMemory(services.controls().memory());
-MessageReader reader = new MessageReader(connection, memory);
+    MessageReader reader = new MessageReader(connection, memory);
     MessageWriter writer = new MessageWriter(connection);
-    try (memory) { startUp(connection, reader, writer)
+    try (memory) {
+      startUp(connection, reader, writer)
           .ifPresent(parameters -> runSession(connection, parameters, reader, writer));
     } catch (ConnectionClosedException exception) {
       exception.getFatalError().ifPresent(error -> sendFatalError(connection, error));

@@ -22,9 +22,10 @@ public record PgServerConfig(
     Map<String, String> engineSettings,
     InstantSource clock) {
   /** Leaves room for a session's buffers and stack, and for its accounts' unreserved bytes. */
-private static final long HEAP_BYTES_PER_CONNECTION = 96 * 1024;
+  private static final long HEAP_BYTES_PER_CONNECTION = 96 * 1024;
 
-private static final int DEFAULT_MAX_CONNECTIONS = Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION, 4096, 16_384);
+  private static final int DEFAULT_MAX_CONNECTIONS =
+      Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION, 4096, 16_384);
 
   /** Returns a configuration with the default limit, the system clock and no engine settings. */
   public static PgServerConfig of(

@@ -1,11 +1,10 @@
 package dev.muro.planner;
 
-import dev.muro.common.resource.LedgerAccount;
-import dev.muro.exec.operator.MemoryAccount;
 import dev.muro.catalog.Catalog;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
 import dev.muro.common.Futures;
+import dev.muro.common.resource.LedgerAccount;
 import dev.muro.cost.CostModel;
 import dev.muro.exec.ExecutionLimits;
 import dev.muro.exec.ResultCursor;
@@ -13,6 +12,7 @@ import dev.muro.exec.distributed.LocalStorage;
 import dev.muro.exec.distributed.NodeServices;
 import dev.muro.exec.distributed.RpcTaskTransport;
 import dev.muro.exec.distributed.TaskService;
+import dev.muro.exec.operator.MemoryAccount;
 import dev.muro.exec.operator.SystemViewSource;
 import dev.muro.exec.schedule.SpanSampler;
 import dev.muro.net.Transport;
@@ -54,7 +54,7 @@ public final class QueryEngine implements AutoCloseable {
   /** A short query with more rows than this runs again on a fixed snapshot, and streams. */
   private static final int MAX_BUFFERED_ROWS = 10_000;
 
-private static final long MAX_BUFFERED_BYTES = 512 * 1024;
+  private static final long MAX_BUFFERED_BYTES = 512 * 1024;
 
   /** A cached plan is replaced when a table has grown or shrunk by this factor. */
   private static final double REPLAN_FACTOR = 3;
@@ -261,15 +261,17 @@ private static final long MAX_BUFFERED_BYTES = 512 * 1024;
   }
 
   /** The rows outlive their execution, for as long as the client takes to read them. */
-private ResultCursor openAccountedCursor(List<@Nullable Object[]> rows) {
- long sizeBytes = 0;
- for (@Nullable Object[] row : rows) { sizeBytes += MemoryAccount.estimateRowBytes(row); }
- LedgerAccount memory = tasks.getMemoryPool().openAccount();
- memory.growTo(sizeBytes);
- return ResultCursor.ofRows(rows, 0, memory::close);
-}
+  private ResultCursor openAccountedCursor(List<@Nullable Object[]> rows) {
+    long sizeBytes = 0;
+    for (@Nullable Object[] row : rows) {
+      sizeBytes += MemoryAccount.estimateRowBytes(row);
+    }
+    LedgerAccount memory = tasks.getMemoryPool().openAccount();
+    memory.growTo(sizeBytes);
+    return ResultCursor.ofRows(rows, 0, memory::close);
+  }
 
-/** Returns all rows, or null if they are too many to hold back until no restart can occur. */
+  /** Returns all rows, or null if they are too many to hold back until no restart can occur. */
   private @Nullable List<@Nullable Object[]> readWithRestarts(
       StatementPlan plan,
       KvSnapshot snapshot,
@@ -282,9 +284,9 @@ private ResultCursor openAccountedCursor(List<@Nullable Object[]> rows) {
               .runQuery(snapshot, () -> {})) {
         List<@Nullable Object[]> rows = new ArrayList<>();
         long sizeBytes = 0;
-for (var row = cursor.nextRow(); row != null; row = cursor.nextRow()) {
+        for (var row = cursor.nextRow(); row != null; row = cursor.nextRow()) {
           sizeBytes += rows.isEmpty() ? 0 : MemoryAccount.estimateRowBytes(row);
-if (rows.size() == MAX_BUFFERED_ROWS || sizeBytes > MAX_BUFFERED_BYTES) {
+          if (rows.size() == MAX_BUFFERED_ROWS || sizeBytes > MAX_BUFFERED_BYTES) {
             return null;
           }
           rows.add(row);

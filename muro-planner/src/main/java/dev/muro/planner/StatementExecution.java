@@ -222,7 +222,9 @@ final class StatementExecution {
   }
 
   private TaskContext createContext(KvReader source) {
-    TableReader reader = new TableReader(plan.getCatalog(), source, node.hints()).reportRoundsTo(memory::recordInputBatch);
+    TableReader reader =
+        new TableReader(plan.getCatalog(), source, node.hints())
+            .reportRoundsTo(memory::recordInputBatch);
     if (routines != null) {
       reader.setReadCheck(routines::checkReadable);
     }

@@ -25,7 +25,8 @@ final class LoopMonitor {
   }
 
   void scheduleProbe() {
-    long intervalNanos = admission.getWaitingCount() > 0 ? BACKLOG_INTERVAL_NANOS : IDLE_INTERVAL_NANOS;
+    long intervalNanos =
+        admission.getWaitingCount() > 0 ? BACKLOG_INTERVAL_NANOS : IDLE_INTERVAL_NANOS;
     long dueNanos = environment.clock().getMonotonicNanos() + intervalNanos;
     environment.loop().schedule(intervalNanos, () -> runProbe(dueNanos));
   }

@@ -1,8 +1,5 @@
 package dev.muro.server;
 
-import dev.muro.common.resource.Timing;
-import dev.muro.common.resource.AdmissionQueue;
-import dev.muro.common.resource.MemoryLedger;
 import dev.muro.allocator.PlannerAccess;
 import dev.muro.catalog.Catalog;
 import dev.muro.common.ClusterTopology;
@@ -10,7 +7,10 @@ import dev.muro.common.Environment;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
+import dev.muro.common.resource.AdmissionQueue;
+import dev.muro.common.resource.MemoryLedger;
 import dev.muro.common.resource.ResourceControls;
+import dev.muro.common.resource.Timing;
 import dev.muro.exec.ExecutionLimits;
 import dev.muro.exec.block.BlockLimits;
 import dev.muro.exec.block.ColumnStore;
@@ -146,9 +146,11 @@ public final class MuroNode implements AutoCloseable {
                     Path.of(config.tls().authorityCertificate()),
                     Path.of(config.tls().certificate()),
                     Path.of(config.tls().privateKey()))));
-PrometheusMetrics metrics = register(new PrometheusMetrics());
-ResourceControls controls = new ResourceControls(metrics, MemoryLedger.createForHeap(), new AdmissionQueue(System::nanoTime, metrics));
-metrics.registerGauges(controls);
+    PrometheusMetrics metrics = register(new PrometheusMetrics());
+    ResourceControls controls =
+        new ResourceControls(
+            metrics, MemoryLedger.createForHeap(), new AdmissionQueue(System::nanoTime, metrics));
+    metrics.registerGauges(controls);
     Environment environment =
         new Environment(
             nodeId,
@@ -157,7 +159,8 @@ metrics.registerGauges(controls);
             new FileDisk(directory.getLogDirectory()),
             new SplittableRandom(),
             controls);
-    new LoopMonitor(environment, metrics.createMeanSampler(Timing.SESSION_LOOP_DELAY)).scheduleProbe();
+    new LoopMonitor(environment, metrics.createMeanSampler(Timing.SESSION_LOOP_DELAY))
+        .scheduleProbe();
     Transport transport = new RelayingTransport(environment, sockets);
     DataServices data =
         Futures.await(

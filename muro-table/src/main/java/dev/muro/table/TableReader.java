@@ -1,6 +1,5 @@
 package dev.muro.table;
 
-import java.util.function.LongConsumer;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.StorageKeys;
@@ -28,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads rows through a snapshot or a transaction, for one execution of a statement. */
@@ -44,7 +44,7 @@ public final class TableReader {
 
   private long fetchedBytes;
   private @Nullable Consumer<TableDescriptor> readCheck;
-private LongConsumer roundListener = _ -> {};
+  private LongConsumer roundListener = _ -> {};
 
   /** Creates a reader of the tables of {@code catalog}. */
   public TableReader(Catalog catalog, KvReader source, KeyHints hints) {
@@ -65,10 +65,13 @@ private LongConsumer roundListener = _ -> {};
     }
   }
 
-    /** Passes the bytes that each round has fetched to {@code listener}. Returns this reader. */
-public TableReader reportRoundsTo(LongConsumer listener) { roundListener = listener; return this; }
+  /** Passes the bytes that each round has fetched to {@code listener}. Returns this reader. */
+  public TableReader reportRoundsTo(LongConsumer listener) {
+    roundListener = listener;
+    return this;
+  }
 
-/** Opens a cursor over {@code ranges} of the scan's index. */
+  /** Opens a cursor over {@code ranges} of the scan's index. */
   public TableCursor seek(TableScan scan, List<IndexRange> ranges) {
     checkReadable(scan.table());
     IndexDescriptor index = scan.index();
@@ -210,9 +213,15 @@ public TableReader reportRoundsTo(LongConsumer listener) { roundListener = liste
         Futures.await(
             forUpdate ? ((KvTransaction) source).readForUpdate(requests) : source.read(requests));
     long roundBytes = 0;
-for (ReadResult result : results) { for (KeyValue row : result.rows()) { roundBytes += row.key().length() + row.value().length(); } }
-roundListener.accept(roundBytes);
-if (requests.size() > MAX_UNCOUNTED_REQUESTS) { fetchedBytes += roundBytes; }
+    for (ReadResult result : results) {
+      for (KeyValue row : result.rows()) {
+        roundBytes += row.key().length() + row.value().length();
+      }
+    }
+    roundListener.accept(roundBytes);
+    if (requests.size() > MAX_UNCOUNTED_REQUESTS) {
+      fetchedBytes += roundBytes;
+    }
     if (recentRows != null) {
       recentRows.addResults(results);
     }

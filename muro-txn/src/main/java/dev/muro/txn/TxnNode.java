@@ -1,6 +1,5 @@
 package dev.muro.txn;
 
-import dev.muro.txn.server.LeaderAdmission;
 import dev.muro.common.Clock;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
@@ -22,6 +21,7 @@ import dev.muro.txn.routing.CommitResolver;
 import dev.muro.txn.routing.GroupCaller;
 import dev.muro.txn.routing.NodeServices;
 import dev.muro.txn.routing.WallClockSampler;
+import dev.muro.txn.server.LeaderAdmission;
 import dev.muro.txn.server.TxnServer;
 import java.util.function.Consumer;
 
@@ -37,7 +37,7 @@ public final class TxnNode {
   private final CommitResolver resolver;
   private final TxnServer server;
   private final LeaderAdmission admission;
-private final Gateway gateway;
+  private final Gateway gateway;
   private final WallClockSampler wallClockSampler;
 
   /** Creates the service and registers it with {@code transport}. */
@@ -54,7 +54,7 @@ private final Gateway gateway;
     caller = new GroupCaller(node);
     resolver = new CommitResolver(caller);
     server = new TxnServer(node, environment, store, resolver, transformer);
-admission = new LeaderAdmission(node, server);
+    admission = new LeaderAdmission(node, server);
     gateway =
         new Gateway(
             node,
@@ -96,8 +96,9 @@ admission = new LeaderAdmission(node, server);
   private void handleRequest(NodeId source, Request request, Consumer<Response> reply) {
     switch (request) {
       // This node's own sessions were admitted before they began their transactions.
-case Request.ToGroup toGroup when source.equals(node.getSelf()) -> server.handleRequest(toGroup, reply);
-case Request.ToGroup toGroup -> admission.handleRequest(toGroup, reply);
+      case Request.ToGroup toGroup when source.equals(node.getSelf()) ->
+          server.handleRequest(toGroup, reply);
+      case Request.ToGroup toGroup -> admission.handleRequest(toGroup, reply);
       case Request.Poll poll -> reply.accept(server.answerPoll(source, poll));
       case Request.RevokeReadLease revoke -> reply.accept(server.revokeReadLease(revoke.group()));
       case Request.ProbeTransactions probe -> reply.accept(gateway.answerProbe(probe));

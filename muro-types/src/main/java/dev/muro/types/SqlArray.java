@@ -1,8 +1,8 @@
 package dev.muro.types;
 
-import dev.muro.common.resource.HeapGuard;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.common.resource.HeapGuard;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -20,7 +20,7 @@ public final class SqlArray implements Comparable<SqlArray> {
   public static final int MAX_LENGTH = 4 * 1024 * 1024;
 
   private static final long ELEMENT_HEAP_BYTES = 32;
-private static final int MAX_LINEAR_SEARCH_LENGTH = 8;
+  private static final int MAX_LINEAR_SEARCH_LENGTH = 8;
 
   private final List<@Nullable Object> elements;
   private final boolean isVector;
@@ -30,7 +30,7 @@ private static final int MAX_LINEAR_SEARCH_LENGTH = 8;
 
   private SqlArray(Collection<? extends @Nullable Object> elements, boolean isVector) {
     checkLength(elements.size());
-HeapGuard.PROCESS.checkRoomFor(elements.size() * ELEMENT_HEAP_BYTES);
+    HeapGuard.PROCESS.checkRoomFor(elements.size() * ELEMENT_HEAP_BYTES);
     this.elements = Collections.unmodifiableList(new ArrayList<@Nullable Object>(elements));
     this.isVector = isVector;
   }

@@ -1,9 +1,9 @@
 package dev.muro.types;
 
-import dev.muro.common.resource.HeapGuard;
 import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.common.resource.HeapGuard;
 import dev.muro.types.json.Json;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -30,13 +30,17 @@ public final class Values {
 
   private Values() {}
 
-  /** Fails with 54000 if a computed string of {@code length} characters is too long, or with 53200 if it does not fit. */
+  /**
+   * Fails with 54000 if a computed string of {@code length} characters is too long, or with 53200
+   * if it does not fit.
+   */
   public static void checkTextLength(long length) {
     if (length > MAX_TEXT_LENGTH) {
       throw new MuroException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "requested length " + length + " exceeds the limit of " + MAX_TEXT_LENGTH); }
-HeapGuard.PROCESS.checkRoomFor(length);
+          "requested length " + length + " exceeds the limit of " + MAX_TEXT_LENGTH);
+    }
+    HeapGuard.PROCESS.checkRoomFor(length);
   }
 
   /** Compares two values of the same Java class. NULL equals NULL and sorts last. */

@@ -1,6 +1,5 @@
 package dev.muro.common.resource;
 
-import java.util.function.LongSupplier;
 import dev.muro.common.resource.Admission.Permit;
 import dev.muro.common.resource.Admission.Refusal;
 import java.time.Duration;
@@ -15,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +39,9 @@ public final class AdmissionQueue {
    */
   private static final long REFUSAL_INTERVAL_NANOS = 100_000;
 
-  /** A permit counts for one to two periods. A request that takes longer waits for something else. */
+  /**
+   * A permit counts for one to two periods. A request that takes longer waits for something else.
+   */
   private static final long PERMIT_PERIOD_NANOS = Duration.ofMillis(400).toNanos();
 
   /** After this long without a tick, the node loop is behind with its sockets. */
@@ -92,8 +94,11 @@ public final class AdmissionQueue {
   /** Returns a permit, or null if the request must {@link #enqueueRequest wait}. */
   public @Nullable Permit tryAdmit(AdmissionClass type) {
     // A remote read ends before the next is decoded, so only the tick shows a backlog of them.
-    if (started && (waitingCount.get() > 0 || !hasFreePermit()
-        || (type != AdmissionClass.LOCAL_TRANSACTION && monotonicNanos.getAsLong() - lastTickNanos > OVERDUE_TICK_NANOS))) {
+    if (started
+        && (waitingCount.get() > 0
+            || !hasFreePermit()
+            || (type != AdmissionClass.LOCAL_TRANSACTION
+                && monotonicNanos.getAsLong() - lastTickNanos > OVERDUE_TICK_NANOS))) {
       return null;
     }
     return issuePermit();
@@ -150,7 +155,10 @@ public final class AdmissionQueue {
       shedding = false;
     }
     if (nowNanos - windowStartNanos >= DEMAND_WINDOW_NANOS) {
-      demandFactor = 1 + (double) (windowRefusalCount + waitingCount.get()) / Math.max(1, admittedCount.sumThenReset());
+      demandFactor =
+          1
+              + (double) (windowRefusalCount + waitingCount.get())
+                  / Math.max(1, admittedCount.sumThenReset());
       windowStartNanos = nowNanos;
       windowRefusalCount = 0;
     }
@@ -161,7 +169,8 @@ public final class AdmissionQueue {
     Deque<Waiter> queue = Objects.requireNonNull(queues.get(type));
     int count = 0;
     for (Waiter oldest = queue.peekFirst(); oldest != null; oldest = queue.peekFirst()) {
-      long timeoutNanos = shedding && count < budget ? SHEDDING_TIMEOUT_NANOS : type.getTimeoutNanos();
+      long timeoutNanos =
+          shedding && count < budget ? SHEDDING_TIMEOUT_NANOS : type.getTimeoutNanos();
       if (nowNanos - oldest.arrivalNanos() < timeoutNanos) {
         break;
       }
@@ -193,7 +202,8 @@ public final class AdmissionQueue {
         return;
       }
       waitingCount.decrementAndGet();
-      metrics.recordDuration(Timing.ADMISSION_WAIT, monotonicNanos.getAsLong() - waiter.arrivalNanos());
+      metrics.recordDuration(
+          Timing.ADMISSION_WAIT, monotonicNanos.getAsLong() - waiter.arrivalNanos());
       Permit permit = issuePermit();
       if (!waiter.decision().complete(permit)) {
         permit.holderCount.decrementAndGet();

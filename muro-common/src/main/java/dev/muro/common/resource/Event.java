@@ -4,6 +4,6 @@ package dev.muro.common.resource;
 public enum Event {
   /** A replica of this node became leader, after a failure, a transfer or a split. */
   ELECTIONS_WON,
-/** A transaction was refused because this node is overloaded. */
-OVERLOAD_REFUSALS
+  /** A transaction was refused because this node is overloaded. */
+  OVERLOAD_REFUSALS
 }

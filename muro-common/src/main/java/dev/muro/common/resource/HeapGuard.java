@@ -25,11 +25,18 @@ public final class HeapGuard {
   /** A collection is forced when the live heap may exceed this share. */
   private static final double COLLECTION_SHARE = 0.75;
 
-  /** The gap to {@link #COLLECTION_SHARE} is the least that is allocated between two collections. */
+  /**
+   * The gap to {@link #COLLECTION_SHARE} is the least that is allocated between two collections.
+   */
   private static final double REFUSAL_SHARE = 0.65;
 
+  /**
+   * Small allocations go on up to this share, so that clients can still end what fills the heap.
+   */
+  private static final double SMALL_REFUSAL_SHARE = 0.8;
+
   /** While the heap stays full, collections are forced at most this often. */
-  private static final long COLLECTION_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long COLLECTION_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final Runtime runtime = Runtime.getRuntime();
   private final AtomicLong uncheckedBytes = new AtomicLong();
@@ -48,30 +55,37 @@ public final class HeapGuard {
     if (!hasRoomFor(bytes)) {
       throw new MuroException(
           SqlState.OUT_OF_MEMORY,
-          "out of memory: the node's heap of %d bytes has no room for %d more".formatted(runtime.maxMemory(), bytes));
+          "out of memory: the node's heap of %d bytes has no room for %d more"
+              .formatted(runtime.maxMemory(), bytes));
     }
   }
 
   boolean hasRoomFor(long bytes) {
-    if (bytes < MIN_COUNTED_BYTES || (uncheckedBytes.addAndGet(bytes) < CHECK_INTERVAL_BYTES && !full)) {
+    if (bytes < MIN_COUNTED_BYTES
+        || (uncheckedBytes.addAndGet(bytes) < CHECK_INTERVAL_BYTES && !full)) {
       return true;
     }
     lock.lock();
     try {
       full = isFullAfter(bytes);
-      return !full;
+      return !full
+          || (bytes <= LedgerAccount.FREE_BYTES
+              && liveBoundBytes <= runtime.maxMemory() * SMALL_REFUSAL_SHARE);
     } finally {
       lock.unlock();
     }
   }
 
   private boolean isFullAfter(long bytes) {
-    liveBoundBytes = Math.min(liveBoundBytes + COPY_FACTOR * uncheckedBytes.getAndSet(0), measureUsedBytes() + bytes);
+    liveBoundBytes =
+        Math.min(
+            liveBoundBytes + COPY_FACTOR * uncheckedBytes.getAndSet(0), measureUsedBytes() + bytes);
     if (liveBoundBytes <= runtime.maxMemory() * (full ? REFUSAL_SHARE : COLLECTION_SHARE)) {
       return false;
     }
     if (!full || System.nanoTime() - lastCollectionNanos > COLLECTION_INTERVAL_NANOS) {
-      // Only a collection tells live objects from garbage. The JDK does the same for direct buffers.
+      // Only a collection tells live objects from garbage. The JDK does the same for direct
+      // buffers.
       System.gc();
       lastCollectionNanos = System.nanoTime();
       liveBoundBytes = measureUsedBytes() + bytes;
@@ -79,5 +93,7 @@ public final class HeapGuard {
     return liveBoundBytes > runtime.maxMemory() * REFUSAL_SHARE;
   }
 
-private long measureUsedBytes() { return runtime.totalMemory() - runtime.freeMemory(); }
+  private long measureUsedBytes() {
+    return runtime.totalMemory() - runtime.freeMemory();
+  }
 }

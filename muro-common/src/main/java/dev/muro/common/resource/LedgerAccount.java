@@ -7,12 +7,14 @@ import java.util.concurrent.atomic.AtomicLong;
  * may resize it; any thread may close it.
  */
 public final class LedgerAccount implements AutoCloseable {
-  /** An account up to this size never touches the ledger. The limit on sessions bounds their sum. */
+  /**
+   * An account up to this size never touches the ledger. The limit on sessions bounds their sum.
+   */
   public static final long FREE_BYTES = 16 * 1024;
 
   private static final long MAX_OVERTAKING_BYTES = 128 * 1024;
 
-/** Above any size, so that a closed account reserves nothing more. */
+  /** Above any size, so that a closed account reserves nothing more. */
   private static final long CLOSED = Long.MAX_VALUE;
 
   private final MemoryLedger ledger;
@@ -26,9 +28,14 @@ public final class LedgerAccount implements AutoCloseable {
 
   /** Grows to at least {@code sizeBytes}, or fails with 53200. */
   public void growTo(long sizeBytes) {
-    if (!tryGrowWithin(sizeBytes, ledger.getUseLimitBytes())) {
+    if (!tryGrowToHardLimit(sizeBytes)) {
       throw ledger.createRefusal(use);
     }
+  }
+
+  /** As {@link #growTo}, but returns false instead of failing. */
+  public boolean tryGrowToHardLimit(long sizeBytes) {
+    return tryGrowWithin(sizeBytes, ledger.getUseLimitBytes());
   }
 
   /** Grows to at least {@code sizeBytes}, or returns false beyond the ledger's soft limit. */
@@ -42,10 +49,12 @@ public final class LedgerAccount implements AutoCloseable {
    */
   public void awaitGrowth(long sizeBytes, Runnable cancellationCheck) {
     long targetBytes = Math.min(sizeBytes, ledger.getSoftLimitBytes() / 8 * 7);
-// The waiters may need the memory that this account already holds.
-boolean mayOvertake = targetBytes <= MAX_OVERTAKING_BYTES || !isEmpty();
-if (!mayOvertake || !tryGrowWithin(targetBytes, ledger.getUseLimitBytes())) {
-      ledger.awaitReservation(use, () -> tryGrowTo(targetBytes), cancellationCheck);
+    // The waiters may need the memory that this account already holds.
+    boolean mayOvertake = targetBytes <= MAX_OVERTAKING_BYTES || !isEmpty();
+    if (!mayOvertake) {
+      ledger.awaitReservation(use, false, () -> tryGrowTo(targetBytes), cancellationCheck);
+    } else if (!tryGrowToHardLimit(targetBytes)) {
+      ledger.awaitReservation(use, true, () -> tryGrowToHardLimit(targetBytes), cancellationCheck);
     }
   }
 
@@ -53,7 +62,9 @@ if (!mayOvertake || !tryGrowWithin(targetBytes, ledger.getUseLimitBytes())) {
   public void shrinkTo(long sizeBytes) {
     long heldBytes = reservedBytes.get();
     long targetBytes = sizeBytes <= FREE_BYTES ? 0 : sizeBytes;
-    if (heldBytes > targetBytes && heldBytes != CLOSED && reservedBytes.compareAndSet(heldBytes, targetBytes)) {
+    if (heldBytes > targetBytes
+        && heldBytes != CLOSED
+        && reservedBytes.compareAndSet(heldBytes, targetBytes)) {
       ledger.release(use, heldBytes - targetBytes);
     }
   }

@@ -88,7 +88,12 @@ public final class MemoryLedger {
     return new MuroException(
         SqlState.OUT_OF_MEMORY,
         "out of memory: %s on this node hold %d of at most %d bytes, and all work %d of %d"
-            .formatted(use.name().toLowerCase(Locale.ROOT), getReservedBytes(use), useLimitBytes, totalBytes.get(), computeTotalLimit(useLimitBytes)));
+            .formatted(
+                use.name().toLowerCase(Locale.ROOT),
+                getReservedBytes(use),
+                useLimitBytes,
+                totalBytes.get(),
+                computeTotalLimit(useLimitBytes)));
   }
 
   /** Reserves {@code bytes} if {@code use} then stays within {@code limitBytes}. */
@@ -105,8 +110,14 @@ public final class MemoryLedger {
     return false;
   }
 
-  /** Repeats {@code attempt} after all earlier waiters of {@code use}, or fails with 53200. */
-  void awaitReservation(MemoryUse use, BooleanSupplier attempt, Runnable cancellationCheck) {
+  /**
+   * Repeats {@code attempt} after all earlier waiters of {@code use}, or fails with 53200.
+   *
+   * @param mayOvertake whether the caller may hold memory that the others wait for. It then need
+   *     not be first, and fails before they do
+   */
+  void awaitReservation(
+      MemoryUse use, boolean mayOvertake, BooleanSupplier attempt, Runnable cancellationCheck) {
     Balance balance = getBalance(use);
     if (balance.waiters.isEmpty() && attempt.getAsBoolean()) {
       return;
@@ -117,12 +128,13 @@ public final class MemoryLedger {
     try {
       while (true) {
         boolean isFirst = self.equals(balance.waiters.peek());
-        if (isFirst && attempt.getAsBoolean()) {
+        if ((isFirst || mayOvertake) && attempt.getAsBoolean()) {
           balance.lastGrantNanos = System.nanoTime();
           return;
         }
         cancellationCheck.run();
-        if (System.nanoTime() - Math.max(startNanos, balance.lastGrantNanos) > stallTimeout.toNanos()) {
+        if (System.nanoTime() - Math.max(startNanos, balance.lastGrantNanos)
+            > stallTimeout.toNanos() / (mayOvertake ? 2 : 1)) {
           throw createRefusal(use);
         }
         LockSupport.parkNanos(isFirst ? POLL_INTERVAL_NANOS : CANCELLATION_INTERVAL_NANOS);
@@ -135,7 +147,9 @@ public final class MemoryLedger {
 
   /** Never exceeds the limit, even briefly: a large failing request must not fail a small one. */
   private static boolean tryAdd(AtomicLong counter, long bytes, long limitBytes) {
-    return counter.getAndUpdate(value -> value + bytes <= limitBytes ? value + bytes : value) + bytes <= limitBytes;
+    return counter.getAndUpdate(value -> value + bytes <= limitBytes ? value + bytes : value)
+            + bytes
+        <= limitBytes;
   }
 
   private static long computeTotalLimit(long limitBytes) {

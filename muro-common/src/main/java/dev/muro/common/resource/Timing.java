@@ -12,8 +12,8 @@ public enum Timing {
   LOCK_WAIT,
   /** One write and fsync of the Raft log. */
   LOG_SYNC,
-/** The wait of a request that was not admitted at once. */
-ADMISSION_WAIT,
+  /** The wait of a request that was not admitted at once. */
+  ADMISSION_WAIT,
   /** The lateness of a periodic timer on the node loop. */
   NODE_LOOP_DELAY,
   /** The time from a session's wake-up until it runs. */

@@ -21,7 +21,8 @@ class AdmissionQueueTest {
   private record Reply(long dueMillis, Request request) {}
 
   private long nowMillis;
-  private final AdmissionQueue queue = new AdmissionQueue(() -> nowMillis * MILLISECOND, Metrics.NONE);
+  private final AdmissionQueue queue =
+      new AdmissionQueue(() -> nowMillis * MILLISECOND, Metrics.NONE);
   private final Deque<Runnable> loop = new ArrayDeque<>();
   private final Deque<Reply> replies = new ArrayDeque<>();
   private AdmissionClass type = AdmissionClass.LOCAL_TRANSACTION;
@@ -100,7 +101,8 @@ class AdmissionQueueTest {
   private void submitRequest(long arrivalMillis) {
     Admission.Permit permit = queue.tryAdmit(type);
     if (permit == null) {
-      var _ = queue.enqueueRequest(type).thenAccept(decision -> applyDecision(decision, arrivalMillis));
+      var _ =
+          queue.enqueueRequest(type).thenAccept(decision -> applyDecision(decision, arrivalMillis));
     } else {
       applyDecision(permit, arrivalMillis);
     }
@@ -108,7 +110,10 @@ class AdmissionQueueTest {
 
   private void applyDecision(Admission decision, long arrivalMillis) {
     if (decision instanceof Admission.Permit permit) {
-      loop.add(() -> replies.add(new Reply(nowMillis + roundTripMillis, new Request(arrivalMillis, permit))));
+      loop.add(
+          () ->
+              replies.add(
+                  new Reply(nowMillis + roundTripMillis, new Request(arrivalMillis, permit))));
     } else if (decision == Admission.Refusal.POSTPONED) {
       submitRequest(arrivalMillis);
     } else {

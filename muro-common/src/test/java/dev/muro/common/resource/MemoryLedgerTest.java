@@ -47,7 +47,14 @@ class MemoryLedgerTest {
   @Test
   void waitEndsWithACancellationOrAStall() {
     first.awaitGrowth(100 * MIB, () -> {});
-    assertThatThrownBy(() -> second.awaitGrowth(MIB, () -> { throw new IllegalStateException("cancelled"); })).hasMessage("cancelled");
+    assertThatThrownBy(
+            () ->
+                second.awaitGrowth(
+                    MIB,
+                    () -> {
+                      throw new IllegalStateException("cancelled");
+                    }))
+        .hasMessage("cancelled");
     assertRefused(() -> second.awaitGrowth(MIB, () -> {}));
     first.close();
     second.awaitGrowth(MIB, () -> {});
@@ -55,6 +62,9 @@ class MemoryLedgerTest {
   }
 
   private static void assertRefused(Runnable action) {
-    assertThatThrownBy(action::run).isInstanceOfSatisfying(MuroException.class, e -> assertThat(e.getSqlState()).isEqualTo(SqlState.OUT_OF_MEMORY));
+    assertThatThrownBy(action::run)
+        .isInstanceOfSatisfying(
+            MuroException.class,
+            e -> assertThat(e.getSqlState()).isEqualTo(SqlState.OUT_OF_MEMORY));
   }
 }

@@ -1,8 +1,8 @@
 package dev.muro.exec.distributed;
 
-import dev.muro.common.resource.LedgerAccount;
 import dev.muro.common.Futures;
 import dev.muro.common.NodeId;
+import dev.muro.common.resource.LedgerAccount;
 import dev.muro.exec.operator.Counter;
 import dev.muro.exec.operator.MemoryAccount;
 import dev.muro.exec.operator.Operator;
@@ -33,12 +33,12 @@ public final class DistributedExecution implements Operator, AutoCloseable {
   private static final int MAX_MOVE_RESTARTS = 3;
 
   /**
- * Reserved until the first rows, by when a query accounts for its actual buffers. So a burst of
- * queries waits for memory, instead of starting together and failing together.
- */
-private static final long START_BYTES = 4 << 20;
+   * Reserved until the first rows, by when a query accounts for its actual buffers. So a burst of
+   * queries waits for memory, instead of starting together and failing together.
+   */
+  private static final long START_BYTES = 4 << 20;
 
-/** The session and the coordinator race to leave the first state. */
+  /** The session and the coordinator race to leave the first state. */
   private enum Phase {
     RESTARTABLE,
     RESTARTING,
@@ -53,7 +53,7 @@ private static final long START_BYTES = 4 << 20;
   private final Runnable cancellationCheck;
   private final Set<NodeId> excludedNodes = new HashSet<>();
   private final MemoryAccount memory;
-private final LedgerAccount startMemory;
+  private final LedgerAccount startMemory;
   private final CompletableFuture<ExecutionActuals> actuals = new CompletableFuture<>();
 
   private AtomicReference<Phase> phase = new AtomicReference<>(Phase.RESTARTABLE);
@@ -79,7 +79,7 @@ private final LedgerAccount startMemory;
     this.copies = copies;
     this.cancellationCheck = cancellationCheck;
     this.startMemory = service.getMemoryPool().openAccount();
-this.memory = new MemoryAccount(service.getMemoryPool());
+    this.memory = new MemoryAccount(service.getMemoryPool());
   }
 
   @Override
@@ -87,8 +87,9 @@ this.memory = new MemoryAccount(service.getMemoryPool());
     while (true) {
       try {
         if (rootOperator == null) {
-          startMemory.awaitGrowth(Math.min(START_BYTES, service.getMaxBufferBytes()), cancellationCheck);
-rootOperator = startAttempt();
+          startMemory.awaitGrowth(
+              Math.min(START_BYTES, service.getMaxBufferBytes()), cancellationCheck);
+          rootOperator = startAttempt();
         }
         RowBatch batch = rootOperator.nextBatch();
         if (batch != null
@@ -97,9 +98,12 @@ rootOperator = startAttempt();
           throw new DataMovedException();
         }
         if (batch != null && !batch.isEmpty()) {
- memory.recordInputBatch(batch.size() * MemoryAccount.estimateRowBytes(batch.iterator().next()));
- startMemory.close(); }
-return batch; } catch (NodeLostException e) {
+          memory.recordInputBatch(
+              batch.size() * MemoryAccount.estimateRowBytes(batch.iterator().next()));
+          startMemory.close();
+        }
+        return batch;
+      } catch (NodeLostException e) {
         if (phase.get() == Phase.HAS_OUTPUT || lostAttemptCount == MAX_LOST_NODES) {
           throw e;
         }
@@ -131,7 +135,7 @@ return batch; } catch (NodeLostException e) {
       var _ = finishAttempt().thenAccept(actuals::complete);
     }
     isClosed = true;
-startMemory.close();
+    startMemory.close();
   }
 
   private CompletableFuture<ExecutionActuals> finishAttempt() {

@@ -145,7 +145,7 @@ final class LocalQuery {
     switch (request) {
       case TaskRequest.Data data -> {
         getInbox(data.channelId()).addPage(data.sender(), data.page());
-accountBufferedPages();
+        accountBufferedPages();
         if (data.channelId() >= 0
             && data.sender() != null
             && graph.getChannel(data.channelId()).isBroadcast()) {
@@ -172,14 +172,16 @@ accountBufferedPages();
   }
 
   private void accountBufferedPages() {
-    long bytes = sender.getUnsentBytes() + inboxes.values().stream().mapToLong(Inbox::getMemoryBytes).sum();
+    long bytes =
+        sender.getUnsentBytes() + inboxes.values().stream().mapToLong(Inbox::getMemoryBytes).sum();
     bufferMemory.free(Math.max(0, bufferedBytes - bytes));
     bufferMemory.allocate(Math.max(0, bytes - bufferedBytes));
-    bufferedBytes = bytes; }
+    bufferedBytes = bytes;
+  }
 
-/** Accounts for buffered pages and reports any progress. Confined to the control thread. */
-void reportProgress() {
-accountBufferedPages();
+  /** Accounts for buffered pages and reports any progress. Confined to the control thread. */
+  void reportProgress() {
+    accountBufferedPages();
     List<StageProgress> stages =
         workers.values().stream().map(StageWorker::takeProgress).filter(Objects::nonNull).toList();
     List<Integer> completeIds =
@@ -238,7 +240,8 @@ accountBufferedPages();
       EvaluationContext evaluation, TaskHost host, TaskThread thread, MemoryAccount memory) {
     TableReader reader =
         new TableReader(
-            graph.getDefinition().catalog(), thread.permit().wrapReader(snapshot), node.hints()).reportRoundsTo(memory::recordInputBatch);
+                graph.getDefinition().catalog(), thread.permit().wrapReader(snapshot), node.hints())
+            .reportRoundsTo(memory::recordInputBatch);
     return new TaskContext(evaluation, reader, node.systemViews(), memory, host, counters);
   }
 

@@ -1,6 +1,5 @@
 package dev.muro.exec.distributed;
 
-import java.util.concurrent.atomic.AtomicLong;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.NodeId;
 import dev.muro.exec.exchange.Page;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 
 /**
@@ -30,7 +30,7 @@ final class PageSender {
 
   private final AtomicLong unsentBytes = new AtomicLong();
 
-/** Guarded by this object. */
+  /** Guarded by this object. */
   private final Map<StreamId, Long> outstandingBytes = new HashMap<>();
 
   PageSender(LocalQuery query, TaskService service) {
@@ -41,9 +41,11 @@ final class PageSender {
   }
 
   /** Returns the size of the pages that wait for their link. */
-long getUnsentBytes() { return unsentBytes.get(); }
+  long getUnsentBytes() {
+    return unsentBytes.get();
+  }
 
-boolean isInOtherSite(NodeId node) {
+  boolean isInOtherSite(NodeId node) {
     return !topology.getSiteOf(node).equals(topology.getSiteOf(self));
   }
 
@@ -60,11 +62,13 @@ boolean isInOtherSite(NodeId node) {
       if (isInOtherSite(node)) {
         query.getCounters().add(channel.planNodeId(), Counter.WIDE_AREA_BYTES, page.getSizeBytes());
         unsentBytes.addAndGet(page.getSizeBytes());
-service.submitPage(
+        service.submitPage(
             topology.getSiteOf(node),
             page.getSizeBytes(),
-            () -> { unsentBytes.addAndGet(-page.getSizeBytes());
-return query.hasEnded() ? null : query.sendRequest(node, data); });
+            () -> {
+              unsentBytes.addAndGet(-page.getSizeBytes());
+              return query.hasEnded() ? null : query.sendRequest(node, data);
+            });
       } else {
         var _ = query.sendRequest(node, data);
       }

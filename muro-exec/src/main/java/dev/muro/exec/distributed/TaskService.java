@@ -245,8 +245,7 @@ public final class TaskService implements AutoCloseable {
       Predicate<MuroException> restartPermission) {
     Schedule schedule = Schedule.create(definition.plan(), context);
     QuerySpecification specification =
-        new QuerySpecification(
-            definition, schedule.nodesByStage(), computeBufferBytes());
+        new QuerySpecification(definition, schedule.nodesByStage(), computeBufferBytes());
     Bytes encoded = Compression.compress(SPECIFICATIONS.encode(specification));
     QueryId queryId = new QueryId(node.nodeId(), nextSequence.getAndIncrement());
     LocalQuery query =
@@ -264,15 +263,17 @@ public final class TaskService implements AutoCloseable {
     return new Attempt(query, coordinator);
   }
 
-  long getMaxBufferBytes() { return limits.memoryBytes() / BUFFER_DIVISOR; }
+  long getMaxBufferBytes() {
+    return limits.memoryBytes() / BUFFER_DIVISOR;
+  }
 
-/** Falls with the square of the query count, so all channels together get half of the memory. */
-private long computeBufferBytes() {
- long queryCount = queries.size() + 1L;
- return limits.memoryBytes() / Math.max(BUFFER_DIVISOR, queryCount * queryCount);
-}
+  /** Falls with the square of the query count, so all channels together get half of the memory. */
+  private long computeBufferBytes() {
+    long queryCount = queries.size() + 1L;
+    return limits.memoryBytes() / Math.max(BUFFER_DIVISOR, queryCount * queryCount);
+  }
 
-private CompletableFuture<TaskResponse> receiveRequest(TaskRequest request) {
+  private CompletableFuture<TaskResponse> receiveRequest(TaskRequest request) {
     CompletableFuture<TaskResponse> response =
         CompletableFuture.supplyAsync(() -> handleRequest(request), control);
     // The sender's pacer takes any delay of a page's acknowledgement for a queue on the link.

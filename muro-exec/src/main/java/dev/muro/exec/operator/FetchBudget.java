@@ -10,12 +10,14 @@ final class FetchBudget {
   private static final long TARGET_ROUND_BYTES = 2 << 20;
 
   private final TableReader reader;
+  private final MemoryAccount account;
   private final MemoryReservation memory;
   private long bytesPerRange = TARGET_ROUND_BYTES / CompiledAccess.MAX_RANGES_PER_SEEK;
 
   FetchBudget(TaskContext context) {
     reader = context.tableReader();
-    memory = new MemoryReservation(context.memory());
+    account = context.memory();
+    memory = new MemoryReservation(account);
   }
 
   /** Returns {@code budget}, or a new one if it is null and {@code rangeCount} needs one. */
@@ -40,7 +42,10 @@ final class FetchBudget {
   @Nullable List<TableCursor.Match> readNext(TableCursor cursor, int rangeCount, int rowCount) {
     memory.resize(rangeCount * bytesPerRange);
     long startBytes = reader.getFetchedBytes();
+    // This budget accounts for these rounds itself.
+    reader.reportRoundsTo(_ -> {});
     List<TableCursor.Match> matches = cursor.readNext(rowCount);
+    reader.reportRoundsTo(account::recordInputBatch);
     long bytes = reader.getFetchedBytes() - startBytes;
     memory.resize(bytes);
     if (bytes > 0) {

@@ -12,13 +12,13 @@ public final class MemoryAccount implements AutoCloseable {
   private static final long CHUNK_BYTES = 256 * 1024;
 
   private static final int INPUT_COPY_COUNT = 2;
-private static final long ARRAY_HEADER_BYTES = 16;
+  private static final long ARRAY_HEADER_BYTES = 16;
   private static final long REFERENCE_BYTES = 8;
 
   private final MemoryPool pool;
   private long usedBytes;
   private long reservedBytes;
-private long maxInputBatchBytes;
+  private long maxInputBatchBytes;
   private @Nullable List<TaskResource> resources;
 
   /** Creates an empty account. */
@@ -41,13 +41,19 @@ private long maxInputBatchBytes;
     long missingBytes = usedBytes - reservedBytes - LedgerAccount.FREE_BYTES;
     if (missingBytes > 0) {
       long stepBytes = missingBytes + Math.min(usedBytes, CHUNK_BYTES);
-pool.reserve(stepBytes); reservedBytes += stepBytes; } }
+      pool.reserve(stepBytes);
+      reservedBytes += stepBytes;
+    }
+  }
 
-/** Accounts for the largest input batch so far, with its decoded copy. */
-public void recordInputBatch(long batchBytes) {
- long growthBytes = batchBytes - maxInputBatchBytes;
- if (growthBytes > 0) { maxInputBatchBytes = batchBytes; allocate(INPUT_COPY_COUNT * growthBytes); }
-}
+  /** Accounts for the largest input batch so far, with its decoded copy. */
+  public void recordInputBatch(long batchBytes) {
+    long growthBytes = batchBytes - maxInputBatchBytes;
+    if (growthBytes > 0) {
+      maxInputBatchBytes = batchBytes;
+      allocate(INPUT_COPY_COUNT * growthBytes);
+    }
+  }
 
   /** Records that {@code bytes} are no longer used. */
   public void free(long bytes) {
@@ -89,6 +95,7 @@ public void recordInputBatch(long batchBytes) {
       pool.release(reservedBytes);
     }
     reservedBytes = 0;
-    usedBytes = 0; maxInputBatchBytes = 0;
+    usedBytes = 0;
+    maxInputBatchBytes = 0;
   }
 }

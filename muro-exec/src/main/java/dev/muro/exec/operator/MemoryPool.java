@@ -1,10 +1,10 @@
 package dev.muro.exec.operator;
 
-import dev.muro.common.resource.MemoryLedger;
-import dev.muro.common.resource.LedgerAccount;
-import dev.muro.common.resource.MemoryUse;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.common.resource.LedgerAccount;
+import dev.muro.common.resource.MemoryLedger;
+import dev.muro.common.resource.MemoryUse;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -23,14 +23,14 @@ public final class MemoryPool {
   /** Creates a pool in {@code ledger} that spills to {@code spillDirectory}. */
   public MemoryPool(MemoryLedger ledger, Path spillDirectory) {
     this.ledger = ledger;
-this.capacityBytes = ledger.getUseLimitBytes();
+    this.capacityBytes = ledger.getUseLimitBytes();
     this.spillDirectory = spillDirectory;
   }
 
   /** Reserves {@code bytes}, or fails with 53200 and reserves nothing. */
   public void reserve(long bytes) {
-ledger.reserve(MemoryUse.QUERIES, bytes);
-}
+    ledger.reserve(MemoryUse.QUERIES, bytes);
+  }
 
   /** Returns {@code bytes} of an earlier reservation. */
   public void release(long bytes) {
@@ -38,10 +38,13 @@ ledger.reserve(MemoryUse.QUERIES, bytes);
   }
 
   public long getReservedBytes() {
-    return ledger.getReservedBytes(MemoryUse.QUERIES); }
+    return ledger.getReservedBytes(MemoryUse.QUERIES);
+  }
 
-/** Opens an account for memory that belongs to no single task. */
-public LedgerAccount openAccount() { return new LedgerAccount(ledger, MemoryUse.QUERIES); }
+  /** Opens an account for memory that belongs to no single task. */
+  public LedgerAccount openAccount() {
+    return new LedgerAccount(ledger, MemoryUse.QUERIES);
+  }
 
   /** Returns the bytes that were ever written to spill files. */
   public long getTotalSpilledBytes() {

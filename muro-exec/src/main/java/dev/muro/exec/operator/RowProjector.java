@@ -2,6 +2,7 @@ package dev.muro.exec.operator;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.common.resource.HeapGuard;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.TypeKind;
 import dev.muro.types.Values;
@@ -40,7 +41,9 @@ public final class RowProjector {
     for (int index = 0; index < values.length; index++) {
       values[index] = evaluators[index].evaluate(row, context);
       if (computesStrings) {
-        rowBytes += Values.estimateHeapBytes(values[index]);
+        long valueBytes = Values.estimateHeapBytes(values[index]);
+        HeapGuard.PROCESS.checkRoomFor(valueBytes);
+        rowBytes += valueBytes;
         if (rowBytes > MAX_COMPUTED_ROW_BYTES) {
           throw new MuroException(
               SqlState.PROGRAM_LIMIT_EXCEEDED,

@@ -1,12 +1,12 @@
 package dev.muro.exec.exchange;
 
-import dev.muro.common.resource.MemoryLedger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.Invariants;
 import dev.muro.common.NodeId;
+import dev.muro.common.resource.MemoryLedger;
 import dev.muro.exec.distributed.LocalStorage;
 import dev.muro.exec.operator.MemoryPool;
 import java.util.Arrays;

@@ -1,12 +1,12 @@
 package dev.muro.exec.operator;
 
-import dev.muro.common.resource.MemoryLedger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Span;
+import dev.muro.common.resource.MemoryLedger;
 import dev.muro.exec.block.BlockLimits;
 import dev.muro.exec.block.BlockSource;
 import dev.muro.exec.block.ColumnStore;
@@ -278,7 +278,8 @@ class OperatorBenchmark {
                 (span, _) -> new LocalView.Open(span, columns.getObservedStore().openScanView()));
           }
         };
-    try (MemoryAccount memory = new MemoryAccount(new MemoryPool(new MemoryLedger(4L << 30), directory))) {
+    try (MemoryAccount memory =
+        new MemoryAccount(new MemoryPool(new MemoryLedger(4L << 30), directory))) {
       TaskContext context =
           new TaskContext(EvaluationContext.EMPTY, null, _ -> List.of(), memory, host, null);
       return OperatorFixture.readSortedRows(PlanCompiler.compile(plan, 0).createOperator(context));

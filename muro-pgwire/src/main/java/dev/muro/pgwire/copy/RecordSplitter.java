@@ -1,8 +1,8 @@
 package dev.muro.pgwire.copy;
 
-import dev.muro.common.resource.HeapGuard;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.common.resource.HeapGuard;
 import dev.muro.sql.ast.CopyOptions;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -133,7 +133,7 @@ final class RecordSplitter {
     }
     if (length > record.length - recordLength) {
       HeapGuard.PROCESS.checkRoomFor(2L * (recordLength + length));
-record = Arrays.copyOf(record, Math.min(2 * (recordLength + length), MAX_RECORD_BYTES));
+      record = Arrays.copyOf(record, Math.min(2 * (recordLength + length), MAX_RECORD_BYTES));
     }
     System.arraycopy(chunk, start, record, recordLength, length);
     recordLength += length;

@@ -29,8 +29,10 @@ public interface Engine {
   default void startBatch(Cancellation cancellation) {}
 
   /** Returns a number that changes when prepared statements stop being current. */
-default long getSchemaVersion() { return 0; }
+  default long getSchemaVersion() {
+    return 0;
+  }
 
-/** Begins a transaction. The session calls it just before the first statement executes. */
+  /** Begins a transaction. The session calls it just before the first statement executes. */
   EngineTransaction begin(TransactionOptions options);
 }

@@ -21,6 +21,8 @@ public interface PreparedStatement {
    */
   boolean isCurrent();
 
-/** Returns false for a statement that must also run on an overloaded node. */
-default boolean needsAdmission() { return true; }
+  /** Returns false for a statement that must also run on an overloaded node. */
+  default boolean needsAdmission() {
+    return true;
+  }
 }

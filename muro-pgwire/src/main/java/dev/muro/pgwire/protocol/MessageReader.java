@@ -1,9 +1,9 @@
 package dev.muro.pgwire.protocol;
 
-import org.jspecify.annotations.Nullable;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Splits a client's byte stream into messages. The buffer grows with the bytes that arrive, not
@@ -19,7 +19,7 @@ public final class MessageReader {
   private static final int HEADER_BYTES = 1 + Integer.BYTES;
 
   private final ClientConnection connection;
-private final SessionMemory memory;
+  private final SessionMemory memory;
   private byte[] buffer = new byte[INITIAL_BUFFER_BYTES];
 
   /** The unconsumed bytes are those in [position, limit). */
@@ -28,15 +28,20 @@ private final SessionMemory memory;
   private int limit;
   private long consumedBytes;
 
-/** Whether the memory of the next message is reserved. */
-private boolean isReserved;
+  /** Whether the memory of the next message is reserved. */
+  private boolean isReserved;
 
-/** The next message, if its bytes were discarded for lack of memory. */
-private FrontendMessage.@Nullable Invalid refusedMessage;
+  /** The next message, if its bytes were discarded for lack of memory. */
+  private FrontendMessage.@Nullable Invalid refusedMessage;
 
-  public MessageReader(ClientConnection connection, SessionMemory memory) { this.connection = connection; this.memory = memory; }
+  public MessageReader(ClientConnection connection, SessionMemory memory) {
+    this.connection = connection;
+    this.memory = memory;
+  }
 
-public SessionMemory getMemory() { return memory; }
+  public SessionMemory getMemory() {
+    return memory;
+  }
 
   /** Reads a message without a type byte: StartupMessage, SSLRequest or CancelRequest. */
   public MessageBody readStartupMessage() {
@@ -59,23 +64,32 @@ public SessionMemory getMemory() { return memory; }
 
   /** Returns whether a whole message is buffered before any read waits {@code timeoutMillis}. */
   public boolean awaitMessage(int timeoutMillis) {
-    if (refusedMessage != null) { return true; }
-if (!fillBuffer(HEADER_BYTES, timeoutMillis)) { return false; }
-int bodyLength = checkHeader(MessageDecoder.MESSAGE_TYPES, MAX_MESSAGE_BYTES);
-if (!isReserved) { reserveOrDiscard(bodyLength); }
-return refusedMessage != null || fillBuffer(HEADER_BYTES + bodyLength, timeoutMillis);
+    if (refusedMessage != null) {
+      return true;
+    }
+    if (!fillBuffer(HEADER_BYTES, timeoutMillis)) {
+      return false;
+    }
+    int bodyLength = checkHeader(MessageDecoder.MESSAGE_TYPES, MAX_MESSAGE_BYTES);
+    if (!isReserved) {
+      reserveOrDiscard(bodyLength);
+    }
+    return refusedMessage != null || fillBuffer(HEADER_BYTES + bodyLength, timeoutMillis);
   }
 
   /** Reads the next message, waiting for it if necessary. */
   public FrontendMessage readMessage() {
     awaitMessage(ClientConnection.NO_TIMEOUT);
     FrontendMessage message = refusedMessage;
-refusedMessage = null; isReserved = false;
-if (message == null) {
-char type = (char) buffer[position]; int bodyLength = peekInt(1) - Integer.BYTES;
-message = MessageDecoder.decode(type, consumeBody(HEADER_BYTES, bodyLength));
-memory.recordMessage(message, bodyLength); }
-return message;
+    refusedMessage = null;
+    isReserved = false;
+    if (message == null) {
+      char type = (char) buffer[position];
+      int bodyLength = peekInt(1) - Integer.BYTES;
+      message = MessageDecoder.decode(type, consumeBody(HEADER_BYTES, bodyLength));
+      memory.recordMessage(message, bodyLength);
+    }
+    return message;
   }
 
   /** Returns whether a whole message can be read without waiting. */
@@ -86,7 +100,7 @@ return message;
   /** Returns whether the message that {@link #awaitMessage} buffered belongs to COPY's input. */
   public boolean isCopyMessageNext() {
     int type = refusedMessage == null ? buffer[position] : refusedMessage.type();
-return type == 'd' || type == 'c' || type == 'f';
+    return type == 'd' || type == 'c' || type == 'f';
   }
 
   /** See {@link ClientConnection#pollDisconnect}. */
@@ -100,18 +114,22 @@ return type == 'd' || type == 'c' || type == 'f';
   }
 
   private void reserveOrDiscard(int bodyLength) {
- char type = (char) buffer[position];
- try { memory.reserveMessage(type, bodyLength); isReserved = true; } catch (MuroException refusal) {
-  refusedMessage = new FrontendMessage.Invalid(refusal, type);
-  for (int remainingBytes = HEADER_BYTES + bodyLength; remainingBytes > 0; ) {
-   fillBuffer(1, ClientConnection.NO_TIMEOUT);
-   int skippedBytes = Math.min(remainingBytes, limit - position);
-   position += skippedBytes; remainingBytes -= skippedBytes;
+    char type = (char) buffer[position];
+    try {
+      memory.reserveMessage(type, bodyLength);
+      isReserved = true;
+    } catch (MuroException refusal) {
+      refusedMessage = new FrontendMessage.Invalid(refusal, type);
+      for (int remainingBytes = HEADER_BYTES + bodyLength; remainingBytes > 0; ) {
+        fillBuffer(1, ClientConnection.NO_TIMEOUT);
+        int skippedBytes = Math.min(remainingBytes, limit - position);
+        position += skippedBytes;
+        remainingBytes -= skippedBytes;
+      }
+    }
   }
- }
-}
 
-/** Validates the buffered header and returns the length of the body. */
+  /** Validates the buffered header and returns the length of the body. */
   private int checkHeader(String permittedTypes, int maxLength) {
     int type = buffer[position] & 0xff;
     if (permittedTypes.indexOf(type) < 0) {

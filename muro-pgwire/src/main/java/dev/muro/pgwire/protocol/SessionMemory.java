@@ -3,7 +3,9 @@ package dev.muro.pgwire.protocol;
 import dev.muro.common.resource.LedgerAccount;
 import dev.muro.common.resource.MemoryLedger;
 import dev.muro.common.resource.MemoryUse;
+import dev.muro.types.Values;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The estimated heap of a session's batch, its output, and its large statements and portals. */
 public final class SessionMemory implements AutoCloseable {
@@ -11,13 +13,16 @@ public final class SessionMemory implements AutoCloseable {
   public static final int MAX_SHARED_SQL_LENGTH = 16 * 1024;
 
   /** The input buffer, the decoded message, and a literal or parameter in two forms. */
-  private static final int MESSAGE_COPY_COUNT = 4;
+  private static final long MESSAGE_COPY_COUNT = 4;
+
+  /** A result value, its encoded form, and the output buffer. */
+  private static final long VALUE_COPY_COUNT = 3;
 
   /** A token with its syntax node, bound expression and plan node. */
-  private static final int TOKEN_BYTES = 150;
+  private static final long TOKEN_BYTES = 150;
 
-  /** The length of a token in a list of numbers, which is assumed until the text has arrived. */
-  private static final int ASSUMED_TOKEN_LENGTH = 4;
+  /** The mean length of a token that is assumed until the text has arrived. */
+  private static final int ASSUMED_TOKEN_LENGTH = 2;
 
   private final MemoryLedger ledger;
   private final LedgerAccount account;
@@ -32,15 +37,21 @@ public final class SessionMemory implements AutoCloseable {
 
   /** Estimates the heap that the session's own tree and plan of {@code sql} retain. */
   public static long estimateStatementBytes(String sql) {
-    return sql.length() <= MAX_SHARED_SQL_LENGTH ? 0 : 2L * sql.length() + estimateTreeBytes(sql);
+    return 2L * sql.length() + estimateTreeBytes(sql);
   }
 
-  /** Accounts for an output buffer that holds {@code bufferedBytes}, or fails with 53200. */
-  public void reserveOutput(int bufferedBytes) {
+  /**
+   * Blocks until {@code row} may be added to {@code bufferedBytes} of output, or fails with 53200.
+   */
+  public void reserveOutput(int bufferedBytes, @Nullable Object[] row, Runnable cancellationCheck) {
     // The buffer doubles when it grows.
-    if (2L * bufferedBytes > Math.max(outputBytes, LedgerAccount.FREE_BYTES)) {
-      awaitSize(batchBytes + 2L * bufferedBytes);
-      outputBytes = 2L * bufferedBytes;
+    long sizeBytes = 2L * bufferedBytes;
+    for (Object value : row) {
+      sizeBytes += VALUE_COPY_COUNT * Values.estimateHeapBytes(value);
+    }
+    if (sizeBytes > Math.max(outputBytes, LedgerAccount.FREE_BYTES)) {
+      account.awaitGrowth(retainedBytes + batchBytes + sizeBytes, cancellationCheck);
+      outputBytes = sizeBytes;
     }
   }
 
@@ -61,19 +72,20 @@ public final class SessionMemory implements AutoCloseable {
 
   /** Blocks until a message whose header has arrived may be read, or fails with 53200. */
   void reserveMessage(char type, int bodyLength) {
-    long messageBytes = (long) MESSAGE_COPY_COUNT * bodyLength;
+    long messageBytes = MESSAGE_COPY_COUNT * bodyLength;
     if (retainedBytes > ledger.getUseLimitBytes() && messageBytes > LedgerAccount.FREE_BYTES) {
       throw ledger.createRefusal(MemoryUse.SESSIONS);
     }
     if ((type == 'Q' || type == 'P') && bodyLength > MAX_SHARED_SQL_LENGTH) {
-      messageBytes += (long) TOKEN_BYTES * (bodyLength / ASSUMED_TOKEN_LENGTH);
+      messageBytes += TOKEN_BYTES * (bodyLength / ASSUMED_TOKEN_LENGTH);
     }
-    awaitSize(batchBytes + outputBytes + messageBytes);
+    // No statement runs yet, so none can be cancelled.
+    account.awaitGrowth(retainedBytes + batchBytes + outputBytes + messageBytes, () -> {});
   }
 
   /** Replaces the estimate of {@link #reserveMessage} with one from the decoded message. */
   void recordMessage(FrontendMessage message, int bodyLength) {
-    long copyBytes = (long) MESSAGE_COPY_COUNT * bodyLength;
+    long copyBytes = MESSAGE_COPY_COUNT * bodyLength;
     switch (message) {
       // COPY consumes each message before it reads the next.
       case FrontendMessage.CopyData _ -> {}
@@ -91,12 +103,12 @@ public final class SessionMemory implements AutoCloseable {
     }
   }
 
-  private void awaitSize(long transientBytes) {
-    account.awaitGrowth(retainedBytes + transientBytes, () -> {});
-  }
-
-  /** Counts two tokens for each character that may separate tokens. */
+  /** Counts two tokens for each operator or punctuation mark. */
   private static long estimateTreeBytes(String sql) {
-    return 2 * TOKEN_BYTES * sql.chars().filter(character -> !Character.isLetterOrDigit(character)).count();
+    long symbolCount =
+        sql.chars()
+            .filter(character -> character > ' ' && !Character.isLetterOrDigit(character))
+            .count();
+    return TOKEN_BYTES * Math.min(2 * symbolCount, sql.length() / ASSUMED_TOKEN_LENGTH);
   }
 }

@@ -17,18 +17,18 @@ final class ClientStatement {
 
   private final TransactionController transactions;
 
-  private final long retainedBytes;
-private final List<SqlType> parameterTypes;
+  private final List<SqlType> parameterTypes;
   private final Optional<List<ResultColumn>> resultColumns;
 
-  /** Null for an empty query or a session statement. */
+  /** Null for an empty query or a session statement, and after {@link #compact}. */
   private @Nullable PreparedStatement prepared;
+
+  private boolean hasRun;
 
   ClientStatement(
       @Nullable ParsedStatement parsed,
       List<Integer> declaredOids,
-      TransactionController transactions, long retainedBytes) {
-this.retainedBytes = retainedBytes;
+      TransactionController transactions) {
     this.transactions = transactions;
     this.parsed = parsed;
 
@@ -54,10 +54,22 @@ this.retainedBytes = retainedBytes;
     return parsed == null ? null : parsed.getSyntax();
   }
 
-  /** Returns the estimated heap that no other session shares. */
-long getRetainedBytes() { return retainedBytes; }
+  /**
+   * Reduces a large statement that has run to its text, since drivers leave their last statement
+   * prepared. Returns the estimated heap that no other session shares.
+   */
+  long compact() {
+    if (parsed == null || !parsed.isLarge()) {
+      return 0;
+    }
+    if (hasRun) {
+      parsed.discardTree();
+      prepared = null;
+    }
+    return parsed.estimateHeapBytes();
+  }
 
-List<SqlType> getParameterTypes() {
+  List<SqlType> getParameterTypes() {
     return parameterTypes;
   }
 
@@ -68,11 +80,12 @@ List<SqlType> getParameterTypes() {
   /** Returns the engine's statement, which is prepared again if the schema has changed. */
   PreparedStatement getCurrentPrepared() {
     ParsedStatement statement = Objects.requireNonNull(parsed);
-    PreparedStatement previous = Objects.requireNonNull(prepared);
+    PreparedStatement previous = prepared;
+    hasRun = true;
     PreparedStatement current =
         transactions.prepareForOwnSchema(statement, parameterTypes).orElse(null);
     if (current == null) {
-      if (previous.isCurrent()) {
+      if (previous != null && previous.isCurrent()) {
         return previous;
       }
       current = statement.prepare(parameterTypes);

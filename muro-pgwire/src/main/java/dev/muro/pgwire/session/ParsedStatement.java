@@ -2,33 +2,58 @@ package dev.muro.pgwire.session;
 
 import dev.muro.pgwire.engine.Engine;
 import dev.muro.pgwire.engine.PreparedStatement;
+import dev.muro.pgwire.protocol.SessionMemory;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.parser.SourceStatement;
+import dev.muro.sql.parser.SqlParser;
 import dev.muro.types.SqlType;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A syntax tree with its bound forms, one per list of declared parameter types. Thread-safe. */
 final class ParsedStatement {
   private static final int MAX_VARIANT_COUNT = 8;
 
-  private final SourceStatement source;
+  private final String sql;
   private final Engine engine;
+
+  /** Null after {@link #discardTree}. */
+  private @Nullable SourceStatement source;
 
   /** Newest first. Concurrent updates may lose a variant, which is then prepared again. */
   private volatile List<Variant> variants = List.of();
 
   ParsedStatement(SourceStatement source, Engine engine) {
     this.source = source;
+    this.sql = source.text().sql();
     this.engine = engine;
   }
 
   Statement getSyntax() {
-    return source.syntax();
+    return getSource().syntax();
   }
 
   SourceStatement getSource() {
+    if (source == null) {
+      source = SqlParser.parseWithText(sql).getFirst();
+    }
     return source;
+  }
+
+  /** Returns whether the text is too long for the cache, so that only one session has it. */
+  boolean isLarge() {
+    return sql.length() > SessionMemory.MAX_SHARED_SQL_LENGTH;
+  }
+
+  /** Keeps only the text of this large statement, until it is used again. */
+  void discardTree() {
+    source = null;
+    variants = List.of();
+  }
+
+  long estimateHeapBytes() {
+    return source == null ? sql.length() : SessionMemory.estimateStatementBytes(sql);
   }
 
   /** Returns a current bound form. The statement must not be a session statement. */
@@ -38,7 +63,7 @@ final class ParsedStatement {
         return variant.prepared();
       }
     }
-    PreparedStatement prepared = engine.prepare(source, declaredTypes);
+    PreparedStatement prepared = engine.prepare(getSource(), declaredTypes);
     variants =
         Stream.concat(
                 Stream.of(new Variant(declaredTypes, prepared)),
@@ -48,7 +73,9 @@ final class ParsedStatement {
     return prepared;
   }
 
-  void discardOutdatedVariants() { variants = variants.stream().filter(variant -> variant.prepared().isCurrent()).toList(); }
+  void discardOutdatedVariants() {
+    variants = variants.stream().filter(variant -> variant.prepared().isCurrent()).toList();
+  }
 
-private record Variant(List<SqlType> declaredTypes, PreparedStatement prepared) {}
+  private record Variant(List<SqlType> declaredTypes, PreparedStatement prepared) {}
 }

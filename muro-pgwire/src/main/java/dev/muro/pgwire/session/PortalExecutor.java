@@ -158,9 +158,12 @@ final class PortalExecutor {
       if (row == null) {
         break;
       }
+      reader
+          .getMemory()
+          .reserveOutput(writer.getBufferedBytes(), row, cancellation::throwIfCancelled);
       writer.writeDataRow(row, columns, formats, timeZone);
-      reader.getMemory().reserveOutput(writer.getBufferedBytes());
-rowCount++;
+
+      rowCount++;
       cancellation.throwIfCancelled();
       flushIfFull();
     }
@@ -174,7 +177,7 @@ rowCount++;
     cancellation.throwIfCancelled();
     notifier.clearReadTimestamp();
     PreparedStatement prepared = portal.getStatement().getCurrentPrepared();
-transactions.awaitAdmission(prepared, cancellation);
+    transactions.awaitAdmission(prepared, cancellation);
     EngineTransaction transaction =
         transactions.getOrBeginTransaction(portal.getStatement(), prepared);
     StatementContext context =
@@ -210,7 +213,7 @@ transactions.awaitAdmission(prepared, cancellation);
       case FrontendMessage.CopyData(ByteBuffer data) -> parser.acceptChunk(data);
       case FrontendMessage.CopyDone _, FrontendMessage.Sync _, FrontendMessage.Flush _ -> {}
       case FrontendMessage.Invalid invalid when invalid.type() == 'd' -> throw invalid.error();
-case FrontendMessage.CopyFail(String reason) ->
+      case FrontendMessage.CopyFail(String reason) ->
           throw new MuroException(SqlState.QUERY_CANCELED, "COPY from stdin failed: " + reason);
       default ->
           throw new ConnectionClosedException(

@@ -1,6 +1,5 @@
 package dev.muro.pgwire.session;
 
-import dev.muro.pgwire.protocol.SessionMemory;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.pgwire.engine.Engine;
@@ -75,7 +74,8 @@ public final class Session {
         engine.startBatch(executor.getCancellation());
         executor.getCancellation().reset();
         runBatch();
-reader.getMemory().endBatch(objects::estimateRetainedBytes); }
+        reader.getMemory().endBatch(objects::compactStatements);
+      }
     } catch (ConnectionClosedException closed) {
       throwIfTerminated();
       throw closed;
@@ -197,7 +197,7 @@ reader.getMemory().endBatch(objects::estimateRetainedBytes); }
       case FrontendMessage.Flush _ -> transactions.releaseOutput();
       case FrontendMessage.Terminate _ -> throw new ConnectionClosedException();
       case FrontendMessage.Invalid invalid when invalid.type() == 'd' -> {}
-case FrontendMessage.Invalid invalid -> throw invalid.error();
+      case FrontendMessage.Invalid invalid -> throw invalid.error();
       // The rest of the input of a COPY that failed.
       case FrontendMessage.CopyData _, FrontendMessage.CopyDone _, FrontendMessage.CopyFail _ -> {}
     }
@@ -214,7 +214,7 @@ case FrontendMessage.Invalid invalid -> throw invalid.error();
 
   private void executeSimpleStatement(ParsedStatement parsed) {
     transactions.checkNotFailed(parsed.getSyntax());
-    ClientStatement statement = new ClientStatement(parsed, List.of(), transactions, 0);
+    ClientStatement statement = new ClientStatement(parsed, List.of(), transactions);
     if (!statement.getParameterTypes().isEmpty()) {
       throw new MuroException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $1");
     }
@@ -240,7 +240,7 @@ case FrontendMessage.Invalid invalid -> throw invalid.error();
         .getStatements()
         .add(
             parse.statementName(),
-            new ClientStatement(parsed, parse.parameterOids(), transactions, SessionMemory.estimateStatementBytes(parse.sql())));
+            new ClientStatement(parsed, parse.parameterOids(), transactions));
     writer.writeEmptyMessage(EmptyMessage.PARSE_COMPLETE);
   }
 

@@ -14,7 +14,9 @@ final class SessionAdmission {
   /** Shared, since a stack trace would be a large part of a refusal's cost. */
   @SuppressWarnings("StaticAssignmentOfThrowable")
   private static final MuroException OVERLOADED =
-      new MuroException(SqlState.INSUFFICIENT_RESOURCES, "this node is overloaded and did not start the transaction; retry after a delay");
+      new MuroException(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "this node is overloaded and did not start the transaction; retry after a delay");
 
   private final AdmissionQueue queue;
   private Admission.@Nullable Permit permit;
@@ -29,7 +31,8 @@ final class SessionAdmission {
       permit = queue.tryAdmit(AdmissionClass.LOCAL_TRANSACTION);
     }
     if (permit == null) {
-      CompletableFuture<Admission> decision = queue.enqueueRequest(AdmissionClass.LOCAL_TRANSACTION);
+      CompletableFuture<Admission> decision =
+          queue.enqueueRequest(AdmissionClass.LOCAL_TRANSACTION);
       cancellation.setListener(() -> decision.complete(Admission.Refusal.CANCELLED));
       permit = decision.join() instanceof Admission.Permit granted ? granted : null;
       cancellation.setListener(null);

@@ -1,8 +1,8 @@
 package dev.muro.pgwire.session;
 
+import dev.muro.common.SqlState;
 import dev.muro.types.Values;
 import java.util.Arrays;
-import dev.muro.common.SqlState;
 
 /** A session's prepared statements and portals. Removing a portal closes its cursor. */
 final class SessionObjects {
@@ -23,13 +23,16 @@ final class SessionObjects {
     return statements;
   }
 
-  /** Estimates the heap of the statements and of the portals' parameters. */
-long estimateRetainedBytes() {
- return statements.getEntries().stream().mapToLong(ClientStatement::getRetainedBytes).sum()
-  + portals.getEntries().stream().flatMap(portal -> Arrays.stream(portal.getParameters())).mapToLong(Values::estimateHeapBytes).sum();
-}
+  /** Compacts the statements. Returns their estimated heap, with the portals' parameters. */
+  long compactStatements() {
+    return statements.getEntries().stream().mapToLong(ClientStatement::compact).sum()
+        + portals.getEntries().stream()
+            .flatMap(portal -> Arrays.stream(portal.getParameters()))
+            .mapToLong(Values::estimateHeapBytes)
+            .sum();
+  }
 
-Portal getPortal(String name) {
+  Portal getPortal(String name) {
     return portals.get(name);
   }
 

@@ -17,7 +17,8 @@ public record SessionServices(
     Engine engine,
     StatementCache statementCache,
     InstantSource clock,
-    ScheduledExecutorService timer, ResourceControls controls) {
+    ScheduledExecutorService timer,
+    ResourceControls controls) {
 
   /** Returns the time at the precision of a timestamp. */
   Instant readClock() {

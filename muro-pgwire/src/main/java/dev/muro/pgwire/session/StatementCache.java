@@ -1,19 +1,18 @@
 package dev.muro.pgwire.session;
 
-import dev.muro.pgwire.protocol.SessionMemory;
-import java.util.stream.Stream;
 import dev.muro.pgwire.engine.Engine;
+import dev.muro.pgwire.protocol.SessionMemory;
 import dev.muro.sql.parser.SqlParser;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
  * Parsed statements by SQL text, shared by all sessions of a node. It keeps two generations: a hit
  * in the current one writes nothing, and a text that is unused for a whole generation is evicted.
  */
 public final class StatementCache {
-  
 
   /** The weight of an entry is the length of its text, but at least this, for its plan. */
   private static final int MIN_ENTRY_WEIGHT = 512;
@@ -24,7 +23,7 @@ public final class StatementCache {
   private volatile Map<String, List<ParsedStatement>> currentGeneration = new ConcurrentHashMap<>();
   private volatile Map<String, List<ParsedStatement>> previousGeneration = Map.of();
   private int currentWeight;
-private long schemaVersion;
+  private long schemaVersion;
 
   public StatementCache(Engine engine) {
     this.engine = engine;
@@ -54,11 +53,13 @@ private long schemaVersion;
 
   private synchronized void addEntry(String sql, List<ParsedStatement> statements) {
     if (schemaVersion != engine.getSchemaVersion()) {
- schemaVersion = engine.getSchemaVersion();
- // A bound form retains the whole catalog of its version.
- Stream.concat(currentGeneration.values().stream(), previousGeneration.values().stream()).flatMap(List::stream).forEach(ParsedStatement::discardOutdatedVariants);
-}
-if (currentWeight >= MAX_GENERATION_WEIGHT) {
+      schemaVersion = engine.getSchemaVersion();
+      // A bound form retains the whole catalog of its version.
+      Stream.concat(currentGeneration.values().stream(), previousGeneration.values().stream())
+          .flatMap(List::stream)
+          .forEach(ParsedStatement::discardOutdatedVariants);
+    }
+    if (currentWeight >= MAX_GENERATION_WEIGHT) {
       previousGeneration = currentGeneration;
       currentGeneration = new ConcurrentHashMap<>();
       currentWeight = 0;

@@ -1,8 +1,8 @@
 package dev.muro.pgwire.session;
 
-import dev.muro.pgwire.engine.Cancellation;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.pgwire.engine.Cancellation;
 import dev.muro.pgwire.engine.EngineTransaction;
 import dev.muro.pgwire.engine.PreparedStatement;
 import dev.muro.pgwire.engine.RetryTransactionException;
@@ -41,7 +41,7 @@ final class TransactionController {
   private final TransactionLookahead lookahead;
 
   private final SessionAdmission admission;
-private SessionState state;
+  private SessionState state;
   private @Nullable Instant startTime;
 
   // Both are null until the first statement, and after the transaction.
@@ -68,7 +68,7 @@ private SessionState state;
       Settings settings) {
     this.services = services;
     this.batch = batch;
-this.admission = new SessionAdmission(services.controls().admission());
+    this.admission = new SessionAdmission(services.controls().admission());
     this.objects = objects;
     this.writer = writer;
     this.lookahead = new TransactionLookahead(batch, objects, services.statementCache());
@@ -118,11 +118,13 @@ this.admission = new SessionAdmission(services.controls().admission());
   }
 
   /** Blocks until the node admits the transaction of {@code prepared}, or fails with 53000. */
-void awaitAdmission(PreparedStatement prepared, Cancellation cancellation) {
- if (prepared.needsAdmission()) { admission.acquirePermit(cancellation); }
-}
+  void awaitAdmission(PreparedStatement prepared, Cancellation cancellation) {
+    if (prepared.needsAdmission()) {
+      admission.acquirePermit(cancellation);
+    }
+  }
 
-/** Returns the transaction for {@code statement}. Call it before the step writes any output. */
+  /** Returns the transaction for {@code statement}. Call it before the step writes any output. */
   EngineTransaction getOrBeginTransaction(ClientStatement statement, PreparedStatement prepared) {
     if (!prepared.isReadOnly() && (state.readOnly() || (options != null && options.readOnly()))) {
       throw new MuroException(
@@ -292,7 +294,7 @@ void awaitAdmission(PreparedStatement prepared, Cancellation cancellation) {
   }
 
   private void endTransaction(Settings settings) {
-admission.releasePermit();
+    admission.releasePermit();
     discardCheckpoint();
     state = SessionState.createIdle(settings);
     confirmedOutputBytes = null;

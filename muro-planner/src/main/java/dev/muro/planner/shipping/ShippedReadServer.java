@@ -127,7 +127,9 @@ public final class ShippedReadServer {
       while (true) {
         RecordingSnapshot recorder = new RecordingSnapshot(snapshot);
         try (MemoryAccount memory = new MemoryAccount(memoryPool)) {
-          TableReader reader = new TableReader(plan.catalog(), recorder, hints).reportRoundsTo(memory::recordInputBatch);
+          TableReader reader =
+              new TableReader(plan.catalog(), recorder, hints)
+                  .reportRoundsTo(memory::recordInputBatch);
           TaskContext context =
               new TaskContext(evaluation, reader, node.systemViews(), memory, host, null);
           Bytes rows = encodeRows(plan.root().createOperator(context));

@@ -1,9 +1,9 @@
 package dev.muro.server.engine;
 
-import dev.muro.common.resource.HeapGuard;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.Views;
 import dev.muro.common.MuroException;
+import dev.muro.common.resource.HeapGuard;
 import dev.muro.common.resource.Timing;
 import dev.muro.pgwire.engine.PreparedStatement;
 import dev.muro.pgwire.engine.ResultColumn;
@@ -27,15 +27,15 @@ import org.jspecify.annotations.Nullable;
 /** A statement that is bound to one catalog version, with its cached plans. Thread-safe. */
 final class CompiledStatement implements PreparedStatement {
   /** A typical syntax tree with its bound form and plan. Sessions share and retain them. */
-private static final long PLAN_HEAP_BYTES = 8 * 1024;
+  private static final long PLAN_HEAP_BYTES = 8 * 1024;
 
-private final EngineServices services;
+  private final EngineServices services;
   private final SourceStatement source;
   private final StoredCatalog schema;
   private final BoundStatement bound;
   private final Optional<List<ResultColumn>> resultColumns;
   private final List<ViewDescriptor> views;
-private final boolean needsAdmission;
+  private final boolean needsAdmission;
   private volatile @Nullable StatementPlan snapshotPlan;
   private volatile @Nullable StatementPlan lockingPlan;
   private volatile StatementRegistry.@Nullable Entry statistics;
@@ -46,7 +46,7 @@ private final boolean needsAdmission;
       List<SqlType> declaredTypes,
       StoredCatalog schema) {
     HeapGuard.PROCESS.checkRoomFor(PLAN_HEAP_BYTES);
-this.services = services;
+    this.services = services;
     this.source = source;
     this.schema = schema;
     this.bound =
@@ -59,14 +59,20 @@ this.services = services;
             .toList();
     this.resultColumns = bound.returnsRows() ? Optional.of(columns) : Optional.empty();
     this.views = Views.listViews(schema.catalog(), bound.relationNames());
-// Connection checks, system views and an operator's remedies must work during an overload.
-this.needsAdmission = switch (bound.action()) {
- case BoundStatement.Call _, BoundStatement.SchemaChange _ -> false;
- default -> !isReadOnly() || bound.relationNames().stream().anyMatch(schema.catalog()::containsName);
-};
-}
+    // Connection checks, system views and an operator's remedies must work during an overload.
+    this.needsAdmission =
+        switch (bound.action()) {
+          case BoundStatement.Call _, BoundStatement.SchemaChange _ -> false;
+          default ->
+              !isReadOnly()
+                  || bound.relationNames().stream().anyMatch(schema.catalog()::containsName);
+        };
+  }
 
-@Override public boolean needsAdmission() { return needsAdmission; }
+  @Override
+  public boolean needsAdmission() {
+    return needsAdmission;
+  }
 
   @Override
   public List<SqlType> getParameterTypes() {

@@ -1,10 +1,10 @@
 package dev.muro.server.engine;
 
-import dev.muro.common.resource.LedgerAccount;
 import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.common.resource.LedgerAccount;
 import dev.muro.pgwire.engine.CopySink;
 import dev.muro.pgwire.engine.ResultColumn;
 import dev.muro.server.schema.BulkLoad;
@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class CopyLoader implements CopySink {
   private static final long BATCH_HEAP_BYTES = 4 << 20;
 
-/** The size of a batch while memory is short. */
-private static final long MIN_BATCH_HEAP_BYTES = 128 << 10;
+  /** The size of a batch while memory is short. */
+  private static final long MIN_BATCH_HEAP_BYTES = 128 << 10;
 
   private final BoundStatement.CopyFrom copy;
   private final TableDescriptor table;
@@ -40,7 +40,7 @@ private static final long MIN_BATCH_HEAP_BYTES = 128 << 10;
 
   private final List<@Nullable Object[]> batch = new ArrayList<>();
   private final LedgerAccount memory;
-private long batchHeapBytes;
+  private long batchHeapBytes;
 
   /** Asked once, when the first batch is full. */
   private @Nullable Function<TableDescriptor, @Nullable BulkLoad> bulkLoads;
@@ -50,10 +50,13 @@ private long batchHeapBytes;
   CopyLoader(
       BoundStatement.CopyFrom copy,
       TableWriter writer,
-      EvaluationContext evaluation, LedgerAccount memory, Function<TableDescriptor, @Nullable BulkLoad> bulkLoads,
+      EvaluationContext evaluation,
+      LedgerAccount memory,
+      Function<TableDescriptor, @Nullable BulkLoad> bulkLoads,
       UnaryOperator<MuroException> errorTranslator) {
     this.bulkLoads = bulkLoads;
-    this.copy = copy; this.memory = memory;
+    this.copy = copy;
+    this.memory = memory;
     this.table = copy.table();
     this.writer = writer;
     this.evaluation = evaluation;
@@ -87,21 +90,29 @@ private long batchHeapBytes;
       batchHeapBytes += Long.BYTES + Values.estimateHeapBytes(value);
     }
     // The writer holds as much again, in encoded entries.
-boolean isFull = batchHeapBytes >= BATCH_HEAP_BYTES || (batchHeapBytes >= MIN_BATCH_HEAP_BYTES && !memory.tryGrowTo(2 * batchHeapBytes));
-if (!isSelfReferencing && isFull) {
-if (bulkLoads != null) { bulkLoad = bulkLoads.apply(table); bulkLoads = null; }
+    boolean isFull =
+        batchHeapBytes >= BATCH_HEAP_BYTES
+            || (batchHeapBytes >= MIN_BATCH_HEAP_BYTES && !memory.tryGrowTo(2 * batchHeapBytes));
+    if (!isSelfReferencing && isFull) {
+      if (bulkLoads != null) {
+        bulkLoad = bulkLoads.apply(table);
+        bulkLoads = null;
+      }
       finish();
     } else if (batchHeapBytes > KvTransaction.MAX_WRITE_BYTES) {
       throw new MuroException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "COPY into the self-referencing table \"%s\" exceeds %d bytes"
-              .formatted(table.name(), KvTransaction.MAX_WRITE_BYTES)); } else { memory.growTo(2 * batchHeapBytes); }
+              .formatted(table.name(), KvTransaction.MAX_WRITE_BYTES));
+    } else {
+      memory.growTo(2 * batchHeapBytes);
+    }
   }
 
   @Override
   public void finish() {
     try {
-      
+
       if (bulkLoad == null) {
         writer.insertCheckedRows(table, batch);
       } else {

@@ -1,13 +1,13 @@
 package dev.muro.server.engine;
 
-import dev.muro.common.resource.MemoryUse;
-import dev.muro.common.resource.LedgerAccount;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.RewriteInProgressException;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.common.resource.LedgerAccount;
+import dev.muro.common.resource.MemoryUse;
 import dev.muro.common.resource.Timing;
 import dev.muro.exec.ResultCursor;
 import dev.muro.pgwire.engine.Cancellation;
@@ -55,7 +55,7 @@ final class ReadWriteTransaction extends AbstractTransaction {
   /** Set when a COPY, which can't be replayed, leaves its unique checks to the commit. */
   private @Nullable TableWriter copyWriter;
 
-private @Nullable LedgerAccount copyMemory;
+  private @Nullable LedgerAccount copyMemory;
 
   ReadWriteTransaction(EngineServices services, TransactionOptions options) {
     super(services, options);
@@ -200,12 +200,15 @@ private @Nullable LedgerAccount copyMemory;
             context.getEvaluationContext(),
             options.singleStatement() ? DeferredChecks.UNIQUE_KEYS : DeferredChecks.NONE);
     copyWriter = options.singleStatement() ? writer : null;
-    if (copyMemory == null) { copyMemory = new LedgerAccount(services.controls().memory(), MemoryUse.SESSIONS); }
-return new CopyLoader(
+    if (copyMemory == null) {
+      copyMemory = new LedgerAccount(services.controls().memory(), MemoryUse.SESSIONS);
+    }
+    return new CopyLoader(
         (BoundStatement.CopyFrom) statement.getAction(),
         writer,
         services.queries().attachSequences(context.getEvaluationContext(), catalog),
-        copyMemory, this::beginBulkLoad,
+        copyMemory,
+        this::beginBulkLoad,
         this::translateError);
   }
 
@@ -257,7 +260,7 @@ return new CopyLoader(
 
   @Override
   public void commit() {
-releaseCopyMemory();
+    releaseCopyMemory();
     watchCancellation();
     long startNanos = services.clock().getMonotonicNanos();
     try {
@@ -280,7 +283,7 @@ releaseCopyMemory();
 
   @Override
   public void rollback() {
-releaseCopyMemory();
+    releaseCopyMemory();
     unregisterTransaction();
     readPolicies.endTransaction();
     if (schemaChanges != null) {
@@ -305,5 +308,9 @@ releaseCopyMemory();
     return super.translateError(error);
   }
 
-private void releaseCopyMemory() { if (copyMemory != null) { copyMemory.close(); } }
+  private void releaseCopyMemory() {
+    if (copyMemory != null) {
+      copyMemory.close();
+    }
+  }
 }

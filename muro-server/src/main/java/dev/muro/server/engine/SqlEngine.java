@@ -64,10 +64,11 @@ public final class SqlEngine implements Engine {
   @Override
   public void startBatch(Cancellation cancellation) {
     services.client().startStatement(cancellation::isCancelled);
-}
+  }
 
-@Override public long getSchemaVersion() { return services.catalogStore().getCache().getCatalog().version();
-
+  @Override
+  public long getSchemaVersion() {
+    return services.catalogStore().getCache().getCatalog().version();
   }
 
   @Override

@@ -1,11 +1,8 @@
 package dev.muro.server.schema;
 
-import dev.muro.catalog.TableDescriptor;
-import java.util.Collections;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.RewriteJob;
+import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
 import dev.muro.common.BytesWriter;
@@ -13,7 +10,10 @@ import dev.muro.common.Codec;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,16 +62,16 @@ public record StoredCatalog(Catalog catalog, long minimumTimestamp, List<Rewrite
   }
 
   /**
- * Returns an equal catalog that reuses the unchanged tables of {@code previous}, since prepared
- * statements keep the versions that they were bound to reachable.
- */
-StoredCatalog shareTablesWith(Catalog previous) {
- Map<Integer, TableDescriptor> tables = new LinkedHashMap<>(catalog.tables());
- previous.tables().forEach((id, table) -> tables.replace(id, table, table));
- return withCatalog(catalog.withTables(Collections.unmodifiableMap(tables)));
-}
+   * Returns an equal catalog that reuses the unchanged tables of {@code previous}, since prepared
+   * statements keep the versions that they were bound to reachable.
+   */
+  StoredCatalog shareTablesWith(Catalog previous) {
+    Map<Integer, TableDescriptor> tables = new LinkedHashMap<>(catalog.tables());
+    previous.tables().forEach((id, table) -> tables.replace(id, table, table));
+    return withCatalog(catalog.withTables(Collections.unmodifiableMap(tables)));
+  }
 
-@Nullable RewriteJob findRewrite(long rewriteId) {
+  @Nullable RewriteJob findRewrite(long rewriteId) {
     return rewrites.stream().filter(job -> job.id() == rewriteId).findFirst().orElse(null);
   }
 

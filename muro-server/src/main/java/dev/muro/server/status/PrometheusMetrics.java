@@ -1,16 +1,14 @@
 package dev.muro.server.status;
 
-import java.util.function.LongSupplier;
-import dev.muro.common.resource.ResourceControls;
-import dev.muro.common.resource.MemoryLedger;
-import io.micrometer.core.instrument.Gauge;
-import dev.muro.common.resource.MemoryUse;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.resource.Event;
+import dev.muro.common.resource.MemoryUse;
 import dev.muro.common.resource.Metrics;
+import dev.muro.common.resource.ResourceControls;
 import dev.muro.common.resource.Timing;
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
@@ -24,6 +22,7 @@ import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.stream.DoubleStream;
 
 /** The histograms and counters of a node and its JVM since the start. */
@@ -76,29 +75,38 @@ public final class PrometheusMetrics implements Metrics, AutoCloseable {
   }
 
   /** Publishes the state of {@code controls}. */
-public void registerGauges(ResourceControls controls) {for (MemoryUse use : MemoryUse.values()) {
-Gauge.builder("muro.reserved.memory.bytes", () -> controls.memory().getReservedBytes(use)).tag("use", use.name().toLowerCase(Locale.ROOT)).register(registry); }
+  public void registerGauges(ResourceControls controls) {
+    for (MemoryUse use : MemoryUse.values()) {
+      Gauge.builder("muro.reserved.memory.bytes", () -> controls.memory().getReservedBytes(use))
+          .tag("use", use.name().toLowerCase(Locale.ROOT))
+          .register(registry);
+    }
 
-Gauge.builder("muro.admission.waiting", controls.admission()::getWaitingCount).register(registry);
-Gauge.builder("muro.admission.limit", controls.admission()::getConcurrencyLimit).register(registry);
-}
-
-/** Returns a supplier of the mean nanoseconds of {@code timing} since its previous call. */
-public LongSupplier createMeanSampler(Timing timing) {
- Timer timer = requireNonNull(timers.get(timing));
- return new LongSupplier() {
-  private long count;
-  private double totalNanos;
-
-  @Override public long getAsLong() {
-   long previousCount = count; double previousNanos = totalNanos;
-   count = timer.count(); totalNanos = timer.totalTime(TimeUnit.NANOSECONDS);
-   return (long) ((totalNanos - previousNanos) / Math.max(1, count - previousCount));
+    Gauge.builder("muro.admission.waiting", controls.admission()::getWaitingCount)
+        .register(registry);
+    Gauge.builder("muro.admission.limit", controls.admission()::getConcurrencyLimit)
+        .register(registry);
   }
- };
-}
 
-/** Returns all values in Prometheus' text format. */
+  /** Returns a supplier of the mean nanoseconds of {@code timing} since its previous call. */
+  public LongSupplier createMeanSampler(Timing timing) {
+    Timer timer = requireNonNull(timers.get(timing));
+    return new LongSupplier() {
+      private long count;
+      private double totalNanos;
+
+      @Override
+      public long getAsLong() {
+        long previousCount = count;
+        double previousNanos = totalNanos;
+        count = timer.count();
+        totalNanos = timer.totalTime(TimeUnit.NANOSECONDS);
+        return (long) ((totalNanos - previousNanos) / Math.max(1, count - previousCount));
+      }
+    };
+  }
+
+  /** Returns all values in Prometheus' text format. */
   String formatText() {
     return registry.scrape();
   }

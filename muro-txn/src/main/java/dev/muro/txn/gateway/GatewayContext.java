@@ -115,9 +115,16 @@ record GatewayContext(
               "snapshot too old: group " + group.value() + " has collected its versions");
       case Response.TooLarge(String message) ->
           new MuroException(SqlState.PROGRAM_LIMIT_EXCEEDED, message);
-      case Response.OutOfMemory _ -> new MuroException(SqlState.OUT_OF_MEMORY, "out of memory: the leader of group %d (%s) holds too many locks".formatted(group.value(), describeGroup(group)));
-case Response.Overloaded _ -> new MuroException(SqlState.INSUFFICIENT_RESOURCES, "the leader of group " + group.value() + " is overloaded; retry after a delay");
-case Response.DiskFull _ ->
+      case Response.OutOfMemory _ ->
+          new MuroException(
+              SqlState.OUT_OF_MEMORY,
+              "out of memory: the leader of group %d (%s) holds too many locks"
+                  .formatted(group.value(), describeGroup(group)));
+      case Response.Overloaded _ ->
+          new MuroException(
+              SqlState.INSUFFICIENT_RESOURCES,
+              "the leader of group " + group.value() + " is overloaded; retry after a delay");
+      case Response.DiskFull _ ->
           new MuroException(
               SqlState.DISK_FULL,
               "disk full: no majority of group %d (%s) has space"

@@ -1,12 +1,11 @@
 package dev.muro.txn.gateway;
 
-import dev.muro.common.resource.MemoryUse;
-import dev.muro.common.resource.LedgerAccount;
-import dev.muro.common.Environment;
-import dev.muro.common.Disk;
 import dev.muro.common.DiskSpace;
+import dev.muro.common.Environment;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.common.resource.LedgerAccount;
+import dev.muro.common.resource.MemoryUse;
 import dev.muro.storage.Store;
 import dev.muro.storage.StoreView;
 import dev.muro.txn.api.StagingLimits;
@@ -50,13 +49,16 @@ public final class SpillArea {
   }
 
   /** Opens the account of a transaction. Those of the node loop are exempt: they cannot wait. */
-LedgerAccount openAccount() {
- LedgerAccount account = new LedgerAccount(environment.controls().memory(), MemoryUse.TRANSACTIONS);
- if (environment.loop().isInLoop()) { account.close(); }
- return account;
-}
+  LedgerAccount openAccount() {
+    LedgerAccount account =
+        new LedgerAccount(environment.controls().memory(), MemoryUse.TRANSACTIONS);
+    if (environment.loop().isInLoop()) {
+      account.close();
+    }
+    return account;
+  }
 
-StoreView openView() {
+  StoreView openView() {
     return store.openScanView();
   }
 

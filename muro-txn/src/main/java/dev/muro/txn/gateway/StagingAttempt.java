@@ -42,7 +42,7 @@ final class StagingAttempt {
 
   private static final int MAX_PENDING_CHUNKS = 4 * CHUNKS_PER_READ;
 
-static final int MAX_PENDING_BYTES = MAX_PENDING_CHUNKS * MAX_CHUNK_BYTES;
+  static final int MAX_PENDING_BYTES = MAX_PENDING_CHUNKS * MAX_CHUNK_BYTES;
 
   /** The chunks in flight need about 3 s at 1 MB/s, a share of the slowest link. */
   private static final CallOptions OPTIONS =

@@ -58,13 +58,13 @@ final class Transaction implements KvTransaction {
   @Override
   public CompletableFuture<List<ReadResult>> read(List<ReadRequest> requests) {
     buffer.reserveReads(requests.size());
-return readThroughBuffer(requests, false);
+    return readThroughBuffer(requests, false);
   }
 
   @Override
   public CompletableFuture<List<ReadResult>> readForUpdate(List<ReadRequest> requests) {
     buffer.reserveReads(requests.size());
-return readThroughBuffer(requests, true);
+    return readThroughBuffer(requests, true);
   }
 
   @Override
@@ -85,9 +85,13 @@ return readThroughBuffer(requests, true);
     spillIfFull();
   }
 
-  private void checkNotEnded() { if (ended.get()) { throw LockingSession.createCancellation(); } }
+  private void checkNotEnded() {
+    if (ended.get()) {
+      throw LockingSession.createCancellation();
+    }
+  }
 
-private void spillIfFull() {
+  private void spillIfFull() {
     // A rollback on another thread may have missed the new spill.
     if (buffer.spillIfFull() && ended.get()) {
       buffer.discardSpill();
@@ -227,7 +231,9 @@ private void spillIfFull() {
   @Override
   public void rollback() {
     if (ended.getAndSet(true)) {
-      return; } buffer.close();
+      return;
+    }
+    buffer.close();
     if (started) {
       session.cancel();
     }

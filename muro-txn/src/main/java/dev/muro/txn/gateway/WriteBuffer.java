@@ -1,12 +1,12 @@
 package dev.muro.txn.gateway;
 
-import dev.muro.common.resource.LedgerAccount;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
+import dev.muro.common.resource.LedgerAccount;
 import dev.muro.txn.api.ConditionFailedException;
 import dev.muro.txn.api.KvSavepoint;
 import dev.muro.txn.api.KvTransaction;
@@ -52,14 +52,14 @@ final class WriteBuffer {
   private static final int MAX_OVERLAY_BYTES = 1 << 20;
 
   /** A write is also held in the commit's request and in its encoded message. */
-private static final int COPY_COUNT = 3;
+  private static final int COPY_COUNT = 3;
 
-private static final long ENTRY_HEAP_BYTES = 128;
+  private static final long ENTRY_HEAP_BYTES = 128;
 
-/** A smaller buffer does not spill when memory is short, since a staged commit needs as much. */
-private static final int MIN_SPILL_BYTES = 64 << 10;
+  /** A smaller buffer does not spill when memory is short, since a staged commit needs as much. */
+  private static final int MIN_SPILL_BYTES = 64 << 10;
 
-private final NavigableMap<Bytes, Write> writes = new TreeMap<>();
+  private final NavigableMap<Bytes, Write> writes = new TreeMap<>();
   private final Map<Bytes, Condition> conditions = new LinkedHashMap<>();
 
   /** The operations and deltas, by key. The new values of these keys are unknown. */
@@ -74,8 +74,8 @@ private final NavigableMap<Bytes, Write> writes = new TreeMap<>();
   /** Whether a savepoint has undone an operation, whose reservation stays at its leader. */
   private boolean hasUndoneOperation;
 
-private final LedgerAccount memory;
-private int readCount;
+  private final LedgerAccount memory;
+  private int readCount;
   private final ValueSizes valueSizes = new ValueSizes();
 
   /** The size of the conditions and of {@link #writes}. */
@@ -91,21 +91,27 @@ private int readCount;
   private volatile @Nullable SpilledWrites spill;
 
   WriteBuffer(SpillArea spillArea) {
-    this.spillArea = spillArea; this.memory = spillArea.openAccount(); }
+    this.spillArea = spillArea;
+    this.memory = spillArea.openAccount();
+  }
 
-/** Accounts for {@code count} more entries of the read set, or fails with 53200. */
-void reserveReads(int count) {
- // Beyond this limit, one span covers many reads.
- readCount = Math.min(readCount + count, spillArea.getLimits().keyLockCount());
- memory.growTo(estimateHeapBytes());
-}
+  /** Accounts for {@code count} more entries of the read set, or fails with 53200. */
+  void reserveReads(int count) {
+    // Beyond this limit, one span covers many reads.
+    readCount = Math.min(readCount + count, spillArea.getLimits().keyLockCount());
+    memory.growTo(estimateHeapBytes());
+  }
 
-/** Releases the memory and the spill. Thread-safe. */
-void close() { memory.close(); discardSpill(); }
+  /** Releases the memory and the spill. Thread-safe. */
+  void close() {
+    memory.close();
+    discardSpill();
+  }
 
-private long estimateHeapBytes() {
- return COPY_COUNT * sizeBytes + ENTRY_HEAP_BYTES * (writes.size() + conditions.size() + readCount);
-}
+  private long estimateHeapBytes() {
+    return COPY_COUNT * sizeBytes
+        + ENTRY_HEAP_BYTES * (writes.size() + conditions.size() + readCount);
+  }
 
   ValueSizes getValueSizes() {
     return valueSizes;
@@ -304,8 +310,8 @@ private long estimateHeapBytes() {
   }
 
   /**
-   * Moves the writes to the store if there are too many, or memory is short. Returns whether it did. Not for the node
-   * loop.
+   * Moves the writes to the store if there are too many, or memory is short. Returns whether it
+   * did. Not for the node loop.
    */
   boolean spillIfFull() {
     // Once the transaction is large, a smaller buffer costs nothing and spares the garbage
@@ -315,17 +321,29 @@ private long estimateHeapBytes() {
         spill == null
             ? Math.max(writeBytes, supersededBytes) > bufferBytes
             : writeBytes > bufferBytes / (undoLog.hasSavepoint() ? 1 : 8);
-    isFull = isFull || (writeBytes > MIN_SPILL_BYTES && !undoLog.hasSavepoint() && !memory.tryGrowTo(estimateHeapBytes()));
-if (isFull) { spillWrites(); }
-memory.growTo(estimateHeapBytes());
+    isFull =
+        isFull
+            || (writeBytes > MIN_SPILL_BYTES
+                && !undoLog.hasSavepoint()
+                && !memory.tryGrowTo(estimateHeapBytes()));
+    if (isFull) {
+      spillWrites();
+    }
+    memory.growTo(estimateHeapBytes());
     return isFull;
   }
 
   /**
-   * Returns null for a small transaction. Otherwise spills all writes but those with an operation, and waits for the memory to stage them.
+   * Returns null for a small transaction. Otherwise spills all writes but those with an operation,
+   * and waits for the memory to stage them.
    */
-  @Nullable SpilledWrites finishSpilling(Runnable cancellationCheck) { if (spill != null) { spillWrites();
-memory.awaitGrowth(estimateHeapBytes() + COPY_COUNT * Math.min(spilledBytes, StagingAttempt.MAX_PENDING_BYTES), cancellationCheck);
+  @Nullable SpilledWrites finishSpilling(Runnable cancellationCheck) {
+    if (spill != null) {
+      spillWrites();
+      memory.awaitGrowth(
+          estimateHeapBytes()
+              + COPY_COUNT * Math.min(spilledBytes, StagingAttempt.MAX_PENDING_BYTES),
+          cancellationCheck);
     }
     return spill;
   }
@@ -366,7 +384,7 @@ memory.awaitGrowth(estimateHeapBytes() + COPY_COUNT * Math.min(spilledBytes, Sta
     spilledBytes += movedBytes;
     writeBytes -= movedBytes;
     sizeBytes -= movedBytes;
-memory.shrinkTo(estimateHeapBytes());
+    memory.shrinkTo(estimateHeapBytes());
   }
 
   /** Returns a copy of all writes and conditions, without reads. */

@@ -93,9 +93,11 @@ final class LockIndex {
     keyLocksByHolder.computeIfAbsent(holder, _ -> new ArrayList<>()).add(added);
   }
 
-  long countKeyLocks() { return keyLocksByHolder.values().stream().mapToLong(List::size).sum(); }
+  long countKeyLocks() {
+    return keyLocksByHolder.values().stream().mapToLong(List::size).sum();
+  }
 
-void removeLocks(LockHolder holder) {
+  void removeLocks(LockHolder holder) {
     spanLocksByHolder.remove(holder);
     List<KeyLock> removed = keyLocksByHolder.remove(holder);
     if (removed != null) {

@@ -73,9 +73,11 @@ public final class LockTable {
   }
 
   /** Returns the number of held locks on single keys. */
-public long countKeyLocks() { return heldLocks.countKeyLocks(); }
+  public long countKeyLocks() {
+    return heldLocks.countKeyLocks();
+  }
 
-/** Returns a copy of the list of holders. */
+  /** Returns a copy of the list of holders. */
   public List<LockHolder> listHolders() {
     return List.copyOf(holders.values());
   }

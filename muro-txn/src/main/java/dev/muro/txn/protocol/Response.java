@@ -138,11 +138,11 @@ public sealed interface Response {
   /** No majority of the group has the disk space for the commit. Nothing was appended. */
   record DiskFull() implements Response {}
 
-/** The leader has no memory for the requested locks. */
-record OutOfMemory() implements Response {}
+  /** The leader has no memory for the requested locks. */
+  record OutOfMemory() implements Response {}
 
-/** The node sheds load, and has not started the request. */
-record Overloaded() implements Response {}
+  /** The node sheds load, and has not started the request. */
+  record Overloaded() implements Response {}
 
   /** Answers {@code GetUptime}. Readings with the same {@code bootId} are comparable. */
   record Uptime(long bootId, long nanos) implements Response {}

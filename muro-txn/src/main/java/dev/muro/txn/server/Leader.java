@@ -1,12 +1,12 @@
 package dev.muro.txn.server;
 
-import dev.muro.txn.protocol.TransactionId;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.SnapshotMode;
+import dev.muro.txn.protocol.TransactionId;
 import dev.muro.txn.state.Command;
 import dev.muro.txn.state.SchemaFences;
 import java.util.List;
@@ -44,11 +44,15 @@ final class Leader {
     snapshots = new LeaderSnapshots(group, gate, log, prepares, advancer);
   }
 
-  long countKeyLocks() { return prepares.getLocks().countKeyLocks(); }
+  long countKeyLocks() {
+    return prepares.getLocks().countKeyLocks();
+  }
 
-boolean hasHolder(TransactionId transaction) { return prepares.getLocks().findHolder(transaction) != null; }
+  boolean hasHolder(TransactionId transaction) {
+    return prepares.getLocks().findHolder(transaction) != null;
+  }
 
-boolean hasLease() {
+  boolean hasLease() {
     return gate.hasLease();
   }
 

@@ -26,7 +26,8 @@ public final class LeaderAdmission {
 
   /** Serves or refuses {@code request} of another node, and passes one answer to {@code reply}. */
   public void handleRequest(Request.ToGroup request, Consumer<Response> reply) {
-    AdmissionClass type = request.group().equals(GroupDescriptor.SYSTEM_GROUP) ? null : classifyRequest(request);
+    AdmissionClass type =
+        request.group().equals(GroupDescriptor.SYSTEM_GROUP) ? null : classifyRequest(request);
     if (type == null) {
       server.handleRequest(request, reply);
       return;
@@ -36,30 +37,47 @@ public final class LeaderAdmission {
     if (permit != null) {
       applyDecision(permit, request, arrivalNanos, reply);
     } else {
-      var _ = queue.enqueueRequest(type).thenAccept(decision -> node.execute(() -> applyDecision(decision, request, arrivalNanos, reply)));
+      var _ =
+          queue
+              .enqueueRequest(type)
+              .thenAccept(
+                  decision ->
+                      node.execute(() -> applyDecision(decision, request, arrivalNanos, reply)));
     }
   }
 
-  private void applyDecision(Admission decision, Request.ToGroup request, long arrivalNanos, Consumer<Response> reply) {
+  private void applyDecision(
+      Admission decision, Request.ToGroup request, long arrivalNanos, Consumer<Response> reply) {
     switch (decision) {
       case Admission.Permit permit ->
-          server.handleRequest(request, arrivalNanos, response -> {
-            queue.releasePermit(permit);
-            reply.accept(response);
-          });
+          server.handleRequest(
+              request,
+              arrivalNanos,
+              response -> {
+                queue.releasePermit(permit);
+                reply.accept(response);
+              });
       case Admission.Refusal refusal ->
-          reply.accept(refusal == Admission.Refusal.POSTPONED ? new Response.Waiting(false) : new Response.Overloaded());
+          reply.accept(
+              refusal == Admission.Refusal.POSTPONED
+                  ? new Response.Waiting(false)
+                  : new Response.Overloaded());
     }
   }
 
   /** Returns null for a request that continues or ends work, and so never waits. */
   private @Nullable AdmissionClass classifyRequest(Request.ToGroup request) {
     return switch (request) {
-      case Request.SnapshotRead read when read.mode() == SnapshotMode.PICK -> AdmissionClass.REMOTE_TRANSACTION;
-      case Request.LockedRead read when isNew(request, read.contender().id()) -> AdmissionClass.REMOTE_TRANSACTION;
-      case Request.LockPart lock when isNew(request, lock.contender().id()) -> AdmissionClass.REMOTE_TRANSACTION;
+      case Request.SnapshotRead read when read.mode() == SnapshotMode.PICK ->
+          AdmissionClass.REMOTE_TRANSACTION;
+      case Request.LockedRead read when isNew(request, read.contender().id()) ->
+          AdmissionClass.REMOTE_TRANSACTION;
+      case Request.LockPart lock when isNew(request, lock.contender().id()) ->
+          AdmissionClass.REMOTE_TRANSACTION;
       case Request.Commit commit when isNew(request, commit.id().transaction()) ->
-          commit.participants().isEmpty() ? AdmissionClass.REMOTE_TRANSACTION : AdmissionClass.REMOTE_PREPARE;
+          commit.participants().isEmpty()
+              ? AdmissionClass.REMOTE_TRANSACTION
+              : AdmissionClass.REMOTE_PREPARE;
       default -> null;
     };
   }

@@ -47,7 +47,12 @@ final class LeaderMemory {
   @Nullable Consumer<Response> reserveRequest(Request.ToGroup request, Consumer<Response> reply) {
     return switch (request) {
       case Request.LockedRead read -> reserveLocks(read.listRanges().size(), reply);
-      case Request.LockPart lock -> reserveLocks(lock.part().writes().size() + lock.part().conditions().size() + lock.part().reads().size(), reply);
+      case Request.LockPart lock ->
+          reserveLocks(
+              lock.part().writes().size()
+                  + lock.part().conditions().size()
+                  + lock.part().reads().size(),
+              reply);
       case Request.Commit commit -> reserveWrites(commit.part().writes(), reply);
       case Request.Stage stage -> reserveWrites(stage.writes(), reply);
       default -> reply;
@@ -64,9 +69,9 @@ final class LeaderMemory {
     if (count <= MAX_FREE_LOCK_COUNT) {
       return reply;
     }
-    if (!lockMemory.tryGrowTo((lockCount + count) * LOCK_HEAP_BYTES)) {
+    if (!lockMemory.tryGrowToHardLimit((lockCount + count) * LOCK_HEAP_BYTES)) {
       recountLocks();
-      if (!lockMemory.tryGrowTo((lockCount + count) * LOCK_HEAP_BYTES)) {
+      if (!lockMemory.tryGrowToHardLimit((lockCount + count) * LOCK_HEAP_BYTES)) {
         reply.accept(new Response.OutOfMemory());
         return null;
       }

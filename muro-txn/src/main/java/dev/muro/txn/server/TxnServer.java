@@ -1,7 +1,5 @@
 package dev.muro.txn.server;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Environment;
@@ -25,7 +23,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The replica side of a node: creates its groups' state machines and dispatches to them. */
 public final class TxnServer implements ReplicaStateMachine.Factory {
@@ -34,7 +34,7 @@ public final class TxnServer implements ReplicaStateMachine.Factory {
   private final ValueTransformer transformer;
   private final RetentionTracker retention;
   private final DirectReads directReads;
-private final LeaderMemory memory;
+  private final LeaderMemory memory;
   private final FreshnessArchive freshnessArchive;
   private final ClockHandoffs handoffs = new ClockHandoffs();
   private final Map<GroupId, GroupServer> servers = new LinkedHashMap<>();
@@ -52,7 +52,7 @@ private final LeaderMemory memory;
     retention = new RetentionTracker(node);
     directReads = new DirectReads(store.getNonBlockingReader(), environment.loop());
     node.setDirectReader(directReads);
-memory = new LeaderMemory(node, this::countKeyLocks);
+    memory = new LeaderMemory(node, this::countKeyLocks);
     freshnessArchive = new FreshnessArchive(node, environment, servers);
   }
 
@@ -84,13 +84,17 @@ memory = new LeaderMemory(node, this::countKeyLocks);
   }
 
   /** Serves {@code request} and passes its one answer to {@code reply}. */
-  public void handleRequest(Request.ToGroup request, Consumer<Response> reply) { handleRequest(request, node.getMonotonicNanos(), reply); }
+  public void handleRequest(Request.ToGroup request, Consumer<Response> reply) {
+    handleRequest(request, node.getMonotonicNanos(), reply);
+  }
 
-void handleRequest(Request.ToGroup request, long arrivalNanos, Consumer<Response> reply) {
+  void handleRequest(Request.ToGroup request, long arrivalNanos, Consumer<Response> reply) {
     GroupServer server = servers.get(request.group());
     if (server != null) {
       Consumer<Response> accountedReply = memory.reserveRequest(request, reply);
-if (accountedReply != null) { server.handleRequest(request, new Call(accountedReply, arrivalNanos)); }
+      if (accountedReply != null) {
+        server.handleRequest(request, new Call(accountedReply, arrivalNanos));
+      }
       return;
     }
     GroupRoute route = node.getLayout().findGroupOrSuccessor(request.group());
@@ -177,7 +181,7 @@ if (accountedReply != null) { server.handleRequest(request, new Call(accountedRe
   /** Runs the periodic work of all replicas, so that their entries and polls share messages. */
   public void runTick() {
     retention.runTick();
-memory.recountLocks();
+    memory.recountLocks();
     freshnessArchive.runTick();
     Map<NodeId, Map<GroupId, Consumer<Response.Closed>>> pollsByLeader = new LinkedHashMap<>();
     for (GroupServer server : List.copyOf(servers.values())) {
@@ -208,7 +212,16 @@ memory.recountLocks();
         });
   }
 
-@Nullable Leader findLeader(GroupId groupId) { GroupServer server = servers.get(groupId); return server == null ? null : server.getLeader(); }
+  @Nullable Leader findLeader(GroupId groupId) {
+    GroupServer server = servers.get(groupId);
+    return server == null ? null : server.getLeader();
+  }
 
-private long countKeyLocks() { return servers.values().stream().map(GroupServer::getLeader).filter(Objects::nonNull).mapToLong(Leader::countKeyLocks).sum(); }
+  private long countKeyLocks() {
+    return servers.values().stream()
+        .map(GroupServer::getLeader)
+        .filter(Objects::nonNull)
+        .mapToLong(Leader::countKeyLocks)
+        .sum();
+  }
 }

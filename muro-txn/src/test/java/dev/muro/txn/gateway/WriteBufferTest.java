@@ -1,11 +1,10 @@
 package dev.muro.txn.gateway;
 
-import dev.muro.common.Environment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.ClusterTopology;
-import dev.muro.common.Disk;
+import dev.muro.common.Environment;
 import dev.muro.simenv.Simulation;
 import dev.muro.storage.memory.MemoryStore;
 import dev.muro.txn.api.StagingLimits;
@@ -18,9 +17,14 @@ final class WriteBufferTest {
 
   @Test
   void absentWriteIsAnUncheckedInsertOnlyIfTheStoreLacksItsKey() {
-    Environment environment = new Simulation(1, ClusterTopology.createUniform(1, 1)).getNodes().getFirst().start((started, _) -> started);
+    Environment environment =
+        new Simulation(1, ClusterTopology.createUniform(1, 1))
+            .getNodes()
+            .getFirst()
+            .start((started, _) -> started);
     WriteBuffer buffer =
-        new WriteBuffer(new SpillArea(new MemoryStore(environment.disk()), environment, StagingLimits.DEFAULT));
+        new WriteBuffer(
+            new SpillArea(new MemoryStore(environment.disk()), environment, StagingLimits.DEFAULT));
     buffer.addAbsentWrite(Bytes.of(1), VALUE);
     buffer.addWrite(Bytes.of(2), null);
     buffer.addAbsentWrite(Bytes.of(2), VALUE);

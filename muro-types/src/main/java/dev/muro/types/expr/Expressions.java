@@ -1,8 +1,8 @@
 package dev.muro.types.expr;
 
-import dev.muro.types.Values;
 import dev.muro.common.MuroException;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.Values;
 import dev.muro.types.expr.Expression.And;
 import dev.muro.types.expr.Expression.Call;
 import dev.muro.types.expr.Expression.Case;
@@ -36,7 +36,7 @@ public final class Expressions {
 
   private static final long MAX_FOLDED_GROWTH_BYTES = 16 * 1024;
 
-private Expressions() {}
+  private Expressions() {}
 
   /** Returns the direct subexpressions of {@code expression}. */
   public static List<Expression> getChildren(Expression expression) {
@@ -209,10 +209,20 @@ private Expressions() {}
     }
     try {
       Object value = evaluate(node, context);
-// A cached plan retains its constants, which must stay in proportion to the statement's text.
-boolean isTooLarge = node instanceof Call && maxVolatility == Volatility.IMMUTABLE
-  && Values.estimateHeapBytes(value) > MAX_FOLDED_GROWTH_BYTES + 2 * getChildren(node).stream().mapToLong(child -> Long.BYTES + Values.estimateHeapBytes(evaluate(child, context))).sum();
-return isTooLarge ? node : Constant.of(value, node.type());
+      // A cached plan retains its constants, which must stay in proportion to the statement's text.
+      boolean isTooLarge =
+          node instanceof Call
+              && maxVolatility == Volatility.IMMUTABLE
+              && Values.estimateHeapBytes(value)
+                  > MAX_FOLDED_GROWTH_BYTES
+                      + 2
+                          * getChildren(node).stream()
+                              .mapToLong(
+                                  child ->
+                                      Long.BYTES
+                                          + Values.estimateHeapBytes(evaluate(child, context)))
+                              .sum();
+      return isTooLarge ? node : Constant.of(value, node.type());
     } catch (MuroException _) {
       // The node may be in a CASE branch that never runs; otherwise execution raises the error.
       return node;
