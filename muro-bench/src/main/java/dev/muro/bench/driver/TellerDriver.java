@@ -32,7 +32,7 @@ public final class TellerDriver implements AutoCloseable {
   private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(6);
 
   /** Keeps a loop idle most of the time, so that few requests wait for it. */
-  private static final double OPERATIONS_PER_SECOND_PER_LOOP = 12_000;
+  private static final double OPERATIONS_PER_SECOND_PER_LOOP = 7_000;
 
   /** With fewer cores, polling would take one from the nodes on the same machine. */
   private static final int MIN_CORES_FOR_BUSY_POLLING = 8;

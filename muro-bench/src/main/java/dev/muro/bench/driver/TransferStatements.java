@@ -127,7 +127,8 @@ final class TransferStatements {
     }
     commitSteps(steps, transfer.interactive(), transferId);
     reads.forEach(context.history()::addRead);
-    checkRowCount(transferId, 2 * legs.size());
+    // pgjdbc reports no row count for an update that returns rows.
+    checkRowCount(transferId, (locks ? 2 : 1) * legs.size());
   }
 
   private void sendOneStatement(List<Leg> legs, long transferId) throws SQLException {
