@@ -29,7 +29,10 @@ class BankSimulationTest {
   private static final Duration MAX_STALL_TIME = Duration.ofSeconds(5);
   private static final Duration MAX_BACKLOG_TIME = Duration.ofSeconds(180);
 
-  static LongStream listSeeds() {
+  /** The third write of a transfer exceeds the buffer. */
+private static final StagingLimits STAGE_EVERY_TRANSFER = new StagingLimits(100, 1, 2, 1 << 20);
+
+static LongStream listSeeds() {
     long first = Long.getLong("muro.sim.firstSeed", 1);
     return LongStream.range(first, first + Long.getLong("muro.sim.seedCount", 2));
   }
@@ -66,15 +69,25 @@ class BankSimulationTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void stagedTransfersSurviveFaultsDuringLayoutChanges(long seed) {
-    // The third write of a transfer exceeds the buffer.
-    KvCluster cluster = new KvCluster(seed, new StagingLimits(100, 1, 2, 1 << 20));
+    
+    KvCluster cluster = new KvCluster(seed, STAGE_EVERY_TRANSFER);
     BankFixture fixture = new BankFixture(cluster, seed);
     runBank(
         fixture, seed, listFaultsWithoutDiskLoss(), true, RUN_TIME, () -> awaitBacklog(fixture));
     LargeTransactionTest.assertNothingIsStaged(cluster);
   }
 
-  @Test
+  /** At this rate no backlog builds up, so the settling time of the other scenarios applies. */
+@ParameterizedTest
+@MethodSource("listSeeds")
+void stagedTransfersBelowCapacitySettleLikeOthers(long seed) {
+BankFixture fixture = new BankFixture(new KvCluster(seed, STAGE_EVERY_TRANSFER), seed);
+fixture.bank.divideArrivalRate(8);
+runBank(fixture, seed, listFaultsWithoutDiskLoss(), true, RUN_TIME.multipliedBy(3), () -> awaitSettling(fixture));
+LargeTransactionTest.assertNothingIsStaged(fixture.cluster);
+}
+
+@Test
   void sameSeedGivesSameTrace() {
     Supplier<Long> run =
         () ->
@@ -104,7 +117,12 @@ class BankSimulationTest {
     fixture.cluster.runFor(SETTLING_TIME);
   }
 
-  static List<Fault> listFaultsWithoutDiskLoss() {
+  private static void awaitSettling(BankFixture fixture) {
+fixture.cluster.runFor(SETTLING_TIME);
+assertThat(fixture.bank.countPendingOperations()).as("pending operations").isZero();
+}
+
+static List<Fault> listFaultsWithoutDiskLoss() {
     return Arrays.stream(Fault.values())
         .filter(fault -> fault != Fault.WIPE_DISK && fault != Fault.ROLL_BACK_DISK)
         .toList();
@@ -119,7 +137,7 @@ class BankSimulationTest {
         faults,
         changesLayout,
         duration,
-        () -> fixture.cluster.runFor(SETTLING_TIME));
+        () -> awaitSettling(fixture));
   }
 
   private static BankFixture runBank(

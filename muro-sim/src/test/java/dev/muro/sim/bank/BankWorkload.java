@@ -67,6 +67,7 @@ public final class BankWorkload {
 
   private long lastTransferId;
   private boolean running;
+private long meanArrivalGapNanos = MEAN_ARRIVAL_GAP_NANOS;
 
   /** Creates the accounts in {@code cluster}. */
   public BankWorkload(KvCluster cluster, long seed) {
@@ -99,7 +100,11 @@ public final class BankWorkload {
         .toList();
   }
 
-  public void start() {
+  public void divideArrivalRate(int divisor) {
+meanArrivalGapNanos *= divisor;
+}
+
+public void start() {
     running = true;
     scheduleOperation();
   }
@@ -182,7 +187,7 @@ public final class BankWorkload {
 
   private void scheduleOperation() {
     cluster.schedule(
-        random.nextLong(2 * MEAN_ARRIVAL_GAP_NANOS),
+        random.nextLong(2 * meanArrivalGapNanos),
         () -> {
           if (running) {
             NodeId node = pickNode();
