@@ -36,7 +36,7 @@ final class Leader {
     this.group = group;
     this.term = term;
     gate = new LeaderGate(group, new CeilingWait(group, term, wakeListener));
-    log = new LeaderLog(group, gate.getPendingWrites());
+    log = new LeaderLog(group, copy, gate.getPendingWrites());
     prepares = new PrepareTracker(group, gate, log, wakeListener);
     leases = new ReadLeaseGranter(group, wakeListener);
     advancer = new LimitAdvancer(group, log, leases, copy);

@@ -1,5 +1,6 @@
 package dev.muro.txn.server;
 
+import dev.muro.common.Invariants;
 import dev.muro.common.BufferedEncoder;
 import dev.muro.common.Bytes;
 import dev.muro.raft.Proposal;
@@ -68,6 +69,7 @@ final class LeaderLog {
       @Nullable Response reply) {}
 
   private final GroupContext group;
+private final LocalCopy copy;
   private final BufferedEncoder<Command> encoder = new BufferedEncoder<>(GroupState.COMMAND_CODEC);
   private final PendingWrites pendingWrites;
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
@@ -81,9 +83,10 @@ final class LeaderLog {
   private long lastIndex;
   private long highestVisibleTimestamp;
 
-  LeaderLog(GroupContext group, PendingWrites pendingWrites) {
+  LeaderLog(GroupContext group, LocalCopy copy, PendingWrites pendingWrites) {
     this.pendingWrites = pendingWrites;
     this.group = group;
+this.copy = copy;
   }
 
   /**
@@ -92,13 +95,15 @@ final class LeaderLog {
    * @param results the writes of {@code commit}, with the new values in place of deltas
    */
   boolean appendCommit(Command.Commit commit, List<Write> results, Call call) {
-    Response reply = new Response.Committed(commit.timestamp());
+    checkNotClosed(commit.timestamp());
+Response reply = new Response.Committed(commit.timestamp());
     return append(commit, commit.timestamp(), results, call, reply);
   }
 
   /** Appends a prepare and answers {@code call} when it is applied. Returns false if rejected. */
   boolean appendPrepare(Command.Prepare prepare, Call call) {
-    Response reply = new Response.Prepared(prepare.timestamp());
+    checkNotClosed(prepare.timestamp());
+Response reply = new Response.Prepared(prepare.timestamp());
     return append(prepare, prepare.timestamp(), prepare.writes(), call, reply);
   }
 
@@ -185,7 +190,12 @@ final class LeaderLog {
     return append(command, 0, List.of(), null, null);
   }
 
-  private boolean append(
+  /** A follower may already have served a snapshot at the closed timestamp. */
+private void checkNotClosed(long timestamp) {
+Invariants.check(timestamp > copy.getClosedTimestamp(), "a write is at a closed timestamp");
+}
+
+private boolean append(
       Command command,
       long timestamp,
       List<Write> writes,
