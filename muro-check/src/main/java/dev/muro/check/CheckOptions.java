@@ -31,8 +31,8 @@ public final class CheckOptions {
       names = "--workloads",
       paramLabel = "NAME",
       split = ",",
-      description = "Any of ${COMPLETION-CANDIDATES} (core, ledger).")
-  List<Workload> workloads = List.of(Workload.CORE, Workload.LEDGER);
+      description = "Any of ${COMPLETION-CANDIDATES} (core, ledger, interruptions).")
+  List<Workload> workloads = List.of(Workload.CORE, Workload.LEDGER, Workload.INTERRUPTIONS);
 
   @Option(names = "--tellers", paramLabel = "N", description = "Ledger clients per site (2).")
   int tellersPerSite = 2;

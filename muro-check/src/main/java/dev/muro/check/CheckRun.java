@@ -81,7 +81,7 @@ public final class CheckRun {
     LedgerData ledger = new LedgerData(cluster.sites().size(), options.postingCount);
     if (options.usesLedger()) {
       // First, so that a snapshot with the rows that are awaited below has the ledger too.
-      LedgerSchema.create(cluster, ledger, STATEMENT_TIMEOUT);
+      LedgerSchema.create(cluster, ledger, options.transferForms, STATEMENT_TIMEOUT);
     }
     try (Connection connection =
         cluster.connect(cluster.listNodes().getFirst(), STATEMENT_TIMEOUT)) {

@@ -13,7 +13,11 @@ public enum TransferForm {
   /** The client locks both accounts and computes their new balances. */
   LOCKING,
   /** The debit has the funds check in its {@code WHERE}, and the client tests its row count. */
-  GUARDED;
+  GUARDED,
+/** One statement with data-modifying CTEs, which ignores a repeated key. */
+STATEMENT,
+/** One call of a PL/pgSQL function. */
+PROCEDURE;
 
   /** Returns the name in {@code --transfer-forms}. */
   @Override

@@ -1,5 +1,6 @@
 package dev.muro.check.workload;
 
+import dev.muro.check.ledger.TransferForm;
 import dev.muro.bench.cluster.ClusterFile;
 import dev.muro.check.ledger.LedgerData;
 import java.sql.Connection;
@@ -50,12 +51,29 @@ public final class LedgerSchema {
             payment_key bigint PRIMARY KEY, payment_id bigint NOT NULL)
           """);
 
-  private LedgerSchema() {}
+  private static final String CREATE_FUNCTION = """
+      CREATE OR REPLACE FUNCTION muro_check_transfer(
+        new_key bigint, new_id bigint, payer bigint, payee bigint, moved numeric)
+      RETURNS boolean LANGUAGE plpgsql AS $$
+      BEGIN
+        UPDATE muro_check_balances SET balance = balance - moved WHERE account_id = payer;
+        UPDATE muro_check_balances SET balance = balance + moved WHERE account_id = payee;
+        INSERT INTO muro_check_postings
+        VALUES (payer, new_id, payee, -moved), (payee, new_id, payer, moved);
+        INSERT INTO muro_check_payments VALUES (new_key, new_id);
+        RETURN true;
+      END $$
+      """;
+
+private LedgerSchema() {}
 
   /** Loads through the first node, so the regions leave its site once the clients have started. */
-  public static void create(ClusterFile cluster, LedgerData data, Duration timeout)
+  public static void create(ClusterFile cluster, LedgerData data, List<TransferForm> forms, Duration timeout)
       throws SQLException, InterruptedException {
     executeAll(cluster, DEFINITIONS, timeout);
+if (forms.contains(TransferForm.PROCEDURE)) {
+executeAll(cluster, List.of(CREATE_FUNCTION), timeout);
+}
     try (ExecutorService loaders = Executors.newFixedThreadPool(LOADER_COUNT)) {
       for (List<String> inserts : data.listInserts()) {
         List<Callable<Boolean>> tasks = new ArrayList<>();

@@ -22,6 +22,17 @@ import org.jspecify.annotations.Nullable;
 /** The statements of one payment, and what they returned. */
 final class PaymentTransaction {
   private static final String CHECK_VIOLATION = "23514";
+private static final String UNIQUE_VIOLATION = "23505";
+private static final String WHOLE_TRANSFER = """
+      WITH payment AS (
+        INSERT INTO muro_check_payments VALUES (?, ?) ON CONFLICT DO NOTHING RETURNING payment_id),
+      posted AS (
+        INSERT INTO muro_check_postings SELECT account_id, payment_id, counterparty_id, amount
+        FROM payment, (VALUES (?, ?, ?), (?, ?, ?)) AS side (account_id, counterparty_id, amount)
+        RETURNING account_id, amount)
+      UPDATE muro_check_balances a SET balance = a.balance + p.amount FROM posted p
+      WHERE a.account_id = p.account_id
+      """;
   private static final String ADD_TO_BALANCE =
       "UPDATE muro_check_balances SET balance = balance + ? WHERE account_id = ?";
   private static final String ADD_AND_STAMP =
@@ -62,6 +73,8 @@ final class PaymentTransaction {
       case RETURNING -> runBlock(this::updateReturningBalances);
       case LOCKING -> runBlock(this::lockAndSetBalances);
       case GUARDED -> runBlock(this::updateIfCovered);
+case STATEMENT -> runOneStatement();
+case PROCEDURE -> callFunction();
     }
   }
 
@@ -128,7 +141,24 @@ final class PaymentTransaction {
     }
   }
 
-  private void runBlock(Session.Body updates) throws SQLException {
+  private void runOneStatement() throws SQLException {
+List<Object> parameters = new ArrayList<>(List.of(paymentKey, paymentId));
+for (Posting side : postings) {
+parameters.addAll(List.of(side.account(), side.counterparty(), convertCents(side.amountCents())));
+}
+long rowCount = session.commitBatch(List.of(new Request(WHOLE_TRANSFER, parameters))).getFirst().getLong(0);
+if (rowCount == 0) {
+throw new SQLException("the statement ignored the payment", UNIQUE_VIOLATION);
+}
+Session.requireRowCount(postings.size(), rowCount);
+}
+
+private void callFunction() throws SQLException {
+Posting credit = postings.getLast();
+session.commitBatch(List.of(Request.of("SELECT muro_check_transfer(?, ?, ?, ?, ?)", paymentKey, paymentId, credit.counterparty(), credit.account(), convertCents(credit.amountCents()))));
+}
+
+private void runBlock(Session.Body updates) throws SQLException {
     session.execute(Request.of("BEGIN"));
     updates.run();
     for (Request insert : listInserts()) {
