@@ -53,6 +53,41 @@ class TableLayoutTest extends ClusterTestBase {
   }
 
   @Test
+  void openSnapshotDelaysOnlyTheClearingOfWhatItMayRead() throws Exception {
+    executeSql(
+        "CREATE TABLE loans (id int PRIMARY KEY, day int NOT NULL, terms text)",
+        "CREATE INDEX loans_terms ON loans (terms)",
+        "INSERT INTO loans SELECT n, n, 'terms' FROM generate_series(1, 100) n");
+    String totals = "SELECT count(*), sum(day), count(terms) FROM loans";
+    try (ExecutorService executor = Executors.newSingleThreadExecutor();
+        Connection auditor = cluster.connect(1);
+        Connection operator = cluster.connect(2)) {
+      TestCluster.executeSql(auditor, "BEGIN READ ONLY", totals);
+      executeSql("CREATE INDEX loans_day ON loans (day)");
+      Future<?> rewrite =
+          executor.submit(
+              () ->
+                  TestCluster.executeSql(
+                      operator,
+                      "ALTER TABLE loans SET (column_groups = 'terms', slice_column = day,"
+                          + " slice_bounds = '50')",
+                      "DROP INDEX loans_terms"));
+      while (executeSql(
+              "SELECT 1 FROM muro.rewrites WHERE table_name = 'loans'"
+                  + " AND reason = 'DROP INDEX' AND phase = 'clearing'")
+          .isEmpty()) {
+        assertThat(rewrite).isNotDone();
+      }
+      executeSql("UPDATE loans SET day = day + 30, terms = NULL");
+
+      assertThat(TestCluster.executeSql(auditor, totals)).containsExactly("100|5050|100");
+      TestCluster.executeSql(auditor, "COMMIT");
+      rewrite.get();
+    }
+    assertThat(executeSql(totals)).containsExactly("100|8050|0");
+  }
+
+  @Test
   void rewriteDoesNotWaitForAQueryOfAnotherTable() throws SQLException {
     executeSql(
         "CREATE TABLE scanned (id int PRIMARY KEY)",

@@ -30,9 +30,9 @@ class BankSimulationTest {
   private static final Duration MAX_BACKLOG_TIME = Duration.ofSeconds(180);
 
   /** The third write of a transfer exceeds the buffer. */
-private static final StagingLimits STAGE_EVERY_TRANSFER = new StagingLimits(100, 1, 2, 1 << 20);
+  private static final StagingLimits STAGE_EVERY_TRANSFER = new StagingLimits(100, 1, 2, 1 << 20);
 
-static LongStream listSeeds() {
+  static LongStream listSeeds() {
     long first = Long.getLong("muro.sim.firstSeed", 1);
     return LongStream.range(first, first + Long.getLong("muro.sim.seedCount", 2));
   }
@@ -69,7 +69,7 @@ static LongStream listSeeds() {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void stagedTransfersSurviveFaultsDuringLayoutChanges(long seed) {
-    
+
     KvCluster cluster = new KvCluster(seed, STAGE_EVERY_TRANSFER);
     BankFixture fixture = new BankFixture(cluster, seed);
     runBank(
@@ -78,16 +78,22 @@ static LongStream listSeeds() {
   }
 
   /** At this rate no backlog builds up, so the settling time of the other scenarios applies. */
-@ParameterizedTest
-@MethodSource("listSeeds")
-void stagedTransfersBelowCapacitySettleLikeOthers(long seed) {
-BankFixture fixture = new BankFixture(new KvCluster(seed, STAGE_EVERY_TRANSFER), seed);
-fixture.bank.divideArrivalRate(8);
-runBank(fixture, seed, listFaultsWithoutDiskLoss(), true, RUN_TIME.multipliedBy(3), () -> awaitSettling(fixture));
-LargeTransactionTest.assertNothingIsStaged(fixture.cluster);
-}
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void stagedTransfersBelowCapacitySettleLikeOthers(long seed) {
+    BankFixture fixture = new BankFixture(new KvCluster(seed, STAGE_EVERY_TRANSFER), seed);
+    fixture.bank.divideArrivalRate(8);
+    runBank(
+        fixture,
+        seed,
+        listFaultsWithoutDiskLoss(),
+        true,
+        RUN_TIME.multipliedBy(3),
+        () -> awaitSettling(fixture));
+    LargeTransactionTest.assertNothingIsStaged(fixture.cluster);
+  }
 
-@Test
+  @Test
   void sameSeedGivesSameTrace() {
     Supplier<Long> run =
         () ->
@@ -118,11 +124,11 @@ LargeTransactionTest.assertNothingIsStaged(fixture.cluster);
   }
 
   private static void awaitSettling(BankFixture fixture) {
-fixture.cluster.runFor(SETTLING_TIME);
-assertThat(fixture.bank.countPendingOperations()).as("pending operations").isZero();
-}
+    fixture.cluster.runFor(SETTLING_TIME);
+    assertThat(fixture.bank.countPendingOperations()).as("pending operations").isZero();
+  }
 
-static List<Fault> listFaultsWithoutDiskLoss() {
+  static List<Fault> listFaultsWithoutDiskLoss() {
     return Arrays.stream(Fault.values())
         .filter(fault -> fault != Fault.WIPE_DISK && fault != Fault.ROLL_BACK_DISK)
         .toList();
@@ -131,13 +137,7 @@ static List<Fault> listFaultsWithoutDiskLoss() {
   private static BankFixture runBank(
       long seed, List<Fault> faults, boolean changesLayout, Duration duration) {
     BankFixture fixture = new BankFixture(seed);
-    return runBank(
-        fixture,
-        seed,
-        faults,
-        changesLayout,
-        duration,
-        () -> awaitSettling(fixture));
+    return runBank(fixture, seed, faults, changesLayout, duration, () -> awaitSettling(fixture));
   }
 
   private static BankFixture runBank(

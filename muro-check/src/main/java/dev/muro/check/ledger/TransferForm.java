@@ -14,10 +14,10 @@ public enum TransferForm {
   LOCKING,
   /** The debit has the funds check in its {@code WHERE}, and the client tests its row count. */
   GUARDED,
-/** One statement with data-modifying CTEs, which ignores a repeated key. */
-STATEMENT,
-/** One call of a PL/pgSQL function. */
-PROCEDURE;
+  /** One statement with data-modifying CTEs, which ignores a repeated key. */
+  STATEMENT,
+  /** One call of a PL/pgSQL function. */
+  PROCEDURE;
 
   /** Returns the name in {@code --transfer-forms}. */
   @Override

@@ -1,8 +1,8 @@
 package dev.muro.check.workload;
 
-import dev.muro.check.ledger.TransferForm;
 import dev.muro.bench.cluster.ClusterFile;
 import dev.muro.check.ledger.LedgerData;
+import dev.muro.check.ledger.TransferForm;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -51,7 +51,8 @@ public final class LedgerSchema {
             payment_key bigint PRIMARY KEY, payment_id bigint NOT NULL)
           """);
 
-  private static final String CREATE_FUNCTION = """
+  private static final String CREATE_FUNCTION =
+      """
       CREATE OR REPLACE FUNCTION muro_check_transfer(
         new_key bigint, new_id bigint, payer bigint, payee bigint, moved numeric)
       RETURNS boolean LANGUAGE plpgsql AS $$
@@ -65,15 +66,16 @@ public final class LedgerSchema {
       END $$
       """;
 
-private LedgerSchema() {}
+  private LedgerSchema() {}
 
   /** Loads through the first node, so the regions leave its site once the clients have started. */
-  public static void create(ClusterFile cluster, LedgerData data, List<TransferForm> forms, Duration timeout)
+  public static void create(
+      ClusterFile cluster, LedgerData data, List<TransferForm> forms, Duration timeout)
       throws SQLException, InterruptedException {
     executeAll(cluster, DEFINITIONS, timeout);
-if (forms.contains(TransferForm.PROCEDURE)) {
-executeAll(cluster, List.of(CREATE_FUNCTION), timeout);
-}
+    if (forms.contains(TransferForm.PROCEDURE)) {
+      executeAll(cluster, List.of(CREATE_FUNCTION), timeout);
+    }
     try (ExecutorService loaders = Executors.newFixedThreadPool(LOADER_COUNT)) {
       for (List<String> inserts : data.listInserts()) {
         List<Callable<Boolean>> tasks = new ArrayList<>();

@@ -22,8 +22,9 @@ import org.jspecify.annotations.Nullable;
 /** The statements of one payment, and what they returned. */
 final class PaymentTransaction {
   private static final String CHECK_VIOLATION = "23514";
-private static final String UNIQUE_VIOLATION = "23505";
-private static final String WHOLE_TRANSFER = """
+  private static final String UNIQUE_VIOLATION = "23505";
+  private static final String WHOLE_TRANSFER =
+      """
       WITH payment AS (
         INSERT INTO muro_check_payments VALUES (?, ?) ON CONFLICT DO NOTHING RETURNING payment_id),
       posted AS (
@@ -73,8 +74,8 @@ private static final String WHOLE_TRANSFER = """
       case RETURNING -> runBlock(this::updateReturningBalances);
       case LOCKING -> runBlock(this::lockAndSetBalances);
       case GUARDED -> runBlock(this::updateIfCovered);
-case STATEMENT -> runOneStatement();
-case PROCEDURE -> callFunction();
+      case STATEMENT -> runOneStatement();
+      case PROCEDURE -> callFunction();
     }
   }
 
@@ -142,23 +143,33 @@ case PROCEDURE -> callFunction();
   }
 
   private void runOneStatement() throws SQLException {
-List<Object> parameters = new ArrayList<>(List.of(paymentKey, paymentId));
-for (Posting side : postings) {
-parameters.addAll(List.of(side.account(), side.counterparty(), convertCents(side.amountCents())));
-}
-long rowCount = session.commitBatch(List.of(new Request(WHOLE_TRANSFER, parameters))).getFirst().getLong(0);
-if (rowCount == 0) {
-throw new SQLException("the statement ignored the payment", UNIQUE_VIOLATION);
-}
-Session.requireRowCount(postings.size(), rowCount);
-}
+    List<Object> parameters = new ArrayList<>(List.of(paymentKey, paymentId));
+    for (Posting side : postings) {
+      parameters.addAll(
+          List.of(side.account(), side.counterparty(), convertCents(side.amountCents())));
+    }
+    long rowCount =
+        session.commitBatch(List.of(new Request(WHOLE_TRANSFER, parameters))).getFirst().getLong(0);
+    if (rowCount == 0) {
+      throw new SQLException("the statement ignored the payment", UNIQUE_VIOLATION);
+    }
+    Session.requireRowCount(postings.size(), rowCount);
+  }
 
-private void callFunction() throws SQLException {
-Posting credit = postings.getLast();
-session.commitBatch(List.of(Request.of("SELECT muro_check_transfer(?, ?, ?, ?, ?)", paymentKey, paymentId, credit.counterparty(), credit.account(), convertCents(credit.amountCents()))));
-}
+  private void callFunction() throws SQLException {
+    Posting credit = postings.getLast();
+    session.commitBatch(
+        List.of(
+            Request.of(
+                "SELECT muro_check_transfer(?, ?, ?, ?, ?)",
+                paymentKey,
+                paymentId,
+                credit.counterparty(),
+                credit.account(),
+                convertCents(credit.amountCents()))));
+  }
 
-private void runBlock(Session.Body updates) throws SQLException {
+  private void runBlock(Session.Body updates) throws SQLException {
     session.execute(Request.of("BEGIN"));
     updates.run();
     for (Request insert : listInserts()) {

@@ -17,6 +17,7 @@ import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.txn.api.StaleSchemaException;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What all transactions share: one catalog version, and the errors that clients get. */
@@ -63,6 +64,13 @@ abstract sealed class AbstractTransaction implements EngineTransaction
   /** Keeps only the rewrites of {@code spans} waiting for this registered transaction. */
   final void restrictRegistration(List<Span> spans) {
     Objects.requireNonNull(registration, "registration").restrictToSpans(spans);
+  }
+
+  /** Passes the registration to {@code update}, if there is one. */
+  final void updateRegistration(Consumer<OpenTransactions.Registration> update) {
+    if (registration != null) {
+      update.accept(registration);
+    }
   }
 
   final void unregisterTransaction() {

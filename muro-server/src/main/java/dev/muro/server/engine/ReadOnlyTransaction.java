@@ -11,6 +11,7 @@ import dev.muro.pgwire.engine.StatementContext;
 import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.pgwire.engine.TransactionOptions;
 import dev.muro.planner.StatementPlan;
+import dev.muro.server.schema.OpenTransactions;
 import dev.muro.server.schema.StoredCatalog;
 import dev.muro.txn.api.KvSnapshot;
 import java.time.Instant;
@@ -58,6 +59,7 @@ final class ReadOnlyTransaction extends AbstractTransaction {
           openSnapshot(
               statement.getSchema(),
               options.singleStatement() ? plan.getReadSpans() : List.of(Span.USER));
+      updateRegistration(OpenTransactions.Registration::recordTimestamp);
     }
     if (hasUnfencedViews) {
       // A change that this check misses commits above the timestamp that is already chosen.

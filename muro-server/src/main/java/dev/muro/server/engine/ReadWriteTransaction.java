@@ -19,6 +19,7 @@ import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.pgwire.engine.TransactionOptions;
 import dev.muro.planner.StatementPlan;
 import dev.muro.server.schema.BulkLoad;
+import dev.muro.server.schema.OpenTransactions;
 import dev.muro.server.schema.SchemaChanger;
 import dev.muro.server.schema.SchemaTransaction;
 import dev.muro.sql.parser.SourceStatement;
@@ -228,6 +229,9 @@ final class ReadWriteTransaction extends AbstractTransaction {
           services.client().begin(statement.getSchema().catalog().version(), previousAttempt);
     }
     transaction.setReadPolicy(policy);
+    if (policy == ReadPolicy.LOCK) {
+      updateRegistration(OpenTransactions.Registration::recordLocks);
+    }
     transaction.setLockTimeout(context.getLockTimeout());
     cancellation = context.getCancellation();
     watchCancellation();

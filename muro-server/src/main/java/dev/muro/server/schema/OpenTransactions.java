@@ -1,5 +1,6 @@
 package dev.muro.server.schema;
 
+import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Span;
 import java.util.List;
 import java.util.Set;
@@ -14,6 +15,8 @@ public final class OpenTransactions {
   public final class Registration {
     private final boolean readOnly;
     private volatile StoredCatalog schema;
+    private volatile boolean hasTimestamp;
+    private volatile boolean hasLocks;
     private volatile List<Span> usedSpans = List.of(Span.USER);
 
     private Registration(StoredCatalog schema, boolean readOnly) {
@@ -29,6 +32,27 @@ public final class OpenTransactions {
     /** Declares that the transaction uses only {@code spans}; other tables' rewrites ignore it. */
     public void restrictToSpans(List<Span> spans) {
       usedSpans = spans;
+    }
+
+    /** Declares that a read-only transaction has its timestamp, so later fences spare it. */
+    public void recordTimestamp() {
+      hasTimestamp = true;
+    }
+
+    /** Declares that the transaction no longer reads only a snapshot. */
+    public void recordLocks() {
+      hasLocks = true;
+    }
+
+    private boolean mayReadSnapshotOf(List<Span> spans) {
+      return !hasLocks
+          && overlapsAny(usedSpans, spans)
+          && overlapsAny(
+              schema.catalog().tables().values().stream()
+                  .flatMap(table -> table.listKeySpaces().stream())
+                  .map(StorageKeys::createSpan)
+                  .toList(),
+              spans);
     }
 
     /** Idempotent. */
@@ -58,23 +82,26 @@ public final class OpenTransactions {
     return registration;
   }
 
-  /**
-   * Counts the transactions that may use {@code spans}, with a version in [{@code startVersion},
-   * {@code endVersion}).
-   */
-  Counts countTransactions(long startVersion, long endVersion, List<Span> spans) {
+  /** Counts the transactions that the fences of {@code request} could make fail. */
+  Counts countTransactions(RewriteProtocol.CountTransactions request) {
     int readWriteCount = 0;
     int readOnlyCount = 0;
     for (Registration registration : registrations) {
       long version = registration.schema.catalog().version();
-      if (version >= startVersion
-          && version < endVersion
-          && registration.usedSpans.stream()
-              .anyMatch(used -> spans.stream().anyMatch(used::overlaps))) {
+      if (registration.mayReadSnapshotOf(request.clearedSpans())) {
+        readOnlyCount++;
+      } else if (version >= request.startVersion()
+          && version < request.endVersion()
+          && !registration.hasTimestamp
+          && overlapsAny(registration.usedSpans, request.spans())) {
         readWriteCount += registration.readOnly ? 0 : 1;
         readOnlyCount += registration.readOnly ? 1 : 0;
       }
     }
     return new Counts(readWriteCount, readOnlyCount);
+  }
+
+  private static boolean overlapsAny(List<Span> first, List<Span> second) {
+    return first.stream().anyMatch(span -> second.stream().anyMatch(span::overlaps));
   }
 }

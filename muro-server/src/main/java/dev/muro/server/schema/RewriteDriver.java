@@ -64,7 +64,8 @@ final class RewriteDriver {
       RewriteJob job = stored.findRewrite(rewriteId);
       if (job == null || job.isFinished()) {
         // So that no reachable node enforces a dropped constraint once the statement has returned.
-        countTransactions(0, stored.catalog().version(), List.of());
+        countTransactions(
+            new CountTransactions(0, stored.catalog().version(), List.of(), List.of()));
         return;
       }
       try {
@@ -83,9 +84,12 @@ final class RewriteDriver {
     long drainedNanos = startNanos;
     if (job.phase() != Phase.PLACING && fencedVersion < job.phaseVersion()) {
       List<Span> spans = Rewrites.listUsedSpans(catalog, rewriteId);
-      drainTransactions(job.phaseVersion(), spans);
+      List<Span> clearedSpans =
+          job.phase() == Phase.CLEARING ? Rewrites.listShadowSpans(catalog, rewriteId) : List.of();
+      drainTransactions(
+          new CountTransactions(fencedVersion, job.phaseVersion(), spans, clearedSpans));
       drainedNanos = context.getNowNanos();
-      Futures.await(context.client().fence(spans, job.phaseVersion()));
+      Futures.await(context.client().fenceLaterTimestamps(spans, job.phaseVersion()));
       fencedVersion = job.phaseVersion();
     }
     long fencedNanos = context.getNowNanos();
@@ -100,8 +104,9 @@ final class RewriteDriver {
           case RETIRED ->
               new PassCoordinator(context, catalog, job, TableBackfill.Pass.TRIM).runPass();
           case CLEARING -> {
-            Futures.await(
-                context.client().clearSpans(Rewrites.listShadowSpans(catalog, rewriteId)));
+            List<Span> spans = Rewrites.listShadowSpans(catalog, rewriteId);
+            Futures.await(context.client().fence(spans, job.phaseVersion()));
+            Futures.await(context.client().clearSpans(spans));
             yield PassCoordinator.Result.EMPTY;
           }
           case DELETE_ONLY, BACKFILLED, SWITCHED, FINISHED -> PassCoordinator.Result.EMPTY;
@@ -140,10 +145,10 @@ final class RewriteDriver {
         job.addCopiedBytes(result.writtenBytes()));
   }
 
-  private void drainTransactions(long version, List<Span> spans) {
+  private void drainTransactions(CountTransactions request) {
     long startNanos = context.getNowNanos();
     while (true) {
-      List<OpenTransactions.Counts> counts = countTransactions(fencedVersion, version, spans);
+      List<OpenTransactions.Counts> counts = countTransactions(request);
       Duration elapsed = Duration.ofNanos(context.getNowNanos() - startNanos);
       boolean awaitsWriters =
           elapsed.compareTo(READ_WRITE_DRAIN_TIMEOUT) < 0
@@ -160,9 +165,7 @@ final class RewriteDriver {
   }
 
   /** A node that does not answer counts as idle: the fence makes that safe. */
-  private List<OpenTransactions.Counts> countTransactions(
-      long startVersion, long endVersion, List<Span> spans) {
-    CountTransactions request = new CountTransactions(startVersion, endVersion, spans);
+  private List<OpenTransactions.Counts> countTransactions(CountTransactions request) {
     return Futures.await(
         Futures.collectAll(
             context.listReachableNodes().stream()

@@ -17,9 +17,10 @@ final class RewriteProtocol {
 
   /**
    * The receiver fetches {@code endVersion}, and counts its transactions from {@code startVersion}
-   * up to it that may use {@code spans}.
+   * up to it that may use {@code spans}, and the snapshots that may read {@code clearedSpans}.
    */
-  record CountTransactions(long startVersion, long endVersion, List<Span> spans)
+  record CountTransactions(
+      long startVersion, long endVersion, List<Span> spans, List<Span> clearedSpans)
       implements Request {}
 
   record TransactionCounts(OpenTransactions.Counts counts) implements Response {}

@@ -13,7 +13,6 @@ import dev.muro.common.Environment;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
-import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.net.Rpc;
 import dev.muro.net.Service;
@@ -291,12 +290,12 @@ public final class RewriteService implements LayoutRewriter {
         yield CompletableFuture.completedFuture(
             new DriverState(driver != null && driver.getObstacle() == null));
       }
-      case CountTransactions(long startVersion, long endVersion, List<Span> spans) ->
+      case CountTransactions count ->
           runBlocking(
               () -> {
-                store.awaitVersion(endVersion);
+                store.awaitVersion(count.endVersion());
                 return new RewriteProtocol.TransactionCounts(
-                    openTransactions.countTransactions(startVersion, endVersion, spans));
+                    openTransactions.countTransactions(count));
               });
     };
   }

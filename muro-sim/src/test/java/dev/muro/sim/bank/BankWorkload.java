@@ -67,7 +67,7 @@ public final class BankWorkload {
 
   private long lastTransferId;
   private boolean running;
-private long meanArrivalGapNanos = MEAN_ARRIVAL_GAP_NANOS;
+  private long meanArrivalGapNanos = MEAN_ARRIVAL_GAP_NANOS;
 
   /** Creates the accounts in {@code cluster}. */
   public BankWorkload(KvCluster cluster, long seed) {
@@ -101,10 +101,10 @@ private long meanArrivalGapNanos = MEAN_ARRIVAL_GAP_NANOS;
   }
 
   public void divideArrivalRate(int divisor) {
-meanArrivalGapNanos *= divisor;
-}
+    meanArrivalGapNanos *= divisor;
+  }
 
-public void start() {
+  public void start() {
     running = true;
     scheduleOperation();
   }

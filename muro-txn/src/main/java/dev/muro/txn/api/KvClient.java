@@ -69,6 +69,15 @@ public interface KvClient {
    */
   CompletableFuture<Void> fence(List<Span> spans, long schemaVersion);
 
+  /**
+   * Like {@link #fence}, but a group may go on serving snapshots whose timestamps precede its
+   * fence. That is safe for a change that only writes new versions, so it must not precede {@link
+   * #clearSpans}.
+   */
+  default CompletableFuture<Void> fenceLaterTimestamps(List<Span> spans, long schemaVersion) {
+    return fence(spans, schemaVersion);
+  }
+
   /** Removes all versions of all keys in {@code spans}, which must be fenced first. Idempotent. */
   CompletableFuture<Void> clearSpans(List<Span> spans);
 

@@ -131,7 +131,17 @@ public final class Gateway implements KvClient {
   @Override
   public CompletableFuture<Void> fence(List<Span> spans, long schemaVersion) {
     return changeSpans(
-        createContext(), spans, (group, owned) -> new Request.Fence(group, owned, schemaVersion));
+        createContext(),
+        spans,
+        (group, owned) -> new Request.Fence(group, owned, schemaVersion, false));
+  }
+
+  @Override
+  public CompletableFuture<Void> fenceLaterTimestamps(List<Span> spans, long schemaVersion) {
+    return changeSpans(
+        createContext(),
+        spans,
+        (group, owned) -> new Request.Fence(group, owned, schemaVersion, true));
   }
 
   @Override

@@ -133,7 +133,8 @@ public sealed interface Request {
   }
 
   /** Raises the group's minimum schema version. */
-  record Fence(GroupId group, List<Span> spans, long schemaVersion) implements ToGroup {
+  record Fence(GroupId group, List<Span> spans, long schemaVersion, boolean sparesSnapshots)
+      implements ToGroup {
     @Override
     public List<KeyRange> listRanges() {
       return KeyRange.ofSpans(spans);

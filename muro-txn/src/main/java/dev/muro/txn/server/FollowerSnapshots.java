@@ -66,8 +66,7 @@ final class FollowerSnapshots {
 
   private void executeReads(
       Request.SnapshotRead request, SnapshotMode mode, long timestamp, Call call) {
-    Response fenced =
-        group.state().getFences().findRejection(request.listRanges(), request.schemaVersion());
+    Response fenced = group.state().getFences().findRejection(request, mode);
     if (copy.isDiscarded()
         || !KeyOwnership.ownsAll(group.replica().getDescriptor(), request.listRanges())) {
       call.sendReply(group.createNotLeader());

@@ -203,7 +203,8 @@ final class Leader {
         check,
         call,
         () -> {
-          if (appendSchemaChange(new Command.Fence(new SchemaFences.Fence(0, List.of())), call)) {
+          if (appendSchemaChange(
+              new Command.Fence(new SchemaFences.Fence(0, List.of(), 0)), call)) {
             long index = log.getLastIndex();
             group
                 .waitList()
@@ -222,7 +223,14 @@ final class Leader {
         fence,
         call,
         () -> {
-          SchemaFences.Fence added = new SchemaFences.Fence(fence.schemaVersion(), fence.spans());
+          // A later leader writes above the ceiling, but not necessarily above this clock.
+          long snapshotBound =
+              Math.min(group.node().getClock().getTimestamp(), group.getLimits().ceiling());
+          SchemaFences.Fence added =
+              new SchemaFences.Fence(
+                  fence.schemaVersion(),
+                  fence.spans(),
+                  fence.sparesSnapshots() ? snapshotBound : 0);
           if (!appendSchemaChange(new Command.Fence(added), call)) {
             return;
           }

@@ -1,8 +1,11 @@
 package dev.muro.txn.server;
 
 import dev.muro.common.Span;
+import dev.muro.txn.api.KvClient;
 import dev.muro.txn.protocol.KeyRange;
+import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
+import dev.muro.txn.protocol.SnapshotMode;
 import dev.muro.txn.routing.KeyOwnership;
 import dev.muro.txn.state.SchemaFences;
 import java.util.ArrayList;
@@ -102,6 +105,13 @@ final class LeaderGate {
       return false;
     }
     return true;
+  }
+
+  /** Returns the version with which to admit {@code read}: any, if the fences exempt it. */
+  long getAdmissionVersion(Request.SnapshotRead read, SnapshotMode mode) {
+    return mode == SnapshotMode.EXACT && appendedFences.findRejection(read, mode) == null
+        ? KvClient.ANY_SCHEMA_VERSION
+        : read.schemaVersion();
   }
 
   void addFences(List<SchemaFences.Fence> fences) {

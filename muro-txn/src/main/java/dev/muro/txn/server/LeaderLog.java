@@ -1,8 +1,8 @@
 package dev.muro.txn.server;
 
-import dev.muro.common.Invariants;
 import dev.muro.common.BufferedEncoder;
 import dev.muro.common.Bytes;
+import dev.muro.common.Invariants;
 import dev.muro.raft.Proposal;
 import dev.muro.raft.RaftGroup;
 import dev.muro.raft.Urgency;
@@ -69,7 +69,7 @@ final class LeaderLog {
       @Nullable Response reply) {}
 
   private final GroupContext group;
-private final LocalCopy copy;
+  private final LocalCopy copy;
   private final BufferedEncoder<Command> encoder = new BufferedEncoder<>(GroupState.COMMAND_CODEC);
   private final PendingWrites pendingWrites;
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
@@ -86,7 +86,7 @@ private final LocalCopy copy;
   LeaderLog(GroupContext group, LocalCopy copy, PendingWrites pendingWrites) {
     this.pendingWrites = pendingWrites;
     this.group = group;
-this.copy = copy;
+    this.copy = copy;
   }
 
   /**
@@ -96,14 +96,14 @@ this.copy = copy;
    */
   boolean appendCommit(Command.Commit commit, List<Write> results, Call call) {
     checkNotClosed(commit.timestamp());
-Response reply = new Response.Committed(commit.timestamp());
+    Response reply = new Response.Committed(commit.timestamp());
     return append(commit, commit.timestamp(), results, call, reply);
   }
 
   /** Appends a prepare and answers {@code call} when it is applied. Returns false if rejected. */
   boolean appendPrepare(Command.Prepare prepare, Call call) {
     checkNotClosed(prepare.timestamp());
-Response reply = new Response.Prepared(prepare.timestamp());
+    Response reply = new Response.Prepared(prepare.timestamp());
     return append(prepare, prepare.timestamp(), prepare.writes(), call, reply);
   }
 
@@ -191,11 +191,11 @@ Response reply = new Response.Prepared(prepare.timestamp());
   }
 
   /** A follower may already have served a snapshot at the closed timestamp. */
-private void checkNotClosed(long timestamp) {
-Invariants.check(timestamp > copy.getClosedTimestamp(), "a write is at a closed timestamp");
-}
+  private void checkNotClosed(long timestamp) {
+    Invariants.check(timestamp > copy.getClosedTimestamp(), "a write is at a closed timestamp");
+  }
 
-private boolean append(
+  private boolean append(
       Command command,
       long timestamp,
       List<Write> writes,

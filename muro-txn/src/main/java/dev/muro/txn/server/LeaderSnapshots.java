@@ -58,7 +58,7 @@ final class LeaderSnapshots {
   void readSnapshot(Request.SnapshotRead request, SnapshotMode mode, Call call) {
     List<KeyRange> ranges = request.listRanges();
     Runnable retry = () -> readSnapshot(request, mode, call);
-    if (!gate.admitRead(ranges, request.schemaVersion(), call, retry)) {
+    if (!gate.admitRead(ranges, gate.getAdmissionVersion(request, mode), call, retry)) {
       return;
     }
     if (mode == SnapshotMode.PICK) {
@@ -134,7 +134,7 @@ final class LeaderSnapshots {
         timestamp,
         call,
         prepares -> {
-          if (gate.admitRead(ranges, request.schemaVersion(), call, retry)) {
+          if (gate.admitRead(ranges, gate.getAdmissionVersion(request, mode), call, retry)) {
             executor.executeReads(
                 request,
                 timestamp >= freshTimestamp ? SnapshotMode.EXACT : mode,

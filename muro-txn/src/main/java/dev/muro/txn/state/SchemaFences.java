@@ -1,10 +1,15 @@
 package dev.muro.txn.state;
 
+import dev.muro.common.AddedField;
 import dev.muro.common.Codec;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
 import dev.muro.txn.protocol.KeyRange;
+import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
+import dev.muro.txn.protocol.SnapshotMode;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -26,8 +31,13 @@ public record SchemaFences(List<Fence> fences) {
    */
   private static final int MAX_FENCE_COUNT = 64;
 
-  /** Requests for {@code spans} must have at least {@code schemaVersion}. */
-  public record Fence(long schemaVersion, List<Span> spans) {
+  /**
+   * Requests for {@code spans} must have at least {@code schemaVersion}.
+   *
+   * @param snapshotBound snapshots below this timestamp are exempt; 0 exempts none. Every write
+   *     that follows the fence is above it
+   */
+  public record Fence(long schemaVersion, List<Span> spans, @AddedField long snapshotBound) {
     /** Returns whether a request of {@code requestVersion} for {@code ranges} is rejected. */
     public boolean rejectsRequest(List<KeyRange> ranges, long requestVersion) {
       return requestVersion < schemaVersion
@@ -39,10 +49,25 @@ public record SchemaFences(List<Fence> fences) {
 
   /** Returns the rejection of a request for {@code ranges}, or null if its version suffices. */
   public @Nullable Response findRejection(List<KeyRange> ranges, long schemaVersion) {
+    return findRejection(ranges, schemaVersion, Long.MAX_VALUE);
+  }
+
+  /** Returns the rejection of {@code read} when it is served in {@code mode}, or null. */
+  public @Nullable Response findRejection(Request.SnapshotRead read, SnapshotMode mode) {
+    // The other modes rely on newer versions, which writers of a later schema may not write here.
+    return findRejection(
+        read.listRanges(),
+        read.schemaVersion(),
+        mode == SnapshotMode.EXACT ? read.timestamp() : Long.MAX_VALUE);
+  }
+
+  private @Nullable Response findRejection(
+      List<KeyRange> ranges, long schemaVersion, long timestamp) {
     for (int index = fences.size() - 1;
         index >= 0 && schemaVersion < fences.get(index).schemaVersion();
         index--) {
-      if (fences.get(index).rejectsRequest(ranges, schemaVersion)) {
+      if (timestamp >= fences.get(index).snapshotBound()
+          && fences.get(index).rejectsRequest(ranges, schemaVersion)) {
         return new Response.StaleSchema(fences.get(index).schemaVersion());
       }
     }
@@ -51,18 +76,25 @@ public record SchemaFences(List<Fence> fences) {
 
   /** Returns these fences and {@code added}. */
   public SchemaFences addFences(List<Fence> added) {
-    NavigableMap<Long, List<Span>> spansByVersion = new TreeMap<>();
+    NavigableMap<Fence, Fence> merged =
+        new TreeMap<>(
+            Comparator.comparingLong(Fence::schemaVersion)
+                .thenComparing(fence -> fence.snapshotBound() > 0));
     Stream.concat(fences.stream(), added.stream())
         .filter(fence -> !fence.spans().isEmpty())
-        .forEach(
-            fence -> spansByVersion.merge(fence.schemaVersion(), fence.spans(), SpanSets::union));
-    while (spansByVersion.size() > MAX_FENCE_COUNT) {
-      spansByVersion.pollFirstEntry();
-      spansByVersion.put(spansByVersion.firstKey(), List.of(Span.ALL));
+        .forEach(fence -> merged.merge(fence, fence, SchemaFences::mergeFences));
+    List<Fence> sorted = new ArrayList<>(merged.values());
+    while (sorted.size() > MAX_FENCE_COUNT) {
+      sorted.removeFirst();
+      sorted.set(0, new Fence(sorted.getFirst().schemaVersion(), List.of(Span.ALL), 0));
     }
-    return new SchemaFences(
-        spansByVersion.entrySet().stream()
-            .map(entry -> new Fence(entry.getKey(), entry.getValue()))
-            .toList());
+    return new SchemaFences(List.copyOf(sorted));
+  }
+
+  private static Fence mergeFences(Fence first, Fence second) {
+    return new Fence(
+        first.schemaVersion(),
+        SpanSets.union(first.spans(), second.spans()),
+        Math.min(first.snapshotBound(), second.snapshotBound()));
   }
 }
