@@ -330,8 +330,7 @@
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>-XDaddTypeAnnotationsToSymbol=true</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
-                <!-- Protocol code attaches callbacks to futures and drops the derived future. -->
-                <arg>-Xplugin:ErrorProne -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=dev.muro -Xep:FutureReturnValueIgnored:OFF -Xep:EnumOrdinal:OFF -XepExcludedPaths:.*/src/test/.*</arg>
+                <arg>-Xplugin:ErrorProne -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=dev.muro -Xep:EnumOrdinal:OFF -XepExcludedPaths:.*/src/test/.*</arg>
               </compilerArgs>
               <annotationProcessorPaths>
                 <path>

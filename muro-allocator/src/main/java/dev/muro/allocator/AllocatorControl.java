@@ -189,7 +189,7 @@ public final class AllocatorControl {
       CompletableFuture<T> result,
       long deadlineNanos,
       String timeoutMessage) {
-    var _ =
+    Futures.logFailure(
         attempt
             .get()
             .whenCompleteAsync(
@@ -209,6 +209,6 @@ public final class AllocatorControl {
                             () -> pollOnce(attempt, result, deadlineNanos, timeoutMessage));
                   }
                 },
-                environment.loop());
+                environment.loop()));
   }
 }

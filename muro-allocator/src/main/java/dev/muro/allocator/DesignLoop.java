@@ -1,5 +1,6 @@
 package dev.muro.allocator;
 
+import dev.muro.common.Futures;
 import dev.muro.allocator.design.ClusteringSearch;
 import dev.muro.allocator.design.DesignSearch;
 import dev.muro.allocator.design.StatementRate;
@@ -76,7 +77,7 @@ final class DesignLoop {
     Catalog catalog = dependencies.catalog().get();
     List<ClusteringSearch.SampledRow> rows = readRows;
     nextRoundSeconds = Double.POSITIVE_INFINITY;
-    var _ =
+    Futures.logFailure(
         environment
             .loop()
             .offload(
@@ -113,7 +114,7 @@ final class DesignLoop {
                   copyGains = result.copyGains();
                   result.rewrite().ifPresent(starter);
                   readRows(result.rowsToRead());
-                });
+                }));
   }
 
   private void readRows(List<ClusteringSearch.SampledRow> rows) {
@@ -124,7 +125,7 @@ final class DesignLoop {
     KvClient client = dependencies.client().withoutSampling();
     List<ReadRequest> requests =
         rows.stream().<ReadRequest>map(row -> new ReadRequest.Get(row.key())).toList();
-    var _ =
+    Futures.logFailure(
         client
             .beginFixedSnapshot(KvClient.ANY_SCHEMA_VERSION, List.of(Span.USER))
             .thenCompose(
@@ -140,7 +141,7 @@ final class DesignLoop {
                                         rows.get(i).origin(),
                                         results.get(i).getValue()))
                             .toList(),
-                environment.loop());
+                environment.loop()));
   }
 
   private double getNowSeconds() {

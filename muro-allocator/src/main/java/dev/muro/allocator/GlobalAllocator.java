@@ -1,5 +1,6 @@
 package dev.muro.allocator;
 
+import dev.muro.common.Futures;
 import dev.muro.allocator.AllocatorMessage.LedGroup;
 import dev.muro.allocator.AllocatorMessage.SiteReport;
 import dev.muro.allocator.moves.MoveExecutor;
@@ -170,7 +171,7 @@ final class GlobalAllocator {
   }
 
   private void loadSearch() {
-    var _ =
+    Futures.logFailure(
         dependencies
             .store()
             .readMemory()
@@ -178,7 +179,7 @@ final class GlobalAllocator {
                 memory ->
                     search =
                         search == null ? new AllocationSearch(memory, getNowSeconds()) : search,
-                environment.loop());
+                environment.loop()));
   }
 
   private void runRound(AllocationSearch loadedSearch, ClusterState cluster, Workload workload) {
@@ -190,7 +191,7 @@ final class GlobalAllocator {
     finishedMoves.forEach(
         finished -> previous.put(finished.move().decision().groupId(), finished.previous()));
     searching = true;
-    environment
+Futures.logFailure(    environment
         .loop()
         .offload(
             WorkClass.BACKGROUND,
@@ -213,7 +214,7 @@ final class GlobalAllocator {
                 finishedMoves.forEach(
                     finished -> recordRealizedGain(finished.move(), result.realizedGains()));
               }
-            });
+            }));
   }
 
   private void recordRealizedGain(MoveRecord move, Map<GroupId, Double> gains) {

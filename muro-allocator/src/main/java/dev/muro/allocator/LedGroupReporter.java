@@ -106,7 +106,7 @@ final class LedGroupReporter {
         Families.of(catalog, Map.of()).cutByKeySpace(estimate.spans).values().stream()
             .flatMap(List::stream)
             .toList();
-    var _ =
+    Futures.logFailure(
         dependencies
             .admin()
             .estimateSizes(spans)
@@ -118,7 +118,7 @@ final class LedGroupReporter {
                   estimate.sizes = failure == null ? sizes : estimate.sizes;
                   estimate.isRunning = false;
                   estimate.isReported = false;
-                });
+                }));
   }
 
   private CompletableFuture<Sizes> describeSizes(

@@ -1,5 +1,6 @@
 package dev.muro.allocator;
 
+import dev.muro.common.Futures;
 import dev.muro.common.Environment;
 import dev.muro.common.WorkClass;
 import dev.muro.planner.workload.StatementCount;
@@ -30,11 +31,11 @@ final class StatementReporter {
     List<StatementCount> counts = pendingCounts;
     pendingCounts = List.of();
     if (reportIndex++ % INTERVAL_REPORTS == 0) {
-      var _ =
+      Futures.logFailure(
           environment
               .loop()
               .offload(WorkClass.BACKGROUND, () -> registry.listCounts(MAX_STATEMENT_COUNT))
-              .thenAccept(this::subtractPrevious);
+              .thenAccept(this::subtractPrevious));
     }
     return counts;
   }

@@ -1,5 +1,6 @@
 package dev.muro.common;
 
+import java.util.function.BiConsumer;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -28,5 +29,32 @@ public interface EventLoop extends Executor {
    */
   default void runOnCaller(Runnable step) {
     step.run();
+  }
+
+  /**
+   * Passes the outcome of {@code future} to {@code callback}, on the thread that completes it. An
+   * exception from the callback stops the node, where a derived future would swallow it.
+   */
+  default <T extends @Nullable Object> void onComplete(CompletableFuture<T> future, BiConsumer<? super T, @Nullable Throwable> callback) {
+    var _ = future.handle((value, failure) -> {
+      try {
+        callback.accept(value, failure);
+      } catch (RuntimeException | Error bug) {
+        execute(() -> { throw bug; });
+      }
+      return null;
+    });
+  }
+
+  /**
+   * Ends a chain of stages whose result nobody reads. A {@link MuroException} is an operating error
+   * and is dropped. Any other failure stops the node.
+   */
+  default void detach(CompletableFuture<?> future) {
+    onComplete(future, (_, failure) -> {
+      if (failure != null && !Futures.isOperatingError(failure)) {
+        throw new IllegalStateException("a detached future failed", failure);
+      }
+    });
   }
 }

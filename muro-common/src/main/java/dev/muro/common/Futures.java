@@ -1,5 +1,7 @@
 package dev.muro.common;
 
+import java.util.concurrent.CancellationException;
+import org.slf4j.LoggerFactory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -39,5 +41,21 @@ public final class Futures {
   public static <T> CompletableFuture<List<T>> collectAll(List<CompletableFuture<T>> futures) {
     return CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new))
         .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
+  }
+
+  /**
+   * Like {@link EventLoop#detach}, but only logs an unexpected failure. It is for queries and the
+   * allocator, whose state no replica depends on.
+   */
+  public static void logFailure(CompletableFuture<?> future) {
+    var _ = future.whenComplete((_, failure) -> {
+      if (failure != null && !isOperatingError(failure)) {
+        LoggerFactory.getLogger(Futures.class).error("A detached future failed", failure);
+      }
+    });
+  }
+
+  static boolean isOperatingError(Throwable failure) {
+    return unwrap(failure) instanceof MuroException || unwrap(failure) instanceof CancellationException;
   }
 }

@@ -97,7 +97,7 @@ public final class Rpc<Q, R> {
   /** Sends {@code request} and discards the response. */
   public void send(NodeId destination, Q request, TrafficClass trafficClass) {
     if (destination.equals(environment.nodeId())) {
-      environment.loop().execute(() -> invokeHandler(destination, request));
+      environment.loop().execute(() -> Futures.logFailure(invokeHandler(destination, request)));
     } else {
       transport.send(
           destination, service, trafficClass, encodeMessage(ONE_WAY, 0, requestCodec, request));
@@ -111,7 +111,7 @@ public final class Rpc<Q, R> {
       return;
     }
     addPendingCall(callId, environment.nodeId(), future, timeoutNanos);
-    result.whenComplete(
+    environment.loop().onComplete(result, 
         (response, failure) ->
             runInLoop(
                 () -> {
@@ -165,12 +165,11 @@ public final class Rpc<Q, R> {
     byte kind = reader.readByte();
     long callId = reader.readLong();
     switch (kind) {
-      case ONE_WAY -> invokeHandler(source, requestCodec.read(reader));
-      case REQUEST ->
-          invokeHandler(source, requestCodec.read(reader))
+      case ONE_WAY -> Futures.logFailure(invokeHandler(source, requestCodec.read(reader)));
+      case REQUEST -> environment.loop().detach(invokeHandler(source, requestCodec.read(reader))
               .thenApply(response -> encodeMessage(RESPONSE, callId, responseCodec, response))
               .exceptionally(failure -> encodeFailure(callId, Futures.unwrap(failure)))
-              .thenAccept(reply -> transport.send(source, service, trafficClass, reply));
+              .thenAccept(reply -> transport.send(source, service, trafficClass, reply)));
       case RESPONSE, FAILURE -> {
         CompletableFuture<R> future = removePendingCall(callId);
         if (future != null && kind == RESPONSE) {

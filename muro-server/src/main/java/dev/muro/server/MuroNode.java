@@ -184,7 +184,7 @@ public final class MuroNode implements AutoCloseable {
     SqlEngine engine = createEngine(environment, transport, data, columns);
     sockets.start(listPeers(nodeId));
     if (config.bootstrap() && !directory.hasQuarantine()) {
-      data.replicas().bootstrap();
+      loop.detach(data.replicas().bootstrap());
     }
     resources.push(
         () -> {
@@ -244,7 +244,7 @@ public final class MuroNode implements AutoCloseable {
   }
 
   private void scheduleRefresh(String subject, Runnable refresh) {
-    background.submit(
+    var _ = background.submit(
         () -> {
           while (!background.isShutdown()) {
             try {

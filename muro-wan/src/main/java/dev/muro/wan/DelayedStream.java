@@ -16,6 +16,7 @@ import java.util.concurrent.TimeUnit;
  * holds bytes and the end of the stream until it heals, as retransmission would. The queue is
  * bounded by the link's rate times its delay and buffer.
  */
+@SuppressWarnings("FutureReturnValueIgnored") // Netty closes a channel whose write fails.
 final class DelayedStream {
   /** How often a stream on a cut link checks whether the link has healed. */
   static final long HEAL_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);

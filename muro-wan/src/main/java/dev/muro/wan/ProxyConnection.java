@@ -15,6 +15,7 @@ import org.slf4j.LoggerFactory;
  * Connects one accepted client to its route's target, and joins the two channels with a {@link
  * DelayedStream} in each direction. Confined to the client channel's event loop.
  */
+@SuppressWarnings("FutureReturnValueIgnored") // Netty closes a channel whose write fails.
 final class ProxyConnection {
   private static final Logger LOG = LoggerFactory.getLogger(ProxyConnection.class);
 

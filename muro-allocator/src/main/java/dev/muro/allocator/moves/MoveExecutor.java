@@ -364,7 +364,7 @@ public final class MoveExecutor {
 
   private <T> void continueOnLoop(
       CompletableFuture<T> future, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
-    future.whenComplete(
+    environment.loop().onComplete(future,
         (result, failure) ->
             runLater(
                 0,

@@ -218,7 +218,7 @@ public final class FailoverConnection implements AutoCloseable {
       connection = null;
     }
     if (failback != null) {
-      failback.thenAccept(preferred -> preferred.ifPresent(FailoverConnection::closeConnection));
+      var _ = failback.thenAccept(preferred -> preferred.ifPresent(FailoverConnection::closeConnection));
       failback = null;
     }
   }

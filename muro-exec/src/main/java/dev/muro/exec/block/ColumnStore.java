@@ -92,7 +92,7 @@ public final class ColumnStore {
     ScheduledExecutorService thread =
         Executors.newSingleThreadScheduledExecutor(
             ThreadClass.BACKGROUND.createFactory("column-blocks-"));
-    thread.scheduleWithFixedDelay(
+    var _ = thread.scheduleWithFixedDelay(
         () -> {
           try {
             runMaintenance();

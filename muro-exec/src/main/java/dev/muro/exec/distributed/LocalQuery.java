@@ -317,7 +317,7 @@ final class LocalQuery {
   }
 
   private void sendToCoordinator(TaskRequest.ToCoordinator request) {
-    var _ =
+    Futures.logFailure(
         sendRequest(id.gateway(), request)
             .thenAccept(
                 response -> {
@@ -326,7 +326,7 @@ final class LocalQuery {
                   } else if (response instanceof TaskResponse.UnknownQuery) {
                     handleLostPeer(id.gateway());
                   }
-                });
+                }));
   }
 
   private void mergeKeys(KeyReduction reduction, TaskThread thread) {

@@ -1,5 +1,6 @@
 package dev.muro.exec.distributed;
 
+import dev.muro.common.Futures;
 import dev.muro.exec.exchange.LinkPacer;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -58,7 +59,7 @@ final class PacedLink {
       CompletableFuture<TaskResponse> response = transmission.action().get();
       if (response != null) {
         pacer.recordSend(nowNanos, transmission.byteCount());
-        var _ = response.thenAccept(answer -> recordResponse(answer, nowNanos, wasDelayed));
+        Futures.logFailure( response.thenAccept(answer -> recordResponse(answer, nowNanos, wasDelayed)));
       }
     }
   }

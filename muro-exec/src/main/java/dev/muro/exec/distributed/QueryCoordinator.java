@@ -1,5 +1,6 @@
 package dev.muro.exec.distributed;
 
+import dev.muro.common.Futures;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
@@ -224,12 +225,12 @@ final class QueryCoordinator {
   /** Passes the response to {@code handler}, unless the node or the query is lost by then. */
   private void send(NodeId node, TaskRequest request, Consumer<TaskResponse> handler) {
     TaskService service = query.getService();
-    var _ =
+    Futures.logFailure(
         service
             .sendRequest(node, request)
             .thenAccept(
                 response ->
-                    service.executeOnControl(query, () -> handleResponse(node, response, handler)));
+                    service.executeOnControl(query, () -> handleResponse(node, response, handler))));
   }
 
   private void handleResponse(NodeId node, TaskResponse response, Consumer<TaskResponse> handler) {

@@ -1,5 +1,6 @@
 package dev.muro.exec.distributed;
 
+import dev.muro.common.Futures;
 import dev.muro.common.Codec;
 import dev.muro.common.Environment;
 import dev.muro.common.EventLoop;
@@ -55,7 +56,7 @@ public final class RpcTaskTransport implements TaskTransport {
         rpc.call(destination, request, TrafficClass.QUERY, TIMEOUT_NANOS);
     Call call = new Call(destination, response);
     pendingCalls.add(call);
-    var _ = response.whenComplete((_, _) -> pendingCalls.remove(call));
+    Futures.logFailure( response.whenComplete((_, _) -> pendingCalls.remove(call)));
     schedulePoll();
     return response;
   }

@@ -1,5 +1,6 @@
 package dev.muro.net.netty;
 
+import java.net.InetAddress;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
 import dev.muro.common.Invariants;
@@ -39,6 +40,7 @@ import org.slf4j.LoggerFactory;
  * class, used in both directions. The node with the lower identifier dials, and redials after any
  * failure.
  */
+@SuppressWarnings("FutureReturnValueIgnored") // Netty closes a channel whose write fails.
 public final class NettyTransport implements Transport, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NettyTransport.class);
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -57,8 +59,10 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private final SslContext serverTls;
   private final SslContext clientTls;
 
-  /** Keeps the signatures of handshakes and the resolution of host names off the loop. */
+  /** Keeps the signatures of handshakes off the loop. */
   private final ExecutorService connectPool = NettyEventLoop.createPool("peer-connect-", 2);
+
+  private final HostResolver resolver = new HostResolver(InetAddress::getByName);
 
   /** Indexed by the position of the traffic class. Immutable after construction. */
   private final Map<NodeId, List<PeerLink>> linksByPeer = new HashMap<>();
@@ -218,9 +222,13 @@ public final class NettyTransport implements Transport, AutoCloseable {
     if (closed) {
       return;
     }
-    CompletableFuture.supplyAsync(
-            () -> new InetSocketAddress(peer.host(), peer.port()), connectPool)
-        .thenAcceptAsync(address -> connectToPeer(peer, address, link), loop);
+    loop.onComplete(resolver.resolveHost(peer.host()), (address, failure) -> {
+      if (failure == null) {
+        loop.execute(() -> connectToPeer(peer, new InetSocketAddress(address, peer.port()), link));
+      } else {
+        scheduleRedial(peer, link);
+      }
+    });
   }
 
   private void connectToPeer(PeerAddress peer, InetSocketAddress address, PeerLink link) {

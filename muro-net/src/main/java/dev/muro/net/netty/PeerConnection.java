@@ -23,6 +23,7 @@ import org.slf4j.LoggerFactory;
  * One TLS connection: checks the peer's identity, then passes its frames on. Confined to the node
  * loop. Any error closes the connection, and the dialer opens another.
  */
+@SuppressWarnings("FutureReturnValueIgnored") // Netty closes a channel whose write fails.
 final class PeerConnection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(PeerConnection.class);
 

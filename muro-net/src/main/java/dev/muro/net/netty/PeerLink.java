@@ -15,6 +15,7 @@ import org.slf4j.LoggerFactory;
  * One traffic class to one peer: the send queue, the current connection and the counters. It
  * outlives connections. Confined to the node loop, except for the getters of the statistics.
  */
+@SuppressWarnings("FutureReturnValueIgnored") // Netty closes a channel whose write fails.
 final class PeerLink {
   private static final Logger LOG = LoggerFactory.getLogger(PeerLink.class);
   private static final int CONTROL_QUEUE_BYTES = 4 << 20;

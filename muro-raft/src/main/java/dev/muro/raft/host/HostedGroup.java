@@ -551,8 +551,7 @@ final class HostedGroup implements RaftGroup {
             if (closed || suspended) {
               onFinished.run();
             } else {
-              var _ =
-                  stateMachine.sendSnapshot(destination).whenComplete((_, _) -> onFinished.run());
+              host.getLoop().onComplete(stateMachine.sendSnapshot(destination), (_, _) -> onFinished.run());
             }
           });
     }

@@ -1,5 +1,6 @@
 package dev.muro.raft.host;
 
+import dev.muro.common.EventLoop;
 import dev.muro.common.Bytes;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.Environment;
@@ -287,6 +288,10 @@ public final class MultiRaft implements AutoCloseable {
   boolean hasLog(GroupId groupId) {
     return sharedLog.findLog(groupId) != null;
   }
+
+  EventLoop getLoop() {
+ return environment.loop();
+}
 
   NodeId getSelf() {
     return self;

@@ -77,11 +77,9 @@ public final class DiskMonitor {
     if (!measuring && nanosSinceMeasurement >= MEASUREMENT_INTERVAL_NANOS) {
       measuring = true;
       nanosSinceMeasurement = 0;
-      var _ =
-          environment
+      environment.loop().onComplete(environment
               .loop()
-              .offload(WorkClass.READ, environment.disk()::measureSpace)
-              .whenComplete(
+              .offload(WorkClass.READ, environment.disk()::measureSpace), 
                   (space, failure) -> {
                     measuring = false;
                     if (failure == null && space != measuredSpace) {

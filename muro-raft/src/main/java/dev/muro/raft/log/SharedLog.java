@@ -285,9 +285,7 @@ public final class SharedLog implements AutoCloseable {
     if (closed) {
       return;
     }
-    var _ =
-        loop.offload(workClass, work)
-            .whenComplete(
+    loop.onComplete(loop.offload(workClass, work), 
                 // A separate task, because a future would swallow the exception that stops the
                 // node.
                 (result, failure) ->

@@ -136,10 +136,8 @@ final class AdminClient implements GroupAdmin {
         .loop()
         .execute(
             () -> {
-              var _ =
-                  action
-                      .apply(caller)
-                      .whenComplete(
+              context.loop().onComplete(action
+                      .apply(caller), 
                           (value, failure) -> {
                             if (failure == null) {
                               result.complete(value);

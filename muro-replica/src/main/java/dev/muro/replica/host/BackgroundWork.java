@@ -49,9 +49,7 @@ final class BackgroundWork {
    * longer agrees with its store; a restart recovers.
    */
   void continueOrHalt(CompletableFuture<?> step, Runnable next) {
-    var _ =
-        step.thenRun(next)
-            .whenComplete(
+    loop.onComplete(step.thenRun(next), 
                 (_, failure) -> {
                   if (failure != null) {
                     loop.execute(

@@ -47,14 +47,12 @@ final class Bootstrapper {
             .flatMap(route -> route.descriptor().voters().stream())
             .distinct()
             .toList();
-    var _ =
-        context
+    context.loop().onComplete(context
             .directory()
             .fetchFromAll(voters)
             .thenCompose(
                 answerCount ->
-                    createReplicas(answerCount == voters.size() ? getUnstartedRoutes() : List.of()))
-            .whenComplete((_, _) -> context.schedule(RETRY_DELAY_NANOS, this::runAttempt));
+                    createReplicas(answerCount == voters.size() ? getUnstartedRoutes() : List.of())), (_, _) -> context.schedule(RETRY_DELAY_NANOS, this::runAttempt));
   }
 
   private CompletableFuture<Void> createReplicas(List<GroupRoute> routes) {

@@ -52,11 +52,9 @@ final class LeaderReport {
     Map<GroupId, Estimate> previous = estimates;
     long nowNanos = context.getNowNanos();
     refreshing = true;
-    var _ =
-        context
+    context.loop().onComplete(context
             .background()
-            .call(() -> estimateGroups(groups, previous, nowNanos))
-            .whenComplete(
+            .call(() -> estimateGroups(groups, previous, nowNanos)), 
                 (result, failure) -> {
                   refreshing = false;
                   estimates = failure == null ? result : previous;

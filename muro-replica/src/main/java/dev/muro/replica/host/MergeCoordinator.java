@@ -69,7 +69,7 @@ final class MergeCoordinator {
                             failure == null && response.outcome() instanceof Changed),
                 Boolean::logicalAnd);
       }
-      var _ = confirmed.thenAccept(this::requestDecision);
+      context.loop().detach( confirmed.thenAccept(this::requestDecision));
     }
 
     void requestDecision(boolean confirmed) {
@@ -83,10 +83,8 @@ final class MergeCoordinator {
         return;
       }
       Request request = new AdminProtocol.DecideMerge(freeze.targetId(), source, confirmed);
-      var _ =
-          new LeaderCall(context, rpc, request, () -> isObsolete() || hasFailed())
-              .start()
-              .whenComplete(
+      context.loop().onComplete(new LeaderCall(context, rpc, request, () -> isObsolete() || hasFailed())
+              .start(), 
                   (_, _) -> {
                     if (hasFailed()) {
                       requestDecision(confirmed);

@@ -1,5 +1,6 @@
 package dev.muro.replica.host;
 
+import dev.muro.common.EventLoop;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.Environment;
@@ -21,6 +22,10 @@ record NodeContext(
   NodeId self() {
     return environment.nodeId();
   }
+
+  EventLoop loop() {
+ return environment.loop();
+}
 
   long getNowNanos() {
     return environment.clock().getMonotonicNanos();

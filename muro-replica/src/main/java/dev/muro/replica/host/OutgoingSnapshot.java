@@ -129,10 +129,8 @@ final class OutgoingSnapshot {
 
   private void readAhead() {
     reading = true;
-    var _ =
-        source
-            .readPieces(READ_AHEAD_CHUNKS)
-            .whenComplete(
+    context.loop().onComplete(source
+            .readPieces(READ_AHEAD_CHUNKS), 
                 (chunks, failure) -> {
                   reading = false;
                   if (completion.isDone()) {
@@ -173,9 +171,7 @@ final class OutgoingSnapshot {
       return;
     }
     long sendNanos = context.getNowNanos();
-    var _ =
-        rpc.call(destination, chunk, TrafficClass.BULK, REQUEST_TIMEOUT_NANOS)
-            .whenComplete(
+    context.loop().onComplete(rpc.call(destination, chunk, TrafficClass.BULK, REQUEST_TIMEOUT_NANOS), 
                 (response, failure) -> {
                   if (response instanceof Refused refused) {
                     abort(refused.reason());
@@ -204,9 +200,7 @@ final class OutgoingSnapshot {
   }
 
   private void call(Request request, long timeoutNanos, Consumer<Response> onAccepted) {
-    var _ =
-        rpc.call(destination, request, TrafficClass.BULK, timeoutNanos)
-            .whenComplete(
+    context.loop().onComplete(rpc.call(destination, request, TrafficClass.BULK, timeoutNanos), 
                 (response, failure) -> {
                   if (failure != null) {
                     abort(failure.toString());

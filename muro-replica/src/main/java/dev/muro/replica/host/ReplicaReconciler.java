@@ -74,10 +74,8 @@ final class ReplicaReconciler {
         continue;
       }
       long lastIndex = replica.getLastIndex();
-      var _ =
-          admin
-              .checkMembership(groupId)
-              .whenComplete(
+      context.loop().onComplete(admin
+              .checkMembership(groupId), 
                   (member, failure) -> {
                     runningChecks.remove(groupId);
                     // To become a voter again since that answer, its log would have had to grow.
@@ -178,7 +176,7 @@ final class ReplicaReconciler {
     GroupId groupId = descriptor.groupId();
     GroupRoute system = context.directory().findNewestRoute(GroupDescriptor.SYSTEM_GROUP);
     List<NodeId> witnesses = system == null ? List.of() : system.descriptor().voters();
-    var _ =
+    context.loop().detach(
         context
             .directory()
             .fetchFromAll(descriptor.voters())
@@ -192,7 +190,7 @@ final class ReplicaReconciler {
                       && newest.descriptor().equals(descriptor)) {
                     solicitFromNextVoter(descriptor);
                   }
-                });
+                }));
   }
 
   /**
@@ -215,8 +213,7 @@ final class ReplicaReconciler {
             new SnapshotProtocol.Solicit(groupId, 0),
             TrafficClass.BULK,
             SOLICIT_TIMEOUT_NANOS);
-    var _ =
-        response.whenComplete(
+    context.loop().onComplete(response, 
             (answer, _) -> {
               if (!(answer instanceof SnapshotProtocol.Accepted)) {
                 solicit(groupId, candidates.subList(1, candidates.size()));

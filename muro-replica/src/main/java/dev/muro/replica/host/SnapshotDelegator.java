@@ -128,9 +128,7 @@ final class SnapshotDelegator {
   }
 
   private void pollFollower(Attempt attempt, long countedBytes) {
-    var _ =
-        rpc.call(attempt.follower(), attempt.request(), TrafficClass.FOREGROUND, POLL_TIMEOUT_NANOS)
-            .whenComplete(
+    context.loop().onComplete(rpc.call(attempt.follower(), attempt.request(), TrafficClass.FOREGROUND, POLL_TIMEOUT_NANOS), 
                 (response, _) -> {
                   if (response instanceof DelegationProgress progress) {
                     sender.addSentBytes(

@@ -34,7 +34,7 @@ final class SpanDrain {
   void start(List<Span> spans, Supplier<Proposal> propose) {
     drainingMachine = replica.getStateMachine();
     startNanos = context.getNowNanos();
-    var _ = drainingMachine.drainForSplit(spans).thenRun(() -> proposeEntry(propose));
+    context.loop().detach( drainingMachine.drainForSplit(spans).thenRun(() -> proposeEntry(propose)));
   }
 
   private void proposeEntry(Supplier<Proposal> propose) {
@@ -43,14 +43,14 @@ final class SpanDrain {
         && replica.getTerm() == term
         && propose.get() instanceof Proposal.Accepted accepted) {
       proposed = true;
-      var _ =
+      context.loop().detach(
           accepted
               .outcome()
               .thenRun(
                   () -> {
                     proposed = false;
                     endDrain();
-                  });
+                  }));
     }
   }
 

@@ -57,7 +57,7 @@ final class StoreFlusher {
         FLUSH_DELAY_NANOS,
         () -> {
           scheduled = false;
-          var _ = flush();
+          loop.detach( flush());
         });
   }
 

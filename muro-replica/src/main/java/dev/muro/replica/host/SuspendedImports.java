@@ -69,10 +69,8 @@ final class SuspendedImports {
           if (useless) {
             discardArea(groupId, area);
           } else {
-            var _ =
-                admin
-                    .checkMembership(groupId)
-                    .whenComplete(
+            context.loop().onComplete(admin
+                    .checkMembership(groupId), 
                         (member, failure) -> {
                           area.busy = failure == null && !member && area.equals(areas.get(groupId));
                           if (area.busy) {
@@ -90,6 +88,6 @@ final class SuspendedImports {
                 context
                     .background()
                     .runCleanup(() -> context.store().openImport(groupId.value()).discard()));
-    var _ = area.released.thenRun(() -> areas.remove(groupId, area));
+    context.loop().detach( area.released.thenRun(() -> areas.remove(groupId, area)));
   }
 }

@@ -111,10 +111,8 @@ final class CommitCoordinator {
             .toList();
     CommitPart part = new CommitPart(keys, whole.conditions(), whole.reads());
     // A failed condition is left to the commit, which reports it once it is durable.
-    var _ =
-        owner
-            .tryLockPart(part, readSet.getNewestTimestamp(), cancelled)
-            .whenComplete((_, failure) -> handleLockingResult(failure));
+    gateway.node().getLoop().onComplete(owner
+            .tryLockPart(part, readSet.getNewestTimestamp(), cancelled), (_, failure) -> handleLockingResult(failure));
   }
 
   private void handleLockingResult(@Nullable Throwable failure) {

@@ -1,5 +1,6 @@
 package dev.muro.txn.routing;
 
+import dev.muro.common.EventLoop;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Cancellable;
@@ -122,6 +123,10 @@ public final class NodeServices {
     directReader = reader;
   }
 
+  public EventLoop getLoop() {
+ return environment.loop();
+}
+
   public NodeId getSelf() {
 
     return environment.nodeId();
@@ -200,17 +205,15 @@ public final class NodeServices {
    */
   public <T> void offloadRead(
       WorkClass workClass, StoreView view, Callable<T> work, Consumer<@Nullable T> callback) {
-    var _ =
-        environment
+    environment.loop().onComplete(environment
             .loop()
-            .offload(workClass, work)
-            .whenComplete(
+            .offload(workClass, work), 
                 (result, failure) -> {
                   view.close();
                   if (failure != null) {
                     LOG.error("A read of the store failed", failure);
                   }
-                  runCallback(callback, result);
+                  callback.accept(result);
                 });
   }
 
@@ -228,15 +231,12 @@ public final class NodeServices {
       Consumer<@Nullable Response> callback) {
     ClockedRequest clocked = new ClockedRequest(clock.getTimestamp(), request);
     try {
-      var _ =
-          rpc.call(target, clocked, trafficClass, timeoutNanos)
-              .whenComplete(
+      environment.loop().onComplete(rpc.call(target, clocked, trafficClass, timeoutNanos), 
                   (message, failure) -> {
                     if (failure == null) {
                       clock.observeTimestamp(message.clock());
                     }
-                    runCallback(
-                        callback, failure == null ? message.response() : toResponse(failure));
+                    callback.accept(failure == null ? message.response() : toResponse(failure));
                   });
     } catch (MuroException notSent) {
       execute(() -> callback.accept(toResponse(notSent)));
@@ -253,18 +253,6 @@ public final class NodeServices {
   /** Sends a request whose answer is not needed. It may be lost. */
   public void sendNotification(NodeId target, Request request) {
     rpc.send(target, new ClockedRequest(clock.getTimestamp(), request), TrafficClass.FOREGROUND);
-  }
-
-  /** A future would swallow an exception, which is a broken invariant and must stop the node. */
-  private <T> void runCallback(Consumer<@Nullable T> callback, @Nullable T value) {
-    try {
-      callback.accept(value);
-    } catch (RuntimeException | Error failure) {
-      execute(
-          () -> {
-            throw failure;
-          });
-    }
   }
 
   private @Nullable LinkStatistics findLink(NodeId node) {
