@@ -16,6 +16,11 @@
       <artifactId>muro-sql</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.muro</groupId>
+      <artifactId>muro-net</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.postgresql</groupId>
       <artifactId>postgresql</artifactId>
       <scope>test</scope>

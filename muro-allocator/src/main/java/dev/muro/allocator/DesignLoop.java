@@ -1,6 +1,5 @@
 package dev.muro.allocator;
 
-import dev.muro.common.Futures;
 import dev.muro.allocator.design.ClusteringSearch;
 import dev.muro.allocator.design.DesignSearch;
 import dev.muro.allocator.design.StatementRate;
@@ -11,6 +10,7 @@ import dev.muro.allocator.search.Decision;
 import dev.muro.allocator.workload.Workload;
 import dev.muro.catalog.Catalog;
 import dev.muro.common.Environment;
+import dev.muro.common.Futures;
 import dev.muro.common.SiteId;
 import dev.muro.common.Span;
 import dev.muro.common.WorkClass;

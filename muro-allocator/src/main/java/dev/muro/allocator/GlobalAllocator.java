@@ -1,6 +1,5 @@
 package dev.muro.allocator;
 
-import dev.muro.common.Futures;
 import dev.muro.allocator.AllocatorMessage.LedGroup;
 import dev.muro.allocator.AllocatorMessage.SiteReport;
 import dev.muro.allocator.moves.MoveExecutor;
@@ -23,6 +22,7 @@ import dev.muro.allocator.workload.Workload;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
+import dev.muro.common.Futures;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
@@ -191,30 +191,32 @@ final class GlobalAllocator {
     finishedMoves.forEach(
         finished -> previous.put(finished.move().decision().groupId(), finished.previous()));
     searching = true;
-Futures.logFailure(    environment
-        .loop()
-        .offload(
-            WorkClass.BACKGROUND,
-            () ->
-                new Result(
-                    loadedSearch.decide(cluster, workload, nowSeconds),
-                    loadedSearch.saveMemory(),
-                    AllocationSearch.computeRealizedGains(cluster, workload, previous)))
-        .whenComplete(
-            (result, failure) -> {
-              searching = false;
-              if (failure != null) {
-                LOG.error("the allocation search failed; the layout is unchanged", failure);
-              } else if (!stopped) {
-                result.decisions().forEach(this::startIfAllowed);
-                if (!result.decisions().isEmpty()
-                    || (++roundCount % MEMORY_SAVE_ROUNDS == 0 && !workload.batches().isEmpty())) {
-                  var _ = dependencies.store().writeMemory(result.memory());
-                }
-                finishedMoves.forEach(
-                    finished -> recordRealizedGain(finished.move(), result.realizedGains()));
-              }
-            }));
+    Futures.logFailure(
+        environment
+            .loop()
+            .offload(
+                WorkClass.BACKGROUND,
+                () ->
+                    new Result(
+                        loadedSearch.decide(cluster, workload, nowSeconds),
+                        loadedSearch.saveMemory(),
+                        AllocationSearch.computeRealizedGains(cluster, workload, previous)))
+            .whenComplete(
+                (result, failure) -> {
+                  searching = false;
+                  if (failure != null) {
+                    LOG.error("the allocation search failed; the layout is unchanged", failure);
+                  } else if (!stopped) {
+                    result.decisions().forEach(this::startIfAllowed);
+                    if (!result.decisions().isEmpty()
+                        || (++roundCount % MEMORY_SAVE_ROUNDS == 0
+                            && !workload.batches().isEmpty())) {
+                      var _ = dependencies.store().writeMemory(result.memory());
+                    }
+                    finishedMoves.forEach(
+                        finished -> recordRealizedGain(finished.move(), result.realizedGains()));
+                  }
+                }));
   }
 
   private void recordRealizedGain(MoveRecord move, Map<GroupId, Double> gains) {

@@ -1,7 +1,7 @@
 package dev.muro.allocator;
 
-import dev.muro.common.Futures;
 import dev.muro.common.Environment;
+import dev.muro.common.Futures;
 import dev.muro.common.WorkClass;
 import dev.muro.planner.workload.StatementCount;
 import dev.muro.planner.workload.StatementRegistry;

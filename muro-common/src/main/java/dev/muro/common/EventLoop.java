@@ -1,9 +1,9 @@
 package dev.muro.common;
 
-import java.util.function.BiConsumer;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,15 +35,21 @@ public interface EventLoop extends Executor {
    * Passes the outcome of {@code future} to {@code callback}, on the thread that completes it. An
    * exception from the callback stops the node, where a derived future would swallow it.
    */
-  default <T extends @Nullable Object> void onComplete(CompletableFuture<T> future, BiConsumer<? super T, @Nullable Throwable> callback) {
-    var _ = future.handle((value, failure) -> {
-      try {
-        callback.accept(value, failure);
-      } catch (RuntimeException | Error bug) {
-        execute(() -> { throw bug; });
-      }
-      return null;
-    });
+  default <T extends @Nullable Object> void onComplete(
+      CompletableFuture<T> future, BiConsumer<? super T, @Nullable Throwable> callback) {
+    var _ =
+        future.handle(
+            (value, failure) -> {
+              try {
+                callback.accept(value, failure);
+              } catch (RuntimeException | Error bug) {
+                execute(
+                    () -> {
+                      throw bug;
+                    });
+              }
+              return null;
+            });
   }
 
   /**
@@ -51,10 +57,12 @@ public interface EventLoop extends Executor {
    * and is dropped. Any other failure stops the node.
    */
   default void detach(CompletableFuture<?> future) {
-    onComplete(future, (_, failure) -> {
-      if (failure != null && !Futures.isOperatingError(failure)) {
-        throw new IllegalStateException("a detached future failed", failure);
-      }
-    });
+    onComplete(
+        future,
+        (_, failure) -> {
+          if (failure != null && !Futures.isOperatingError(failure)) {
+            throw new IllegalStateException("a detached future failed", failure);
+          }
+        });
   }
 }

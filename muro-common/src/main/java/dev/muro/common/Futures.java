@@ -1,12 +1,12 @@
 package dev.muro.common;
 
-import java.util.concurrent.CancellationException;
-import org.slf4j.LoggerFactory;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Joins asynchronous code to blocking code. */
 public final class Futures {
@@ -48,14 +48,17 @@ public final class Futures {
    * allocator, whose state no replica depends on.
    */
   public static void logFailure(CompletableFuture<?> future) {
-    var _ = future.whenComplete((_, failure) -> {
-      if (failure != null && !isOperatingError(failure)) {
-        LoggerFactory.getLogger(Futures.class).error("A detached future failed", failure);
-      }
-    });
+    var _ =
+        future.whenComplete(
+            (_, failure) -> {
+              if (failure != null && !isOperatingError(failure)) {
+                LoggerFactory.getLogger(Futures.class).error("A detached future failed", failure);
+              }
+            });
   }
 
   static boolean isOperatingError(Throwable failure) {
-    return unwrap(failure) instanceof MuroException || unwrap(failure) instanceof CancellationException;
+    return unwrap(failure) instanceof MuroException
+        || unwrap(failure) instanceof CancellationException;
   }
 }

@@ -111,19 +111,22 @@ public final class Rpc<Q, R> {
       return;
     }
     addPendingCall(callId, environment.nodeId(), future, timeoutNanos);
-    environment.loop().onComplete(result, 
-        (response, failure) ->
-            runInLoop(
-                () -> {
-                  if (removePendingCall(callId) == null) {
-                    return;
-                  }
-                  if (failure == null) {
-                    future.complete(response);
-                  } else {
-                    future.completeExceptionally(Futures.unwrap(failure));
-                  }
-                }));
+    environment
+        .loop()
+        .onComplete(
+            result,
+            (response, failure) ->
+                runInLoop(
+                    () -> {
+                      if (removePendingCall(callId) == null) {
+                        return;
+                      }
+                      if (failure == null) {
+                        future.complete(response);
+                      } else {
+                        future.completeExceptionally(Futures.unwrap(failure));
+                      }
+                    }));
   }
 
   private void addPendingCall(
@@ -166,10 +169,15 @@ public final class Rpc<Q, R> {
     long callId = reader.readLong();
     switch (kind) {
       case ONE_WAY -> Futures.logFailure(invokeHandler(source, requestCodec.read(reader)));
-      case REQUEST -> environment.loop().detach(invokeHandler(source, requestCodec.read(reader))
-              .thenApply(response -> encodeMessage(RESPONSE, callId, responseCodec, response))
-              .exceptionally(failure -> encodeFailure(callId, Futures.unwrap(failure)))
-              .thenAccept(reply -> transport.send(source, service, trafficClass, reply)));
+      case REQUEST ->
+          environment
+              .loop()
+              .detach(
+                  invokeHandler(source, requestCodec.read(reader))
+                      .thenApply(
+                          response -> encodeMessage(RESPONSE, callId, responseCodec, response))
+                      .exceptionally(failure -> encodeFailure(callId, Futures.unwrap(failure)))
+                      .thenAccept(reply -> transport.send(source, service, trafficClass, reply)));
       case RESPONSE, FAILURE -> {
         CompletableFuture<R> future = removePendingCall(callId);
         if (future != null && kind == RESPONSE) {

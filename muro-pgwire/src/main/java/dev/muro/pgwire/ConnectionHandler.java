@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +33,7 @@ final class ConnectionHandler {
   private static final int MAX_ENCRYPTION_REQUEST_COUNT = 2;
   private static final int STARTUP_TIMEOUT_SECONDS = 60;
   private static final byte[] ENCRYPTION_REFUSAL = {'N'};
+  private static final byte[] TLS_ACCEPTANCE = {'S'};
 
   private final PgServerConfig config;
   private final SessionServices services;
@@ -49,8 +51,13 @@ final class ConnectionHandler {
     this.authenticator = new ScramAuthenticator(config.user(), config.password(), random);
   }
 
-  /** Serves {@code connection} until it ends. The caller closes it. */
-  void serveConnection(ClientConnection connection) {
+  /** Serves {@code socket} until it ends. The caller closes it. */
+  void serveConnection(ClientConnection socket) {
+    SSLContext tls = config.tls().findContext(socket.getClientAddress());
+    serveClient(tls == null ? socket : new TlsConnection(socket, tls));
+  }
+
+  private void serveClient(ClientConnection connection) {
     SessionMemory memory = new SessionMemory(services.controls().memory());
     MessageReader reader = new MessageReader(connection, memory);
     MessageWriter writer = new MessageWriter(connection);
@@ -95,7 +102,7 @@ final class ConnectionHandler {
           count < MAX_ENCRYPTION_REQUEST_COUNT
               && (code == SSL_REQUEST_CODE || code == GSS_REQUEST_CODE);
           count++) {
-        connection.write(ENCRYPTION_REFUSAL, ENCRYPTION_REFUSAL.length);
+        answerEncryptionRequest(connection, reader, code);
         body = reader.readStartupMessage();
         code = body.readInt();
       }
@@ -106,6 +113,13 @@ final class ConnectionHandler {
             .findSession(new SessionRegistry.BackendKey(body.readInt(), body.readInt()))
             .ifPresent(session -> session.cancel(cause));
         return Optional.empty();
+      }
+      // Most drivers send a CancelRequest without TLS, so this check follows it.
+      if (connection instanceof TlsConnection tls && !tls.isEncrypted()) {
+        throw new MuroException(
+            SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+            "client %s must use TLS: set sslmode to require or verify-ca"
+                .formatted(connection.getClientAddress().getHostAddress()));
       }
       if (code >>> 16 != PROTOCOL_VERSION_3_0 >>> 16) {
         throw new MuroException(
@@ -121,6 +135,22 @@ final class ConnectionHandler {
       return Optional.of(parameters);
     } finally {
       timeout.cancel(false);
+    }
+  }
+
+  private static void answerEncryptionRequest(
+      ClientConnection connection, MessageReader reader, int code) {
+    if (code != SSL_REQUEST_CODE
+        || !(connection instanceof TlsConnection tls)
+        || tls.isEncrypted()) {
+      connection.write(ENCRYPTION_REFUSAL, ENCRYPTION_REFUSAL.length);
+    } else if (reader.hasBufferedBytes()) {
+      // The reader would treat these bytes as if they had been encrypted.
+      throw new MuroException(
+          SqlState.PROTOCOL_VIOLATION, "received unencrypted data after SSL request");
+    } else {
+      connection.write(TLS_ACCEPTANCE, TLS_ACCEPTANCE.length);
+      tls.startTls();
     }
   }
 

@@ -20,7 +20,8 @@ public record PgServerConfig(
     String password,
     int maxConnections,
     Map<String, String> engineSettings,
-    InstantSource clock) {
+    InstantSource clock,
+    ClientTls tls) {
   /** Leaves room for a session's buffers and stack, and for its accounts' unreserved bytes. */
   private static final long HEAP_BYTES_PER_CONNECTION = 96 * 1024;
 
@@ -29,7 +30,7 @@ public record PgServerConfig(
 
   /** Returns a configuration with the default limit, the system clock and no engine settings. */
   public static PgServerConfig of(
-      InetSocketAddress address, String database, String user, String password) {
+      InetSocketAddress address, String database, String user, String password, ClientTls tls) {
     return new PgServerConfig(
         address,
         database,
@@ -37,7 +38,8 @@ public record PgServerConfig(
         password,
         DEFAULT_MAX_CONNECTIONS,
         Map.of(),
-        InstantSource.system());
+        InstantSource.system(),
+        tls);
   }
 
   /** Omits the password. */

@@ -19,10 +19,21 @@ abstract class ServerFixture {
   final PgServer server = startServer(engine);
 
   static PgServer startServer(Engine engine) {
+    return startServer(engine, _ -> null);
+  }
+
+  static PgServer startServer(Engine engine, ClientTls tls) {
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     return PgServer.start(
         new PgServerConfig(
-            address, DATABASE, USER, PASSWORD, MAX_CONNECTIONS, Map.of(), InstantSource.system()),
+            address,
+            DATABASE,
+            USER,
+            PASSWORD,
+            MAX_CONNECTIONS,
+            Map.of(),
+            InstantSource.system(),
+            tls),
         engine,
         ResourceControls.createUnlimited());
   }

@@ -4,6 +4,9 @@ import dev.muro.common.DiskSpace;
 import dev.muro.net.netty.FileDisk;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.ValueLayout;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -66,6 +69,38 @@ public record DataDirectory(Path root) {
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     Files.writeString(getAdminTokenFile(), token);
     return token;
+  }
+
+  /** Denies other users the existing data, and every file that this process creates from now on. */
+  void restrictToOwner() throws IOException {
+    setOwnerOnlyUmask();
+    for (Path directory :
+        List.of(
+            getStoreDirectory(),
+            getLogDirectory(),
+            getCatalogDirectory(),
+            getColumnDirectory(),
+            getSpillDirectory(),
+            getQuarantineDirectory())) {
+      if (Files.exists(directory)) {
+        Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+      }
+    }
+  }
+
+  /** RocksDB's Java interface has no option for the mode of its files. */
+  @SuppressWarnings("restricted") // The launchers pass --enable-native-access.
+  private static void setOwnerOnlyUmask() {
+    Linker linker = Linker.nativeLinker();
+    try {
+      linker
+          .downcallHandle(
+              linker.defaultLookup().findOrThrow("umask"),
+              FunctionDescriptor.ofVoid(ValueLayout.JAVA_INT))
+          .invokeExact(0077);
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot call umask", e);
+    }
   }
 
   /** Returns once the disk has the space to open the store and the log. */

@@ -23,10 +23,12 @@ import dev.muro.net.netty.NettyTransport;
 import dev.muro.net.netty.PeerAddress;
 import dev.muro.net.netty.SystemClock;
 import dev.muro.net.netty.TlsFiles;
+import dev.muro.pgwire.ClientTls;
 import dev.muro.pgwire.PgServer;
 import dev.muro.pgwire.PgServerConfig;
 import dev.muro.planner.QueryEngine;
 import dev.muro.replica.GroupAdmin;
+import dev.muro.replica.host.ReplicaManager;
 import dev.muro.server.engine.SqlEngine;
 import dev.muro.server.schema.CatalogCache;
 import dev.muro.server.schema.RewriteService;
@@ -55,6 +57,7 @@ import org.slf4j.LoggerFactory;
 /** One running node: SQL gateway, store and executor. */
 public final class MuroNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(MuroNode.class);
+  private static final Duration STORE_RELEASE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(5);
 
   /** Hints may take the heap's size divided by this, outside the heap. */
@@ -119,6 +122,7 @@ public final class MuroNode implements AutoCloseable {
 
   private void startServices() throws IOException {
     NodeId nodeId = config.resolveNodeId();
+    directory.restrictToOwner();
     directory.waitForSpace();
     directory.quarantineIfCorrupt();
     // First, because RocksDB's lock file keeps a second process out of the data directory.
@@ -135,6 +139,11 @@ public final class MuroNode implements AutoCloseable {
     CatalogCache catalog = new CatalogCache(new FileDisk(directory.getCatalogDirectory()));
     NettyEventLoop loop =
         register(new NettyEventLoop(config.name(), fatalErrors::handleFatalError));
+    TlsFiles tls =
+        new TlsFiles(
+            Path.of(config.tls().authorityCertificate()),
+            Path.of(config.tls().certificate()),
+            Path.of(config.tls().privateKey()));
     NettyTransport sockets =
         register(
             new NettyTransport(
@@ -142,10 +151,7 @@ public final class MuroNode implements AutoCloseable {
                 nodeId,
                 topology.getNodeIds(),
                 new InetSocketAddress(config.host(), config.peerPort()),
-                new TlsFiles(
-                    Path.of(config.tls().authorityCertificate()),
-                    Path.of(config.tls().certificate()),
-                    Path.of(config.tls().privateKey()))));
+                tls));
     PrometheusMetrics metrics = register(new PrometheusMetrics());
     ResourceControls controls =
         new ResourceControls(
@@ -178,6 +184,8 @@ public final class MuroNode implements AutoCloseable {
                         StagingLimits.DEFAULT),
                 loop));
     resources.push(() -> CompletableFuture.runAsync(data.replicas()::stop, loop).join());
+    // Ending sessions and queries need the loop to close their views, which keep the store open.
+    resources.push(() -> store.awaitUnused(STORE_RELEASE_TIMEOUT));
     resources.push(background::shutdownNow);
     admin = data.replicas().getAdmin();
     catalogCache = catalog;
@@ -189,8 +197,8 @@ public final class MuroNode implements AutoCloseable {
     resources.push(
         () -> {
           if (stopsCleanly) {
-            CompletableFuture.supplyAsync(data.replicas()::prepareStop, loop)
-                .thenCompose(prepared -> prepared)
+            CompletableFuture.completedFuture(data.replicas())
+                .thenComposeAsync(ReplicaManager::prepareStop, loop)
                 .join();
           }
         });
@@ -199,7 +207,8 @@ public final class MuroNode implements AutoCloseable {
             new InetSocketAddress(config.host(), config.sqlPort()),
             config.database(),
             config.user(),
-            config.password());
+            config.password(),
+            ClientTls.requireOffLoopback(tls.createSqlPortContext()));
     PgServer server = register(PgServer.start(serverConfig, engine, environment.controls()));
     InetSocketAddress httpAddress = new InetSocketAddress(config.host(), config.httpPort());
     register(
@@ -244,20 +253,21 @@ public final class MuroNode implements AutoCloseable {
   }
 
   private void scheduleRefresh(String subject, Runnable refresh) {
-    var _ = background.submit(
-        () -> {
-          while (!background.isShutdown()) {
-            try {
-              refresh.run();
-            } catch (MuroException e) {
-              LOG.debug("refreshing the {} failed: {}", subject, e.getMessage());
-            } catch (RuntimeException e) {
-              LOG.warn("refreshing the {} failed", subject, e);
-            }
-            Thread.sleep(REFRESH_INTERVAL);
-          }
-          return null;
-        });
+    var _ =
+        background.submit(
+            () -> {
+              while (!background.isShutdown()) {
+                try {
+                  refresh.run();
+                } catch (MuroException e) {
+                  LOG.debug("refreshing the {} failed: {}", subject, e.getMessage());
+                } catch (RuntimeException e) {
+                  LOG.warn("refreshing the {} failed", subject, e);
+                }
+                Thread.sleep(REFRESH_INTERVAL);
+              }
+              return null;
+            });
   }
 
   private List<PeerAddress> listPeers(NodeId self) {

@@ -9,6 +9,7 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -47,6 +48,10 @@ class UpgradeTest {
             "ALTER TABLE drafts ADD COLUMN rating int DEFAULT 5");
       }
       assertThat(directory.resolve("node0/store/format-1")).doesNotExist();
+      assertThat(Files.getPosixFilePermissions(directory.resolve("node0/log")))
+          .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+      assertThat(Files.getPosixFilePermissions(directory.resolve("node0/store/tables/CURRENT")))
+          .isEqualTo(PosixFilePermissions.fromString("rw-------"));
 
       cluster.restart();
       try (Connection connection = cluster.connect(0)) {

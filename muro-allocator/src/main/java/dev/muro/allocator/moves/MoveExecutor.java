@@ -364,13 +364,16 @@ public final class MoveExecutor {
 
   private <T> void continueOnLoop(
       CompletableFuture<T> future, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {
-    environment.loop().onComplete(future,
-        (result, failure) ->
-            runLater(
-                0,
-                failure == null
-                    ? () -> onSuccess.accept(result)
-                    : () -> onFailure.accept(Futures.unwrap(failure))));
+    environment
+        .loop()
+        .onComplete(
+            future,
+            (result, failure) ->
+                runLater(
+                    0,
+                    failure == null
+                        ? () -> onSuccess.accept(result)
+                        : () -> onFailure.accept(Futures.unwrap(failure))));
   }
 
   private void runUnlessStopped(Runnable task) {

@@ -218,7 +218,9 @@ public final class FailoverConnection implements AutoCloseable {
       connection = null;
     }
     if (failback != null) {
-      var _ = failback.thenAccept(preferred -> preferred.ifPresent(FailoverConnection::closeConnection));
+      var _ =
+          failback.thenAccept(
+              preferred -> preferred.ifPresent(FailoverConnection::closeConnection));
       failback = null;
     }
   }

@@ -92,17 +92,18 @@ public final class ColumnStore {
     ScheduledExecutorService thread =
         Executors.newSingleThreadScheduledExecutor(
             ThreadClass.BACKGROUND.createFactory("column-blocks-"));
-    var _ = thread.scheduleWithFixedDelay(
-        () -> {
-          try {
-            runMaintenance();
-          } catch (RuntimeException e) {
-            LOGGER.warn("maintenance of the column blocks failed", e);
-          }
-        },
-        MAINTENANCE_INTERVAL_MILLIS,
-        MAINTENANCE_INTERVAL_MILLIS,
-        TimeUnit.MILLISECONDS);
+    var _ =
+        thread.scheduleWithFixedDelay(
+            () -> {
+              try {
+                runMaintenance();
+              } catch (RuntimeException e) {
+                LOGGER.warn("maintenance of the column blocks failed", e);
+              }
+            },
+            MAINTENANCE_INTERVAL_MILLIS,
+            MAINTENANCE_INTERVAL_MILLIS,
+            TimeUnit.MILLISECONDS);
     return thread;
   }
 

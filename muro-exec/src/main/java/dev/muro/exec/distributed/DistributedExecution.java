@@ -132,7 +132,7 @@ public final class DistributedExecution implements Operator, AutoCloseable {
   @Override
   public void close() {
     if (!isClosed) {
-      Futures.logFailure( finishAttempt().thenAccept(actuals::complete));
+      Futures.logFailure(finishAttempt().thenAccept(actuals::complete));
     }
     isClosed = true;
     startMemory.close();

@@ -59,7 +59,8 @@ final class PacedLink {
       CompletableFuture<TaskResponse> response = transmission.action().get();
       if (response != null) {
         pacer.recordSend(nowNanos, transmission.byteCount());
-        Futures.logFailure( response.thenAccept(answer -> recordResponse(answer, nowNanos, wasDelayed)));
+        Futures.logFailure(
+            response.thenAccept(answer -> recordResponse(answer, nowNanos, wasDelayed)));
       }
     }
   }

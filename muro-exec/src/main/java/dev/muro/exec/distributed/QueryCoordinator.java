@@ -1,9 +1,9 @@
 package dev.muro.exec.distributed;
 
-import dev.muro.common.Futures;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
 import dev.muro.exec.schedule.Chunk;
@@ -230,7 +230,8 @@ final class QueryCoordinator {
             .sendRequest(node, request)
             .thenAccept(
                 response ->
-                    service.executeOnControl(query, () -> handleResponse(node, response, handler))));
+                    service.executeOnControl(
+                        query, () -> handleResponse(node, response, handler))));
   }
 
   private void handleResponse(NodeId node, TaskResponse response, Consumer<TaskResponse> handler) {

@@ -1,9 +1,9 @@
 package dev.muro.exec.distributed;
 
-import dev.muro.common.Futures;
 import dev.muro.common.Codec;
 import dev.muro.common.Environment;
 import dev.muro.common.EventLoop;
+import dev.muro.common.Futures;
 import dev.muro.common.NodeId;
 import dev.muro.net.LinkStatistics;
 import dev.muro.net.Rpc;
@@ -56,7 +56,7 @@ public final class RpcTaskTransport implements TaskTransport {
         rpc.call(destination, request, TrafficClass.QUERY, TIMEOUT_NANOS);
     Call call = new Call(destination, response);
     pendingCalls.add(call);
-    Futures.logFailure( response.whenComplete((_, _) -> pendingCalls.remove(call)));
+    Futures.logFailure(response.whenComplete((_, _) -> pendingCalls.remove(call)));
     schedulePoll();
     return response;
   }

@@ -33,22 +33,27 @@ final class HostResolver {
       return CompletableFuture.completedFuture(literal);
     }
     CompletableFuture<InetAddress> running =
-        lookups.compute(host, (_, last) -> last == null || last.isDone() ? startLookup(host) : last);
+        lookups.compute(
+            host, (_, last) -> last == null || last.isDone() ? startLookup(host) : last);
     InetAddress known = knownAddresses.get(host);
     return known == null ? running : CompletableFuture.completedFuture(known);
   }
 
   private CompletableFuture<InetAddress> startLookup(String host) {
     CompletableFuture<InetAddress> result = new CompletableFuture<>();
-    Thread.ofPlatform().name("peer-lookup").daemon().start(() -> {
-      try {
-        InetAddress address = lookup.findAddress(host);
-        recordAddress(host, address);
-        result.complete(address);
-      } catch (UnknownHostException e) {
-        result.completeExceptionally(e);
-      }
-    });
+    Thread.ofPlatform()
+        .name("peer-lookup")
+        .daemon()
+        .start(
+            () -> {
+              try {
+                InetAddress address = lookup.findAddress(host);
+                recordAddress(host, address);
+                result.complete(address);
+              } catch (UnknownHostException e) {
+                result.completeExceptionally(e);
+              }
+            });
     return result;
   }
 

@@ -1,6 +1,5 @@
 package dev.muro.net.netty;
 
-import java.net.InetAddress;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
 import dev.muro.common.Invariants;
@@ -18,6 +17,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.Collection;
@@ -27,7 +27,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -222,13 +221,16 @@ public final class NettyTransport implements Transport, AutoCloseable {
     if (closed) {
       return;
     }
-    loop.onComplete(resolver.resolveHost(peer.host()), (address, failure) -> {
-      if (failure == null) {
-        loop.execute(() -> connectToPeer(peer, new InetSocketAddress(address, peer.port()), link));
-      } else {
-        scheduleRedial(peer, link);
-      }
-    });
+    loop.onComplete(
+        resolver.resolveHost(peer.host()),
+        (address, failure) -> {
+          if (failure == null) {
+            loop.execute(
+                () -> connectToPeer(peer, new InetSocketAddress(address, peer.port()), link));
+          } else {
+            scheduleRedial(peer, link);
+          }
+        });
   }
 
   private void connectToPeer(PeerAddress peer, InetSocketAddress address, PeerLink link) {

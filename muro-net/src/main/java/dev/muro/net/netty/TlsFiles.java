@@ -2,6 +2,7 @@ package dev.muro.net.netty;
 
 import dev.muro.common.NodeId;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -17,6 +18,7 @@ import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
 import java.util.List;
+import javax.net.ssl.SSLContext;
 
 /**
  * A node's credentials as PEM files.
@@ -58,6 +60,11 @@ public record TlsFiles(Path caCertificate, Path certificate, Path privateKey) {
     } catch (GeneralSecurityException | IllegalArgumentException e) {
       throw new IOException("invalid TLS credentials in " + this + ": " + e.getMessage(), e);
     }
+  }
+
+  /** Returns the context in which the SQL port presents this node's certificate to clients. */
+  public SSLContext createSqlPortContext() throws IOException {
+    return ((JdkSslContext) createContext(/* forServer= */ true, SslProvider.JDK)).context();
   }
 
   private static X509Certificate[] readCertificates(Path path)

@@ -15,9 +15,12 @@ class HostResolverTest {
 
   @Test
   void hungLookupsDelayNoOtherHost() {
-    HostResolver resolver = new HostResolver(host -> host.startsWith("hung") ? hungAnswer.join() : OLD_ADDRESS);
+    HostResolver resolver =
+        new HostResolver(host -> host.startsWith("hung") ? hungAnswer.join() : OLD_ADDRESS);
     for (int index = 0; index < 10; index++) {
-      assertThat(resolver.resolveHost("hung" + index)).isNotDone().isSameAs(resolver.resolveHost("hung" + index));
+      assertThat(resolver.resolveHost("hung" + index))
+          .isNotDone()
+          .isSameAs(resolver.resolveHost("hung" + index));
     }
 
     assertThat(resolver.resolveHost("other").join()).isEqualTo(OLD_ADDRESS);
@@ -27,7 +30,8 @@ class HostResolverTest {
   @Test
   void lastKnownAddressServesUntilALookupFindsAnother() throws InterruptedException {
     AtomicInteger lookupCount = new AtomicInteger();
-    HostResolver resolver = new HostResolver(_ -> lookupCount.incrementAndGet() == 1 ? OLD_ADDRESS : hungAnswer.join());
+    HostResolver resolver =
+        new HostResolver(_ -> lookupCount.incrementAndGet() == 1 ? OLD_ADDRESS : hungAnswer.join());
     resolver.resolveHost("peer").join();
     assertThat(resolver.resolveHost("peer")).isCompletedWithValue(OLD_ADDRESS);
 

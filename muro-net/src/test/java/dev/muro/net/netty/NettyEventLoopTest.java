@@ -17,7 +17,11 @@ class NettyEventLoopTest {
 
   @Test
   void exceptionInACallbackStopsTheLoop() {
-    loop.onComplete(refused, (_, _) -> { throw bug; });
+    loop.onComplete(
+        refused,
+        (_, _) -> {
+          throw bug;
+        });
 
     assertThat(fatalError.join()).isSameAs(bug);
   }
@@ -25,7 +29,12 @@ class NettyEventLoopTest {
   @Test
   void detachedFutureStopsTheLoopOnlyForABug() {
     loop.detach(refused.thenRun(() -> {}));
-    loop.detach(CompletableFuture.runAsync(() -> { throw bug; }, loop));
+    loop.detach(
+        CompletableFuture.runAsync(
+            () -> {
+              throw bug;
+            },
+            loop));
 
     assertThat(fatalError.join()).rootCause().isSameAs(bug);
   }

@@ -3,6 +3,7 @@ package dev.muro.pgwire.io;
 import dev.muro.pgwire.protocol.ClientConnection;
 import dev.muro.pgwire.protocol.ConnectionClosedException;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
@@ -99,6 +100,11 @@ final class ChannelConnection implements ClientConnection {
     } catch (IOException _) {
       throw new ConnectionClosedException();
     }
+  }
+
+  @Override
+  public InetAddress getClientAddress() {
+    return channel.socket().getInetAddress();
   }
 
   @Override

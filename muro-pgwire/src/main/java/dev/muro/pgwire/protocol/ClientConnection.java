@@ -1,5 +1,7 @@
 package dev.muro.pgwire.protocol;
 
+import java.net.InetAddress;
+
 /**
  * A blocking byte stream to one client. Only {@link #shutdownInput} and {@link #close} are
  * thread-safe.
@@ -7,6 +9,8 @@ package dev.muro.pgwire.protocol;
 public interface ClientConnection {
   /** The timeout that never expires. */
   int NO_TIMEOUT = 0;
+
+  InetAddress getClientAddress();
 
   /**
    * Reads up to {@code length} bytes and returns their count, or 0 after {@code timeoutMillis}.

@@ -92,6 +92,10 @@ public final class MessageReader {
     return message;
   }
 
+  public boolean hasBufferedBytes() {
+    return position < limit;
+  }
+
   /** Returns whether a whole message can be read without waiting. */
   public boolean hasBufferedMessage() {
     return limit - position >= HEADER_BYTES && limit - position > peekInt(1);

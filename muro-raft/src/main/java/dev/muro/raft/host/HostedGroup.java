@@ -551,7 +551,8 @@ final class HostedGroup implements RaftGroup {
             if (closed || suspended) {
               onFinished.run();
             } else {
-              host.getLoop().onComplete(stateMachine.sendSnapshot(destination), (_, _) -> onFinished.run());
+              host.getLoop()
+                  .onComplete(stateMachine.sendSnapshot(destination), (_, _) -> onFinished.run());
             }
           });
     }

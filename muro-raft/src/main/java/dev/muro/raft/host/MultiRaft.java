@@ -1,9 +1,9 @@
 package dev.muro.raft.host;
 
-import dev.muro.common.EventLoop;
 import dev.muro.common.Bytes;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.Environment;
+import dev.muro.common.EventLoop;
 import dev.muro.common.GroupId;
 import dev.muro.common.Invariants;
 import dev.muro.common.NodeId;
@@ -290,8 +290,8 @@ public final class MultiRaft implements AutoCloseable {
   }
 
   EventLoop getLoop() {
- return environment.loop();
-}
+    return environment.loop();
+  }
 
   NodeId getSelf() {
     return self;

@@ -77,16 +77,17 @@ public final class DiskMonitor {
     if (!measuring && nanosSinceMeasurement >= MEASUREMENT_INTERVAL_NANOS) {
       measuring = true;
       nanosSinceMeasurement = 0;
-      environment.loop().onComplete(environment
-              .loop()
-              .offload(WorkClass.READ, environment.disk()::measureSpace), 
-                  (space, failure) -> {
-                    measuring = false;
-                    if (failure == null && space != measuredSpace) {
-                      LOG.warn("the disk space of {} is {}", environment.nodeId(), space);
-                      measuredSpace = space;
-                    }
-                  });
+      environment
+          .loop()
+          .onComplete(
+              environment.loop().offload(WorkClass.READ, environment.disk()::measureSpace),
+              (space, failure) -> {
+                measuring = false;
+                if (failure == null && space != measuredSpace) {
+                  LOG.warn("the disk space of {} is {}", environment.nodeId(), space);
+                  measuredSpace = space;
+                }
+              });
     }
   }
 }

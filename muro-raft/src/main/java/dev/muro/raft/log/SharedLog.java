@@ -285,20 +285,21 @@ public final class SharedLog implements AutoCloseable {
     if (closed) {
       return;
     }
-    loop.onComplete(loop.offload(workClass, work), 
-                // A separate task, because a future would swallow the exception that stops the
-                // node.
-                (result, failure) ->
-                    loop.execute(
-                        () -> {
-                          if (closed) {
-                            return;
-                          }
-                          if (failure != null) {
-                            throw new IllegalStateException("Raft log I/O failed", failure);
-                          }
-                          onResult.accept(result);
-                        }));
+    loop.onComplete(
+        loop.offload(workClass, work),
+        // A separate task, because a future would swallow the exception that stops the
+        // node.
+        (result, failure) ->
+            loop.execute(
+                () -> {
+                  if (closed) {
+                    return;
+                  }
+                  if (failure != null) {
+                    throw new IllegalStateException("Raft log I/O failed", failure);
+                  }
+                  onResult.accept(result);
+                }));
   }
 
   /** Closes the files. Queued records are dropped, as in a crash. */

@@ -10,6 +10,11 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Random faults; {@code -Dmuro.seeds=N} and {@code -Dmuro.firstSeed=N} select the seeds. */
 final class RaftSimulationTest {
 
+  /** Fewer, because such a run is several times as long. */
+  static LongStream listOutageSeeds() {
+    return listSeeds().filter(seed -> seed % 4 == 1);
+  }
+
   static LongStream listSeeds() {
     long firstSeed = Long.getLong("muro.firstSeed", 1);
     return LongStream.range(firstSeed, firstSeed + Long.getLong("muro.seeds", 40));
@@ -22,7 +27,7 @@ final class RaftSimulationTest {
   }
 
   @ParameterizedTest(name = "seed {0}")
-  @MethodSource("listSeeds")
+  @MethodSource("listOutageSeeds")
   void staysSafeUnderRestartsDuringOutages(long seed) {
     FaultRun.createWithOutages(seed).run();
   }

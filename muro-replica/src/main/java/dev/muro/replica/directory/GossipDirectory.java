@@ -176,7 +176,7 @@ public final class GossipDirectory implements GroupDirectory {
   @Override
   public void refreshFrom(NodeId peer) {
     if (runningRefreshes.add(peer)) {
-      environment.loop().detach( fetchFrom(peer).thenRun(() -> runningRefreshes.remove(peer)));
+      environment.loop().detach(fetchFrom(peer).thenRun(() -> runningRefreshes.remove(peer)));
     }
   }
 
@@ -213,14 +213,16 @@ public final class GossipDirectory implements GroupDirectory {
       return;
     }
     NodeId peer = peers.get(environment.random().nextInt(peers.size()));
-    environment.loop().detach(
-        call(peer, new GetDigest())
-            .thenAccept(
-                response -> {
-                  if (response.digest() != table.getDigest()) {
-                    refreshFrom(peer);
-                  }
-                }));
+    environment
+        .loop()
+        .detach(
+            call(peer, new GetDigest())
+                .thenAccept(
+                    response -> {
+                      if (response.digest() != table.getDigest()) {
+                        refreshFrom(peer);
+                      }
+                    }));
   }
 
   /** Writes the routes to the store if they have changed, and returns whether they had. */

@@ -136,15 +136,17 @@ final class AdminClient implements GroupAdmin {
         .loop()
         .execute(
             () -> {
-              context.loop().onComplete(action
-                      .apply(caller), 
-                          (value, failure) -> {
-                            if (failure == null) {
-                              result.complete(value);
-                            } else {
-                              result.completeExceptionally(Futures.unwrap(failure));
-                            }
-                          });
+              context
+                  .loop()
+                  .onComplete(
+                      action.apply(caller),
+                      (value, failure) -> {
+                        if (failure == null) {
+                          result.complete(value);
+                        } else {
+                          result.completeExceptionally(Futures.unwrap(failure));
+                        }
+                      });
             });
     return result;
   }

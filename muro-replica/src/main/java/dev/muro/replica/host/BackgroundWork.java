@@ -49,14 +49,15 @@ final class BackgroundWork {
    * longer agrees with its store; a restart recovers.
    */
   void continueOrHalt(CompletableFuture<?> step, Runnable next) {
-    loop.onComplete(step.thenRun(next), 
-                (_, failure) -> {
-                  if (failure != null) {
-                    loop.execute(
-                        () -> {
-                          throw new IllegalStateException("a replica transition failed", failure);
-                        });
-                  }
+    loop.onComplete(
+        step.thenRun(next),
+        (_, failure) -> {
+          if (failure != null) {
+            loop.execute(
+                () -> {
+                  throw new IllegalStateException("a replica transition failed", failure);
                 });
+          }
+        });
   }
 }

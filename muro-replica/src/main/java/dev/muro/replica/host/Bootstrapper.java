@@ -47,12 +47,17 @@ final class Bootstrapper {
             .flatMap(route -> route.descriptor().voters().stream())
             .distinct()
             .toList();
-    context.loop().onComplete(context
-            .directory()
-            .fetchFromAll(voters)
-            .thenCompose(
-                answerCount ->
-                    createReplicas(answerCount == voters.size() ? getUnstartedRoutes() : List.of())), (_, _) -> context.schedule(RETRY_DELAY_NANOS, this::runAttempt));
+    context
+        .loop()
+        .onComplete(
+            context
+                .directory()
+                .fetchFromAll(voters)
+                .thenCompose(
+                    answerCount ->
+                        createReplicas(
+                            answerCount == voters.size() ? getUnstartedRoutes() : List.of())),
+            (_, _) -> context.schedule(RETRY_DELAY_NANOS, this::runAttempt));
   }
 
   private CompletableFuture<Void> createReplicas(List<GroupRoute> routes) {

@@ -87,14 +87,17 @@ final class LeaderCall {
     } else if (context.getNowNanos() - progressNanos > PROGRESS_TIMEOUT_NANOS) {
       fail(Reason.UNAVAILABLE, "no leader of " + request.groupId() + " accepted the request");
     } else {
-      context.loop().onComplete(rpc.call(destination, request, TrafficClass.FOREGROUND, REQUEST_TIMEOUT_NANOS), 
-                  (response, failure) -> {
-                    if (failure == null) {
-                      handleResponse(destination, response);
-                    } else {
-                      retry(destination, null);
-                    }
-                  });
+      context
+          .loop()
+          .onComplete(
+              rpc.call(destination, request, TrafficClass.FOREGROUND, REQUEST_TIMEOUT_NANOS),
+              (response, failure) -> {
+                if (failure == null) {
+                  handleResponse(destination, response);
+                } else {
+                  retry(destination, null);
+                }
+              });
     }
   }
 

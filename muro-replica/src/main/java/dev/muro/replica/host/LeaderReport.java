@@ -52,13 +52,14 @@ final class LeaderReport {
     Map<GroupId, Estimate> previous = estimates;
     long nowNanos = context.getNowNanos();
     refreshing = true;
-    context.loop().onComplete(context
-            .background()
-            .call(() -> estimateGroups(groups, previous, nowNanos)), 
-                (result, failure) -> {
-                  refreshing = false;
-                  estimates = failure == null ? result : previous;
-                });
+    context
+        .loop()
+        .onComplete(
+            context.background().call(() -> estimateGroups(groups, previous, nowNanos)),
+            (result, failure) -> {
+              refreshing = false;
+              estimates = failure == null ? result : previous;
+            });
   }
 
   private Map<GroupId, Estimate> estimateGroups(

@@ -69,7 +69,7 @@ final class MergeCoordinator {
                             failure == null && response.outcome() instanceof Changed),
                 Boolean::logicalAnd);
       }
-      context.loop().detach( confirmed.thenAccept(this::requestDecision));
+      context.loop().detach(confirmed.thenAccept(this::requestDecision));
     }
 
     void requestDecision(boolean confirmed) {
@@ -83,15 +83,17 @@ final class MergeCoordinator {
         return;
       }
       Request request = new AdminProtocol.DecideMerge(freeze.targetId(), source, confirmed);
-      context.loop().onComplete(new LeaderCall(context, rpc, request, () -> isObsolete() || hasFailed())
-              .start(), 
-                  (_, _) -> {
-                    if (hasFailed()) {
-                      requestDecision(confirmed);
-                    } else {
-                      retry.run();
-                    }
-                  });
+      context
+          .loop()
+          .onComplete(
+              new LeaderCall(context, rpc, request, () -> isObsolete() || hasFailed()).start(),
+              (_, _) -> {
+                if (hasFailed()) {
+                  requestDecision(confirmed);
+                } else {
+                  retry.run();
+                }
+              });
     }
 
     private boolean isObsolete() {

@@ -39,7 +39,9 @@ final class MergeParticipant {
     HostedReplica target = replicas.findActiveReplica(freeze.targetId());
     long targetGeneration = target == null ? -1 : target.getDescriptor().generation();
     if (targetGeneration == freeze.targetGeneration() && replicas.holdsReplica(source)) {
-      context.loop().detach( context.flusher().flush().thenRun(() -> result.complete(new Changed(source, 0))));
+      context
+          .loop()
+          .detach(context.flusher().flush().thenRun(() -> result.complete(new Changed(source, 0))));
     } else if (targetGeneration > freeze.targetGeneration()
         || context.getNowNanos() > deadlineNanos) {
       result.complete(

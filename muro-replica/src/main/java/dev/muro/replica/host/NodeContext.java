@@ -1,9 +1,9 @@
 package dev.muro.replica.host;
 
-import dev.muro.common.EventLoop;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.Environment;
+import dev.muro.common.EventLoop;
 import dev.muro.common.NodeId;
 import dev.muro.replica.directory.GossipDirectory;
 import dev.muro.storage.Store;
@@ -24,8 +24,8 @@ record NodeContext(
   }
 
   EventLoop loop() {
- return environment.loop();
-}
+    return environment.loop();
+  }
 
   long getNowNanos() {
     return environment.clock().getMonotonicNanos();

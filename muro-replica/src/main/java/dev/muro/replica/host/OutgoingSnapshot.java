@@ -129,20 +129,22 @@ final class OutgoingSnapshot {
 
   private void readAhead() {
     reading = true;
-    context.loop().onComplete(source
-            .readPieces(READ_AHEAD_CHUNKS), 
-                (chunks, failure) -> {
-                  reading = false;
-                  if (completion.isDone()) {
-                    source.close();
-                  } else if (failure != null) {
-                    abort("the export failed: " + failure);
-                  } else {
-                    exhausted = chunks.isEmpty();
-                    readChunks.addAll(chunks);
-                    advance();
-                  }
-                });
+    context
+        .loop()
+        .onComplete(
+            source.readPieces(READ_AHEAD_CHUNKS),
+            (chunks, failure) -> {
+              reading = false;
+              if (completion.isDone()) {
+                source.close();
+              } else if (failure != null) {
+                abort("the export failed: " + failure);
+              } else {
+                exhausted = chunks.isEmpty();
+                readChunks.addAll(chunks);
+                advance();
+              }
+            });
   }
 
   private void sendNextChunk() {
@@ -171,20 +173,23 @@ final class OutgoingSnapshot {
       return;
     }
     long sendNanos = context.getNowNanos();
-    context.loop().onComplete(rpc.call(destination, chunk, TrafficClass.BULK, REQUEST_TIMEOUT_NANOS), 
-                (response, failure) -> {
-                  if (response instanceof Refused refused) {
-                    abort(refused.reason());
-                  } else if (failure == null) {
-                    handleAcknowledgement(chunk, sendNanos);
-                  } else if (attempt < MAX_CHUNK_ATTEMPTS) {
-                    context.schedule(
-                        pacer.reserveDelayNanos(context.getNowNanos(), chunk.data().length()),
-                        () -> transmitChunk(chunk, attempt + 1));
-                  } else {
-                    abort("chunk " + chunk.sequenceNumber() + " failed: " + failure);
-                  }
-                });
+    context
+        .loop()
+        .onComplete(
+            rpc.call(destination, chunk, TrafficClass.BULK, REQUEST_TIMEOUT_NANOS),
+            (response, failure) -> {
+              if (response instanceof Refused refused) {
+                abort(refused.reason());
+              } else if (failure == null) {
+                handleAcknowledgement(chunk, sendNanos);
+              } else if (attempt < MAX_CHUNK_ATTEMPTS) {
+                context.schedule(
+                    pacer.reserveDelayNanos(context.getNowNanos(), chunk.data().length()),
+                    () -> transmitChunk(chunk, attempt + 1));
+              } else {
+                abort("chunk " + chunk.sequenceNumber() + " failed: " + failure);
+              }
+            });
   }
 
   private void handleAcknowledgement(Chunk chunk, long sendNanos) {
@@ -200,16 +205,19 @@ final class OutgoingSnapshot {
   }
 
   private void call(Request request, long timeoutNanos, Consumer<Response> onAccepted) {
-    context.loop().onComplete(rpc.call(destination, request, TrafficClass.BULK, timeoutNanos), 
-                (response, failure) -> {
-                  if (failure != null) {
-                    abort(failure.toString());
-                  } else if (response instanceof Refused refused) {
-                    abort(refused.reason());
-                  } else {
-                    onAccepted.accept(response);
-                  }
-                });
+    context
+        .loop()
+        .onComplete(
+            rpc.call(destination, request, TrafficClass.BULK, timeoutNanos),
+            (response, failure) -> {
+              if (failure != null) {
+                abort(failure.toString());
+              } else if (response instanceof Refused refused) {
+                abort(refused.reason());
+              } else {
+                onAccepted.accept(response);
+              }
+            });
   }
 
   private void succeed() {

@@ -74,19 +74,21 @@ final class ReplicaReconciler {
         continue;
       }
       long lastIndex = replica.getLastIndex();
-      context.loop().onComplete(admin
-              .checkMembership(groupId), 
-                  (member, failure) -> {
-                    runningChecks.remove(groupId);
-                    // To become a voter again since that answer, its log would have had to grow.
-                    if (failure == null
-                        && !member
-                        && replica.equals(replicas.findActiveReplica(groupId))
-                        && replica.getLastIndex() == lastIndex
-                        && !isListedAsVoter(groupId)) {
-                      replicas.removeReplica(replica);
-                    }
-                  });
+      context
+          .loop()
+          .onComplete(
+              admin.checkMembership(groupId),
+              (member, failure) -> {
+                runningChecks.remove(groupId);
+                // To become a voter again since that answer, its log would have had to grow.
+                if (failure == null
+                    && !member
+                    && replica.equals(replicas.findActiveReplica(groupId))
+                    && replica.getLastIndex() == lastIndex
+                    && !isListedAsVoter(groupId)) {
+                  replicas.removeReplica(replica);
+                }
+              });
     }
   }
 
@@ -176,21 +178,23 @@ final class ReplicaReconciler {
     GroupId groupId = descriptor.groupId();
     GroupRoute system = context.directory().findNewestRoute(GroupDescriptor.SYSTEM_GROUP);
     List<NodeId> witnesses = system == null ? List.of() : system.descriptor().voters();
-    context.loop().detach(
-        context
-            .directory()
-            .fetchFromAll(descriptor.voters())
-            .thenAcceptBoth(
-                context.directory().fetchFromAll(witnesses),
-                (voterCount, witnessCount) -> {
-                  GroupRoute newest = context.directory().findNewestRoute(groupId);
-                  if (voterCount == descriptor.voters().size()
-                      && witnessCount > witnesses.size() / 2
-                      && newest != null
-                      && newest.descriptor().equals(descriptor)) {
-                    solicitFromNextVoter(descriptor);
-                  }
-                }));
+    context
+        .loop()
+        .detach(
+            context
+                .directory()
+                .fetchFromAll(descriptor.voters())
+                .thenAcceptBoth(
+                    context.directory().fetchFromAll(witnesses),
+                    (voterCount, witnessCount) -> {
+                      GroupRoute newest = context.directory().findNewestRoute(groupId);
+                      if (voterCount == descriptor.voters().size()
+                          && witnessCount > witnesses.size() / 2
+                          && newest != null
+                          && newest.descriptor().equals(descriptor)) {
+                        solicitFromNextVoter(descriptor);
+                      }
+                    }));
   }
 
   /**
@@ -213,7 +217,10 @@ final class ReplicaReconciler {
             new SnapshotProtocol.Solicit(groupId, 0),
             TrafficClass.BULK,
             SOLICIT_TIMEOUT_NANOS);
-    context.loop().onComplete(response, 
+    context
+        .loop()
+        .onComplete(
+            response,
             (answer, _) -> {
               if (!(answer instanceof SnapshotProtocol.Accepted)) {
                 solicit(groupId, candidates.subList(1, candidates.size()));

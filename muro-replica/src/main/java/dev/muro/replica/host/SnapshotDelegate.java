@@ -55,13 +55,15 @@ final class SnapshotDelegate {
       delegation.initialSentBytes = sentBytes;
       if (replica != null && replica.getAppliedIndex() >= request.minIndex()) {
         delegation.state = DelegationState.SENDING;
-        context.loop().detach(
-            sender
-                .send(replica, request.destination(), () -> !isAbandoned(delegation))
-                .thenAccept(
-                    succeeded ->
-                        delegation.state =
-                            succeeded ? DelegationState.SUCCEEDED : DelegationState.FAILED));
+        context
+            .loop()
+            .detach(
+                sender
+                    .send(replica, request.destination(), () -> !isAbandoned(delegation))
+                    .thenAccept(
+                        succeeded ->
+                            delegation.state =
+                                succeeded ? DelegationState.SUCCEEDED : DelegationState.FAILED));
       }
     }
     return new DelegationProgress(sentBytes - delegation.initialSentBytes, delegation.state);

@@ -128,17 +128,20 @@ final class SnapshotDelegator {
   }
 
   private void pollFollower(Attempt attempt, long countedBytes) {
-    context.loop().onComplete(rpc.call(attempt.follower(), attempt.request(), TrafficClass.FOREGROUND, POLL_TIMEOUT_NANOS), 
-                (response, _) -> {
-                  if (response instanceof DelegationProgress progress) {
-                    sender.addSentBytes(
-                        attempt.request().groupId(),
-                        Math.max(0, progress.sentBytes() - countedBytes));
-                    handleProgress(attempt, progress);
-                  } else {
-                    attempt.succeeded().complete(false);
-                  }
-                });
+    context
+        .loop()
+        .onComplete(
+            rpc.call(
+                attempt.follower(), attempt.request(), TrafficClass.FOREGROUND, POLL_TIMEOUT_NANOS),
+            (response, _) -> {
+              if (response instanceof DelegationProgress progress) {
+                sender.addSentBytes(
+                    attempt.request().groupId(), Math.max(0, progress.sentBytes() - countedBytes));
+                handleProgress(attempt, progress);
+              } else {
+                attempt.succeeded().complete(false);
+              }
+            });
   }
 
   private void handleProgress(Attempt attempt, DelegationProgress progress) {

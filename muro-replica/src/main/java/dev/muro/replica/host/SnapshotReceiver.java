@@ -123,7 +123,10 @@ final class SnapshotReceiver {
       return new Refused("this node has no suitable replica of " + solicit.groupId());
     }
     // Applied state is committed, so any replica may send it.
-    context.loop().detach( sender.send(replica, source, () -> postponedMerge || replica.getLeaderHint() == null));
+    context
+        .loop()
+        .detach(
+            sender.send(replica, source, () -> postponedMerge || replica.getLeaderHint() == null));
     return new Accepted();
   }
 

@@ -34,7 +34,9 @@ final class SpanDrain {
   void start(List<Span> spans, Supplier<Proposal> propose) {
     drainingMachine = replica.getStateMachine();
     startNanos = context.getNowNanos();
-    context.loop().detach( drainingMachine.drainForSplit(spans).thenRun(() -> proposeEntry(propose)));
+    context
+        .loop()
+        .detach(drainingMachine.drainForSplit(spans).thenRun(() -> proposeEntry(propose)));
   }
 
   private void proposeEntry(Supplier<Proposal> propose) {
@@ -43,14 +45,16 @@ final class SpanDrain {
         && replica.getTerm() == term
         && propose.get() instanceof Proposal.Accepted accepted) {
       proposed = true;
-      context.loop().detach(
-          accepted
-              .outcome()
-              .thenRun(
-                  () -> {
-                    proposed = false;
-                    endDrain();
-                  }));
+      context
+          .loop()
+          .detach(
+              accepted
+                  .outcome()
+                  .thenRun(
+                      () -> {
+                        proposed = false;
+                        endDrain();
+                      }));
     }
   }
 

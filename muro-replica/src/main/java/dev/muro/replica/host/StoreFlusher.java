@@ -57,7 +57,7 @@ final class StoreFlusher {
         FLUSH_DELAY_NANOS,
         () -> {
           scheduled = false;
-          loop.detach( flush());
+          loop.detach(flush());
         });
   }
 

@@ -69,14 +69,16 @@ final class SuspendedImports {
           if (useless) {
             discardArea(groupId, area);
           } else {
-            context.loop().onComplete(admin
-                    .checkMembership(groupId), 
-                        (member, failure) -> {
-                          area.busy = failure == null && !member && area.equals(areas.get(groupId));
-                          if (area.busy) {
-                            discardArea(groupId, area);
-                          }
-                        });
+            context
+                .loop()
+                .onComplete(
+                    admin.checkMembership(groupId),
+                    (member, failure) -> {
+                      area.busy = failure == null && !member && area.equals(areas.get(groupId));
+                      if (area.busy) {
+                        discardArea(groupId, area);
+                      }
+                    });
           }
         });
   }
@@ -88,6 +90,6 @@ final class SuspendedImports {
                 context
                     .background()
                     .runCleanup(() -> context.store().openImport(groupId.value()).discard()));
-    context.loop().detach( area.released.thenRun(() -> areas.remove(groupId, area)));
+    context.loop().detach(area.released.thenRun(() -> areas.remove(groupId, area)));
   }
 }

@@ -36,4 +36,9 @@ final class ReferenceCount {
       release();
     }
   }
+
+  /** Returns whether anyone but an owner that has not closed the resource holds a reference. */
+  boolean isInUse() {
+    return count.get() > 1;
+  }
 }

@@ -19,8 +19,10 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -336,6 +338,20 @@ public final class RocksStore implements Store {
   @Override
   public void close() {
     references.close();
+  }
+
+  /**
+   * Blocks until no view, iterator or call would defer {@link #close}, or throws after {@code
+   * timeout}.
+   */
+  public void awaitUnused(Duration timeout) throws InterruptedException, TimeoutException {
+    long startNanos = System.nanoTime();
+    while (references.isInUse()) {
+      if (System.nanoTime() - startNanos > timeout.toNanos()) {
+        throw new TimeoutException("the store is still in use after " + timeout);
+      }
+      Thread.sleep(1);
+    }
   }
 
   private void destroy() {

@@ -111,8 +111,12 @@ final class CommitCoordinator {
             .toList();
     CommitPart part = new CommitPart(keys, whole.conditions(), whole.reads());
     // A failed condition is left to the commit, which reports it once it is durable.
-    gateway.node().getLoop().onComplete(owner
-            .tryLockPart(part, readSet.getNewestTimestamp(), cancelled), (_, failure) -> handleLockingResult(failure));
+    gateway
+        .node()
+        .getLoop()
+        .onComplete(
+            owner.tryLockPart(part, readSet.getNewestTimestamp(), cancelled),
+            (_, failure) -> handleLockingResult(failure));
   }
 
   private void handleLockingResult(@Nullable Throwable failure) {

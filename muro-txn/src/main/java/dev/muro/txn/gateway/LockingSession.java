@@ -160,8 +160,12 @@ final class LockingSession {
     long number = ++readCount;
     if (isProvisional() && !snapshot.isRequested()) {
       long idleNanos = policy == ReadPolicy.TRY_LOCK ? TRY_LOCK_IDLE_NANOS : LOCK_IDLE_NANOS;
-      var _ =
-          result.thenRun(() -> gateway.node().schedule(idleNanos, () -> handleIdleTimeout(number)));
+      gateway
+          .node()
+          .getLoop()
+          .detach(
+              result.thenRun(
+                  () -> gateway.node().schedule(idleNanos, () -> handleIdleTimeout(number))));
     }
     return result;
   }

@@ -1,12 +1,12 @@
 package dev.muro.txn.routing;
 
-import dev.muro.common.EventLoop;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Cancellable;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Codec;
 import dev.muro.common.Environment;
+import dev.muro.common.EventLoop;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
 import dev.muro.common.SqlState;
@@ -124,8 +124,8 @@ public final class NodeServices {
   }
 
   public EventLoop getLoop() {
- return environment.loop();
-}
+    return environment.loop();
+  }
 
   public NodeId getSelf() {
 
@@ -205,16 +205,17 @@ public final class NodeServices {
    */
   public <T> void offloadRead(
       WorkClass workClass, StoreView view, Callable<T> work, Consumer<@Nullable T> callback) {
-    environment.loop().onComplete(environment
-            .loop()
-            .offload(workClass, work), 
-                (result, failure) -> {
-                  view.close();
-                  if (failure != null) {
-                    LOG.error("A read of the store failed", failure);
-                  }
-                  callback.accept(result);
-                });
+    environment
+        .loop()
+        .onComplete(
+            environment.loop().offload(workClass, work),
+            (result, failure) -> {
+              view.close();
+              if (failure != null) {
+                LOG.error("A read of the store failed", failure);
+              }
+              callback.accept(result);
+            });
   }
 
   /** Sends a small foreground request. The callback gets null if no answer arrives in time. */
@@ -231,13 +232,16 @@ public final class NodeServices {
       Consumer<@Nullable Response> callback) {
     ClockedRequest clocked = new ClockedRequest(clock.getTimestamp(), request);
     try {
-      environment.loop().onComplete(rpc.call(target, clocked, trafficClass, timeoutNanos), 
-                  (message, failure) -> {
-                    if (failure == null) {
-                      clock.observeTimestamp(message.clock());
-                    }
-                    callback.accept(failure == null ? message.response() : toResponse(failure));
-                  });
+      environment
+          .loop()
+          .onComplete(
+              rpc.call(target, clocked, trafficClass, timeoutNanos),
+              (message, failure) -> {
+                if (failure == null) {
+                  clock.observeTimestamp(message.clock());
+                }
+                callback.accept(failure == null ? message.response() : toResponse(failure));
+              });
     } catch (MuroException notSent) {
       execute(() -> callback.accept(toResponse(notSent)));
     }

@@ -150,14 +150,18 @@ final class FreshnessArchive {
     writing = true;
     Content content = new Content(List.copyOf(anchors.values()), proofs);
     // A failure, as on a full disk, leaves the previous file, whose proofs are older but true.
-    environment.loop().onComplete(environment
-            .loop()
-            .offload(
-                WorkClass.BACKGROUND,
-                () -> {
-                  writeFile(content);
-                  return null;
-                }), (_, _) -> writing = false);
+    environment
+        .loop()
+        .onComplete(
+            environment
+                .loop()
+                .offload(
+                    WorkClass.BACKGROUND,
+                    () -> {
+                      writeFile(content);
+                      return null;
+                    }),
+            (_, _) -> writing = false);
   }
 
   private void writeFile(Content content) throws IOException {

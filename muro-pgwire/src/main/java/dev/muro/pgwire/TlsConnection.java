@@ -1,0 +1,174 @@
+package dev.muro.pgwire;
+
+import dev.muro.pgwire.protocol.ClientConnection;
+import dev.muro.pgwire.protocol.ConnectionClosedException;
+import java.net.InetAddress;
+import java.nio.ByteBuffer;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLEngineResult;
+import javax.net.ssl.SSLException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A connection that is plain until {@link #startTls}. The next read then runs the handshake. */
+final class TlsConnection implements ClientConnection {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TlsConnection.class);
+
+  /** The input buffers grow to the largest record that the client has sent, at most 32 KiB. */
+  private static final int INITIAL_BUFFER_BYTES = 1024;
+
+  /** Encrypting needs room for a largest record, so connections share the output buffers. */
+  private static final Queue<ByteBuffer> OUTPUT_BUFFERS = new ArrayBlockingQueue<>(32);
+
+  private final ClientConnection socket;
+  private final SSLEngine engine;
+
+  // Between calls, the remaining bytes of each are its unconsumed input.
+  private ByteBuffer ciphertext = ByteBuffer.allocate(INITIAL_BUFFER_BYTES).flip();
+  private ByteBuffer plaintext = ByteBuffer.allocate(INITIAL_BUFFER_BYTES).flip();
+
+  private boolean encrypted;
+
+  TlsConnection(ClientConnection socket, SSLContext context) {
+    this.socket = socket;
+    engine = context.createSSLEngine();
+    engine.setUseClientMode(false);
+  }
+
+  void startTls() {
+    encrypted = true;
+  }
+
+  boolean isEncrypted() {
+    return encrypted;
+  }
+
+  @Override
+  public int read(byte[] destination, int offset, int length, int timeoutMillis) {
+    if (!encrypted) {
+      return socket.read(destination, offset, length, timeoutMillis);
+    }
+    try {
+      while (!plaintext.hasRemaining()) {
+        if (!decryptRecord() && !receiveCiphertext(timeoutMillis)) {
+          return 0;
+        }
+      }
+    } catch (SSLException e) {
+      throw reportFailure(e);
+    }
+    int count = Math.min(length, plaintext.remaining());
+    plaintext.get(destination, offset, count);
+    return count;
+  }
+
+  /** Returns false if no whole record is buffered. */
+  private boolean decryptRecord() throws SSLException {
+    if (!ciphertext.hasRemaining()) {
+      return false;
+    }
+    SSLEngineResult.Status status;
+    try {
+      status = engine.unwrap(ciphertext, plaintext.clear()).getStatus();
+    } finally {
+      plaintext.flip();
+    }
+    switch (status) {
+      case OK -> advanceHandshake();
+      case BUFFER_OVERFLOW -> plaintext = ByteBuffer.allocate(2 * plaintext.capacity()).flip();
+      case BUFFER_UNDERFLOW -> {}
+      case CLOSED -> throw new ConnectionClosedException();
+    }
+    return status != SSLEngineResult.Status.BUFFER_UNDERFLOW;
+  }
+
+  /** Returns false after {@code timeoutMillis}. */
+  @SuppressWarnings("ByteBufferBackingArray") // This class allocates all of its buffers.
+  private boolean receiveCiphertext(int timeoutMillis) {
+    if (ciphertext.remaining() == ciphertext.capacity()) {
+      ciphertext = ByteBuffer.allocate(2 * ciphertext.capacity()).put(ciphertext).flip();
+    }
+    int end = ciphertext.compact().flip().limit();
+    int count = socket.read(ciphertext.array(), end, ciphertext.capacity() - end, timeoutMillis);
+    ciphertext.limit(end + count);
+    return count > 0;
+  }
+
+  /** Runs a handshake or key update until it needs the client's next record. */
+  private void advanceHandshake() throws SSLException {
+    while (true) {
+      switch (engine.getHandshakeStatus()) {
+        // The signature would delay every session that shares this thread's carrier.
+        case NEED_TASK -> CompletableFuture.runAsync(engine.getDelegatedTask()).join();
+        case NEED_WRAP -> sendRecord(ByteBuffer.allocate(0));
+        default -> {
+          return;
+        }
+      }
+    }
+  }
+
+  @Override
+  public void write(byte[] source, int length) {
+    if (!encrypted) {
+      socket.write(source, length);
+      return;
+    }
+    try {
+      ByteBuffer remaining = ByteBuffer.wrap(source, 0, length);
+      while (remaining.hasRemaining()) {
+        sendRecord(remaining);
+      }
+    } catch (SSLException e) {
+      throw reportFailure(e);
+    }
+  }
+
+  @SuppressWarnings("ByteBufferBackingArray") // This class allocates all of its buffers.
+  private void sendRecord(ByteBuffer source) throws SSLException {
+    int recordBytes = engine.getSession().getPacketBufferSize();
+    ByteBuffer output = OUTPUT_BUFFERS.poll();
+    if (output == null || output.capacity() < recordBytes) {
+      output = ByteBuffer.allocate(recordBytes);
+    }
+    if (engine.wrap(source, output.clear()).bytesProduced() == 0) {
+      throw new ConnectionClosedException();
+    }
+    socket.write(output.array(), output.position());
+    OUTPUT_BUFFERS.offer(output);
+  }
+
+  private ConnectionClosedException reportFailure(SSLException failure) {
+    LOGGER.info("TLS with the client {} failed: {}", getClientAddress(), failure.getMessage());
+    return new ConnectionClosedException();
+  }
+
+  @Override
+  public InetAddress getClientAddress() {
+    return socket.getClientAddress();
+  }
+
+  @Override
+  public void setDisconnectListener(Runnable listener) {
+    socket.setDisconnectListener(listener);
+  }
+
+  @Override
+  public void pollDisconnect() {
+    socket.pollDisconnect();
+  }
+
+  @Override
+  public void shutdownInput() {
+    socket.shutdownInput();
+  }
+
+  @Override
+  public void close() {
+    socket.close();
+  }
+}

@@ -1,0 +1,109 @@
+package dev.muro.pgwire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.muro.common.NodeId;
+import dev.muro.net.netty.ClusterCertificates;
+import dev.muro.net.netty.TlsFiles;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+import javax.net.ssl.SSLContext;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A server that treats its loopback clients as remote ones. */
+class TlsTest {
+  private static final int SSL_REQUEST_CODE = 80_877_103;
+
+  private TlsFiles files;
+  private SSLContext context;
+  @AutoClose private PgServer server;
+
+  @BeforeEach
+  void startServer(@TempDir Path directory) throws IOException {
+    ClusterCertificates.generate(directory, List.of(new NodeId(0)));
+    files = TlsFiles.resolve(directory, new NodeId(0));
+    context = files.createSqlPortContext();
+    server = ServerFixture.startServer(new InMemoryEngine(), _ -> context);
+  }
+
+  @Test
+  void onlyLoopbackClientsAreExempt() {
+    ClientTls tls = ClientTls.requireOffLoopback(context);
+
+    assertThat(tls.findContext(InetAddress.ofLiteral("192.0.2.1"))).isSameAs(context);
+    assertThat(tls.findContext(InetAddress.ofLiteral("127.0.0.1"))).isNull();
+    assertThat(tls.findContext(InetAddress.ofLiteral("::1"))).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"prefer", "verify-ca"})
+  void carriesValuesOfAnySize(String sslMode) throws SQLException {
+    try (Connection connection = openConnection(sslMode);
+        PreparedStatement statement = connection.prepareStatement("SELECT ?::text")) {
+      for (int length : new int[] {1, 1000, 1024, 16_384, 1_000_000, 2}) {
+        statement.setString(1, "x".repeat(length));
+        ResultSet result = statement.executeQuery();
+        assertThat(result.next()).isTrue();
+        assertThat(result.getString(1)).isEqualTo("x".repeat(length));
+      }
+    }
+  }
+
+  @Test
+  void refusesAPlainSession() {
+    assertThatThrownBy(() -> openConnection("disable"))
+        .hasMessageContaining("must use TLS")
+        .hasFieldOrPropertyWithValue("SQLState", "28000");
+  }
+
+  @Test
+  void refusesPlainBytesBehindTheRequest() throws IOException {
+    try (Socket socket = sendSslRequest(4)) {
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .startsWith("E")
+          .contains("08P01");
+    }
+  }
+
+  @Test
+  void closesTheConnectionAfterAnInvalidHandshake() throws IOException {
+    try (Socket socket = sendSslRequest(0)) {
+      assertThat(socket.getInputStream().read()).isEqualTo('S');
+      socket.getOutputStream().write("not a handshake".getBytes(UTF_8));
+
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+  }
+
+  private Socket sendSslRequest(int extraByteCount) throws IOException {
+    Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getAddress().getPort());
+    socket
+        .getOutputStream()
+        .write(ByteBuffer.allocate(8 + extraByteCount).putInt(8).putInt(SSL_REQUEST_CODE).array());
+    return socket;
+  }
+
+  private Connection openConnection(String sslMode) throws SQLException {
+    return DriverManager.getConnection(
+        "jdbc:postgresql://127.0.0.1:%d/muro?sslmode=%s&sslrootcert=%s"
+            .formatted(server.getAddress().getPort(), sslMode, files.caCertificate()),
+        ServerFixture.USER,
+        ServerFixture.PASSWORD);
+  }
+}
