@@ -25,7 +25,7 @@ public record KeyColumn(String name, SqlType type, boolean descending) {
           listQualified(catalog, parent, parent.getClusteredIndex(), parent.name() + "."));
     }
     for (int i = index.requiredEqualityColumns(); i < index.columns().size(); i++) {
-      ColumnDescriptor column = table.columns().get(index.columns().get(i));
+      ColumnDescriptor column = index.describeKeys(table).get(i);
       keyColumns.add(
           new KeyColumn(qualifier + column.name(), column.type(), index.descending().get(i)));
     }

@@ -51,7 +51,7 @@ public record StoredRelation(
                 index.name(),
                 index.keySpaceId(),
                 listKeyNames(catalog, table, index),
-                listNames(table, index.columns()),
+                listNames(table, index.listReadColumns()),
                 List.of()));
       }
     }

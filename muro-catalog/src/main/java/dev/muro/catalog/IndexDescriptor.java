@@ -1,19 +1,28 @@
 package dev.muro.catalog;
 
+import dev.muro.common.AddedField;
 import dev.muro.common.Span;
 import dev.muro.types.expr.Expression;
+import dev.muro.types.expr.ExpressionPrinter;
+import dev.muro.types.expr.Expressions;
+import dev.muro.types.expr.Implications;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A stored index. Its entries are ordered by {@code columns} for each value of the required ones.
  *
  * @param keySpaceId the first four bytes of its keys
- * @param columns the declared columns, followed by the primary key's others unless it is unique
+ * @param columns the declared columns, followed by the primary key's others unless it is unique. A
+ *     negative number stands for one of {@code expressions}
  * @param descending the direction of each of {@code columns}
  * @param requiredEqualityColumns how many leading columns a seek must give values for. They are the
  *     foreign key to the parent table, and the key holds the parent's suffix in their stead
  * @param constraint whether CREATE TABLE made it, so that DROP INDEX can't remove it
+ * @param expressions the keys that are computed from the table's row
+ * @param predicate selects the rows of a partial index
  */
 public record IndexDescriptor(
     int keySpaceId,
@@ -23,7 +32,15 @@ public record IndexDescriptor(
     List<Boolean> descending,
     int requiredEqualityColumns,
     boolean unique,
-    boolean constraint) {
+    boolean constraint,
+    @AddedField List<Expression> expressions,
+    @AddedField @Nullable Expression predicate) {
+  /**
+   * The entry of {@code columns} for the first expression; further ones descend. Elsewhere, -1
+   * means no column.
+   */
+  static final int FIRST_EXPRESSION_COLUMN = -2;
+
   /** Where an index is stored. */
   public enum Kind {
     /** Holds the rows. */
@@ -38,7 +55,8 @@ public record IndexDescriptor(
   public boolean coversColumns(TableDescriptor table, BitSet needed) {
     for (int column = needed.nextSetBit(0); column >= 0; column = needed.nextSetBit(column + 1)) {
       if (columns.indexOf(column) < requiredEqualityColumns
-          || !table.columns().get(column).type().kind().hasOneFormPerValue()) {
+          || !table.columns().get(column).type().kind().hasOneFormPerValue()
+          || table.columns().get(column).type().kind().hasEnumType()) {
         return false;
       }
     }
@@ -49,8 +67,49 @@ public record IndexDescriptor(
   public List<Expression> listKeys(TableDescriptor table) {
     return columns.stream()
         .<Expression>map(
-            column -> new Expression.ColumnReference(column, table.columns().get(column).type()))
+            column ->
+                column < 0
+                    ? expressions.get(FIRST_EXPRESSION_COLUMN - column)
+                    : new Expression.ColumnReference(column, table.columns().get(column).type()))
         .toList();
+  }
+
+  /** Returns a column for each key. That of an expression has its text as the name. */
+  public List<ColumnDescriptor> describeKeys(TableDescriptor table) {
+    return listKeys(table).stream()
+        .map(
+            key ->
+                key instanceof Expression.ColumnReference column
+                    ? table.columns().get(column.index())
+                    : new ColumnDescriptor(
+                        ExpressionPrinter.print(key, index -> table.columns().get(index).name()),
+                        key.type(),
+                        false,
+                        null,
+                        false))
+        .toList();
+  }
+
+  /** Returns whether it has neither an expression nor a predicate. */
+  public boolean isPlain() {
+    return expressions.isEmpty() && predicate == null;
+  }
+
+  /** Returns the table's columns that decide a row's entry. */
+  public List<Integer> listReadColumns() {
+    if (isPlain()) {
+      return columns;
+    }
+    BitSet read = new BitSet();
+    columns.stream().filter(column -> column >= 0).forEach(read::set);
+    Stream.concat(expressions.stream(), Stream.ofNullable(predicate))
+        .forEach(expression -> read.or(Expressions.getReferencedColumns(expression)));
+    return read.stream().boxed().toList();
+  }
+
+  /** Returns whether every row that satisfies {@code conjuncts} provably has an entry. */
+  public boolean hasAllRowsOf(List<Expression> conjuncts) {
+    return predicate == null || Implications.isImplied(predicate, conjuncts);
   }
 
   /** Returns all keys of this index. */
@@ -67,6 +126,8 @@ public record IndexDescriptor(
         descending,
         requiredEqualityColumns,
         unique,
-        constraint);
+        constraint,
+        expressions,
+        predicate);
   }
 }

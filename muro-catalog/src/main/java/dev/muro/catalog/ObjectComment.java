@@ -40,7 +40,7 @@ public record ObjectComment(Kind kind, String objectName, String member, String 
                           || table.checks().stream().anyMatch(check -> check.name().equals(member)))
               .isPresent();
       case ROUTINE -> catalog.findRoutine(objectName).isPresent();
-      case TYPE -> false;
+      case TYPE -> EnumTypes.findEnum(catalog, objectName).isPresent();
       case SCHEMA -> objectName.equals("public");
     };
   }

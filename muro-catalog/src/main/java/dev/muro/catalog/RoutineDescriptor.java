@@ -6,6 +6,7 @@ import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.function.Volatility;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -100,5 +101,29 @@ public record RoutineDescriptor(
 
   public boolean returnsVoid() {
     return resultColumns.equals(VOID_RESULT);
+  }
+
+  RoutineDescriptor mapTypes(UnaryOperator<SqlType> mapper) {
+    return new RoutineDescriptor(
+        name,
+        isProcedure,
+        language,
+        parameters.stream()
+            .map(
+                old ->
+                    new Parameter(
+                        old.name(),
+                        mapper.apply(old.type()),
+                        old.isInput(),
+                        old.isOutput(),
+                        old.defaultValue()))
+            .toList(),
+        resultColumns.stream()
+            .map(old -> new Column(old.name(), mapper.apply(old.type())))
+            .toList(),
+        returnsSet,
+        volatility,
+        strict,
+        body);
   }
 }

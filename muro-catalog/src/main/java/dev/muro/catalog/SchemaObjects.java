@@ -102,6 +102,7 @@ public final class SchemaObjects {
               case SequenceDescriptor sequence -> listTablesUsing(before, sequence);
               case RoutineDescriptor _ -> before.tables().values();
               case ObjectComment _ -> List.of();
+              case EnumDescriptor type -> EnumTypes.listTablesUsing(before, type.toEnumType());
             });
       }
     }
@@ -164,7 +165,7 @@ public final class SchemaObjects {
         .toList();
   }
 
-  private static Catalog mapObjects(Catalog catalog, UnaryOperator<SchemaObject> mapper) {
+  static Catalog mapObjects(Catalog catalog, UnaryOperator<SchemaObject> mapper) {
     return catalog.withObjects(catalog.objects().stream().map(mapper).toList());
   }
 }

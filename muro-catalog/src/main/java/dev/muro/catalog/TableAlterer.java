@@ -144,7 +144,8 @@ final class TableAlterer {
                 .filter(
                     index ->
                         index.kind() == IndexDescriptor.Kind.CLUSTERED
-                            || isKept.test(index.constraint() ? index.name() : "", index.columns()))
+                            || isKept.test(
+                                index.constraint() ? index.name() : "", index.listReadColumns()))
                 .toList())
         .withConstraints(
             table.foreignKeys().stream()

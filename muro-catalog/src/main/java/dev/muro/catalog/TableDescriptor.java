@@ -59,6 +59,7 @@ public record TableDescriptor(
   public Optional<IndexDescriptor> findUniqueIndex(List<Integer> keyColumns) {
     for (IndexDescriptor index : indexes) {
       if (index.unique()
+          && index.isPlain()
           && index.columns().size() == keyColumns.size()
           && index.columns().containsAll(keyColumns)) {
         return Optional.of(index);
@@ -176,8 +177,12 @@ public record TableDescriptor(
         || !Collections.disjoint(assigned, getClusteredIndex().columns())) {
       needed.set(0, columns.size());
     }
+    // The NULLs of unread columns would give rows the wrong entries in these indexes.
+    indexes.stream()
+        .filter(index -> !index.isPlain())
+        .forEach(index -> index.listReadColumns().forEach(needed::set));
     Stream.of(
-            indexes.stream().map(IndexDescriptor::columns),
+            indexes.stream().map(IndexDescriptor::listReadColumns),
             foreignKeys.stream().map(ForeignKey::columns),
             checks.stream().map(CheckConstraint::listColumns))
         .flatMap(stream -> stream)

@@ -4,12 +4,14 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
+import dev.muro.types.expr.Expression;
 import dev.muro.types.function.CastContext;
 import dev.muro.types.function.Casts;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -111,7 +113,9 @@ final class TableFactory {
     IndexDescriptor oldKeyIndex = table.findUniqueIndex(table.primaryKey()).orElseThrow();
     for (IndexDescriptor index : table.indexes().subList(1, table.indexes().size())) {
       List<Integer> declared =
-          index.columns().stream().filter(column -> !table.columns().get(column).hidden()).toList();
+          index.columns().stream()
+              .filter(column -> column < 0 || !table.columns().get(column).hidden())
+              .toList();
       Set<Integer> descending =
           declared.stream()
               .filter(column -> index.descending().get(index.columns().indexOf(column)))
@@ -119,7 +123,14 @@ final class TableFactory {
       if (!index.equals(oldKeyIndex)) {
         result =
             appendIndex(
-                result, index.name(), declared, descending, index.unique(), index.constraint());
+                result,
+                index.name(),
+                declared,
+                descending,
+                index.unique(),
+                index.constraint(),
+                index.expressions(),
+                index.predicate());
       }
     }
     return result.withConstraints(table.foreignKeys(), table.checks());
@@ -172,7 +183,9 @@ final class TableFactory {
             Collections.nCopies(keyColumns.size(), false),
             parentColumns.size(),
             true,
-            true);
+            true,
+            List.of(),
+            null);
     TableDescriptor table =
         new TableDescriptor(
             clustered.keySpaceId(),
@@ -188,14 +201,16 @@ final class TableFactory {
             null);
     return enforcesPrimaryKey
         ? table
-        : appendIndex(table, primaryKey.name(), primaryKey.columns(), Set.of(), true, true);
+        : appendIndex(
+            table, primaryKey.name(), primaryKey.columns(), Set.of(), true, true, List.of(), null);
   }
 
   private TableDescriptor appendUniqueKeys(TableDescriptor table, TableDefinition definition) {
     TableDescriptor result = table;
     for (TableDefinition.KeyDefinition key : definition.uniqueKeys()) {
       checkNameIsFree(table.name(), key.name());
-      result = appendIndex(result, key.name(), key.columns(), Set.of(), true, true);
+      result =
+          appendIndex(result, key.name(), key.columns(), Set.of(), true, true, List.of(), null);
     }
     return result;
   }
@@ -211,13 +226,30 @@ final class TableFactory {
       }
     }
     Set<Integer> descendingColumns = new HashSet<>();
-    definition.columns().stream()
-        .filter(IndexDefinition.Column::descending)
-        .forEach(column -> descendingColumns.add(findColumn(table.columns(), column.name())));
-    List<Integer> columns =
-        names.stream().map(column -> findColumn(table.columns(), column)).distinct().toList();
+    Set<Integer> columns = new LinkedHashSet<>();
+    List<Expression> expressions = new ArrayList<>();
+    for (IndexDefinition.Column key : definition.columns()) {
+      int column =
+          key.expression() == null
+              ? findColumn(table.columns(), key.name())
+              : IndexDescriptor.FIRST_EXPRESSION_COLUMN - expressions.size();
+      if (key.expression() != null) {
+        expressions.add(key.expression());
+      }
+      if (columns.add(column) && key.descending()) {
+        descendingColumns.add(column);
+      }
+    }
     checkNameIsFree(table.name(), name);
-    return appendIndex(table, name, columns, descendingColumns, definition.unique(), false);
+    return appendIndex(
+        table,
+        name,
+        List.copyOf(columns),
+        descendingColumns,
+        definition.unique(),
+        false,
+        List.copyOf(expressions),
+        definition.predicate());
   }
 
   private TableDescriptor appendIndex(
@@ -226,7 +258,9 @@ final class TableFactory {
       List<Integer> declaredColumns,
       Set<Integer> descendingColumns,
       boolean unique,
-      boolean constraint) {
+      boolean constraint,
+      List<Expression> expressions,
+      @Nullable Expression predicate) {
 
     List<Integer> parentColumns =
         table.parentKey() == null ? List.of() : table.parentKey().columns();
@@ -247,7 +281,9 @@ final class TableFactory {
             columns.stream().map(descendingColumns::contains).toList(),
             isLocal ? parentColumns.size() : 0,
             unique,
-            constraint));
+            constraint,
+            expressions,
+            predicate));
     return table.withIndexes(indexes);
   }
 

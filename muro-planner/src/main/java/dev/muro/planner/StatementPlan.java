@@ -183,7 +183,7 @@ public final class StatementPlan {
     BitSet columns = read.listReadColumns();
     if (access != null) {
       // A hint is verified against the row.
-      access.index().columns().forEach(columns::set);
+      access.index().listReadColumns().forEach(columns::set);
     }
     keySpaceIds.addAll(read.table().layout().listKeySpaces(columns, SliceRange.ALL));
     if (access != null) {

@@ -8,6 +8,7 @@ import dev.muro.testpg.PostgresServer;
 import java.io.IOException;
 import java.sql.CallableStatement;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.sql.Types;
@@ -43,7 +44,8 @@ class TellerSqlTest extends ClusterTestBase {
    * script drops what it creates.
    */
   @ParameterizedTest
-  @ValueSource(strings = {"conflicts", "modifying-with", "sequences", "routines"})
+  @ValueSource(
+      strings = {"conflicts", "modifying-with", "sequences", "routines", "enums", "indexes"})
   void agreesWithAndWithoutDeferredChecks(String name) throws Exception {
     List<String> script =
         RecordedAnswersTest.readResource("teller-" + name + ".sql")
@@ -55,6 +57,54 @@ class TellerSqlTest extends ClusterTestBase {
         .filter(line -> !line.startsWith("#"))
         .forEach(line -> requests.addAll(List.of("BEGIN", line, "COMMIT")));
     assertAgreement(requests);
+  }
+
+  @Test
+  void agreesOnSavepoints() throws Exception {
+    assertAgreement(RecordedAnswersTest.readResource("teller-savepoints.sql").lines().toList());
+  }
+
+  @Test
+  void seeksUsePartialAndExpressionIndexesOnlyWhereTheyHaveAllRows() throws SQLException {
+    executeSql(
+        "CREATE TABLE holds (id int PRIMARY KEY, card int NOT NULL, email text, state text, note text)",
+        "INSERT INTO holds SELECT i, i, 'M' || i, CASE WHEN i % 2 = 1 THEN 'open' END, '' FROM generate_series(1, 2000) i",
+        "CREATE UNIQUE INDEX open_holds ON holds (card) WHERE state = 'open'",
+        "CREATE UNIQUE INDEX by_email ON holds (coalesce(lower(email), ''))",
+        "ANALYZE holds");
+    String byEmail = "SELECT id FROM holds WHERE coalesce(lower(email), '') = 'm8'";
+    for (String layout :
+        List.of(
+            "column_groups = 'email; state; note'",
+            "clustering_path = 'card'",
+            "slice_column = 'id', slice_bounds = '5'")) {
+      executeSql(
+          "ALTER TABLE holds SET (" + layout + ")",
+          "UPDATE holds SET note = note || 'x' WHERE id < 20");
+      assertThat(executeSql("EXPLAIN " + byEmail))
+          .anyMatch(line -> line.contains("using by_email key"));
+      assertThat(executeSql("EXPLAIN SELECT id FROM holds WHERE card = 8"))
+          .noneMatch(line -> line.contains("open_holds"));
+      assertThat(executeSql(byEmail)).containsExactly("8");
+      assertSqlState("23505", "INSERT INTO holds VALUES (0, 7, 'new', 'open')");
+    }
+    executeSql("CREATE INDEX noted ON holds (note) WHERE state IN ('open', 'late')");
+    assertThat(executeSql("EXPLAIN SELECT id FROM holds WHERE note = 'xxx' AND state = 'open'"))
+        .anyMatch(line -> line.contains("using noted key"));
+  }
+
+  @Test
+  void aPreparedStatementAcceptsALabelThatWasAddedLater() throws SQLException {
+    executeSql("CREATE TYPE grade AS ENUM ('g0')", "CREATE TABLE ratings (grade grade)");
+    try (PreparedStatement insert = connection.prepareStatement("INSERT INTO ratings VALUES (?)")) {
+      for (int number = 1; number <= 8; number++) {
+        executeSql("ALTER TYPE grade ADD VALUE 'g" + number + "' BEFORE 'g0'");
+        insert.setObject(1, "g" + number, Types.OTHER);
+        insert.executeUpdate();
+      }
+    }
+    assertThat(executeSql("SELECT count(*), max(grade) FROM ratings WHERE grade < 'g0'"))
+        .containsExactly("8|g8");
   }
 
   @Test

@@ -98,7 +98,7 @@ public final class DeferredUpdate {
       Map<Integer, Expression> assignments) {
     boolean changesKey =
         Stream.concat(
-                table.listStoredIndexes().stream().map(index -> index.columns()),
+                table.listStoredIndexes().stream().map(index -> index.listReadColumns()),
                 table.foreignKeys().stream().map(foreignKey -> foreignKey.columns()))
             .anyMatch(columns -> !Collections.disjoint(columns, assignments.keySet()));
     BitSet usedColumns = Expressions.getReferencedColumns(filter);

@@ -32,7 +32,7 @@ final class IndexKeys {
   /** Returns the key of {@code row} in {@code index}. */
   static Bytes encodeEntry(
       TableDescriptor table, IndexDescriptor index, Bytes parentSuffix, @Nullable Object[] row) {
-    List<@Nullable Object> values = selectValues(row, index.columns());
+    List<@Nullable Object> values = IndexExpressions.computeKey(index, row);
     Bytes key = encodePrefix(index, parentSuffix, values);
     // NULLs are distinct in a unique index, so the primary key tells such entries apart.
     return index.unique() && values.contains(null)

@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -141,7 +142,11 @@ final class ShadowWriter {
     }
     for (IndexDescriptor index : form.indexes().subList(1, form.indexes().size())) {
       if (!table.indexes().contains(index)) {
-        replaceIndexEntries(table, index, removed, added);
+        replaceIndexEntries(
+            table,
+            index,
+            IndexExpressions.selectIndexedRows(index, removed),
+            IndexExpressions.selectIndexedRows(index, added));
       }
     }
   }
@@ -222,7 +227,13 @@ final class ShadowWriter {
   /** Returns whether the keys of {@code table} already keep those of {@code index} distinct. */
   private static boolean isUniqueIn(TableDescriptor table, IndexDescriptor index) {
     return table.indexes().stream()
-        .anyMatch(other -> other.unique() && index.columns().containsAll(other.columns()));
+        .anyMatch(
+            other ->
+                other.unique()
+                    && (other.isPlain()
+                        || (other.expressions().equals(index.expressions())
+                            && Objects.equals(other.predicate(), index.predicate())))
+                    && index.columns().containsAll(other.columns()));
   }
 
   /**

@@ -37,15 +37,17 @@ record SiteHintLoader(
 
   private void scanSpan(Span span, BiConsumer<Bytes, Bytes> sink) {
     BitSet projection = new BitSet();
-    index.columns().forEach(projection::set);
+    index.listReadColumns().forEach(projection::set);
     table.primaryKey().forEach(projection::set);
     TableScan scan = new TableScan(table, table.getClusteredIndex(), projection, false, false);
     TableCursor cursor = reader.scanSuffixes(scan, StorageKeys.getSuffixes(span));
     for (var page = cursor.readNext(PAGE_ROWS); page != null; page = cursor.readNext(PAGE_ROWS)) {
       for (TableCursor.Match match : page) {
-        sink.accept(
-            IndexKeys.encodeEntry(table, index, Bytes.EMPTY, match.getRow()),
-            IndexKeys.getSuffix(match.getRow()));
+        if (IndexExpressions.hasEntry(index, match.getRow())) {
+          sink.accept(
+              IndexKeys.encodeEntry(table, index, Bytes.EMPTY, match.getRow()),
+              IndexKeys.getSuffix(match.getRow()));
+        }
       }
     }
   }

@@ -364,7 +364,7 @@ public final class TableReader {
       }
     }
     BitSet projection = (BitSet) scan.projection().clone();
-    scan.index().columns().forEach(projection::set);
+    scan.index().listReadColumns().forEach(projection::set);
     scan.table().primaryKey().forEach(projection::set);
     TableScan verification =
         new TableScan(scan.table(), scan.index(), projection, false, scan.forUpdate());
@@ -373,6 +373,7 @@ public final class TableReader {
       TableCursor.Pending range = hinted.get(position);
       @Nullable Object[] row = rows.get(position);
       if (row != null
+          && IndexExpressions.hasEntry(scan.index(), row)
           && IndexKeys.encodeEntry(scan.table(), scan.index(), Bytes.EMPTY, row)
               .equals(range.span().start())) {
         matches.add(new TableCursor.Match(range.rangeIndex(), row));

@@ -216,8 +216,11 @@ public final class TableWriter {
     for (IndexDescriptor index : table.indexes()) {
       if (index.unique() && index.kind() == IndexDescriptor.Kind.GLOBAL) {
         Map<Bytes, Bytes> entries = new LinkedHashMap<>();
-        rows.forEach(
-            row -> entries.put(IndexKeys.encodeEntry(table, index, Bytes.EMPTY, row), Bytes.EMPTY));
+        IndexExpressions.selectIndexedRows(index, rows)
+            .forEach(
+                row ->
+                    entries.put(
+                        IndexKeys.encodeEntry(table, index, Bytes.EMPTY, row), Bytes.EMPTY));
         checkAbsent(entries.keySet());
       }
     }
@@ -334,7 +337,7 @@ public final class TableWriter {
   private Map<Bytes, Bytes> encodeEntries(
       TableDescriptor table, IndexDescriptor index, List<@Nullable Object[]> rows) {
     Map<Bytes, Bytes> entries = new LinkedHashMap<>();
-    for (@Nullable Object[] row : rows) {
+    for (@Nullable Object[] row : IndexExpressions.selectIndexedRows(index, rows)) {
       KeyValue entry = RowEncoder.encodeEntry(table, index, row);
       if (entries.put(entry.key(), entry.value()) != null) {
         throw createUniqueViolation(entry.key());

@@ -54,8 +54,11 @@ public final class UniqueKeys {
   }
 
   private static @Nullable List<Object> selectKey(IndexDescriptor index, @Nullable Object[] row) {
+    if (!IndexExpressions.hasEntry(index, row)) {
+      return null;
+    }
     List<Object> values = new ArrayList<>();
-    for (Object value : IndexKeys.selectValues(row, index.columns())) {
+    for (Object value : IndexExpressions.computeKey(index, row)) {
       if (value == null) {
         return null;
       }

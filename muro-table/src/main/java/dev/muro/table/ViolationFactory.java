@@ -15,8 +15,11 @@ import dev.muro.types.KeyCodec;
 import dev.muro.types.TypeModifiers;
 import dev.muro.types.format.TextFormat;
 import java.time.ZoneId;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -81,7 +84,7 @@ record ViolationFactory(Catalog catalog, ZoneId timeZone) {
   MuroException createUniqueViolation(Bytes key) {
     IndexDescriptor index = catalog.findIndex(StorageKeys.getKeySpaceId(key)).orElseThrow();
     TableDescriptor table = catalog.getOwner(index);
-    @Nullable Object[] row =
+    Map<Integer, @Nullable Object> values =
         decodeKey(table, index, KeyCodec.decode(StorageKeys.getSuffix(key)).iterator());
     // Equal clustered keys imply equal primary keys, whichever index enforces those.
     boolean isPrimaryKey = index.kind() == IndexDescriptor.Kind.CLUSTERED;
@@ -89,36 +92,41 @@ record ViolationFactory(Catalog catalog, ZoneId timeZone) {
         isPrimaryKey
             ? table.findUniqueIndex(table.primaryKey()).orElseThrow().name()
             : index.name();
+    List<Integer> columns = isPrimaryKey ? table.primaryKey() : index.columns();
+    List<ColumnDescriptor> keys = index.describeKeys(table);
     return new ConstraintViolationException(
         SqlState.UNIQUE_VIOLATION,
         "duplicate key value violates unique constraint \"" + name + "\"",
-        describeKey(table, isPrimaryKey ? table.primaryKey() : index.columns(), row)
+        describeKey(columns, column -> keys.get(index.columns().indexOf(column)), values::get)
             + " already exists.",
         table.name(),
         name);
   }
 
-  /** Returns a row that has the columns of {@code index}, from the {@code values} of a suffix. */
-  private @Nullable Object[] decodeKey(
+  /**
+   * Returns the value of each of the columns of {@code index}, from the {@code values} of a suffix.
+   */
+  private Map<Integer, @Nullable Object> decodeKey(
       TableDescriptor table, IndexDescriptor index, Iterator<@Nullable Object> values) {
-    @Nullable Object[] row = new Object[table.columns().size()];
+    Map<Integer, @Nullable Object> row = new HashMap<>();
     ForeignKey parentKey = table.parentKey();
     if (parentKey != null && index.requiredEqualityColumns() > 0) {
       TableDescriptor parent = catalog.getTable(parentKey.referencedTableId());
-      @Nullable Object[] parentRow = decodeKey(parent, parent.getClusteredIndex(), values);
+      Map<Integer, @Nullable Object> parentRow =
+          decodeKey(parent, parent.getClusteredIndex(), values);
       for (int position = 0; position < parentKey.columns().size(); position++) {
-        row[parentKey.columns().get(position)] =
-            parentRow[parentKey.referencedColumns().get(position)];
+        row.put(
+            parentKey.columns().get(position),
+            parentRow.get(parentKey.referencedColumns().get(position)));
       }
     }
-    for (int column :
-        index.columns().subList(index.requiredEqualityColumns(), index.columns().size())) {
+    List<ColumnDescriptor> keys = index.describeKeys(table);
+    for (int position = index.requiredEqualityColumns(); position < keys.size(); position++) {
       Object value = values.next();
       // A key has neither the scale of a numeric nor the padding of a char.
-      row[column] =
-          value == null
-              ? null
-              : TypeModifiers.apply(value, table.columns().get(column).type(), false);
+      row.put(
+          index.columns().get(position),
+          value == null ? null : TypeModifiers.apply(value, keys.get(position).type(), false));
     }
     return row;
   }
@@ -131,14 +139,21 @@ record ViolationFactory(Catalog catalog, ZoneId timeZone) {
   }
 
   private String describeKey(TableDescriptor table, List<Integer> columns, @Nullable Object[] row) {
+    return describeKey(columns, table.columns()::get, column -> row[column]);
+  }
+
+  private String describeKey(
+      List<Integer> columns,
+      IntFunction<ColumnDescriptor> descriptors,
+      IntFunction<@Nullable Object> values) {
     return "Key (%s)=(%s)"
         .formatted(
             String.join(
-                ", ", columns.stream().map(column -> table.columns().get(column).name()).toList()),
+                ", ", columns.stream().map(column -> descriptors.apply(column).name()).toList()),
             String.join(
                 ", ",
                 columns.stream()
-                    .map(column -> formatValue(row[column], MAX_KEY_VALUE_LENGTH))
+                    .map(column -> formatValue(values.apply(column), MAX_KEY_VALUE_LENGTH))
                     .toList()));
   }
 

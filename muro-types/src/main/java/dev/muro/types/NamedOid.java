@@ -1,8 +1,8 @@
 package dev.muro.types;
 
 /**
- * A value of regclass, regtype, regproc or regnamespace. It compares as {@code oid} and prints as
- * {@code name}.
+ * A value of regclass, regtype, regproc, regnamespace or an enum type. It compares as {@code oid}
+ * and prints as {@code name}.
  */
 public record NamedOid(long oid, String name) {
   /** Returns the value for an object whose name is not known, which prints as its number. */

@@ -1,9 +1,11 @@
 package dev.muro.types;
 
+import dev.muro.common.AddedField;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A SQL type with its modifiers. {@link Values} lists the Java class of each type's values.
@@ -11,8 +13,10 @@ import java.util.Optional;
  * @param precision digits of a numeric, characters of a varchar or char, fractional digits of a
  *     timestamp, or {@link #UNCONSTRAINED}
  * @param scale fractional digits of a numeric that has a precision, otherwise 0
+ * @param enumType that of an enum or of its array
  */
-public record SqlType(TypeKind kind, int precision, int scale) {
+public record SqlType(
+    TypeKind kind, int precision, int scale, @AddedField @Nullable EnumType enumType) {
   public static final int UNCONSTRAINED = -1;
 
   public static final SqlType BOOLEAN = new SqlType(TypeKind.BOOLEAN, UNCONSTRAINED, 0);
@@ -40,6 +44,15 @@ public record SqlType(TypeKind kind, int precision, int scale) {
   private static final int MAX_TIMESTAMP_PRECISION = 6;
   private static final int REAL_MANTISSA_BITS = 24;
   private static final int DOUBLE_MANTISSA_BITS = 53;
+
+  /** Creates a built-in type. */
+  public SqlType(TypeKind kind, int precision, int scale) {
+    this(kind, precision, scale, null);
+  }
+
+  public static SqlType ofEnum(EnumType enumType) {
+    return new SqlType(TypeKind.ENUM, UNCONSTRAINED, 0, enumType);
+  }
 
   /** Returns the type of {@code kind} without modifiers. */
   public static SqlType of(TypeKind kind) {
@@ -100,23 +113,50 @@ public record SqlType(TypeKind kind, int precision, int scale) {
         SqlState.SYNTAX_ERROR, "type modifier is not allowed for type \"" + name + "\"");
   }
 
-  /** Returns the type whose PostgreSQL object identifier is {@code oid}. */
+  /**
+   * Returns the type whose PostgreSQL object identifier is {@code oid}. An enum type lacks its name
+   * and labels.
+   */
   public static Optional<SqlType> findByOid(int oid) {
+    if (oid >= EnumType.FIRST_OID) {
+      SqlType type = ofEnum(new EnumType(oid & ~1, Integer.toString(oid), List.of()));
+      return Optional.of(oid % 2 == 0 ? type : type.getArrayType());
+    }
     for (TypeKind kind : TypeKind.values()) {
-      if (kind.getOid() == oid && !kind.isPseudoType()) {
+      if (kind.getOid() == oid && !kind.isPseudoType() && !kind.hasEnumType()) {
         return Optional.of(of(kind));
       }
     }
     return Optional.empty();
   }
 
+  /** Returns whether {@link #resolveName} knows {@code name}. */
+  public static boolean isBuiltInName(String name) {
+    try {
+      TypeNames.resolveKind(name);
+      return true;
+    } catch (MuroException _) {
+      return false;
+    }
+  }
+
   public int getOid() {
-    return kind.getOid();
+    return enumType == null ? kind.getOid() : enumType.oid() + (kind.isArray() ? 1 : 0);
+  }
+
+  /** Returns this type with the labels of {@code current}, if that is its enum type. */
+  public SqlType refreshLabels(EnumType current) {
+    return current.equals(enumType) ? new SqlType(kind, precision, scale, current) : this;
+  }
+
+  /** Returns whether both types have enum types, and different ones. No cast exists then. */
+  public boolean hasOtherEnumThan(SqlType other) {
+    return enumType != null && other.enumType != null && !enumType.equals(other.enumType);
   }
 
   /** Returns the type of the elements of this array type. The modifiers belong to the elements. */
   public SqlType getElementType() {
-    return new SqlType(kind.getElementKind(), precision, scale);
+    return new SqlType(kind.getElementKind(), precision, scale, enumType);
   }
 
   /** Returns the type of the arrays of this type, or fails with 0A000. */
@@ -128,7 +168,7 @@ public record SqlType(TypeKind kind, int precision, int scale) {
                     new MuroException(
                         SqlState.FEATURE_NOT_SUPPORTED,
                         "an array of " + this + " is not supported"));
-    return new SqlType(arrayKind, precision, scale);
+    return new SqlType(arrayKind, precision, scale, enumType);
   }
 
   public boolean hasModifiers() {
@@ -162,6 +202,9 @@ public record SqlType(TypeKind kind, int precision, int scale) {
   /** Returns the type as it is written in SQL, such as {@code numeric(18,2)}. */
   @Override
   public String toString() {
+    if (enumType != null) {
+      return Identifiers.quoteIfNeeded(enumType.name()) + (kind.isArray() ? "[]" : "");
+    }
     if (!hasModifiers()) {
       return kind.getSqlName();
     }

@@ -72,7 +72,10 @@ public enum TypeKind {
   /** A function parameter or result that is an array of the call's common element type. */
   ANY_ARRAY(2277, -1, "anyarray", "anyarray"),
   /** The result of a function without one. Its value is the empty string. */
-  VOID(2278, 4, "void", "void");
+  VOID(2278, 4, "void", "void"),
+  /** Any {@link EnumType}. */
+  ENUM(3500, 4, "anyenum", "anyenum"),
+  ENUM_ARRAY(3501, ENUM);
 
   private final int oid;
   private final int lengthBytes;
@@ -156,6 +159,11 @@ public enum TypeKind {
         && !isJson()
         && !isArray()
         && this != RECORD;
+  }
+
+  /** Returns whether this is an enum or an array of one. */
+  public boolean hasEnumType() {
+    return this == ENUM || this == ENUM_ARRAY;
   }
 
   public boolean isFloat() {

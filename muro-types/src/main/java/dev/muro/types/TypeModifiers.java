@@ -15,16 +15,20 @@ public final class TypeModifiers {
   private TypeModifiers() {}
 
   /**
-   * Returns {@code value} rounded or truncated to fit {@code type}.
+   * Returns {@code value} rounded or truncated to fit {@code type}. For an enum type, it turns a
+   * label into its value.
    *
    * @param explicit whether a long string is truncated instead of rejected with 22001
    */
   public static Object apply(Object value, SqlType type, boolean explicit) {
-    if (!type.hasModifiers()) {
+    EnumType enumType = type.enumType();
+    if (!type.hasModifiers() && enumType == null) {
       return value;
     }
     return switch (value) {
       case BigDecimal number -> Numerics.applyModifiers(number, type);
+      case String label when enumType != null -> enumType.parseLabel(label);
+      case NamedOid named when enumType != null -> enumType.restoreLabel(named);
       case String text -> applyMaxLength(text, type, explicit);
       case PaddedString padded -> {
         String text = PaddedString.of(applyMaxLength(padded.text(), type, explicit)).text();

@@ -43,6 +43,7 @@ final class TypeNames {
                   kind ->
                       kind.getCatalogName().equals(name)
                           && !kind.isPseudoType()
+                          && !kind.hasEnumType()
                           && kind != TypeKind.UNKNOWN)
               .findFirst()
               .orElseThrow(() -> createUndefinedError(name));

@@ -73,7 +73,12 @@ class ValueEncodingTest {
   @Provide
   Arbitrary<Pair> createPairs() {
     return Arbitraries.of(TypeKind.class)
-        .filter(kind -> !kind.isPseudoType() && kind.isComparable())
+        .filter(
+            kind ->
+                !kind.isPseudoType()
+                    && !kind.hasEnumType()
+                    && kind != TypeKind.VOID
+                    && kind.isComparable())
         .flatMap(
             kind ->
                 createValues(kind)

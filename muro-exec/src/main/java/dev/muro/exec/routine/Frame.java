@@ -164,6 +164,7 @@ final class Frame {
     }
     EvaluationContext evaluation = host.createEvaluation(Rows.EMPTY);
     return Casts.canCast(source.kind(), target.kind(), CastContext.ASSIGNMENT)
+            && !source.hasOtherEnumThan(target)
         ? Casts.castValue(value, source.kind(), target, false, evaluation)
         : TextFormat.parse(TextFormat.format(value, evaluation.getTimeZone()), target, evaluation);
   }

@@ -43,6 +43,11 @@ public interface EngineTransaction {
     return false;
   }
 
+  /** Creates a savepoint. The session never undoes one in a transaction that may defer checks. */
+  default EngineSavepoint createSavepoint() {
+    return EngineSavepoint.NONE;
+  }
+
   /** Commits. The transaction is finished even if this throws: no rollback follows. */
   void commit();
 

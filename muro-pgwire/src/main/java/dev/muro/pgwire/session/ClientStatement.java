@@ -70,6 +70,12 @@ final class ClientStatement {
   }
 
   List<SqlType> getParameterTypes() {
+    for (SqlType type : parameterTypes) {
+      if (type.enumType() != null && prepared != null) {
+        // The type may have gained labels.
+        return getCurrentPrepared().getParameterTypes();
+      }
+    }
     return parameterTypes;
   }
 

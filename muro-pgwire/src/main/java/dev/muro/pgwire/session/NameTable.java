@@ -38,6 +38,10 @@ final class NameTable<T> {
     return entry;
   }
 
+  List<String> listNames() {
+    return List.copyOf(entries.keySet());
+  }
+
   Collection<T> getEntries() {
     return entries.values();
   }

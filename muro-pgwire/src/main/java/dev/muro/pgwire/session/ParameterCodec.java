@@ -5,6 +5,7 @@ import dev.muro.common.SqlState;
 import dev.muro.pgwire.protocol.FrontendMessage;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.SqlType;
+import dev.muro.types.TypeModifiers;
 import dev.muro.types.format.BinaryFormat;
 import dev.muro.types.format.TextFormat;
 import dev.muro.types.format.Utf8;
@@ -42,7 +43,11 @@ final class ParameterCodec {
             TextFormat.parse(Utf8.decode(bytes, 0, bytes.length), types.get(index), context);
 
       } else {
-        values[index] = BinaryFormat.decode(bytes, 0, bytes.length, types.get(index).kind());
+        values[index] =
+            TypeModifiers.apply(
+                BinaryFormat.decode(bytes, 0, bytes.length, types.get(index).kind()),
+                types.get(index),
+                false);
       }
     }
     return values;

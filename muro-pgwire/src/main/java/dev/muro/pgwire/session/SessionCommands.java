@@ -48,6 +48,12 @@ final class SessionCommands {
       case Statement.Begin begin -> StatementResult.ofTag(beginBlock(begin));
       case Statement.Commit _ -> StatementResult.ofTag(endBlock(true));
       case Statement.Rollback _ -> StatementResult.ofTag(endBlock(false));
+      case Statement.Savepoint(String name) ->
+          runInBlock("SAVEPOINT", () -> transactions.createSavepoint(name));
+      case Statement.ReleaseSavepoint(String name) ->
+          runInBlock("RELEASE", () -> transactions.releaseSavepoint(name));
+      case Statement.RollbackToSavepoint(String name) ->
+          runInBlock("ROLLBACK", () -> transactions.rollbackToSavepoint(name));
       case Statement.SetTransaction set -> {
         setTransactionModes(set);
         yield StatementResult.ofTag("SET");
@@ -67,6 +73,15 @@ final class SessionCommands {
           StatementResult.ofTag(deallocateStatements(deallocate.name()));
       case Statement.Discard discard -> StatementResult.ofTag(discardState(discard.target()));
     };
+  }
+
+  private StatementResult runInBlock(String commandTag, Runnable command) {
+    if (!isInBlock()) {
+      throw new MuroException(
+          SqlState.NO_ACTIVE_SQL_TRANSACTION, "savepoints can only be used in transaction blocks");
+    }
+    command.run();
+    return StatementResult.ofTag(commandTag);
   }
 
   private String beginBlock(Statement.Begin begin) {

@@ -3,6 +3,7 @@ package dev.muro.pgwire.session;
 import dev.muro.common.SqlState;
 import dev.muro.types.Values;
 import java.util.Arrays;
+import java.util.List;
 
 /** A session's prepared statements and portals. Removing a portal closes its cursor. */
 final class SessionObjects {
@@ -49,6 +50,16 @@ final class SessionObjects {
       portals.remove(name);
       portal.replaceResult(null);
     }
+  }
+
+  List<Portal> listPortals() {
+    return List.copyOf(portals.getEntries());
+  }
+
+  void retainPortals(List<Portal> retained) {
+    portals.listNames().stream()
+        .filter(name -> !retained.contains(portals.get(name)))
+        .forEach(this::removePortal);
   }
 
   void removeAllPortals() {

@@ -2,6 +2,7 @@ package dev.muro.pgwire.session;
 
 import dev.muro.pgwire.settings.Settings;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a session that transaction control and SET change. It is immutable so that a
@@ -10,13 +11,15 @@ import java.util.function.UnaryOperator;
  * @param settings the values in effect
  * @param settingsAfterCommit the same without the changes of SET LOCAL
  * @param settingsAfterRollback the values when the transaction started
+ * @param savepoint the newest one
  */
 record SessionState(
     Status status,
     boolean readOnly,
     Settings settings,
     Settings settingsAfterCommit,
-    Settings settingsAfterRollback) {
+    Settings settingsAfterRollback,
+    @Nullable Savepoint savepoint) {
 
   /** BEGIN leads to IN_BLOCK, an error from there to FAILED_BLOCK, COMMIT or ROLLBACK back. */
   enum Status {
@@ -40,17 +43,17 @@ record SessionState(
   /** Returns the state between transactions. */
   static SessionState createIdle(Settings settings) {
     return new SessionState(
-        Status.NO_BLOCK, settings.isDefaultReadOnly(), settings, settings, settings);
+        Status.NO_BLOCK, settings.isDefaultReadOnly(), settings, settings, settings, null);
   }
 
   SessionState withStatus(Status newStatus) {
     return new SessionState(
-        newStatus, readOnly, settings, settingsAfterCommit, settingsAfterRollback);
+        newStatus, readOnly, settings, settingsAfterCommit, settingsAfterRollback, savepoint);
   }
 
   SessionState withReadOnly(boolean newReadOnly) {
     return new SessionState(
-        status, newReadOnly, settings, settingsAfterCommit, settingsAfterRollback);
+        status, newReadOnly, settings, settingsAfterCommit, settingsAfterRollback, savepoint);
   }
 
   /** Applies {@code change} until the end of the transaction if {@code local}, else beyond it. */
@@ -60,6 +63,12 @@ record SessionState(
         readOnly,
         change.apply(settings),
         local ? settingsAfterCommit : change.apply(settingsAfterCommit),
-        settingsAfterRollback);
+        settingsAfterRollback,
+        savepoint);
+  }
+
+  SessionState withSavepoint(@Nullable Savepoint newSavepoint) {
+    return new SessionState(
+        status, readOnly, settings, settingsAfterCommit, settingsAfterRollback, newSavepoint);
   }
 }

@@ -3,6 +3,7 @@ package dev.muro.pgwire.session;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.pgwire.engine.Cancellation;
+import dev.muro.pgwire.engine.EngineSavepoint;
 import dev.muro.pgwire.engine.EngineTransaction;
 import dev.muro.pgwire.engine.PreparedStatement;
 import dev.muro.pgwire.engine.RetryTransactionException;
@@ -58,6 +59,12 @@ final class TransactionController {
   private @Nullable EngineTransaction lastAttempt;
   private int replayCount;
 
+  /** Stands for the savepoints that precede the engine's transaction. */
+  private @Nullable EngineSavepoint initialSavepoint;
+
+  /** Whether the failure of this block has discarded its savepoints. */
+  private boolean hasLostSavepoints;
+
   private record Checkpoint(int stepPosition, int outputBytes, SessionState state) {}
 
   TransactionController(
@@ -105,12 +112,13 @@ final class TransactionController {
     return time;
   }
 
-  /** Fails with 25P02 in a failed block, unless {@code syntax} is empty or ends the block. */
+  /** Fails with 25P02 in a failed block, unless {@code syntax} is empty or ends the failure. */
   void checkNotFailed(@Nullable Statement syntax) {
     if (state.status() == SessionState.Status.FAILED_BLOCK
         && !(syntax == null
             || syntax instanceof Statement.Commit
-            || syntax instanceof Statement.Rollback)) {
+            || syntax instanceof Statement.Rollback
+            || syntax instanceof Statement.RollbackToSavepoint)) {
       throw new MuroException(
           SqlState.IN_FAILED_SQL_TRANSACTION,
           "current transaction is aborted, commands ignored until end of transaction block");
@@ -146,8 +154,45 @@ final class TransactionController {
       transaction = current;
       lastAttempt = current;
       options = predicted;
+      initialSavepoint = state.savepoint() == null ? null : current.createSavepoint();
     }
     return current;
+  }
+
+  void createSavepoint(String name) {
+    state =
+        state.withSavepoint(
+            new Savepoint(
+                name,
+                state,
+                transaction == null ? null : transaction.createSavepoint(),
+                objects.listPortals()));
+  }
+
+  void releaseSavepoint(String name) {
+    Savepoint savepoint = Savepoint.findByName(state, name);
+    if (savepoint.engineSavepoint != null) {
+      savepoint.engineSavepoint.release();
+    }
+    state = state.withSavepoint(savepoint.state.savepoint());
+  }
+
+  void rollbackToSavepoint(String name) {
+    if (hasLostSavepoints) {
+      throw new MuroException(
+          SqlState.SERIALIZATION_FAILURE,
+          "cannot roll back to savepoint \""
+              + name
+              + "\": the previous error aborted the whole transaction");
+    }
+    Savepoint savepoint = Savepoint.findByName(state, name);
+    EngineSavepoint engineSavepoint =
+        savepoint.engineSavepoint == null ? initialSavepoint : savepoint.engineSavepoint;
+    if (transaction != null && engineSavepoint != null) {
+      engineSavepoint.undoChanges();
+    }
+    objects.retainPortals(savepoint.portals);
+    state = savepoint.state.withSavepoint(savepoint);
   }
 
   void recordUnconfirmedRows() {
@@ -215,6 +260,15 @@ final class TransactionController {
     MuroException cause = confirmError(error);
     boolean mayBeMasking =
         transaction != null && !isOperationalError(cause) && transaction.hasDeferredChecks();
+    if (state.savepoint() != null
+        && state.status() != SessionState.Status.NO_BLOCK
+        && !mayBeMasking
+        && !isOperationalError(cause)) {
+      // The engine's transaction stays open for ROLLBACK TO.
+      discardCheckpoint();
+      state = state.withStatus(SessionState.Status.FAILED_BLOCK);
+      return cause;
+    }
     abort();
     Checkpoint target = checkpoint;
     if (target != null && replayCount < MAX_REPLAY_COUNT && (mayBeMasking || isConflict(cause))) {
@@ -223,8 +277,10 @@ final class TransactionController {
     }
     discardUnconfirmedOutput();
     boolean wasInBlock = state.status() != SessionState.Status.NO_BLOCK;
+    boolean hadSavepoints = hasLostSavepoints || state.savepoint() != null;
     endTransaction(state.settingsAfterRollback());
     if (wasInBlock) {
+      hasLostSavepoints = hadSavepoints;
       state = state.withStatus(SessionState.Status.FAILED_BLOCK);
     }
     return cause;
@@ -300,6 +356,8 @@ final class TransactionController {
     confirmedOutputBytes = null;
     startTime = null;
     lastAttempt = null;
+    initialSavepoint = null;
+    hasLostSavepoints = false;
     replayCount = 0;
   }
 

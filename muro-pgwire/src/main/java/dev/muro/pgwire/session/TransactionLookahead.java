@@ -68,6 +68,9 @@ final class TransactionLookahead {
     statementCount = 1;
     changesTimeout = false;
     scanSteps();
+    if (state.savepoint() != null) {
+      ending = Ending.OPEN;
+    }
     boolean isComplete = ending == Ending.COMMIT || ending == Ending.ROLLBACK;
     boolean readOnly = state.readOnly() || (isComplete && isReadOnly);
     return new TransactionOptions(
@@ -130,6 +133,8 @@ final class TransactionLookahead {
       case Statement.SetVariable set -> changesTimeout |= isTimeout(set.name());
       case Statement.Reset reset ->
           changesTimeout |= reset.name() == null || isTimeout(reset.name());
+      // After an error, the client can continue from a savepoint with other statements.
+      case Statement.Savepoint _ -> ending = Ending.OPEN;
       case Statement.SessionStatement _ -> {}
       case null -> {}
       default -> {

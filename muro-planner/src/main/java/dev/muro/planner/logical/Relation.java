@@ -37,6 +37,11 @@ public sealed interface Relation {
       return columnIndexes.stream().map(index -> firstVariable + index).toList();
     }
 
+    /** Returns {@code expression}, which reads the table's row, over variables. */
+    public Expression toVariables(Expression expression) {
+      return Expressions.remapColumns(expression, index -> firstVariable + index);
+    }
+
     /** Returns {@code expression} with each variable replaced by its index in the table's row. */
     public Expression toTableColumns(Expression expression) {
       return Expressions.remapColumns(expression, variable -> variable - firstVariable);

@@ -49,7 +49,8 @@ final class AccessPlanner {
     for (IndexMatch match : matches) {
       boolean isOrdered = orderedMatches.contains(match);
       boolean isUseful =
-          !match.getConditions().isEmpty()
+          match.index().predicate() != null
+              || !match.getConditions().isEmpty()
               || match.index().kind() == IndexDescriptor.Kind.CLUSTERED;
       // Keys are skewed: sorting all rows of a key is cheap on average, but not for the busiest.
       boolean isDominated =
@@ -71,9 +72,21 @@ final class AccessPlanner {
   /** Matches each index with {@code conjuncts}, preferring values from {@code outerVariables}. */
   List<IndexMatch> matchIndexes(
       Relation.Table table, List<Expression> conjuncts, BitSet outerVariables) {
+    List<Expression> predicates = table.predicates().stream().map(table::toTableColumns).toList();
+    return table.descriptor().indexes().stream()
+        .filter(index -> index.hasAllRowsOf(predicates))
+        .map(index -> matchIndex(table, index, conjuncts, outerVariables))
+        .toList();
+  }
+
+  private static IndexMatch matchIndex(
+      Relation.Table table,
+      IndexDescriptor index,
+      List<Expression> conjuncts,
+      BitSet outerVariables) {
     List<ColumnCondition> conditions = new ArrayList<>();
     for (Expression conjunct : conjuncts) {
-      ColumnCondition condition = ColumnCondition.match(conjunct, table, outerVariables);
+      ColumnCondition condition = ColumnCondition.match(conjunct, table, index, outerVariables);
       if (condition != null) {
         conditions.add(condition.readsOuterRow() ? 0 : conditions.size(), condition);
       }
@@ -82,9 +95,7 @@ final class AccessPlanner {
         conditions.addFirst(rowBound);
       }
     }
-    return table.descriptor().indexes().stream()
-        .map(index -> IndexMatch.of(index, conditions))
-        .toList();
+    return IndexMatch.of(index, conditions);
   }
 
   static TableRead createRead(
@@ -206,11 +217,12 @@ final class AccessPlanner {
       Goal goal,
       Cardinality rows,
       boolean isOrdered) {
-    double readRows =
-        search
-            .estimator
-            .estimateMatches(table, match.listNarrowingConjuncts(), new BitSet())
-            .expected();
+    List<Expression> narrowing = new ArrayList<>(match.listNarrowingConjuncts());
+    Expression predicate = match.index().predicate();
+    if (predicate != null) {
+      narrowing.add(table.toVariables(predicate));
+    }
+    double readRows = search.estimator.estimateMatches(table, narrowing, new BitSet()).expected();
     double selectivity = Math.min(1, rows.expected() / readRows);
     if (search.mode == Search.Mode.SHORT && match.keys().isEmpty()) {
       readRows *=

@@ -1,5 +1,6 @@
 package dev.muro.planner.physical;
 
+import dev.muro.catalog.IndexDescriptor;
 import dev.muro.planner.logical.Relation;
 import dev.muro.planner.logical.Variables;
 import dev.muro.types.expr.ComparisonOperator;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,27 +42,47 @@ record ColumnCondition(
   /** Matches {@code conjunct}; its values may read {@code outerVariables}. */
   static @Nullable ColumnCondition match(
       Expression conjunct, Relation.Table table, BitSet outerVariables) {
+    return match(conjunct, operand -> findColumn(operand, table), outerVariables);
+  }
+
+  /** As above, and also matches the expressions of {@code index}. */
+  static @Nullable ColumnCondition match(
+      Expression conjunct, Relation.Table table, IndexDescriptor index, BitSet outerVariables) {
+    if (index.expressions().isEmpty()) {
+      return match(conjunct, table, outerVariables);
+    }
+    List<Expression> keys =
+        index.listKeys(table.descriptor()).stream().map(table::toVariables).toList();
+    return match(
+        conjunct,
+        operand -> keys.contains(operand) ? index.columns().get(keys.indexOf(operand)) : -1,
+        outerVariables);
+  }
+
+  /** {@code columnFinder} returns -1 for an operand that is no key. */
+  private static @Nullable ColumnCondition match(
+      Expression conjunct, ToIntFunction<Expression> columnFinder, BitSet outerVariables) {
     List<ColumnCondition> readings = new ArrayList<>(2);
     if (conjunct instanceof Comparison(var operator, var left, var right)) {
       readings.add(
-          new ColumnCondition(conjunct, findColumn(left, table), operator, List.of(right)));
+          new ColumnCondition(conjunct, columnFinder.applyAsInt(left), operator, List.of(right)));
       readings.add(
           new ColumnCondition(
-              conjunct, findColumn(right, table), operator.commute(), List.of(left)));
+              conjunct, columnFinder.applyAsInt(right), operator.commute(), List.of(left)));
     } else if (conjunct instanceof Expression.Call call && PlanFunctions.isArrayMembership(call)) {
       readings.add(
           new ColumnCondition(
               conjunct,
-              findColumn(call.arguments().getFirst(), table),
+              columnFinder.applyAsInt(call.arguments().getFirst()),
               ComparisonOperator.EQUAL,
               List.of(call.arguments().getLast())));
     } else if (conjunct instanceof InList(var operand, var elements)) {
       readings.add(
           new ColumnCondition(
-              conjunct, findColumn(operand, table), ComparisonOperator.EQUAL, elements));
+              conjunct, columnFinder.applyAsInt(operand), ComparisonOperator.EQUAL, elements));
     }
     for (ColumnCondition reading : readings) {
-      if (reading.columnIndex >= 0
+      if (reading.columnIndex != -1
           && reading.values.stream().allMatch(value -> isKnown(value, outerVariables))) {
         return reading;
       }

@@ -298,7 +298,9 @@ final class Estimator {
     }
     boolean isUnique =
         table.descriptor().indexes().stream()
-            .anyMatch(index -> index.unique() && equalColumns.containsAll(index.columns()));
+            .anyMatch(
+                index ->
+                    index.unique() && index.isPlain() && equalColumns.containsAll(index.columns()));
     if (isUnique) {
       return rows.limit(keyCount);
     }

@@ -89,7 +89,10 @@ record IndexMatch(
         || keys.size() < index.requiredEqualityColumns()) {
       return false;
     }
-    List<Integer> variables = table.toVariables(index.columns());
+    List<Integer> variables =
+        index.columns().stream()
+            .map(column -> column < 0 ? -1 : table.firstVariable() + column)
+            .toList();
     int position = keys.size();
     for (OrderKey key : order) {
       if (isPoint() || variables.subList(0, position).contains(key.columnIndex())) {

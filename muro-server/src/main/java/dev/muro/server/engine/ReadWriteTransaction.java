@@ -12,6 +12,7 @@ import dev.muro.common.resource.Timing;
 import dev.muro.exec.ResultCursor;
 import dev.muro.pgwire.engine.Cancellation;
 import dev.muro.pgwire.engine.CopySink;
+import dev.muro.pgwire.engine.EngineSavepoint;
 import dev.muro.pgwire.engine.PreparedStatement;
 import dev.muro.pgwire.engine.RetryTransactionException;
 import dev.muro.pgwire.engine.StatementContext;
@@ -22,11 +23,13 @@ import dev.muro.server.schema.BulkLoad;
 import dev.muro.server.schema.OpenTransactions;
 import dev.muro.server.schema.SchemaChanger;
 import dev.muro.server.schema.SchemaTransaction;
+import dev.muro.server.schema.StoredCatalog;
 import dev.muro.sql.parser.SourceStatement;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.table.DeferredChecks;
 import dev.muro.table.TableWriter;
 import dev.muro.txn.api.ConditionFailedException;
+import dev.muro.txn.api.KvSavepoint;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadPolicy;
 import dev.muro.txn.api.StaleSchemaException;
@@ -52,6 +55,13 @@ final class ReadWriteTransaction extends AbstractTransaction {
   private @Nullable Cancellation cancellation;
 
   private boolean hasDeferredChecks;
+
+  /**
+   * Whether a savepoint precedes the first statement, which then creates {@link #initialSavepoint}.
+   */
+  private boolean needsInitialSavepoint;
+
+  private @Nullable KvSavepoint initialSavepoint;
 
   /** Set when a COPY, which can't be replayed, leaves its unique checks to the commit. */
   private @Nullable TableWriter copyWriter;
@@ -233,6 +243,10 @@ final class ReadWriteTransaction extends AbstractTransaction {
       updateRegistration(OpenTransactions.Registration::recordLocks);
     }
     transaction.setLockTimeout(context.getLockTimeout());
+    if (needsInitialSavepoint && initialSavepoint == null) {
+      initialSavepoint = transaction.createSavepoint();
+    }
+    transaction.setLockTimeout(context.getLockTimeout());
     cancellation = context.getCancellation();
     watchCancellation();
     return transaction;
@@ -255,6 +269,33 @@ final class ReadWriteTransaction extends AbstractTransaction {
         throw translateError(e);
       }
     }
+  }
+
+  @Override
+  public EngineSavepoint createSavepoint() {
+    needsInitialSavepoint |= transaction == null;
+    KvSavepoint own = transaction == null ? null : transaction.createSavepoint();
+    StoredCatalog ownSchema = schemaChanges == null ? null : schemaChanges.getSchema();
+    return new EngineSavepoint() {
+      @Override
+      public void undoChanges() {
+        KvSavepoint savepoint = own == null ? initialSavepoint : own;
+        if (savepoint != null) {
+          savepoint.undoWrites();
+        }
+        if (schemaChanges != null) {
+          schemaChanges.restoreSchema(ownSchema);
+          schema = schemaChanges.getSchema();
+        }
+      }
+
+      @Override
+      public void release() {
+        if (own != null) {
+          own.release();
+        }
+      }
+    };
   }
 
   @Override

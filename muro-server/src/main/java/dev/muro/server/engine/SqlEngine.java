@@ -1,6 +1,7 @@
 package dev.muro.server.engine;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.EnumDescriptor;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.pgwire.engine.Cancellation;
@@ -32,7 +33,10 @@ public final class SqlEngine implements Engine {
     try {
       return new CompiledStatement(services, statement, declaredParameterTypes, cached);
     } catch (MuroException e) {
-      if (!e.getSqlState().getCode().startsWith(SEMANTIC_ERROR_CLASS)
+      boolean mayBeNewLabel =
+          e.getSqlState() == SqlState.INVALID_TEXT_REPRESENTATION
+              && !cached.catalog().listObjects(EnumDescriptor.class).isEmpty();
+      if (!(mayBeNewLabel || e.getSqlState().getCode().startsWith(SEMANTIC_ERROR_CLASS))
           || e.getSqlState() == SqlState.SYNTAX_ERROR) {
         throw e;
       }

@@ -70,6 +70,14 @@ public final class SchemaTransaction {
     return current;
   }
 
+  /**
+   * Returns to {@code earlier}, a result of {@link #getSchema}, or to the locked catalog if that is
+   * null. The caller undoes the writes.
+   */
+  public void restoreSchema(@Nullable StoredCatalog earlier) {
+    setCatalog((earlier == null ? original : earlier).catalog());
+  }
+
   /** Applies {@code change}, which is bound to {@link #getSchema}. */
   public void applyChange(BoundStatement.SchemaChange change, StatementContext context) {
     if (change
@@ -155,6 +163,7 @@ public final class SchemaTransaction {
         && after.tables().equals(before.tables())
         && after.views().equals(before.views())
         && after.objects().equals(before.objects())) {
+      discardLoadedRows();
       store.requireMajority(transaction, original);
       store.announceCatalog(original, Futures.await(transaction.commit()));
       return;

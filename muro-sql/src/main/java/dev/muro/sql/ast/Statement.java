@@ -86,6 +86,18 @@ public sealed interface Statement {
   record CreateSequence(QualifiedName name, boolean ifNotExists, SequenceOptions options)
       implements SchemaStatement {}
 
+  /** CREATE TYPE ... AS ENUM. */
+  record CreateEnum(QualifiedName name, List<String> labels) implements SchemaStatement {}
+
+  /** ALTER TYPE ... ADD VALUE. Without a {@code neighbor}, the label is the last. */
+  record AddEnumLabel(
+      QualifiedName name,
+      boolean ifNotExists,
+      String label,
+      boolean isBefore,
+      @Nullable String neighbor)
+      implements SchemaStatement {}
+
   /** ALTER SEQUENCE. */
   record AlterSequence(QualifiedName name, SequenceOptions options) implements SchemaStatement {}
 
@@ -174,11 +186,12 @@ public sealed interface Statement {
       boolean ifNotExists,
       boolean unique,
       QualifiedName table,
-      List<IndexColumn> columns)
+      List<IndexColumn> columns,
+      @Nullable Expr predicate)
       implements SchemaStatement {}
 
   /** One key column of CREATE INDEX. */
-  record IndexColumn(String name, boolean descending) {}
+  record IndexColumn(Expr value, boolean descending) {}
 
   /** DROP INDEX. */
   record DropIndex(List<QualifiedName> names, boolean ifExists) implements SchemaStatement {}
@@ -199,6 +212,15 @@ public sealed interface Statement {
 
   /** COMMIT or END. */
   record Commit() implements SessionStatement {}
+
+  /** SAVEPOINT. */
+  record Savepoint(String name) implements SessionStatement {}
+
+  /** RELEASE SAVEPOINT. */
+  record ReleaseSavepoint(String name) implements SessionStatement {}
+
+  /** ROLLBACK TO SAVEPOINT. */
+  record RollbackToSavepoint(String name) implements SessionStatement {}
 
   /** ROLLBACK or ABORT. */
   record Rollback() implements SessionStatement {}

@@ -28,7 +28,9 @@ public final class Binder {
       List<SystemView> systemViews,
       List<SqlType> declaredTypes) {
     RelationResolver relations = new RelationResolver(catalog, systemViews);
-    BindContext context = new BindContext(relations, declaredTypes, null);
+    BindContext context =
+        new BindContext(
+            relations, declaredTypes.stream().map(relations::refreshLabels).toList(), null);
     BoundStatement bound = bindStatement(statement, context);
     List<SqlType> types = bound.parameterTypes();
     if (types.contains(SqlType.UNKNOWN)) {

@@ -1,6 +1,7 @@
 package dev.muro.sql.binder;
 
 import dev.muro.sql.ast.Expr;
+import dev.muro.sql.ast.TypeName;
 import dev.muro.types.SqlType;
 import dev.muro.types.expr.Expression;
 import org.jspecify.annotations.Nullable;
@@ -16,10 +17,14 @@ final class ColumnNames {
       return name;
     }
     return switch (expr) {
-      case Expr.Cast cast ->
-          SqlType.resolveName(cast.type().name().replace("[]", ""), cast.type().modifiers())
-              .kind()
-              .getCatalogName();
+      case Expr.Cast cast -> {
+        SqlType type =
+            context
+                .getRelations()
+                .resolveType(
+                    new TypeName(cast.type().name().replace("[]", ""), cast.type().modifiers()));
+        yield type.enumType() == null ? type.kind().getCatalogName() : type.enumType().name();
+      }
       case Expr.Case _ -> "case";
       case Expr.Subscript subscript -> deriveName(context, subscript.array(), value);
       default -> "?column?";

@@ -6,6 +6,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.ast.Statement;
 import dev.muro.types.expr.Expression;
+import dev.muro.types.expr.Expressions;
 import java.util.List;
 import java.util.Set;
 
@@ -46,11 +47,20 @@ record ConflictTargetBinder(BindContext context, TableDescriptor table, FromBind
         Set.copyOf(
             target
                 .relation()
-                .resolveAll(clause.keys().stream().map(binder::bindWithoutSubquery).toList()));
-    binder.bindConjuncts(clause.keyPredicate());
+                .resolveAll(
+                    clause.keys().stream()
+                        .map(binder::bindWithoutSubquery)
+                        .map(Expressions::foldConstants)
+                        .toList()));
+    List<Expression> conjuncts =
+        target.relation().resolveAll(binder.bindConjuncts(clause.keyPredicate())).stream()
+            .map(Expressions::foldConstants)
+            .toList();
     List<IndexDescriptor> arbiters =
         candidates.stream()
-            .filter(index -> keys.equals(Set.copyOf(index.listKeys(table))))
+            .filter(
+                index ->
+                    keys.equals(Set.copyOf(index.listKeys(table))) && index.hasAllRowsOf(conjuncts))
             .toList();
     if (arbiters.isEmpty()) {
       throw new MuroException(

@@ -1,6 +1,8 @@
 package dev.muro.sql.binder;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.EnumDescriptor;
+import dev.muro.catalog.EnumTypes;
 import dev.muro.catalog.ObjectComment;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.SchemaObjects;
@@ -18,8 +20,11 @@ import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.BoundStatement.Notice;
 import dev.muro.sql.plan.CatalogEdit;
 import dev.muro.sql.plan.ResultColumn;
+import dev.muro.types.EnumType;
+import dev.muro.types.NamedOid;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -28,6 +33,66 @@ import java.util.function.Consumer;
 
 /** Binds the statements that create, drop or comment on sequences, routines and types. */
 record ObjectBinder(BindContext context) {
+  /** Each column and expression of an enum type holds all its labels. */
+  private static final int MAX_LABEL_COUNT = 1000;
+
+  private static final int MAX_LABEL_BYTES = 63;
+
+  BoundStatement.SchemaChange bindCreateEnum(Statement.CreateEnum create) {
+    String name = RelationResolver.getUserObjectName(create.name());
+    if (SqlType.isBuiltInName(name)) {
+      throw SqlErrors.createUnsupported("an enum with the name of the built-in type " + name);
+    }
+    create.labels().forEach(label -> checkLabel(label, create.labels().size()));
+    return createChange(
+        "CREATE TYPE", (catalog, _) -> EnumTypes.createEnum(catalog, name, create.labels()));
+  }
+
+  BoundStatement.SchemaChange bindAddLabel(Statement.AddEnumLabel add) {
+    String name = RelationResolver.getUserObjectName(add.name());
+    return createChange(
+        "ALTER TYPE",
+        (catalog, notices) -> {
+          EnumType type =
+              EnumTypes.findEnum(catalog, name)
+                  .orElseThrow(() -> createUndefinedError(ObjectKind.TYPE, name))
+                  .toEnumType();
+          if (add.ifNotExists() && type.findLabel(add.label()).isPresent()) {
+            notices.accept(
+                new Notice(
+                    SqlState.DUPLICATE_OBJECT,
+                    "enum label \"" + add.label() + "\" already exists, skipping"));
+            return catalog;
+          }
+          int index = type.labels().size();
+          checkLabel(add.label(), index + 1);
+          if (add.neighbor() != null) {
+            NamedOid neighbor =
+                type.findLabel(add.neighbor())
+                    .orElseThrow(
+                        () ->
+                            new MuroException(
+                                SqlState.INVALID_PARAMETER_VALUE,
+                                "\"" + add.neighbor() + "\" is not an existing enum label"));
+            index = type.labels().indexOf(neighbor) + (add.isBefore() ? 0 : 1);
+          }
+          return EnumTypes.replaceLabels(catalog, type.addLabel(index, add.label()));
+        });
+  }
+
+  private static void checkLabel(String label, int labelCount) {
+    if (label.getBytes(StandardCharsets.UTF_8).length > MAX_LABEL_BYTES) {
+      throw new MuroException(
+          SqlState.INVALID_NAME,
+          "enum label \"" + label + "\" is longer than " + MAX_LABEL_BYTES + " bytes");
+    }
+    if (labelCount > MAX_LABEL_COUNT) {
+      throw new MuroException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "an enum can have at most " + MAX_LABEL_COUNT + " labels");
+    }
+  }
+
   BoundStatement.SchemaChange bindCreateSequence(Statement.CreateSequence create) {
     String name = RelationResolver.getUserObjectName(create.name());
     return createChange(
@@ -158,6 +223,11 @@ record ObjectBinder(BindContext context) {
             SchemaObjects.dropSequence(catalog, catalog.getSequence(name)),
             List.of(name),
             drop.cascade());
+      }
+    } else if (drop.kind() == ObjectKind.TYPE) {
+      EnumDescriptor type = EnumTypes.findEnum(catalog, name).orElse(null);
+      if (type != null) {
+        return EnumTypes.dropEnum(catalog, type);
       }
     } else {
       RoutineDescriptor routine = findRoutine(catalog, drop.kind(), objectName).orElse(null);

@@ -1,12 +1,15 @@
 package dev.muro.sql.binder;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.EnumDescriptor;
+import dev.muro.catalog.EnumTypes;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.QualifiedName;
+import dev.muro.sql.ast.Statement;
 import dev.muro.sql.ast.TypeName;
 import dev.muro.sql.plan.SystemView;
 import dev.muro.types.SqlType;
@@ -31,7 +34,28 @@ record RelationResolver(Catalog catalog, List<SystemView> systemViews) {
   }
 
   SqlType resolveType(TypeName type) {
-    return SqlType.resolveName(type.name(), type.modifiers());
+    if (type.name().endsWith("[]")) {
+      return resolveType(
+              new TypeName(type.name().substring(0, type.name().length() - 2), type.modifiers()))
+          .getArrayType();
+    }
+    return EnumTypes.findEnum(catalog, type.name())
+        .map(EnumDescriptor::toSqlType)
+        .orElseGet(() -> SqlType.resolveName(type.name(), type.modifiers()));
+  }
+
+  /** Returns {@code type} with the labels that its enum type, if it has one, has in the catalog. */
+  SqlType refreshLabels(SqlType type) {
+    return type.enumType() == null
+        ? type
+        : catalog.listObjects(EnumDescriptor.class).stream()
+            .map(EnumDescriptor::toEnumType)
+            .filter(type.enumType()::equals)
+            .findFirst()
+            .map(type::refreshLabels)
+            .orElseThrow(
+                () ->
+                    ObjectBinder.createUndefinedError(Statement.ObjectKind.TYPE, type.toString()));
   }
 
   TableDescriptor resolveTable(QualifiedName name) {

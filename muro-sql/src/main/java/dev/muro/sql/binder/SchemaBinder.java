@@ -3,7 +3,6 @@ package dev.muro.sql.binder;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.CheckConstraint;
 import dev.muro.catalog.ColumnDescriptor;
-import dev.muro.catalog.IndexDefinition;
 import dev.muro.catalog.SchemaObjects;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.TableDefinition;
@@ -75,10 +74,13 @@ final class SchemaBinder {
       case Statement.CreateSequence create -> new ObjectBinder(context).bindCreateSequence(create);
       case Statement.AlterSequence alter -> new ObjectBinder(context).bindAlterSequence(alter);
       case Statement.CreateRoutine create -> new ObjectBinder(context).bindCreateRoutine(create);
+      case Statement.CreateEnum create -> new ObjectBinder(context).bindCreateEnum(create);
+      case Statement.AddEnumLabel add -> new ObjectBinder(context).bindAddLabel(add);
       case Statement.DropObjects drop -> new ObjectBinder(context).bindDrop(drop);
       case Statement.Comment comment -> new ObjectBinder(context).bindComment(comment);
       case Statement.CreateIndex create ->
-          new BoundStatement.CreateIndex(bindIndex(create), create.ifNotExists());
+          new BoundStatement.CreateIndex(
+              new IndexBinder(context, create).bindIndex(), create.ifNotExists());
       case Statement.AlterTable alter ->
           new AlterTableBinder(
                   this,
@@ -113,16 +115,6 @@ final class SchemaBinder {
 
   private static List<String> getNames(List<QualifiedName> names) {
     return names.stream().map(RelationResolver::getUserObjectName).distinct().toList();
-  }
-
-  private static IndexDefinition bindIndex(Statement.CreateIndex create) {
-    return new IndexDefinition(
-        create.name(),
-        RelationResolver.getUserObjectName(create.table()),
-        create.columns().stream()
-            .map(column -> new IndexDefinition.Column(column.name(), column.descending()))
-            .toList(),
-        create.unique());
   }
 
   private TableDefinition bindTable(Statement.CreateTable create) {

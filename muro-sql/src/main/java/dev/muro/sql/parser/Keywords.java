@@ -11,8 +11,8 @@ final class Keywords {
       Identifiers.splitWords(
           """
           checkpoint close cluster declare execute fetch grant
-          import listen load lock merge move notify prepare reassign refresh reindex release revoke
-          savepoint security unlisten
+          import listen load lock merge move notify prepare reassign refresh reindex revoke
+          security unlisten
           """);
 
   /** The words after CREATE or DROP in PostgreSQL's statements that Muro does not implement. */

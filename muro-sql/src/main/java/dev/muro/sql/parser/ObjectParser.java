@@ -35,7 +35,7 @@ record ObjectParser(TokenStream tokens, ExpressionParser expressions) {
   /** Returns null, and consumes nothing, if the next statement is of another kind. */
   @Nullable Statement parseIfPresent() {
     for (ObjectKind kind :
-        List.of(ObjectKind.SEQUENCE, ObjectKind.FUNCTION, ObjectKind.PROCEDURE)) {
+        List.of(ObjectKind.SEQUENCE, ObjectKind.FUNCTION, ObjectKind.PROCEDURE, ObjectKind.TYPE)) {
       if (tokens.accept("drop", kind.name().toLowerCase(Locale.ROOT))) {
         boolean ifExists = tokens.accept("if", "exists");
         return new Statement.DropObjects(
@@ -62,6 +62,12 @@ record ObjectParser(TokenStream tokens, ExpressionParser expressions) {
       List.of("rename", "owner", "set").forEach(tokens::rejectUnsupported);
       return new Statement.AlterSequence(name, new SequenceParser(tokens).parseOptions());
     }
+    if (tokens.accept("create", "type")) {
+      return parseCreateType();
+    }
+    if (tokens.accept("alter", "type")) {
+      return parseAlterType();
+    }
     if (tokens.accept("comment", "on")) {
       return parseComment();
     }
@@ -78,6 +84,31 @@ record ObjectParser(TokenStream tokens, ExpressionParser expressions) {
     TypeName name = TypeParser.parseType(tokens);
     tokens.accept("%", "rowtype");
     return new VariableType.Named(name);
+  }
+
+  private Statement parseCreateType() {
+    QualifiedName name = tokens.parseQualifiedName();
+    if (!tokens.accept("as", "enum")) {
+      throw SqlErrors.createUnsupported("CREATE TYPE other than AS ENUM");
+    }
+    return new Statement.CreateEnum(
+        name,
+        tokens.accept("(", ")")
+            ? List.of()
+            : tokens.parseParenthesizedList(() -> tokens.expectKind(Kind.STRING)));
+  }
+
+  private Statement parseAlterType() {
+    QualifiedName name = tokens.parseQualifiedName();
+    if (!tokens.accept("add", "value")) {
+      throw SqlErrors.createUnsupported("ALTER TYPE other than ADD VALUE");
+    }
+    return new Statement.AddEnumLabel(
+        name,
+        tokens.accept("if", "not", "exists"),
+        tokens.expectKind(Kind.STRING),
+        tokens.isAt("before"),
+        tokens.acceptAny("before", "after") ? tokens.expectKind(Kind.STRING) : null);
   }
 
   private Statement parseDo() {

@@ -221,24 +221,24 @@ final class SchemaParser {
     tokens.rejectUnsupported("include");
     tokens.rejectUnsupported("nulls", "not", "distinct");
     skipStorageHints();
-    if (tokens.isAt("where")) {
-      throw SqlErrors.createUnsupported("partial index");
-    }
-    return new Statement.CreateIndex(name, ifNotExists, unique, table, columns);
+    return new Statement.CreateIndex(
+        name,
+        ifNotExists,
+        unique,
+        table,
+        columns,
+        tokens.accept("where") ? expressions.parseExpression() : null);
   }
 
   private Statement.IndexColumn parseIndexColumn() {
-    if (tokens.isAt("(") || tokens.peek(1).is("(")) {
-      throw SqlErrors.createUnsupported("index on an expression");
-    }
-    String name = tokens.parseIdentifier();
+    Expr value = expressions.parseOperand();
     boolean descending = !tokens.accept("asc") && tokens.accept("desc");
     tokens.accept("nulls", descending ? "first" : "last");
     if (tokens.peek().isIdentifier() || tokens.isAt("collate")) {
       throw SqlErrors.createUnsupported(
           "index column with a collation, operator class or NULLS order");
     }
-    return new Statement.IndexColumn(name, descending);
+    return new Statement.IndexColumn(value, descending);
   }
 
   /** Skips {@code WITH (fillfactor = 100, ...)}, which has no meaning for Muro's storage. */

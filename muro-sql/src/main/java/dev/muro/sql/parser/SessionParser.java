@@ -27,8 +27,8 @@ final class SessionParser {
   /** Parses the optional words after COMMIT or ROLLBACK and returns {@code statement}. */
   Statement parseTransactionEnd(Statement statement) {
     tokens.acceptAny("work", "transaction");
-    if (tokens.isAt("to")) {
-      throw SqlErrors.createUnsupported("ROLLBACK TO SAVEPOINT");
+    if (statement instanceof Statement.Rollback && tokens.accept("to")) {
+      return new Statement.RollbackToSavepoint(parseSavepointName());
     }
     if (tokens.isAt("prepared")) {
       throw SqlErrors.createUnsupported("prepared transaction");
@@ -36,6 +36,13 @@ final class SessionParser {
     tokens.rejectUnsupported("and", "chain");
     tokens.accept("and", "no", "chain");
     return statement;
+  }
+
+  String parseSavepointName() {
+    if (tokens.peek(1).isIdentifier()) {
+      tokens.accept("savepoint");
+    }
+    return tokens.parseIdentifier();
   }
 
   private Statement.TransactionModes parseTransactionModes() {

@@ -86,6 +86,8 @@ public final class SqlParser {
       case "start" -> session.parseStartTransaction();
       case "commit", "end" -> session.parseTransactionEnd(new Statement.Commit());
       case "rollback", "abort" -> session.parseTransactionEnd(new Statement.Rollback());
+      case "savepoint" -> new Statement.Savepoint(tokens.parseIdentifier());
+      case "release" -> new Statement.ReleaseSavepoint(session.parseSavepointName());
       case "set" -> session.parseSet();
       case "reset" -> session.parseReset();
       case "show" -> session.parseShow();

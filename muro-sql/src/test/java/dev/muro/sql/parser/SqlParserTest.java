@@ -92,13 +92,13 @@ class SqlParserTest {
           """
           SELECT rank() OVER (ROWS 1 PRECEDING EXCLUDE TIES)      | EXCLUDE
           WITH RECURSIVE x AS (SELECT 1) CYCLE a SET b SELECT 1   | CYCLE
-          MERGE INTO t USING u ON true | MERGE
+          MERGE INTO t USING u ON true                            | MERGE
           SELECT * FROM t FOR UPDATE SKIP LOCKED                  | SKIP LOCKED
           CREATE TABLE t (a int REFERENCES u ON DELETE CASCADE)   | ON DELETE CASCADE
           CREATE TABLE t (a int UNIQUE DEFERRABLE)                | DEFERRABLE
-          CREATE INDEX ON t (a) WHERE a > 0                       | partial index
+          CREATE INDEX ON t (a) INCLUDE (b)                       | INCLUDE
           CREATE VIEW v AS SELECT 1 WITH CHECK OPTION             | CREATE VIEW
-          SAVEPOINT s                                             | SAVEPOINT
+          LISTEN c                                                | LISTEN
           COPY t TO STDOUT                                        | COPY TO
           """)
   void namesUnsupportedFeatures(String sql, String expectedFeature) {

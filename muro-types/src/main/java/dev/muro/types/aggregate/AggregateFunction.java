@@ -54,7 +54,7 @@ public enum AggregateFunction {
               .collect(
                   Collectors.joining(", ", "function " + getName() + "(", ") does not exist")));
     }
-    return SqlType.of(kind);
+    return kind.hasEnumType() ? argumentTypes.getFirst() : SqlType.of(kind);
   }
 
   /** Creates the state of one group. {@code argumentType} is null for {@code count(*)}. */

@@ -121,7 +121,9 @@ public final class ExpressionBuilder {
     }
     if (name.equals("pg_typeof") && arguments.size() == 1) {
       return Constant.of(
-          NamedOid.of(arguments.getFirst().type().getOid(), TypeKind.REGTYPE),
+          new NamedOid(
+              arguments.getFirst().type().getOid(),
+              arguments.getFirst().type().withoutModifiers().toString()),
           SqlType.of(TypeKind.REGTYPE));
     }
     List<Expression> converted =
@@ -232,7 +234,8 @@ public final class ExpressionBuilder {
 
   /** Converts a value that is stored in the column {@code columnName} of {@code type}. */
   public Expression coerceForAssignment(Expression expression, SqlType type, String columnName) {
-    if (!Casts.canCast(expression.type().kind(), type.kind(), CastContext.ASSIGNMENT)) {
+    if (!Casts.canCast(expression.type().kind(), type.kind(), CastContext.ASSIGNMENT)
+        || type.hasOtherEnumThan(expression.type())) {
       throw new MuroException(
           SqlState.DATATYPE_MISMATCH,
           "column \"%s\" is of type %s but expression is of type %s"
@@ -274,7 +277,7 @@ public final class ExpressionBuilder {
     if (source.equals(type)) {
       return expression;
     }
-    if (!Casts.canCast(source.kind(), type.kind(), context)) {
+    if (!Casts.canCast(source.kind(), type.kind(), context) || type.hasOtherEnumThan(source)) {
       throw new MuroException(
           SqlState.CANNOT_COERCE,
           "cannot cast type " + source.withoutModifiers() + " to " + type.withoutModifiers());
@@ -325,7 +328,7 @@ public final class ExpressionBuilder {
       ComparisonOperator operator, SqlType left, SqlType right) {
     TypeKind kind;
     List<TypeKind> kinds = List.of(left.kind(), right.kind());
-    if (!kinds.stream().allMatch(TypeKind::isComparable)) {
+    if (!kinds.stream().allMatch(TypeKind::isComparable) || left.hasOtherEnumThan(right)) {
       throw createOperatorError(operator, left, right);
     }
     if (kinds.stream().anyMatch(TypeKind::isNamedOid)
@@ -345,6 +348,9 @@ public final class ExpressionBuilder {
       kind = left.kind();
     } else {
       throw createOperatorError(operator, left, right);
+    }
+    if (kind.hasEnumType()) {
+      return left.enumType() == null ? right : left;
     }
     return kind == TypeKind.UNKNOWN || kind.isString() ? SqlType.TEXT : SqlType.of(kind);
   }

@@ -53,6 +53,7 @@ public final class BinaryFormat {
       case TEXT, VARCHAR, UNKNOWN, CHAR, NAME, VOID ->
           value.toString().getBytes(StandardCharsets.UTF_8);
       case BYTEA -> ((Bytes) value).toByteArray();
+      case ENUM -> ((NamedOid) value).name().getBytes(StandardCharsets.UTF_8);
       case NUMERIC -> encodeNumeric((BigDecimal) value);
       case BOOLEAN -> encodeInteger((Boolean) value ? 1 : 0, kind);
       case INT2, INT4, INT8, OID -> encodeInteger((Long) value, kind);
@@ -85,7 +86,8 @@ public final class BinaryFormat {
 
   /** Decodes a range of {@code bytes}, or fails with 08P01 (too short) or 22P03 (malformed). */
   public static Object decode(byte[] bytes, int offset, int length, TypeKind kind) {
-    if (kind == TypeKind.NAME) {
+    // TypeModifiers turns an enum's label into its value.
+    if (kind == TypeKind.NAME || kind == TypeKind.ENUM) {
       return TextFormat.parse(
           Utf8.decode(bytes, offset, length), SqlType.NAME, EvaluationContext.EMPTY);
     }

@@ -77,7 +77,7 @@ public final class TextFormat {
     TypeKind kind = type.kind();
     Object value =
         switch (kind) {
-          case TEXT, VARCHAR, UNKNOWN -> text;
+          case TEXT, VARCHAR, UNKNOWN, ENUM -> text;
           case CHAR -> PaddedString.of(text);
           case VOID -> "";
           case INT2, INT4, INT8 -> NumberText.parseInteger(text, kind);

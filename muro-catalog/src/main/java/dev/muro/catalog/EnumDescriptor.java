@@ -1,0 +1,21 @@
+package dev.muro.catalog;
+
+import dev.muro.types.EnumType;
+import dev.muro.types.NamedOid;
+import dev.muro.types.SqlType;
+import java.util.List;
+
+/** An enum type of the schema. Unlike an {@link EnumType}, it is compared with its labels. */
+public record EnumDescriptor(int oid, String name, List<NamedOid> labels) implements SchemaObject {
+  public static EnumDescriptor of(EnumType type) {
+    return new EnumDescriptor(type.oid(), type.name(), type.labels());
+  }
+
+  public EnumType toEnumType() {
+    return new EnumType(oid, name, labels);
+  }
+
+  public SqlType toSqlType() {
+    return SqlType.ofEnum(toEnumType());
+  }
+}

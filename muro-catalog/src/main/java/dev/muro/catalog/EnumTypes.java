@@ -1,0 +1,137 @@
+package dev.muro.catalog;
+
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.types.EnumType;
+import dev.muro.types.SqlType;
+import dev.muro.types.expr.Expression;
+import dev.muro.types.expr.Expressions;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Creates, extends and drops the enum types of a catalog. */
+public final class EnumTypes {
+  private EnumTypes() {}
+
+  public static Optional<EnumDescriptor> findEnum(Catalog catalog, String name) {
+    return catalog.listObjects(EnumDescriptor.class).stream()
+        .filter(type -> type.name().equals(name))
+        .findFirst();
+  }
+
+  /**
+   * Adds a type. Its identifier follows from its name, so a client's cached one stays valid if it
+   * is created again.
+   */
+  public static Catalog createEnum(Catalog catalog, String name, List<String> labels) {
+    if (findEnum(catalog, name).isPresent() || catalog.findTable(name).isPresent()) {
+      throw new MuroException(SqlState.DUPLICATE_OBJECT, "type \"" + name + "\" already exists");
+    }
+    List<Integer> usedOids =
+        catalog.listObjects(EnumDescriptor.class).stream().map(EnumDescriptor::oid).toList();
+    int oid = EnumType.FIRST_OID + 2 * Math.floorMod(name.hashCode(), EnumType.FIRST_OID / 4);
+    while (usedOids.contains(oid)) {
+      oid += 2;
+    }
+    EnumType type = new EnumType(oid, name, List.of());
+    for (String label : labels) {
+      type = type.addLabel(type.labels().size(), label);
+    }
+    return SchemaObjects.replaceObjects(catalog, _ -> false, List.of(EnumDescriptor.of(type)));
+  }
+
+  /** Gives the labels of {@code type} to everything that parses its values. */
+  public static Catalog replaceLabels(Catalog catalog, EnumType type) {
+    Catalog result = catalog;
+    for (TableDescriptor user : listTablesUsing(catalog, type)) {
+      TableDescriptor table = catalog.getIdleTable(user.name());
+      result =
+          result.putTable(
+              table
+                  .withColumns(
+                      table.name(),
+                      table.columns().stream()
+                          .map(
+                              column ->
+                                  new ColumnDescriptor(
+                                      column.name(),
+                                      column.type().refreshLabels(type),
+                                      column.notNull(),
+                                      column.defaultValue() == null
+                                          ? null
+                                          : refreshCasts(column.defaultValue(), type),
+                                      column.hidden()))
+                          .toList())
+                  .withConstraints(
+                      table.foreignKeys(),
+                      table.checks().stream()
+                          .map(
+                              check ->
+                                  new CheckConstraint(
+                                      check.name(), refreshCasts(check.condition(), type)))
+                          .toList()));
+    }
+    return SchemaObjects.mapObjects(
+        result,
+        object ->
+            switch (object) {
+              case EnumDescriptor old when old.oid() == type.oid() -> EnumDescriptor.of(type);
+              case RoutineDescriptor routine -> routine.mapTypes(old -> old.refreshLabels(type));
+              default -> object;
+            });
+  }
+
+  /**
+   * Removes a type, or fails with 2BP01 if a table, a view's result or a routine's signature uses
+   * it.
+   */
+  public static Catalog dropEnum(Catalog catalog, EnumDescriptor descriptor) {
+    EnumType type = descriptor.toEnumType();
+    Stream<SqlType> otherTypes =
+        Stream.concat(
+            catalog.views().values().stream().flatMap(view -> view.columnTypes().stream()),
+            catalog.listObjects(RoutineDescriptor.class).stream()
+                .flatMap(
+                    routine ->
+                        Stream.concat(
+                            routine.parameters().stream().map(RoutineDescriptor.Parameter::type),
+                            routine.resultColumns().stream().map(RoutineDescriptor.Column::type))));
+    if (!listTablesUsing(catalog, type).isEmpty()
+        || otherTypes.anyMatch(other -> type.equals(other.enumType()))) {
+      throw new MuroException(
+          SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+          "cannot drop type " + type.name() + " because other objects depend on it");
+    }
+    return SchemaObjects.replaceObjects(catalog, descriptor::equals, List.of());
+  }
+
+  static List<TableDescriptor> listTablesUsing(Catalog catalog, EnumType type) {
+    Predicate<Expression> usesType =
+        expression ->
+            Expressions.containsNode(expression, node -> type.equals(node.type().enumType()));
+    return Stream.concat(
+            SchemaObjects.listTablesWithColumn(
+                catalog,
+                column ->
+                    (!column.hidden() && type.equals(column.type().enumType()))
+                        || (column.defaultValue() != null && usesType.test(column.defaultValue())))
+                .stream(),
+            catalog.tables().values().stream()
+                .filter(
+                    table ->
+                        table.checks().stream().map(CheckConstraint::condition).anyMatch(usesType)))
+        .distinct()
+        .toList();
+  }
+
+  private static Expression refreshCasts(Expression expression, EnumType type) {
+    return Expressions.rewrite(
+        expression,
+        node ->
+            node instanceof Expression.Cast(var operand, var target, var explicit)
+                ? new Expression.Cast(operand, target.refreshLabels(type), explicit)
+                : node);
+  }
+}
