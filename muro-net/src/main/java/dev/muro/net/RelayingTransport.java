@@ -142,4 +142,7 @@ public final class RelayingTransport implements Transport {
       }
     }
   }
+
+@Override
+public DirectCalls getDirectCalls() { return direct.getDirectCalls(); }
 }

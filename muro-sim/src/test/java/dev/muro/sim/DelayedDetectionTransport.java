@@ -1,5 +1,6 @@
 package dev.muro.sim;
 
+import dev.muro.net.DirectCalls;
 import dev.muro.common.Bytes;
 import dev.muro.common.Clock;
 import dev.muro.common.NodeId;
@@ -17,10 +18,11 @@ import java.util.function.Supplier;
 final class DelayedDetectionTransport implements Transport {
   private final Transport delegate;
   private final Clock clock;
+private final DirectCalls directCalls;
   private final Supplier<Duration> detectionDelay;
   private final Map<NodeId, Long> unreachableSinceNanos = new HashMap<>();
 
-  DelayedDetectionTransport(Transport delegate, Clock clock, Supplier<Duration> detectionDelay) {
+  DelayedDetectionTransport(Transport delegate, Clock clock, Supplier<Duration> detectionDelay, DirectCalls directCalls) { this.directCalls = directCalls;
     this.delegate = delegate;
     this.clock = clock;
     this.detectionDelay = detectionDelay;
@@ -51,4 +53,7 @@ final class DelayedDetectionTransport implements Transport {
     boolean undetected = nowNanos - sinceNanos < detectionDelay.get().toNanos();
     return new LinkStatistics(link.peer(), undetected, link.rttNanos(), link.bytesSent());
   }
+
+@Override
+public DirectCalls getDirectCalls() { return directCalls; }
 }

@@ -42,7 +42,9 @@ public final class KvCluster {
 
   private record Node(ReplicaManager replicas, TxnNode transactions, Store store) {}
 
-  private final Simulation simulation;
+  final SimulatedDirectCalls directCalls = new SimulatedDirectCalls();
+
+private final Simulation simulation;
   private final WorkloadObserver observer;
   private final StagingLimits stagingLimits;
   private final Map<NodeId, Node> nodes = new TreeMap<>();
@@ -207,7 +209,7 @@ public final class KvCluster {
     Transport transport =
         new RelayingTransport(
             environment,
-            new DelayedDetectionTransport(network, environment.clock(), () -> detectionDelay));
+            new DelayedDetectionTransport(network, environment.clock(), () -> detectionDelay, directCalls.attachNode(environment)));
     ClusterTopology topology = simulation.getTopology();
     Store store = new MemoryStore(environment.disk());
     ReplicaManager replicas = new ReplicaManager(environment, topology, transport, store);

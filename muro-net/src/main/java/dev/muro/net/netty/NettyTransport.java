@@ -1,5 +1,7 @@
 package dev.muro.net.netty;
 
+import java.util.function.Consumer;
+import dev.muro.net.DirectCalls;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
 import dev.muro.common.Invariants;
@@ -57,6 +59,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private final NodeId localNode;
   private final SslContext serverTls;
   private final SslContext clientTls;
+private final SessionCalls sessionCalls;
 
   /** Keeps the signatures of handshakes off the loop. */
   private final ExecutorService connectPool = NettyEventLoop.createPool("peer-connect-", 2);
@@ -91,7 +94,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
     this.localNode = localNode;
     serverTls = tlsFiles.createContext(true, SslContext.defaultServerProvider());
     clientTls = tlsFiles.createContext(false, SslContext.defaultClientProvider());
-    for (NodeId peer : members) {
+    sessionCalls = new SessionCalls(localNode, clientTls);
+for (NodeId peer : members) {
       if (!peer.equals(localNode)) {
         linksByPeer.put(
             peer,
@@ -142,7 +146,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
             "peers must hold exactly one address for node " + member);
       }
     }
-    serverChannel.config().setAutoRead(true);
+    sessionCalls.addPeers(peers);
+serverChannel.config().setAutoRead(true);
     for (TrafficClass trafficClass : TrafficClass.values()) {
       dialedPeers.forEach(peer -> dialPeer(peer, getLink(peer.node(), trafficClass)));
     }
@@ -190,7 +195,12 @@ public final class NettyTransport implements Transport, AutoCloseable {
     return new LinkStatistics(peer, control.isReachable(), control.getRttNanos(), bytesSent);
   }
 
-  NodeId getLocalNode() {
+  @Override
+public DirectCalls getDirectCalls() { return sessionCalls; }
+
+void answerCall(Bytes request, Consumer<Bytes> reply) { loop.runTask(() -> reply.accept(sessionCalls.answerCall(request))); }
+
+NodeId getLocalNode() {
     return localNode;
   }
 
@@ -300,7 +310,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
       return;
     }
     List.copyOf(connections).forEach(PeerConnection::tick);
-    tickCount++;
+    tickCount++; sessionCalls.tick();
     linksByPeer.keySet().forEach(this::tickPeer);
     loop.schedule(TICK_NANOS, this::tick);
   }
@@ -314,7 +324,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     loop.getNettyLoop()
         .submit(
             () -> {
-              serverChannel.close();
+              serverChannel.close(); sessionCalls.close();
               List.copyOf(connections).forEach(PeerConnection::abort);
             })
         .awaitUninterruptibly();

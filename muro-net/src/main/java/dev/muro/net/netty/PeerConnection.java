@@ -1,5 +1,6 @@
 package dev.muro.net.netty;
 
+import javax.net.ssl.SSLEngine;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
 import dev.muro.common.Codec;
@@ -51,6 +52,9 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   private int silentTickCount;
   private boolean failed;
 
+/** Whether the dialer is a {@link CallConnection}. There is no link then. */
+private boolean servesCalls;
+
   PeerConnection(
       NettyTransport transport, Channel channel, SslHandler tls, @Nullable PeerLink dialedLink) {
     this.transport = transport;
@@ -89,23 +93,20 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     if (event instanceof SslHandshakeCompletionEvent handshake
         && handshake.isSuccess()
         && link != null) {
-      verifyIdentity(link.peer);
-      Bytes hello =
-          Codec.of(Hello.class)
-              .encode(new Hello(PROTOCOL_VERSION, transport.getLocalNode(), link.trafficClass));
-      channel.writeAndFlush(
-          channel
-              .alloc()
-              .heapBuffer()
-              .writeInt(hello.length())
-              .writeByte(Frame.HELLO)
-              .writeBytes(hello.unwrap()));
+      verifyIdentity(tls.engine(), link.peer);
+writeFrame(Frame.HELLO, encodeHello(transport.getLocalNode(), link.trafficClass)); channel.flush();
       link.attachConnection(this);
     }
   }
 
-  private void verifyIdentity(NodeId expectedPeer) throws IOException {
-    String subject = tls.engine().getSession().getPeerPrincipal().getName();
+  static Bytes encodeHello(NodeId source, TrafficClass trafficClass) { return Codec.of(Hello.class).encode(new Hello(PROTOCOL_VERSION, source, trafficClass)); }
+
+private void writeFrame(byte type, Bytes payload) { channel.write(channel.alloc().directBuffer(Frame.HEADER_BYTES + payload.length()).writeInt(payload.length()).writeByte(type).writeBytes(payload.unwrap())); }
+
+@Override
+public void channelReadComplete(ChannelHandlerContext context) { if (servesCalls) { channel.flush(); } }
+
+static void verifyIdentity(SSLEngine engine, NodeId expectedPeer) throws IOException { String subject = engine.getSession().getPeerPrincipal().getName();
     if (!subject.equals(TlsFiles.formatSubject(expectedPeer))) {
       throw new SSLException(
           "the peer's certificate is for "
@@ -132,7 +133,9 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void handleFrame(Frame frame) throws IOException {
-    if (link == null) {
+    if (servesCalls) {
+// A dialer that does not read its responses gets empty ones.
+transport.answerCall(channel.isWritable() ? frame.payload() : Bytes.EMPTY, response -> writeFrame(Frame.CALL, response)); } else if (link == null) {
       acceptHello(frame);
     } else if (frame.type() == Frame.PING) {
       link.sendFrame(new Frame(Frame.PONG, frame.payload()));
@@ -149,7 +152,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void acceptHello(Frame frame) throws IOException {
-    if (frame.type() != Frame.HELLO) {
+    if (frame.type() != Frame.HELLO && frame.type() != Frame.CALL) {
       throw new SSLException("expected a hello, got frame type " + frame.type());
     }
     long version = new BytesReader(frame.payload()).readSignedVarLong();
@@ -158,7 +161,8 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
           "the peer has protocol version " + version + ", expected " + PROTOCOL_VERSION);
     }
     Hello hello = Codec.of(Hello.class).decode(frame.payload());
-    verifyIdentity(hello.source());
+    verifyIdentity(tls.engine(), hello.source());
+if (frame.type() == Frame.CALL) { var _ = transport.getLink(hello.source(), hello.trafficClass()); servesCalls = true; return; }
     link = transport.getLink(hello.source(), hello.trafficClass());
     link.attachConnection(this);
   }

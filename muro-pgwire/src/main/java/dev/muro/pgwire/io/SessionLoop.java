@@ -1,5 +1,6 @@
 package dev.muro.pgwire.io;
 
+import dev.muro.common.SocketPoller;
 import dev.muro.common.ThreadClass;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Only platform threads may use the selector and its keys. A virtual thread that queues for one
  * of their monitors ahead of the carrier would need that carrier to proceed.
  */
-final class SessionLoop implements AutoCloseable {
+final class SessionLoop implements SocketPoller, AutoCloseable {
   /** A shorter interval limits stalls better, and costs an active node more wake-ups. */
   private static final long WATCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
@@ -60,12 +61,14 @@ final class SessionLoop implements AutoCloseable {
     threads.newThread(this::carryTasks).start();
   }
 
-  /** Registers {@code channel} without interests. {@code listener} must not block. */
+  @Override
+public
   SelectionKey registerChannel(SelectableChannel channel, Runnable listener) throws IOException {
     return channel.register(selector, 0, listener);
   }
 
-  /** Queues {@code task}. Thread-safe. */
+  @Override
+public
   void submitTask(Runnable task) {
     readyTasks.add(task);
     if (isSelecting.get() && isSelecting.compareAndSet(true, false)) {

@@ -1,5 +1,6 @@
 package dev.muro.pgwire.io;
 
+import dev.muro.common.SocketPoller;
 import dev.muro.common.resource.Metrics;
 import dev.muro.common.resource.Timing;
 import java.lang.management.ManagementFactory;
@@ -40,7 +41,7 @@ final class SessionScheduler implements Executor {
     try {
       Object builder =
           THREAD_BUILDER_CONSTRUCTOR.newInstance(new SessionScheduler(loop, pool, metrics));
-      ((Thread.Builder) builder).name("sql-session").start(session);
+      ((Thread.Builder) builder).name("sql-session").start(() -> ScopedValue.where(SocketPoller.CURRENT, loop).run(session));
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("cannot create a session's thread", e);
     }

@@ -1,5 +1,6 @@
 package dev.muro.txn.clock;
 
+import java.util.concurrent.atomic.AtomicLong;
 import dev.muro.common.NodeId;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -19,6 +20,7 @@ public final class HybridClock {
   private long medianOffsetNanos;
 
   private long lastTimestamp = 1;
+private final AtomicLong observedOffLoop = new AtomicLong();
 
   /** Creates a clock that is purely logical until a majority of {@code nodeCount} has reported. */
   public HybridClock(LongSupplier monotonicNanos, int nodeCount) {
@@ -46,13 +48,15 @@ public final class HybridClock {
 
   /** Returns a timestamp at or above every one that was returned or observed. */
   public long getTimestamp() {
-    lastTimestamp = Math.max(lastTimestamp, getPhysicalTime());
+    observeTimestamp(observedOffLoop.get());
+lastTimestamp = Math.max(lastTimestamp, getPhysicalTime());
     return lastTimestamp;
   }
 
   /** Returns a timestamp above every one that was returned or observed. */
   public long nextTimestamp() {
-    lastTimestamp = Math.max(lastTimestamp + 1, getPhysicalTime());
+    observeTimestamp(observedOffLoop.get());
+lastTimestamp = Math.max(lastTimestamp + 1, getPhysicalTime());
     return lastTimestamp;
   }
 
@@ -60,4 +64,7 @@ public final class HybridClock {
   public void observeTimestamp(long timestamp) {
     lastTimestamp = Math.max(lastTimestamp, timestamp);
   }
+
+/** Like {@link #observeTimestamp}, from any thread. */
+public void observeOffLoop(long timestamp) { observedOffLoop.accumulateAndGet(timestamp, Math::max); }
 }

@@ -134,8 +134,7 @@ final class AdaptiveSnapshot extends Snapshot {
     return new Response.SnapshotRows(previous.timestamp(), results);
   }
 
-  private void recordAnswer(List<ReadRequest> reads, Response.SnapshotRows rows) {
-    for (ReadResult result : rows.results()) {
+  private void recordAnswer(List<ReadRequest> reads, Response.SnapshotRows rows) { if (!rows.prefetchedRows().isEmpty()) { prefetch = rows; } for (ReadResult result : rows.results()) {
       // At a higher timestamp, a scan that stopped at a limit may reach unchecked keys.
       if (result.resumeSpan() != null) {
         return;
@@ -219,14 +218,12 @@ final class AdaptiveSnapshot extends Snapshot {
         case Response.SnapshotRows rows -> {
           adoptTimestamp(rows.timestamp());
           recordAnswer(reads, rows);
-          if (!rows.prefetchedRows().isEmpty()) {
-            prefetch = rows;
-          }
+          
           yield rows.results();
         }
         case Response.Uncertain answer -> {
           uncertain = true;
-          gateway.node().getClock().observeTimestamp(answer.freshTimestamp());
+          gateway.node().getDirectReader().observeTimestamp(answer.freshTimestamp());
           timestamp = Math.max(timestamp, answer.freshTimestamp());
           restartCounts.merge(group, 1, Integer::sum);
           recordFresh(reads, answer.freshTimestamp());
@@ -240,8 +237,7 @@ final class AdaptiveSnapshot extends Snapshot {
     }
 
     private void adoptTimestamp(long picked) {
-      // A direct read relies on this.
-      gateway.node().getClock().observeTimestamp(picked);
+      gateway.node().getDirectReader().observeTimestamp(picked);
       readTimestamp = picked;
       if (timestamp == 0) {
         timestamp = picked;

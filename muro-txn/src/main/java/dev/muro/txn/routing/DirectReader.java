@@ -6,13 +6,12 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Lets a gateway read the keys whose lease its own node holds, without the node loop. */
-@FunctionalInterface
+/** Lets a gateway read the keys whose lease a node of its site holds, without its node loop. */
 public interface DirectReader {
   /**
    * Reads on the calling thread, which may be any.
    *
-   * @param timestamp one that this node's clock has reached, or 0 to pick one
+   * @param timestamp 0 to pick one
    * @param callback gets rows that are fresh at their timestamp, or null if the reads need a
    *     request
    */
@@ -21,4 +20,7 @@ public interface DirectReader {
       long schemaVersion,
       long timestamp,
       Consumer<Response.@Nullable SnapshotRows> callback);
+
+/** Raises the node's clock to {@code timestamp}, so that this node can serve it directly. Confined to the node loop. */
+void observeTimestamp(long timestamp);
 }

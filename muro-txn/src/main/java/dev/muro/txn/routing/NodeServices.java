@@ -1,5 +1,6 @@
 package dev.muro.txn.routing;
 
+import dev.muro.net.DirectCalls;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Cancellable;
@@ -66,7 +67,7 @@ public final class NodeServices {
   private final Map<NodeId, LinkStatistics> links = new HashMap<>();
   private long linksExpireNanos;
   private @Nullable GroupDirectory directory;
-  private DirectReader directReader = (_, _, _, callback) -> callback.accept(null);
+  private @Nullable DirectReader directReader;
   private LocalViewOpener localViewOpener =
       (_, _, callback) -> callback.accept(new LocalView.Absent());
 
@@ -115,8 +116,9 @@ public final class NodeServices {
 
   /** Thread-safe. */
   public DirectReader getDirectReader() {
-    return directReader;
-  }
+    return requireNonNull(directReader, "the transaction server has not been created"); }
+
+public DirectCalls getDirectCalls() { return transport.getDirectCalls(); }
 
   /** Must precede {@link #start}. */
   public void setDirectReader(DirectReader reader) {

@@ -39,7 +39,7 @@ final class DirectRead {
   private @Nullable List<ReadResult> results;
   private List<KeyValue> prefetchedRows = List.of();
 
-  /** {@code timestamp} is 0 to pick one, and must otherwise not be above the node's clock. */
+  /** {@code timestamp} is 0 to pick one. */
   DirectRead(DirectReads permits, List<ReadRequest> reads, long schemaVersion, long timestamp) {
     this.permits = permits;
     this.reads = reads;
@@ -65,7 +65,8 @@ final class DirectRead {
       pickedTimestamp = Math.max(pickedTimestamp, terms.readTimestamp());
     }
     timestamp = timestamp == 0 ? pickedTimestamp : timestamp;
-    // Only now: a write that an earlier check missed could lie below a later permit's timestamp.
+    if (!permits.hasReached(timestamp)) { return false; }
+// Only now: a write that an earlier check missed could lie below a later permit's timestamp.
     for (int index = 0; index < reads.size(); index++) {
       PendingWrites pending = admitted.get(index).permit().getPendingWrites();
       if (pending.overlapsRange(KeyRange.ofRead(reads.get(index)))) {

@@ -58,7 +58,7 @@ final class DirectReadPermit {
       registered = descriptor;
       group.directReads().addPermit(this, epoch, descriptor.spans());
     }
-    group.node().getClock().observeTimestamp(readTimestamp);
+    group.directReads().observeTimestamp(readTimestamp);
     long minTimestamp = group.getLimits().collectionThreshold();
     terms = new Terms(epoch, fences, minTimestamp, readTimestamp, maxTimestamp, lease);
   }

@@ -1,5 +1,6 @@
 package dev.muro.txn.server;
 
+import dev.muro.txn.clock.HybridClock;
 import dev.muro.common.Bytes;
 import dev.muro.common.EventLoop;
 import dev.muro.common.Span;
@@ -16,8 +17,8 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A node's permits by key, and the reads that run under them. Thread-safe. */
-final class DirectReads implements DirectReader {
+/** A node's permits by key, and the reads that run under them. */
+final class DirectReads {
   /** Keys up to {@code end} that {@code permit} covered in {@code epoch}. */
   record PermittedSpan(Bytes end, DirectReadPermit permit, long epoch) {
     /** Returns the present terms, or null if the epoch is over. */
@@ -32,39 +33,45 @@ final class DirectReads implements DirectReader {
   private final StoreReader store;
   private final EventLoop loop;
 
-  DirectReads(StoreReader store, EventLoop loop) {
+  private final HybridClock clock;
+
+/** The clock was here between two appends, so every write at or below it has been appended. */
+private volatile long reachedTimestamp;
+
+DirectReads(StoreReader store, EventLoop loop, HybridClock clock) { this.clock = clock;
     this.store = store;
     this.loop = loop;
   }
 
-  @Override
-  public void readOnCaller(
+  /** Raises the clock to {@code timestamp}, and lets other threads read up to the clock. */
+void observeTimestamp(long timestamp) { clock.observeTimestamp(timestamp); reachedTimestamp = clock.getTimestamp(); }
+
+/** Thread-safe. */
+boolean hasReached(long timestamp) { return timestamp <= reachedTimestamp; }
+
+/** Reads on the calling thread. Returns false, without a callback, unless the read is admitted. */
+boolean startRead(
       List<ReadRequest> reads,
       long schemaVersion,
       long timestamp,
       Consumer<Response.@Nullable SnapshotRows> callback) {
     DirectRead read = new DirectRead(this, reads, schemaVersion, timestamp);
     if (!read.admitReads()) {
-      callback.accept(null);
-      return;
+      return false;
     }
     loop.runOnCaller(
         () -> {
           read.readStore(store);
           loop.runOnCaller(() -> callback.accept(read.validateResults()));
-        });
+        }); return true;
   }
 
   /**
    * Answers a fresh read from a gateway, on the node loop, with the rows that its index scans name.
    * Returns null if it needs the general path.
    */
-  Response.@Nullable SnapshotRows answerRequest(Request.SnapshotRead request) {
-    if (request.mode() != SnapshotMode.PICK && request.mode() != SnapshotMode.CHECK) {
-      return null;
-    }
-    DirectRead read =
-        new DirectRead(this, request.reads(), request.schemaVersion(), request.timestamp());
+  Response.@Nullable SnapshotRows readOnLoop(List<ReadRequest> reads, long schemaVersion, long timestamp) { if (!hasReached(timestamp)) { observeTimestamp(timestamp); }
+DirectRead read = new DirectRead(this, reads, schemaVersion, timestamp);
     if (!read.admitReads()) {
       return null;
     }

@@ -1,0 +1,79 @@
+package dev.muro.net.netty;
+
+import dev.muro.common.Bytes;
+import dev.muro.common.NodeId;
+import dev.muro.common.SocketPoller;
+import dev.muro.net.DirectCalls;
+import io.netty.handler.ssl.SslContext;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+
+/** Keeps a {@link CallConnection} from each poller to each peer that its sessions call. */
+final class SessionCalls implements DirectCalls {
+  private record Route(SocketPoller poller, NodeId peer) {}
+
+  private final NodeId localNode;
+  private final SslContext clientTls;
+  private final Map<NodeId, PeerAddress> addresses = new ConcurrentHashMap<>();
+  private final Map<Route, CallConnection> connections = new ConcurrentHashMap<>();
+  private volatile UnaryOperator<Bytes> handler = _ -> Bytes.EMPTY;
+
+  SessionCalls(NodeId localNode, SslContext clientTls) {
+    this.localNode = localNode;
+    this.clientTls = clientTls;
+  }
+
+  @Override
+  public void serveCalls(UnaryOperator<Bytes> newHandler) {
+    handler = newHandler;
+  }
+
+  @Override
+  public void callPeer(NodeId peer, Bytes request, Consumer<Bytes> callback) {
+    if (!SocketPoller.CURRENT.isBound() || request.length() > MAX_MESSAGE_BYTES) {
+      callback.accept(Bytes.EMPTY);
+      return;
+    }
+    Route route = new Route(SocketPoller.CURRENT.get(), peer);
+    CallConnection connection = connections.get(route);
+    if (connection != null) {
+      connection.sendCall(request, callback);
+      return;
+    }
+    // The next tick dials it.
+    connections.putIfAbsent(route, new CallConnection(route.poller()));
+    callback.accept(Bytes.EMPTY);
+  }
+
+  /** Returns the response to {@code request}. An empty request only keeps its connection open. */
+  Bytes answerCall(Bytes request) {
+    Bytes response = request.length() == 0 ? request : handler.apply(request);
+    return response.length() > MAX_MESSAGE_BYTES ? Bytes.EMPTY : response;
+  }
+
+  void addPeers(Collection<PeerAddress> peers) {
+    peers.forEach(peer -> addresses.put(peer.node(), peer));
+  }
+
+  /** Dials new connections, ends silent ones and drops ended ones. Confined to the node loop. */
+  void tick() {
+    connections.values().removeIf(CallConnection::hasEnded);
+    connections.forEach(
+        (route, connection) -> {
+          PeerAddress address = addresses.get(route.peer());
+          if (connection.tick() == 1 && address != null) {
+            Thread.ofPlatform()
+                .name("peer-call-connect")
+                .daemon()
+                .start(() -> connection.connectToPeer(localNode, address, clientTls));
+          }
+        });
+  }
+
+  void close() {
+    connections.values().forEach(CallConnection::close);
+  }
+}

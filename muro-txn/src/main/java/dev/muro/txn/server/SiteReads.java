@@ -1,0 +1,91 @@
+package dev.muro.txn.server;
+
+import dev.muro.common.Bytes;
+import dev.muro.common.Codec;
+import dev.muro.common.NodeId;
+import dev.muro.net.DirectCalls;
+import dev.muro.replica.GroupRoute;
+import dev.muro.replica.Layout;
+import dev.muro.txn.api.ReadRequest;
+import dev.muro.txn.protocol.KeyRange;
+import dev.muro.txn.protocol.Response;
+import dev.muro.txn.routing.DirectReader;
+import dev.muro.txn.routing.NodeServices;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a {@link DirectRead} at this node, or at the one node of its site that has all the leases. */
+final class SiteReads implements DirectReader {
+  /** {@code timestamp} is 0 to pick one. */
+  record SiteRead(long schemaVersion, long timestamp, List<ReadRequest> reads) {}
+
+  private static final Codec<SiteRead> REQUEST_CODEC = Codec.of(SiteRead.class);
+  private static final Codec<Response.SnapshotRows> RESPONSE_CODEC = Codec.of(Response.SnapshotRows.class);
+
+  private final NodeServices node;
+  private final DirectReads localReads;
+  private final DirectCalls calls;
+
+  SiteReads(NodeServices node, DirectReads localReads) {
+    this.node = node;
+    this.localReads = localReads;
+    calls = node.getDirectCalls();
+    calls.serveCalls(this::answerCall);
+  }
+
+  @Override
+  public void observeTimestamp(long timestamp) {
+    localReads.observeTimestamp(timestamp);
+  }
+
+  @Override
+  public void readOnCaller(List<ReadRequest> reads, long schemaVersion, long timestamp, Consumer<Response.@Nullable SnapshotRows> callback) {
+    if (localReads.startRead(reads, schemaVersion, timestamp, callback)) {
+      return;
+    }
+    NodeId peer = findPeer(reads);
+    if (peer == null) {
+      callback.accept(null);
+      return;
+    }
+    calls.callPeer(peer, REQUEST_CODEC.encode(new SiteRead(schemaVersion, timestamp, reads)),
+        response -> callback.accept(response.length() == 0 ? null : decodeResponse(response)));
+  }
+
+  private Response.SnapshotRows decodeResponse(Bytes response) { Response.SnapshotRows rows = RESPONSE_CODEC.decode(response); node.getClock().observeOffLoop(rows.timestamp()); return rows; }
+
+private Bytes answerCall(Bytes message) {
+    SiteRead request = REQUEST_CODEC.decode(message);
+    Response.SnapshotRows rows = localReads.readOnLoop(request.reads(), request.schemaVersion(), request.timestamp());
+    return rows == null ? Bytes.EMPTY : RESPONSE_CODEC.encode(rows);
+  }
+
+  private @Nullable NodeId findPeer(List<ReadRequest> reads) {
+    if (reads.size() > SnapshotExecutor.MAX_INLINE_READ_COUNT) {
+      return null;
+    }
+    Layout layout = node.getLayout();
+    NodeId peer = null;
+    for (ReadRequest read : reads) {
+      NodeId holder = findHolderInSite(layout.locateKey(KeyRange.ofRead(read).start()));
+      if (holder == null || (peer != null && !peer.equals(holder))) {
+        return null;
+      }
+      peer = holder;
+    }
+    return node.getSelf().equals(peer) ? null : peer;
+  }
+
+  private @Nullable NodeId findHolderInSite(GroupRoute route) {
+    if (node.isInSameSite(route.leader())) {
+      return route.leader();
+    }
+    for (NodeId holder : route.descriptor().readLeaseHolders()) {
+      if (node.isInSameSite(holder)) {
+        return holder;
+      }
+    }
+    return null;
+  }
+}
