@@ -143,6 +143,8 @@ public final class RelayingTransport implements Transport {
     }
   }
 
-@Override
-public DirectCalls getDirectCalls() { return direct.getDirectCalls(); }
+  @Override
+  public DirectCalls getDirectCalls() {
+    return direct.getDirectCalls();
+  }
 }

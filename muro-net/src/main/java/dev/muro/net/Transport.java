@@ -27,6 +27,8 @@ public interface Transport {
   /** Returns one entry per other node, ordered by identifier. */
   List<LinkStatistics> getLinkStatistics();
 
-/** Returns the calls that bypass the node loop of the caller. */
-default DirectCalls getDirectCalls() { return DirectCalls.NONE; }
+  /** Returns the calls that bypass the node loop of the caller. */
+  default DirectCalls getDirectCalls() {
+    return DirectCalls.NONE;
+  }
 }

@@ -1,9 +1,9 @@
 package dev.muro.sim;
 
-import dev.muro.net.DirectCalls;
 import dev.muro.common.Bytes;
 import dev.muro.common.Clock;
 import dev.muro.common.NodeId;
+import dev.muro.net.DirectCalls;
 import dev.muro.net.LinkStatistics;
 import dev.muro.net.Service;
 import dev.muro.net.TrafficClass;
@@ -18,11 +18,13 @@ import java.util.function.Supplier;
 final class DelayedDetectionTransport implements Transport {
   private final Transport delegate;
   private final Clock clock;
-private final DirectCalls directCalls;
+  private final DirectCalls directCalls;
   private final Supplier<Duration> detectionDelay;
   private final Map<NodeId, Long> unreachableSinceNanos = new HashMap<>();
 
-  DelayedDetectionTransport(Transport delegate, Clock clock, Supplier<Duration> detectionDelay, DirectCalls directCalls) { this.directCalls = directCalls;
+  DelayedDetectionTransport(
+      Transport delegate, Clock clock, Supplier<Duration> detectionDelay, DirectCalls directCalls) {
+    this.directCalls = directCalls;
     this.delegate = delegate;
     this.clock = clock;
     this.detectionDelay = detectionDelay;
@@ -54,6 +56,8 @@ private final DirectCalls directCalls;
     return new LinkStatistics(link.peer(), undetected, link.rttNanos(), link.bytesSent());
   }
 
-@Override
-public DirectCalls getDirectCalls() { return directCalls; }
+  @Override
+  public DirectCalls getDirectCalls() {
+    return directCalls;
+  }
 }

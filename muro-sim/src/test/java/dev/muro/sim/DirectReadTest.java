@@ -106,17 +106,19 @@ class DirectReadTest {
   }
 
   @Test
-void entryThatIsAppliedBeforeASplitDoesNotRenewThePermit() {
- CompletableFuture<Long> transfer = bank.runDeferredTransfer(HOME_LEADER, HOME_ACCOUNT + 2, HOME_ACCOUNT + 3);
- cluster.runFor(Duration.ofMillis(10));
- List<Span> moved = List.of(BankKeys.getAccountSpan(HOME_ACCOUNT, HOME_ACCOUNT + 2));
- var _ = cluster.getAdmin(HOME_LEADER).split(fixture.homeGroup, GroupAdmin.ANY_GENERATION, moved);
- cluster.await(transfer);
+  void entryThatIsAppliedBeforeASplitDoesNotRenewThePermit() {
+    CompletableFuture<Long> transfer =
+        bank.runDeferredTransfer(HOME_LEADER, HOME_ACCOUNT + 2, HOME_ACCOUNT + 3);
+    cluster.runFor(Duration.ofMillis(10));
+    List<Span> moved = List.of(BankKeys.getAccountSpan(HOME_ACCOUNT, HOME_ACCOUNT + 2));
+    var _ =
+        cluster.getAdmin(HOME_LEADER).split(fixture.homeGroup, GroupAdmin.ANY_GENERATION, moved);
+    cluster.await(transfer);
 
- assertThat(bank.readAccount(HOME_LEADER, HOME_ACCOUNT)).isNotDone();
-}
+    assertThat(bank.readAccount(HOME_LEADER, HOME_ACCOUNT)).isNotDone();
+  }
 
-@Test
+  @Test
   void indexScanAtAnotherNodeBringsItsRowsAlong() {
     Bytes rowKey = encodeAccountKey(HOME_ACCOUNT);
     Bytes entryKey = BankKeys.encodeLedgerKey(HOME_ACCOUNT + 1, 1);
@@ -146,7 +148,7 @@ void entryThatIsAppliedBeforeASplitDoesNotRenewThePermit() {
           .setPreemption(() -> random.nextBoolean() ? 0 : 1L << random.nextInt(10, 33));
     }
     cluster.directCalls.enableCalls();
-LayoutShuffler shuffler = new LayoutShuffler(cluster, SEED);
+    LayoutShuffler shuffler = new LayoutShuffler(cluster, SEED);
     bank.start();
     shuffler.start();
     readAtLeaders();
@@ -159,7 +161,7 @@ LayoutShuffler shuffler = new LayoutShuffler(cluster, SEED);
 
     bank.checkFinalState(HOME_NEIGHBOR);
     assertThat(directCount).isGreaterThan(20);
-assertThat(cluster.directCalls.getAnsweredCount()).isGreaterThan(100);
+    assertThat(cluster.directCalls.getAnsweredCount()).isGreaterThan(100);
   }
 
   private void readAtLeaders() {
@@ -170,8 +172,10 @@ assertThat(cluster.directCalls.getAnsweredCount()).isGreaterThan(100);
       var _ = bank.readInRounds(leader, random.nextInt(BankWorkload.ACCOUNT_COUNT), account);
     }
     NodeId neighbor = KvCluster.getNode((leader.value() - 1) / 2, leader.value() % 2);
-if (cluster.isRunning(neighbor)) { var _ = bank.readInRounds(neighbor, account, random.nextInt(BankWorkload.ACCOUNT_COUNT)); }
-if (isReading) {
+    if (cluster.isRunning(neighbor)) {
+      var _ = bank.readInRounds(neighbor, account, random.nextInt(BankWorkload.ACCOUNT_COUNT));
+    }
+    if (isReading) {
       cluster.schedule(random.nextLong(10_000_000), this::readAtLeaders);
     }
   }

@@ -44,7 +44,7 @@ public final class KvCluster {
 
   final SimulatedDirectCalls directCalls = new SimulatedDirectCalls();
 
-private final Simulation simulation;
+  private final Simulation simulation;
   private final WorkloadObserver observer;
   private final StagingLimits stagingLimits;
   private final Map<NodeId, Node> nodes = new TreeMap<>();
@@ -209,7 +209,11 @@ private final Simulation simulation;
     Transport transport =
         new RelayingTransport(
             environment,
-            new DelayedDetectionTransport(network, environment.clock(), () -> detectionDelay, directCalls.attachNode(environment)));
+            new DelayedDetectionTransport(
+                network,
+                environment.clock(),
+                () -> detectionDelay,
+                directCalls.attachNode(environment)));
     ClusterTopology topology = simulation.getTopology();
     Store store = new MemoryStore(environment.disk());
     ReplicaManager replicas = new ReplicaManager(environment, topology, transport, store);

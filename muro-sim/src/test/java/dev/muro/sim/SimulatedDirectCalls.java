@@ -46,14 +46,19 @@ final class SimulatedDirectCalls {
           return;
         }
         CompletableFuture<Bytes> first = new CompletableFuture<>();
-        Consumer<Bytes> reply = response -> {
-          if (first.complete(response)) {
-            answeredCount += response.length() > 0 ? 1 : 0;
-            loop.runOnCaller(() -> callback.accept(response));
-          }
-        };
+        Consumer<Bytes> reply =
+            response -> {
+              if (first.complete(response)) {
+                answeredCount += response.length() > 0 ? 1 : 0;
+                loop.runOnCaller(() -> callback.accept(response));
+              }
+            };
         Server server = servers.get(peer);
-        server.loop().execute(() -> server.loop().runOnCaller(() -> reply.accept(server.handler().apply(request))));
+        server
+            .loop()
+            .execute(
+                () ->
+                    server.loop().runOnCaller(() -> reply.accept(server.handler().apply(request))));
         loop.schedule(TIMEOUT.toNanos(), () -> reply.accept(Bytes.EMPTY));
       }
     };

@@ -1,21 +1,21 @@
 package dev.muro.net.netty;
 
-import java.net.SocketTimeoutException;
-import java.nio.channels.CancelledKeyException;
-import dev.muro.net.TrafficClass;
-import io.netty.util.ReferenceCountUtil;
 import dev.muro.common.Bytes;
 import dev.muro.common.NodeId;
 import dev.muro.common.SocketPoller;
+import dev.muro.net.TrafficClass;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.SocketTimeoutException;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
+import java.nio.channels.CancelledKeyException;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayDeque;
@@ -135,9 +135,11 @@ final class CallConnection {
     }
   }
 
-  private synchronized void registerSocket(SocketChannel opened, TlsClientSocket socket, NodeId localNode) {
+  private synchronized void registerSocket(
+      SocketChannel opened, TlsClientSocket socket, NodeId localNode) {
     try {
-      frames.offerFrame(new Frame(Frame.CALL, PeerConnection.encodeHello(localNode, TrafficClass.FOREGROUND)));
+      frames.offerFrame(
+          new Frame(Frame.CALL, PeerConnection.encodeHello(localNode, TrafficClass.FOREGROUND)));
       established = new Established(socket, poller.registerChannel(opened, this::handleReadiness));
       flushCalls();
     } catch (IOException e) {

@@ -21,10 +21,12 @@ record Frame(byte type, Bytes payload) {
   /** Names a node that has stopped answering the sender. */
   static final byte SUSPICION = -4;
 
-  /** A direct call or its response. As a dialer's first frame, the hello of a connection for them. */
-static final byte CALL = -5;
+  /**
+   * A direct call or its response. As a dialer's first frame, the hello of a connection for them.
+   */
+  static final byte CALL = -5;
 
-int getWireBytes() {
+  int getWireBytes() {
     return HEADER_BYTES + payload.length();
   }
 }

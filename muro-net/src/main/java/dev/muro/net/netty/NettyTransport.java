@@ -1,11 +1,10 @@
 package dev.muro.net.netty;
 
-import java.util.function.Consumer;
-import dev.muro.net.DirectCalls;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
 import dev.muro.common.Invariants;
 import dev.muro.common.NodeId;
+import dev.muro.net.DirectCalls;
 import dev.muro.net.LinkStatistics;
 import dev.muro.net.Service;
 import dev.muro.net.TrafficClass;
@@ -32,6 +31,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,7 +59,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private final NodeId localNode;
   private final SslContext serverTls;
   private final SslContext clientTls;
-private final SessionCalls sessionCalls;
+  private final SessionCalls sessionCalls;
 
   /** Keeps the signatures of handshakes off the loop. */
   private final ExecutorService connectPool = NettyEventLoop.createPool("peer-connect-", 2);
@@ -95,7 +95,7 @@ private final SessionCalls sessionCalls;
     serverTls = tlsFiles.createContext(true, SslContext.defaultServerProvider());
     clientTls = tlsFiles.createContext(false, SslContext.defaultClientProvider());
     sessionCalls = new SessionCalls(localNode, clientTls);
-for (NodeId peer : members) {
+    for (NodeId peer : members) {
       if (!peer.equals(localNode)) {
         linksByPeer.put(
             peer,
@@ -147,7 +147,7 @@ for (NodeId peer : members) {
       }
     }
     sessionCalls.addPeers(peers);
-serverChannel.config().setAutoRead(true);
+    serverChannel.config().setAutoRead(true);
     for (TrafficClass trafficClass : TrafficClass.values()) {
       dialedPeers.forEach(peer -> dialPeer(peer, getLink(peer.node(), trafficClass)));
     }
@@ -196,11 +196,15 @@ serverChannel.config().setAutoRead(true);
   }
 
   @Override
-public DirectCalls getDirectCalls() { return sessionCalls; }
+  public DirectCalls getDirectCalls() {
+    return sessionCalls;
+  }
 
-void answerCall(Bytes request, Consumer<Bytes> reply) { loop.runTask(() -> reply.accept(sessionCalls.answerCall(request))); }
+  void answerCall(Bytes request, Consumer<Bytes> reply) {
+    loop.runTask(() -> reply.accept(sessionCalls.answerCall(request)));
+  }
 
-NodeId getLocalNode() {
+  NodeId getLocalNode() {
     return localNode;
   }
 
@@ -310,7 +314,8 @@ NodeId getLocalNode() {
       return;
     }
     List.copyOf(connections).forEach(PeerConnection::tick);
-    tickCount++; sessionCalls.tick();
+    tickCount++;
+    sessionCalls.tick();
     linksByPeer.keySet().forEach(this::tickPeer);
     loop.schedule(TICK_NANOS, this::tick);
   }
@@ -324,7 +329,8 @@ NodeId getLocalNode() {
     loop.getNettyLoop()
         .submit(
             () -> {
-              serverChannel.close(); sessionCalls.close();
+              serverChannel.close();
+              sessionCalls.close();
               List.copyOf(connections).forEach(PeerConnection::abort);
             })
         .awaitUninterruptibly();

@@ -1,6 +1,5 @@
 package dev.muro.net.netty;
 
-import javax.net.ssl.SSLEngine;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
 import dev.muro.common.Codec;
@@ -15,6 +14,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.util.List;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,8 +52,8 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   private int silentTickCount;
   private boolean failed;
 
-/** Whether the dialer is a {@link CallConnection}. There is no link then. */
-private boolean servesCalls;
+  /** Whether the dialer is a {@link CallConnection}. There is no link then. */
+  private boolean servesCalls;
 
   PeerConnection(
       NettyTransport transport, Channel channel, SslHandler tls, @Nullable PeerLink dialedLink) {
@@ -94,19 +94,35 @@ private boolean servesCalls;
         && handshake.isSuccess()
         && link != null) {
       verifyIdentity(tls.engine(), link.peer);
-writeFrame(Frame.HELLO, encodeHello(transport.getLocalNode(), link.trafficClass)); channel.flush();
+      writeFrame(Frame.HELLO, encodeHello(transport.getLocalNode(), link.trafficClass));
+      channel.flush();
       link.attachConnection(this);
     }
   }
 
-  static Bytes encodeHello(NodeId source, TrafficClass trafficClass) { return Codec.of(Hello.class).encode(new Hello(PROTOCOL_VERSION, source, trafficClass)); }
+  static Bytes encodeHello(NodeId source, TrafficClass trafficClass) {
+    return Codec.of(Hello.class).encode(new Hello(PROTOCOL_VERSION, source, trafficClass));
+  }
 
-private void writeFrame(byte type, Bytes payload) { channel.write(channel.alloc().directBuffer(Frame.HEADER_BYTES + payload.length()).writeInt(payload.length()).writeByte(type).writeBytes(payload.unwrap())); }
+  private void writeFrame(byte type, Bytes payload) {
+    channel.write(
+        channel
+            .alloc()
+            .directBuffer(Frame.HEADER_BYTES + payload.length())
+            .writeInt(payload.length())
+            .writeByte(type)
+            .writeBytes(payload.unwrap()));
+  }
 
-@Override
-public void channelReadComplete(ChannelHandlerContext context) { if (servesCalls) { channel.flush(); } }
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (servesCalls) {
+      channel.flush();
+    }
+  }
 
-static void verifyIdentity(SSLEngine engine, NodeId expectedPeer) throws IOException { String subject = engine.getSession().getPeerPrincipal().getName();
+  static void verifyIdentity(SSLEngine engine, NodeId expectedPeer) throws IOException {
+    String subject = engine.getSession().getPeerPrincipal().getName();
     if (!subject.equals(TlsFiles.formatSubject(expectedPeer))) {
       throw new SSLException(
           "the peer's certificate is for "
@@ -134,8 +150,11 @@ static void verifyIdentity(SSLEngine engine, NodeId expectedPeer) throws IOExcep
 
   private void handleFrame(Frame frame) throws IOException {
     if (servesCalls) {
-// A dialer that does not read its responses gets empty ones.
-transport.answerCall(channel.isWritable() ? frame.payload() : Bytes.EMPTY, response -> writeFrame(Frame.CALL, response)); } else if (link == null) {
+      // A dialer that does not read its responses gets empty ones.
+      transport.answerCall(
+          channel.isWritable() ? frame.payload() : Bytes.EMPTY,
+          response -> writeFrame(Frame.CALL, response));
+    } else if (link == null) {
       acceptHello(frame);
     } else if (frame.type() == Frame.PING) {
       link.sendFrame(new Frame(Frame.PONG, frame.payload()));
@@ -162,7 +181,11 @@ transport.answerCall(channel.isWritable() ? frame.payload() : Bytes.EMPTY, respo
     }
     Hello hello = Codec.of(Hello.class).decode(frame.payload());
     verifyIdentity(tls.engine(), hello.source());
-if (frame.type() == Frame.CALL) { var _ = transport.getLink(hello.source(), hello.trafficClass()); servesCalls = true; return; }
+    if (frame.type() == Frame.CALL) {
+      var _ = transport.getLink(hello.source(), hello.trafficClass());
+      servesCalls = true;
+      return;
+    }
     link = transport.getLink(hello.source(), hello.trafficClass());
     link.attachConnection(this);
   }

@@ -34,7 +34,8 @@ final class TlsClientSocket {
         case NEED_WRAP -> write(ByteBuffer.allocate(0));
         case NEED_TASK -> engine.getDelegatedTask().run();
         case NEED_UNWRAP, NEED_UNWRAP_AGAIN -> {
-          if (!decryptRecords() && engine.getHandshakeStatus() == SSLEngineResult.HandshakeStatus.NEED_UNWRAP) {
+          if (!decryptRecords()
+              && engine.getHandshakeStatus() == SSLEngineResult.HandshakeStatus.NEED_UNWRAP) {
             receiveBytes();
           }
         }
@@ -77,8 +78,8 @@ final class TlsClientSocket {
   private boolean decryptRecords() throws IOException {
     received.flip();
     boolean hasProgress;
-// After a delegated task, the handshake goes on without further input.
-do {
+    // After a delegated task, the handshake goes on without further input.
+    do {
       SSLEngineResult result = checkOpen(engine.unwrap(received, decrypted));
       hasProgress = result.bytesConsumed() + result.bytesProduced() > 0;
     } while (hasProgress && received.hasRemaining());

@@ -1,12 +1,12 @@
 package dev.muro.net.netty;
 
-import dev.muro.common.SocketPoller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
 import dev.muro.common.Invariants;
 import dev.muro.common.NodeId;
+import dev.muro.common.SocketPoller;
 import dev.muro.common.WorkClass;
 import dev.muro.net.LinkStatistics;
 import dev.muro.net.Service;
@@ -256,38 +256,49 @@ class NettyTransportTest {
     assertThat(listener.fatalError).isNotDone();
   }
 
-@Test
-void directCallsAreAnsweredInOrderAndDeclinedWhileThePeerIsSilent() throws Exception {
- TestNode listener = startListener(0, getFiles(LISTENER));
- listener.transport.getDirectCalls().serveCalls(request -> request.slice(0, 1).concat(request.slice(0, request.length() / 8)));
- TestNode dialer = startDialer(listener.getPort(), getFiles(DIALER));
- try (TestPoller poller = new TestPoller()) {
-  BooleanSupplier isAnswered = () -> callListener(dialer, poller, Bytes.of(1)).join().length() > 0;
-  waitUntil(isAnswered);
+  @Test
+  void directCallsAreAnsweredInOrderAndDeclinedWhileThePeerIsSilent() throws Exception {
+    TestNode listener = startListener(0, getFiles(LISTENER));
+    listener
+        .transport
+        .getDirectCalls()
+        .serveCalls(request -> request.slice(0, 1).concat(request.slice(0, request.length() / 8)));
+    TestNode dialer = startDialer(listener.getPort(), getFiles(DIALER));
+    try (TestPoller poller = new TestPoller()) {
+      BooleanSupplier isAnswered =
+          () -> callListener(dialer, poller, Bytes.of(1)).join().length() > 0;
+      waitUntil(isAnswered);
 
-  // The requests fill the socket while the peer's loop is blocked.
-  CompletableFuture<Void> release = new CompletableFuture<>();
-  listener.loop.execute(release::join);
-  List<CompletableFuture<Bytes>> responses = new ArrayList<>();
-  for (int index = 0; index < 100; index++) { responses.add(callListener(dialer, poller, Bytes.of(index).concat(Bytes.wrap(new byte[120_000])))); }
-  release.complete(null);
-  assertThat(responses.getFirst().join().length()).isEqualTo(15_001);
-  for (int index = 0; index < responses.size(); index++) {
-    Bytes response = responses.get(index).join();
-    assertThat(response.length() == 0 ? index : response.get(0)).isEqualTo(index);
+      // The requests fill the socket while the peer's loop is blocked.
+      CompletableFuture<Void> release = new CompletableFuture<>();
+      listener.loop.execute(release::join);
+      List<CompletableFuture<Bytes>> responses = new ArrayList<>();
+      for (int index = 0; index < 100; index++) {
+        responses.add(
+            callListener(dialer, poller, Bytes.of(index).concat(Bytes.wrap(new byte[120_000]))));
+      }
+      release.complete(null);
+      assertThat(responses.getFirst().join().length()).isEqualTo(15_001);
+      for (int index = 0; index < responses.size(); index++) {
+        Bytes response = responses.get(index).join();
+        assertThat(response.length() == 0 ? index : response.get(0)).isEqualTo(index);
+      }
+
+      CompletableFuture<Void> resumption = new CompletableFuture<>();
+      listener.loop.execute(resumption::join);
+      waitUntil(() -> !isAnswered.getAsBoolean());
+      resumption.complete(null);
+      waitUntil(isAnswered);
+    }
   }
 
-  CompletableFuture<Void> resumption = new CompletableFuture<>();
-  listener.loop.execute(resumption::join);
-  waitUntil(() -> !isAnswered.getAsBoolean());
-  resumption.complete(null);
-  waitUntil(isAnswered);
- }
-}
-
-private static CompletableFuture<Bytes> callListener(TestNode caller, SocketPoller poller, Bytes request) {
- CompletableFuture<Bytes> response = new CompletableFuture<>();
- ScopedValue.where(SocketPoller.CURRENT, poller).run(() -> caller.transport.getDirectCalls().callPeer(LISTENER, request, response::complete));
- return response;
-}
+  private static CompletableFuture<Bytes> callListener(
+      TestNode caller, SocketPoller poller, Bytes request) {
+    CompletableFuture<Bytes> response = new CompletableFuture<>();
+    ScopedValue.where(SocketPoller.CURRENT, poller)
+        .run(
+            () ->
+                caller.transport.getDirectCalls().callPeer(LISTENER, request, response::complete));
+    return response;
+  }
 }

@@ -21,7 +21,8 @@ final class TestPoller implements SocketPoller, AutoCloseable {
   }
 
   @Override
-  public SelectionKey registerChannel(SelectableChannel channel, Runnable listener) throws IOException {
+  public SelectionKey registerChannel(SelectableChannel channel, Runnable listener)
+      throws IOException {
     return channel.register(selector, 0, listener);
   }
 

@@ -62,14 +62,13 @@ final class SessionLoop implements SocketPoller, AutoCloseable {
   }
 
   @Override
-public
-  SelectionKey registerChannel(SelectableChannel channel, Runnable listener) throws IOException {
+  public SelectionKey registerChannel(SelectableChannel channel, Runnable listener)
+      throws IOException {
     return channel.register(selector, 0, listener);
   }
 
   @Override
-public
-  void submitTask(Runnable task) {
+  public void submitTask(Runnable task) {
     readyTasks.add(task);
     if (isSelecting.get() && isSelecting.compareAndSet(true, false)) {
       if (Thread.currentThread().isVirtual()) {

@@ -41,7 +41,9 @@ final class SessionScheduler implements Executor {
     try {
       Object builder =
           THREAD_BUILDER_CONSTRUCTOR.newInstance(new SessionScheduler(loop, pool, metrics));
-      ((Thread.Builder) builder).name("sql-session").start(() -> ScopedValue.where(SocketPoller.CURRENT, loop).run(session));
+      ((Thread.Builder) builder)
+          .name("sql-session")
+          .start(() -> ScopedValue.where(SocketPoller.CURRENT, loop).run(session));
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("cannot create a session's thread", e);
     }

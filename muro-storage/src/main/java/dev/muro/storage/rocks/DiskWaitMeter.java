@@ -1,7 +1,13 @@
 package dev.muro.storage.rocks;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /**
  * Tells from the durations of reads whether they wait for the disk. RocksDB can't tell that from a
@@ -18,6 +24,7 @@ final class DiskWaitMeter {
   private static final long WAIT_DIVISOR = 25;
 
   private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(6);
+  private static final long MIN_DISK_BYTES = 16 << 10;
   private static final long COLD_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** When the waits so far will have been within their share. */
@@ -25,7 +32,13 @@ final class DiskWaitMeter {
 
   private volatile long coldUntilNanos;
 
-  DiskWaitMeter(long nowNanos) {
+  private final LongSupplier diskReadBytes;
+  private final AtomicLong lastDiskReadBytes;
+
+  /** {@code diskReadBytes} counts what the process has read from the disk itself. */
+  DiskWaitMeter(long nowNanos, LongSupplier diskReadBytes) {
+    this.diskReadBytes = diskReadBytes;
+    lastDiskReadBytes = new AtomicLong(diskReadBytes.getAsLong());
     paidOffNanos = new AtomicLong(nowNanos);
     coldUntilNanos = nowNanos;
   }
@@ -37,12 +50,33 @@ final class DiskWaitMeter {
                     nanos -> Math.max(nanos, startNanos) + waitNanos * WAIT_DIVISOR)
                 - endNanos
             > BURST_NANOS * WAIT_DIVISOR) {
-      coldUntilNanos = endNanos + COLD_NANOS;
+      paidOffNanos.set(endNanos);
+      long byteCount = diskReadBytes.getAsLong();
+      // On a saturated machine, reads of the page cache are slow too.
+      if (byteCount - lastDiskReadBytes.getAndSet(byteCount) >= MIN_DISK_BYTES) {
+        markCold(endNanos);
+      }
     }
+  }
+
+  void markCold(long nowNanos) {
+    coldUntilNanos = nowNanos + COLD_NANOS;
   }
 
   /** Returns whether a read of a file is expected to wait. */
   boolean isCold(long nowNanos) {
     return nowNanos - coldUntilNanos < 0;
+  }
+
+  /** Returns Linux's count for this process. Elsewhere it is 0, and so no read counts as cold. */
+  static long getProcessDiskReadBytes() {
+    try (Stream<String> lines = Files.lines(Path.of("/proc/self/io"))) {
+      return lines
+          .filter(line -> line.startsWith("read_bytes: "))
+          .mapToLong(line -> Long.parseLong(line.substring(line.indexOf(' ') + 1)))
+          .sum();
+    } catch (IOException | UncheckedIOException _) {
+      return 0;
+    }
   }
 }

@@ -61,7 +61,8 @@ public final class RocksStore implements Store {
   private final ReferenceCount references = new ReferenceCount("the store", this::destroy);
   private final WriteBehindBuffer buffer;
   private final RowCache rowCache;
-  private final DiskWaitMeter diskWaits = new DiskWaitMeter(System.nanoTime());
+  private final DiskWaitMeter diskWaits =
+      new DiskWaitMeter(System.nanoTime(), DiskWaitMeter::getProcessDiskReadBytes);
   private final StoreReader nonBlockingReader;
   private final Path transferDirectory;
   private final AtomicLong nextTransferId = new AtomicLong();

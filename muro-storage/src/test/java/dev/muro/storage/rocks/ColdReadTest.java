@@ -13,6 +13,7 @@ import dev.muro.storage.WriteBatch;
 import dev.muro.storage.mvcc.Mvcc;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -22,7 +23,8 @@ final class ColdReadTest {
 
   @Test
   void onlyRepeatedWaitsMakeTheStoreColdAndOnlyForAWhile() {
-    DiskWaitMeter meter = new DiskWaitMeter(0);
+    AtomicLong diskReadBytes = new AtomicLong();
+    DiskWaitMeter meter = new DiskWaitMeter(0, () -> diskReadBytes.addAndGet(1 << 20));
     for (long startNanos = 0; startNanos < 100 * MILLISECOND; startNanos += 50_000) {
       meter.recordRead(startNanos, startNanos + 50_000);
     }
@@ -36,13 +38,22 @@ final class ColdReadTest {
   }
 
   @Test
+  void slowReadsOfThePageCacheAreNotCold() {
+    DiskWaitMeter meter = new DiskWaitMeter(0, () -> 1 << 20);
+
+    recordWaits(meter, 0);
+
+    assertThat(meter.isCold(100 * MILLISECOND)).isFalse();
+  }
+
+  @Test
   void coldStoreReadsNoFileButServesWhatAViewHasRead(@TempDir Path directory) {
     try (RocksStore store = RocksStore.open(directory)) {
       WriteBatch batch = store.createBatch();
       Mvcc.insert(batch, KEY, 1, KEY);
       store.write(batch);
       store.flush();
-      recordWaits(store.getDiskWaitMeter(), System.nanoTime() + TimeUnit.HOURS.toNanos(1));
+      store.getDiskWaitMeter().markCold(System.nanoTime() + TimeUnit.HOURS.toNanos(1));
       StoreReader reader = store.getNonBlockingReader();
 
       assertThatThrownBy(() -> Mvcc.get(reader, KEY, 1)).isInstanceOf(ColdReadException.class);

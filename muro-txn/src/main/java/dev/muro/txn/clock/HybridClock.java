@@ -1,9 +1,9 @@
 package dev.muro.txn.clock;
 
-import java.util.concurrent.atomic.AtomicLong;
 import dev.muro.common.NodeId;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
 /**
@@ -20,7 +20,7 @@ public final class HybridClock {
   private long medianOffsetNanos;
 
   private long lastTimestamp = 1;
-private final AtomicLong observedOffLoop = new AtomicLong();
+  private final AtomicLong observedOffLoop = new AtomicLong();
 
   /** Creates a clock that is purely logical until a majority of {@code nodeCount} has reported. */
   public HybridClock(LongSupplier monotonicNanos, int nodeCount) {
@@ -49,14 +49,14 @@ private final AtomicLong observedOffLoop = new AtomicLong();
   /** Returns a timestamp at or above every one that was returned or observed. */
   public long getTimestamp() {
     observeTimestamp(observedOffLoop.get());
-lastTimestamp = Math.max(lastTimestamp, getPhysicalTime());
+    lastTimestamp = Math.max(lastTimestamp, getPhysicalTime());
     return lastTimestamp;
   }
 
   /** Returns a timestamp above every one that was returned or observed. */
   public long nextTimestamp() {
     observeTimestamp(observedOffLoop.get());
-lastTimestamp = Math.max(lastTimestamp + 1, getPhysicalTime());
+    lastTimestamp = Math.max(lastTimestamp + 1, getPhysicalTime());
     return lastTimestamp;
   }
 
@@ -65,6 +65,8 @@ lastTimestamp = Math.max(lastTimestamp + 1, getPhysicalTime());
     lastTimestamp = Math.max(lastTimestamp, timestamp);
   }
 
-/** Like {@link #observeTimestamp}, from any thread. */
-public void observeOffLoop(long timestamp) { observedOffLoop.accumulateAndGet(timestamp, Math::max); }
+  /** Like {@link #observeTimestamp}, from any thread. */
+  public void observeOffLoop(long timestamp) {
+    observedOffLoop.accumulateAndGet(timestamp, Math::max);
+  }
 }

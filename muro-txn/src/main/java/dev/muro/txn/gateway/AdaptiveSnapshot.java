@@ -134,7 +134,11 @@ final class AdaptiveSnapshot extends Snapshot {
     return new Response.SnapshotRows(previous.timestamp(), results);
   }
 
-  private void recordAnswer(List<ReadRequest> reads, Response.SnapshotRows rows) { if (!rows.prefetchedRows().isEmpty()) { prefetch = rows; } for (ReadResult result : rows.results()) {
+  private void recordAnswer(List<ReadRequest> reads, Response.SnapshotRows rows) {
+    if (!rows.prefetchedRows().isEmpty()) {
+      prefetch = rows;
+    }
+    for (ReadResult result : rows.results()) {
       // At a higher timestamp, a scan that stopped at a limit may reach unchecked keys.
       if (result.resumeSpan() != null) {
         return;
@@ -218,7 +222,7 @@ final class AdaptiveSnapshot extends Snapshot {
         case Response.SnapshotRows rows -> {
           adoptTimestamp(rows.timestamp());
           recordAnswer(reads, rows);
-          
+
           yield rows.results();
         }
         case Response.Uncertain answer -> {

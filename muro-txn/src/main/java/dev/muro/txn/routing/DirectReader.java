@@ -21,6 +21,9 @@ public interface DirectReader {
       long timestamp,
       Consumer<Response.@Nullable SnapshotRows> callback);
 
-/** Raises the node's clock to {@code timestamp}, so that this node can serve it directly. Confined to the node loop. */
-void observeTimestamp(long timestamp);
+  /**
+   * Raises the node's clock to {@code timestamp}, so that this node can serve it directly. Confined
+   * to the node loop.
+   */
+  void observeTimestamp(long timestamp);
 }

@@ -1,6 +1,5 @@
 package dev.muro.txn.routing;
 
-import dev.muro.net.DirectCalls;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Cancellable;
@@ -13,6 +12,7 @@ import dev.muro.common.NodeId;
 import dev.muro.common.SqlState;
 import dev.muro.common.WorkClass;
 import dev.muro.common.resource.ResourceControls;
+import dev.muro.net.DirectCalls;
 import dev.muro.net.LinkStatistics;
 import dev.muro.net.Rpc;
 import dev.muro.net.Service;
@@ -116,9 +116,12 @@ public final class NodeServices {
 
   /** Thread-safe. */
   public DirectReader getDirectReader() {
-    return requireNonNull(directReader, "the transaction server has not been created"); }
+    return requireNonNull(directReader, "the transaction server has not been created");
+  }
 
-public DirectCalls getDirectCalls() { return transport.getDirectCalls(); }
+  public DirectCalls getDirectCalls() {
+    return transport.getDirectCalls();
+  }
 
   /** Must precede {@link #start}. */
   public void setDirectReader(DirectReader reader) {

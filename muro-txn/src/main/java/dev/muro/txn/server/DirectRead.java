@@ -65,8 +65,10 @@ final class DirectRead {
       pickedTimestamp = Math.max(pickedTimestamp, terms.readTimestamp());
     }
     timestamp = timestamp == 0 ? pickedTimestamp : timestamp;
-    if (!permits.hasReached(timestamp)) { return false; }
-// Only now: a write that an earlier check missed could lie below a later permit's timestamp.
+    if (!permits.hasReached(timestamp)) {
+      return false;
+    }
+    // Only now: a write that an earlier check missed could lie below a later permit's timestamp.
     for (int index = 0; index < reads.size(); index++) {
       PendingWrites pending = admitted.get(index).permit().getPendingWrites();
       if (pending.overlapsRange(KeyRange.ofRead(reads.get(index)))) {

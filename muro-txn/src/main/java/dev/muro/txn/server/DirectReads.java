@@ -1,16 +1,13 @@
 package dev.muro.txn.server;
 
-import dev.muro.txn.clock.HybridClock;
 import dev.muro.common.Bytes;
 import dev.muro.common.EventLoop;
 import dev.muro.common.Span;
 import dev.muro.storage.StoreReader;
 import dev.muro.txn.api.ReadRequest;
+import dev.muro.txn.clock.HybridClock;
 import dev.muro.txn.protocol.KeyRange;
-import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
-import dev.muro.txn.protocol.SnapshotMode;
-import dev.muro.txn.routing.DirectReader;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -35,22 +32,30 @@ final class DirectReads {
 
   private final HybridClock clock;
 
-/** The clock was here between two appends, so every write at or below it has been appended. */
-private volatile long reachedTimestamp;
+  /** The clock was here between two appends, so every write at or below it has been appended. */
+  private volatile long reachedTimestamp;
 
-DirectReads(StoreReader store, EventLoop loop, HybridClock clock) { this.clock = clock;
+  DirectReads(StoreReader store, EventLoop loop, HybridClock clock) {
+    this.clock = clock;
     this.store = store;
     this.loop = loop;
   }
 
   /** Raises the clock to {@code timestamp}, and lets other threads read up to the clock. */
-void observeTimestamp(long timestamp) { clock.observeTimestamp(timestamp); reachedTimestamp = clock.getTimestamp(); }
+  void observeTimestamp(long timestamp) {
+    clock.observeTimestamp(timestamp);
+    reachedTimestamp = clock.getTimestamp();
+  }
 
-/** Thread-safe. */
-boolean hasReached(long timestamp) { return timestamp <= reachedTimestamp; }
+  /** Thread-safe. */
+  boolean hasReached(long timestamp) {
+    return timestamp <= reachedTimestamp;
+  }
 
-/** Reads on the calling thread. Returns false, without a callback, unless the read is admitted. */
-boolean startRead(
+  /**
+   * Reads on the calling thread. Returns false, without a callback, unless the read is admitted.
+   */
+  boolean startRead(
       List<ReadRequest> reads,
       long schemaVersion,
       long timestamp,
@@ -63,15 +68,20 @@ boolean startRead(
         () -> {
           read.readStore(store);
           loop.runOnCaller(() -> callback.accept(read.validateResults()));
-        }); return true;
+        });
+    return true;
   }
 
   /**
    * Answers a fresh read from a gateway, on the node loop, with the rows that its index scans name.
    * Returns null if it needs the general path.
    */
-  Response.@Nullable SnapshotRows readOnLoop(List<ReadRequest> reads, long schemaVersion, long timestamp) { if (!hasReached(timestamp)) { observeTimestamp(timestamp); }
-DirectRead read = new DirectRead(this, reads, schemaVersion, timestamp);
+  Response.@Nullable SnapshotRows readOnLoop(
+      List<ReadRequest> reads, long schemaVersion, long timestamp) {
+    if (!hasReached(timestamp)) {
+      observeTimestamp(timestamp);
+    }
+    DirectRead read = new DirectRead(this, reads, schemaVersion, timestamp);
     if (!read.admitReads()) {
       return null;
     }

@@ -62,7 +62,10 @@ final class GroupServer implements ReplicaStateMachine {
     Leader leaseholder = leader != null && leader.hasLease() ? leader : null;
     if (request instanceof Request.SnapshotRead read) {
       SnapshotMode mode = resolveMode(read);
-      Response rows = mode == SnapshotMode.PICK || read.mode() == SnapshotMode.CHECK ? group.directReads().readOnLoop(read.reads(), read.schemaVersion(), read.timestamp()) : null;
+      Response rows =
+          mode == SnapshotMode.PICK || read.mode() == SnapshotMode.CHECK
+              ? group.directReads().readOnLoop(read.reads(), read.schemaVersion(), read.timestamp())
+              : null;
       if (rows != null) {
         call.sendReply(rows);
       } else if (leaseholder != null) {

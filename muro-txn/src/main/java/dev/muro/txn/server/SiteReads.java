@@ -15,13 +15,16 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a {@link DirectRead} at this node, or at the one node of its site that has all the leases. */
+/**
+ * Runs a {@link DirectRead} at this node, or at the one node of its site that has all the leases.
+ */
 final class SiteReads implements DirectReader {
   /** {@code timestamp} is 0 to pick one. */
   record SiteRead(long schemaVersion, long timestamp, List<ReadRequest> reads) {}
 
   private static final Codec<SiteRead> REQUEST_CODEC = Codec.of(SiteRead.class);
-  private static final Codec<Response.SnapshotRows> RESPONSE_CODEC = Codec.of(Response.SnapshotRows.class);
+  private static final Codec<Response.SnapshotRows> RESPONSE_CODEC =
+      Codec.of(Response.SnapshotRows.class);
 
   private final NodeServices node;
   private final DirectReads localReads;
@@ -40,7 +43,11 @@ final class SiteReads implements DirectReader {
   }
 
   @Override
-  public void readOnCaller(List<ReadRequest> reads, long schemaVersion, long timestamp, Consumer<Response.@Nullable SnapshotRows> callback) {
+  public void readOnCaller(
+      List<ReadRequest> reads,
+      long schemaVersion,
+      long timestamp,
+      Consumer<Response.@Nullable SnapshotRows> callback) {
     if (localReads.startRead(reads, schemaVersion, timestamp, callback)) {
       return;
     }
@@ -49,15 +56,22 @@ final class SiteReads implements DirectReader {
       callback.accept(null);
       return;
     }
-    calls.callPeer(peer, REQUEST_CODEC.encode(new SiteRead(schemaVersion, timestamp, reads)),
+    calls.callPeer(
+        peer,
+        REQUEST_CODEC.encode(new SiteRead(schemaVersion, timestamp, reads)),
         response -> callback.accept(response.length() == 0 ? null : decodeResponse(response)));
   }
 
-  private Response.SnapshotRows decodeResponse(Bytes response) { Response.SnapshotRows rows = RESPONSE_CODEC.decode(response); node.getClock().observeOffLoop(rows.timestamp()); return rows; }
+  private Response.SnapshotRows decodeResponse(Bytes response) {
+    Response.SnapshotRows rows = RESPONSE_CODEC.decode(response);
+    node.getClock().observeOffLoop(rows.timestamp());
+    return rows;
+  }
 
-private Bytes answerCall(Bytes message) {
+  private Bytes answerCall(Bytes message) {
     SiteRead request = REQUEST_CODEC.decode(message);
-    Response.SnapshotRows rows = localReads.readOnLoop(request.reads(), request.schemaVersion(), request.timestamp());
+    Response.SnapshotRows rows =
+        localReads.readOnLoop(request.reads(), request.schemaVersion(), request.timestamp());
     return rows == null ? Bytes.EMPTY : RESPONSE_CODEC.encode(rows);
   }
 

@@ -51,8 +51,10 @@ public final class TxnServer implements ReplicaStateMachine.Factory {
     this.resolver = resolver;
     retention = new RetentionTracker(node);
 
-    directReads = new DirectReads(store.getNonBlockingReader(), environment.loop(), node.getClock()); node.setDirectReader(new SiteReads(node, directReads));
-memory = new LeaderMemory(node, this::countKeyLocks);
+    directReads =
+        new DirectReads(store.getNonBlockingReader(), environment.loop(), node.getClock());
+    node.setDirectReader(new SiteReads(node, directReads));
+    memory = new LeaderMemory(node, this::countKeyLocks);
     freshnessArchive = new FreshnessArchive(node, environment, servers);
   }
 
