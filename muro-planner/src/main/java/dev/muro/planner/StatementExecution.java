@@ -30,6 +30,7 @@ import dev.muro.txn.api.KvTransaction;
 import dev.muro.types.EvaluationContext;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -103,11 +104,12 @@ final class StatementExecution {
   ResultCursor runInTransaction(KvTransaction transaction, boolean deferChecks) {
     attachFunctions(transaction, deferChecks);
     DeferredUpdate update = plan.getDeferredUpdate();
-    if (update != null
-        && (deferChecks
-            ? update.bufferUpdate(transaction, node.hints(), evaluation)
-            : update.reserveUpdate(transaction, node.hints(), evaluation))) {
-      return ResultCursor.ofRows(List.of(), 1, memory::close);
+    OptionalInt rowCount =
+        update == null
+            ? OptionalInt.empty()
+            : update.tryExecute(transaction, deferChecks, node.hints(), evaluation);
+    if (rowCount.isPresent()) {
+      return ResultCursor.ofRows(List.of(), rowCount.getAsInt(), memory::close);
     }
     return run(
         memory::close,

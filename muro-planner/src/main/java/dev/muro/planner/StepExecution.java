@@ -13,6 +13,7 @@ import dev.muro.exec.operator.RowBatch;
 import dev.muro.exec.operator.Rows;
 import dev.muro.exec.operator.SharedRows;
 import dev.muro.exec.operator.TaskContext;
+import dev.muro.table.DeferredUpdate;
 import dev.muro.table.TableWriter;
 import dev.muro.txn.api.ConditionFailedException;
 import dev.muro.types.EvaluationContext;
@@ -35,6 +36,9 @@ final class StepExecution {
    * A transaction defers about this many updates. Each further one would take a round of its own.
    */
   private static final int MAX_POINT_UPDATE_COUNT = 64;
+
+  /** The same for deltas. */
+  private static final int MAX_POINT_DELTA_COUNT = 4000;
 
   private final StepPlans plans;
   private final boolean deferChecks;
@@ -116,6 +120,9 @@ final class StepExecution {
   private @Nullable List<EvaluationContext> readArguments(StepPlans.Points points) {
     List<EvaluationContext> arguments = new ArrayList<>();
     Set<Bytes> keys = new HashSet<>();
+    DeferredUpdate update = points.update().getDeferredUpdate();
+    int maxCount =
+        update != null && update.isDelta() ? MAX_POINT_DELTA_COUNT : MAX_POINT_UPDATE_COUNT;
     Operator source = points.arguments().createOperator(context);
     for (RowBatch batch = source.nextBatch(); batch != null; batch = source.nextBatch()) {
       for (@Nullable Object[] row : batch) {
@@ -123,7 +130,7 @@ final class StepExecution {
         for (int index = 0; index < row.length; index++) {
           evaluation = evaluation.bindParameter(points.parameterIndexes().get(index), row[index]);
         }
-        if (arguments.size() == (deferChecks ? MAX_POINT_UPDATE_COUNT : 1)
+        if (arguments.size() == (deferChecks ? maxCount : 1)
             || !keys.add(KeyCodec.encode(points.primaryKey().project(Rows.EMPTY, evaluation)))) {
           return null;
         }

@@ -1,6 +1,7 @@
 package dev.muro.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -52,6 +53,27 @@ class DeferredUpdateTest extends ClusterTestBase {
     assertSqlState("23502", credit + "UPDATE wallets SET funds = funds + NULL WHERE id = 1");
     assertSqlState("22001", credit + "UPDATE wallets SET note = 'long' WHERE id = 1");
     assertThat(executeSql("SELECT sum(funds) FROM wallets")).containsExactly("20.00");
+  }
+
+  @Test
+  void declinedDebitStaysDeclinedUntilItsCommit() throws SQLException {
+    executeSql("BEGIN");
+    assertThat(
+            countUpdatedRows("UPDATE wallets SET funds = funds - 50 WHERE id = 1 AND funds >= 50"))
+        .isZero();
+    try (Connection other = cluster.connect(3)) {
+      TestCluster.executeSql(
+          other,
+          "SET lock_timeout = 100",
+          "UPDATE wallets SET funds = funds + 39, note = 'a' WHERE id = 1");
+      assertThatThrownBy(
+              () ->
+                  TestCluster.executeSql(
+                      other, "UPDATE wallets SET funds = funds + 1 WHERE id = 1"))
+          .hasMessageContaining("lock timeout");
+    }
+    assertThat(executeSql("COMMIT", "SELECT funds, note FROM wallets WHERE id = 1"))
+        .containsExactly("49.00|a");
   }
 
   @Test

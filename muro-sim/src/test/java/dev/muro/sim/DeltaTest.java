@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Deltas on a hot account, on virtual time. */
 class DeltaTest {
@@ -144,6 +145,42 @@ class DeltaTest {
 
     assertThat(credit).isCompleted();
     bank.checkFinalState(HOME_LEADER);
+  }
+
+  @Test
+  void debitThatDependsOnPendingDeltasHoldsUpNoOther() {
+    reserveDelta(-600);
+    var debit = bank.runTransfer(HOME_LEADER, HOME_ACCOUNT, 1, 600, Method.DELTA);
+    cluster.runFor(Duration.ofMillis(100));
+    assertThat(debit).isNotDone();
+    assertThat(
+            cluster.await(
+                measureMillis(bank.runTransfer(HOME_LEADER, 2, HOME_ACCOUNT, 200, Method.DELTA))))
+        .isLessThan(28);
+    assertThat(cluster.await(measureMillis(debit))).isLessThan(8);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lastAssignmentInTimestampOrderWins(boolean changesLeader) {
+    var far = bank.runTransfer(HOME_NEIGHBOR, HOME_ACCOUNT, FAR_ACCOUNT, 7, Method.DELTA);
+    // Both prepares have their timestamps by then.
+    cluster.runFor(Duration.ofMillis(50));
+    long laterTimestamp =
+        cluster.await(bank.runTransfer(HOME_NEIGHBOR, HOME_ACCOUNT, 1, 3, Method.DELTA));
+    NodeId leader = changesLeader ? KvCluster.getNode(1, 0) : HOME_LEADER;
+    cluster.await(cluster.getAdmin(HOME_LEADER).transferLeader(fixture.homeGroup, leader));
+    assertThat(far).isNotDone();
+    var lockedRead =
+        cluster.getClient(leader).begin(VERSION, null).read(List.of(new ReadRequest.Get(HOT_KEY)));
+    var snapshotRead = bank.readAccount(leader, HOME_ACCOUNT);
+    assertThat(cluster.await(far)).isLessThan(laterTimestamp);
+    BankKeys.Account expected = new BankKeys.Account(990, 2, -3);
+    assertThat(BankKeys.Account.decode(cluster.await(lockedRead).getFirst().getValue()))
+        .isEqualTo(expected);
+    assertThat(cluster.await(snapshotRead)).isEqualTo(expected);
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(cluster.await(bank.readAccount(leader, HOME_ACCOUNT))).isEqualTo(expected);
   }
 
   @Test

@@ -8,9 +8,11 @@ import dev.muro.types.expr.Evaluator;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.ExpressionCompiler;
 import dev.muro.types.expr.Expressions;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,9 +26,35 @@ final class CompiledRowProgram {
   private final int columnCount;
   private final BitSet readColumns = new BitSet();
   private final BitSet nonConvexColumns = new BitSet();
+  private final BitSet inputColumns = new BitSet();
+  private final List<Conjunct> filterConjuncts;
+  private final List<Conjunct> checkConjuncts;
 
-  CompiledRowProgram(Bytes encoded) {
-    RowProgram program = RowProgram.CODEC.decode(encoded);
+  /**
+   * A condition whose failure at both ends of an interval proves nothing for {@code
+   * nonMonotonicColumns}.
+   */
+  private record Conjunct(Evaluator evaluator, BitSet nonMonotonicColumns) {
+    static Conjunct compile(Expression condition) {
+      BitSet columns = new BitSet();
+      Expressions.getReferencedColumns(condition).stream()
+          .filter(column -> !LinearExpressions.isMonotonic(condition, column))
+          .forEach(columns::set);
+      return new Conjunct(ExpressionCompiler.compile(condition), columns);
+    }
+
+    boolean isFalse(@Nullable Object @Nullable [] row, EvaluationContext arguments) {
+      try {
+        return row != null
+            && evaluator.evaluate(row, arguments) instanceof Boolean result
+            && !result;
+      } catch (MuroException _) {
+        return false;
+      }
+    }
+  }
+
+  CompiledRowProgram(RowProgram program) {
     filter = ExpressionCompiler.compile(program.filter());
     assignments = program.assignments();
     values =
@@ -36,6 +64,8 @@ final class CompiledRowProgram {
     filterColumns = Expressions.getReferencedColumns(program.filter());
     assignments.forEach(
         assignment -> readColumns.or(Expressions.getReferencedColumns(assignment.value())));
+    inputColumns.or(readColumns);
+    inputColumns.or(filterColumns);
     for (Expression condition :
         Stream.concat(Stream.of(program.filter()), program.checks().stream()).toList()) {
       BitSet columns = Expressions.getReferencedColumns(condition);
@@ -44,13 +74,46 @@ final class CompiledRowProgram {
           .filter(column -> !LinearExpressions.isConvex(condition, column))
           .forEach(nonConvexColumns::set);
     }
-    columnCount =
-        Math.max(
-            readColumns.length(),
-            assignments.stream()
-                .mapToInt(assignment -> assignment.columnIndex() + 1)
-                .max()
-                .orElse(0));
+    BitSet assignedColumns = new BitSet();
+    assignments.forEach(assignment -> assignedColumns.set(assignment.columnIndex()));
+    readColumns.stream().filter(column -> !assignedColumns.get(column)).forEach(inputColumns::set);
+    readColumns.or(assignedColumns);
+    columnCount = readColumns.length();
+    filterConjuncts = compileConjuncts(List.of(program.filter()));
+    checkConjuncts = compileConjuncts(program.checks());
+  }
+
+  private static List<Conjunct> compileConjuncts(List<Expression> conditions) {
+    return conditions.stream()
+        .flatMap(condition -> Expressions.splitConjuncts(condition).stream())
+        .map(Conjunct::compile)
+        .toList();
+  }
+
+  /** Returns the columns whose old values affect the result. */
+  BitSet getInputColumns() {
+    return inputColumns;
+  }
+
+  /**
+   * Returns tests of an old row that each imply one way to fail. Each holds between any values of
+   * {@code varyingColumns} for which it holds.
+   */
+  List<Predicate<@Nullable Object[]>> listConvexFailures(
+      BitSet varyingColumns, EvaluationContext arguments) {
+    List<Predicate<@Nullable Object[]>> failures = new ArrayList<>();
+    for (Conjunct conjunct : filterConjuncts) {
+      if (!conjunct.nonMonotonicColumns().intersects(varyingColumns)) {
+        failures.add(row -> conjunct.isFalse(row, arguments));
+      }
+    }
+    for (Conjunct conjunct : checkConjuncts) {
+      if (!conjunct.nonMonotonicColumns().intersects(varyingColumns)
+          && !nonConvexColumns.intersects(varyingColumns)) {
+        failures.add(row -> conjunct.isFalse(assignValues(row, arguments), arguments));
+      }
+    }
+    return failures;
   }
 
   /** Decodes {@code value}. A stored row may end before the columns that were added later. */
@@ -63,6 +126,7 @@ final class CompiledRowProgram {
     return filterColumns;
   }
 
+  /** Returns the columns that the program reads or assigns. */
   BitSet getReadColumns() {
     return readColumns;
   }
@@ -82,6 +146,22 @@ final class CompiledRowProgram {
 
   /** Returns the new row, or null if the filter, a constraint or an expression fails. */
   @Nullable Object @Nullable [] updateRow(@Nullable Object[] oldRow, EvaluationContext arguments) {
+    @Nullable Object[] newRow = assignValues(oldRow, arguments);
+    try {
+      for (int index = 0; newRow != null && index < checks.length; index++) {
+        if (checks[index].evaluate(newRow, arguments) instanceof Boolean result && !result) {
+          return null;
+        }
+      }
+    } catch (MuroException _) {
+      return null;
+    }
+    return newRow;
+  }
+
+  /** Like {@link #updateRow}, without the CHECK constraints. */
+  @Nullable Object @Nullable [] assignValues(
+      @Nullable Object[] oldRow, EvaluationContext arguments) {
     if (!matchesRow(oldRow, arguments)) {
       return null;
     }
@@ -94,11 +174,7 @@ final class CompiledRowProgram {
         }
         newRow[assignments.get(index).columnIndex()] = value;
       }
-      for (Evaluator check : checks) {
-        if (check.evaluate(newRow, arguments) instanceof Boolean result && !result) {
-          return null;
-        }
-      }
+
     } catch (MuroException _) {
       // Such as an overflow. The gateway's ordinary execution meets it again and reports it.
       return null;

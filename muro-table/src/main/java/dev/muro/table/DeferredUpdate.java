@@ -4,9 +4,9 @@ import dev.muro.catalog.Catalog;
 import dev.muro.catalog.CheckConstraint;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
-import dev.muro.common.BytesWriter;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
+import dev.muro.txn.api.DeltaDeclinedException;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.RowCodec;
@@ -19,10 +19,13 @@ import dev.muro.types.function.Volatility;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -35,9 +38,9 @@ import org.jspecify.annotations.Nullable;
  * an error, the commit fails with a failed condition and the caller must replay the transaction
  * without deferring.
  *
- * <p>An update that only adds row-independent amounts to integer and numeric columns is a delta: it
- * does not wait for other deltas on its row, and an interactive transaction can reserve it.
- * Thread-safe.
+ * <p>An update that adds row-independent amounts to integer and numeric columns, and assigns only
+ * row-independent values to others, is a delta: it does not wait for other deltas on its row, and
+ * an interactive transaction can reserve it. Thread-safe.
  */
 public final class DeferredUpdate {
   /** The program runs on the leader's node loop, so it may use only these cheap operators. */
@@ -52,10 +55,16 @@ public final class DeferredUpdate {
   private final Evaluator[] arguments;
   private final Bytes program;
 
-  /** By column index, the amounts that the update adds. Empty unless it does nothing else. */
+  /** By column index, the amounts that the update adds. Empty unless it is a delta. */
   private final SortedMap<Integer, Evaluator> increments = new TreeMap<>();
 
-  private record EncodedOperation(Bytes key, Bytes operation, boolean delta) {}
+  /** By column index, the row-independent values, over the program's arguments. */
+  private final SortedMap<Integer, Evaluator> blindValues = new TreeMap<>();
+
+  private final RowProgram source;
+
+  private record EncodedOperation(
+      Bytes key, Bytes operation, boolean delta, EvaluationContext arguments) {}
 
   private DeferredUpdate(
       Catalog catalog,
@@ -78,7 +87,13 @@ public final class DeferredUpdate {
             increments.put(column, ExpressionCompiler.compile(amount));
           }
         });
-    if (increments.size() < assignments.size()) {
+    source = program;
+    for (RowProgram.Assignment assignment : program.assignments()) {
+      if (Expressions.isRowIndependent(assignment.value())) {
+        blindValues.put(assignment.columnIndex(), ExpressionCompiler.compile(assignment.value()));
+      }
+    }
+    if (increments.size() + blindValues.size() < assignments.size()) {
       increments.clear();
     }
   }
@@ -141,6 +156,23 @@ public final class DeferredUpdate {
         : null;
   }
 
+  /** Returns whether the update is a delta for all amounts that need no rounding. */
+  public boolean isDelta() {
+    return !increments.isEmpty();
+  }
+
+  /** Returns the row count, or empty if the update needs the ordinary execution. */
+  public OptionalInt tryExecute(
+      KvTransaction transaction,
+      boolean deferChecks,
+      KeyHints hints,
+      EvaluationContext evaluation) {
+    if (deferChecks) {
+      return bufferUpdate(transaction, hints, evaluation) ? OptionalInt.of(1) : OptionalInt.empty();
+    }
+    return reserveUpdate(transaction, hints, evaluation);
+  }
+
   /** Adds the update to {@code transaction}, or returns false and changes nothing. */
   public boolean bufferUpdate(
       KvTransaction transaction, KeyHints hints, EvaluationContext evaluation) {
@@ -152,21 +184,78 @@ public final class DeferredUpdate {
   }
 
   /**
-   * Has the row's leader admit the update now, if it is a delta, so that its row count is known.
-   * Otherwise returns false and changes nothing.
+   * Has the row's leader admit or decline the update now, if it is a delta, and returns its row
+   * count. Otherwise returns empty and changes nothing.
+   *
+   * @throws MuroException 23514 if it is declined because of a CHECK constraint
    */
-  public boolean reserveUpdate(
+  private OptionalInt reserveUpdate(
       KvTransaction transaction, KeyHints hints, EvaluationContext evaluation) {
     EncodedOperation encoded = increments.isEmpty() ? null : encodeOperation(hints, evaluation);
-    return encoded != null
-        && encoded.delta()
-        && Futures.await(transaction.reserveDelta(encoded.key(), encoded.operation()));
+    if (encoded == null || !encoded.delta()) {
+      return OptionalInt.empty();
+    }
+    try {
+      return Futures.await(transaction.reserveDelta(encoded.key(), encoded.operation()))
+          ? OptionalInt.of(1)
+          : OptionalInt.empty();
+    } catch (DeltaDeclinedException declined) {
+      @Nullable Object[] row =
+          Arrays.copyOf(RowCodec.decode(declined.getValue()), table.columns().size());
+      checkConstraints(row, encoded.arguments(), evaluation);
+      return reserveMismatch(transaction, encoded, row) ? OptionalInt.of(0) : OptionalInt.empty();
+    }
+  }
+
+  private void checkConstraints(
+      @Nullable Object[] oldRow, EvaluationContext programArguments, EvaluationContext evaluation) {
+    @Nullable Object[] newRow =
+        new CompiledRowProgram(source).assignValues(oldRow, programArguments);
+    BitSet allColumns = new BitSet();
+    allColumns.set(0, oldRow.length);
+    // The error shows the whole row, of which the leader's value has only one column group.
+    if (newRow != null && table.layout().listGroups(allColumns).size() == 1) {
+      for (CheckConstraint check : table.checks()) {
+        if (ExpressionCompiler.compile(check.condition()).evaluate(newRow, evaluation)
+                instanceof Boolean holds
+            && !holds) {
+          throw new ViolationFactory(catalog, evaluation.getTimeZone())
+              .createCheckViolation(table, check, newRow);
+        }
+      }
+    }
+  }
+
+  /**
+   * Keeps the filter false for {@code row} until the commit, without a lock: it reserves a delta
+   * that changes nothing, on the condition that one conjunct stays false.
+   */
+  private boolean reserveMismatch(
+      KvTransaction transaction, EncodedOperation declined, @Nullable Object[] row) {
+    for (Expression conjunct : Expressions.splitConjuncts(source.filter())) {
+      Expression negation =
+          conjunct instanceof Expression.Comparison(var operator, var left, var right)
+              ? new Expression.Comparison(operator.negate(), left, right)
+              : new Expression.Not(conjunct);
+      if (ExpressionCompiler.compile(negation).isTrue(row, declined.arguments())) {
+        Bytes guard = RowProgram.CODEC.encode(new RowProgram(negation, List.of(), List.of()));
+        try {
+          return Futures.await(
+              transaction.reserveDelta(
+                  declined.key(), RowOperation.encode(RowDelta.NONE, guard, declined.arguments())));
+        } catch (DeltaDeclinedException _) {
+          return false;
+        }
+      }
+    }
+    return false;
   }
 
   private @Nullable EncodedOperation encodeOperation(KeyHints hints, EvaluationContext evaluation) {
     @Nullable Object[] keyRow = new Object[table.columns().size()];
     @Nullable Object[] values = new Object[arguments.length];
-    Increments amounts;
+    EvaluationContext programArguments;
+    RowDelta amounts;
     try {
       for (int index = 0; index < keyValues.length; index++) {
         Object value = keyValues[index].evaluate(keyRow, evaluation);
@@ -178,42 +267,50 @@ public final class DeferredUpdate {
       for (int index = 0; index < values.length; index++) {
         values[index] = arguments[index].evaluate(keyRow, evaluation);
       }
-      amounts = evaluateIncrements(keyRow, evaluation);
+      programArguments = EvaluationContext.EMPTY.withParameters(values);
+      amounts = evaluateDelta(keyRow, evaluation, programArguments);
     } catch (MuroException _) {
       // The ordinary execution evaluates an expression only if a row needs it.
       return null;
     }
-    BytesWriter operation = new BytesWriter(program.length() + 64);
-    amounts.writeTo(operation);
-    RowCodec.writeRow(operation.writeBytes(program), values, values.length);
+    Bytes operation = RowOperation.encode(amounts, program, programArguments);
     Bytes key = new KeyPredictor(catalog, hints).predictKey(table, keyRow);
-    return key == null || operation.size() > MAX_OPERATION_BYTES
+    return key == null || operation.length() > MAX_OPERATION_BYTES
         ? null
-        : new EncodedOperation(key, operation.toBytes(), !amounts.entries().isEmpty());
+        : new EncodedOperation(key, operation, !amounts.entries().isEmpty(), programArguments);
   }
 
   /** Returns none if an amount is NULL or would be rounded, which does not commute. */
-  private Increments evaluateIncrements(@Nullable Object[] keyRow, EvaluationContext evaluation) {
-    List<Increments.Entry> entries = new ArrayList<>(increments.size());
+  private RowDelta evaluateDelta(
+      @Nullable Object[] keyRow, EvaluationContext evaluation, EvaluationContext programArguments) {
+    List<RowDelta.Entry> entries = new ArrayList<>(increments.size());
     for (Map.Entry<Integer, Evaluator> increment : increments.entrySet()) {
       Object value = increment.getValue().evaluate(keyRow, evaluation);
       if (value == null) {
-        return Increments.NONE;
+        return RowDelta.NONE;
       }
-      BigDecimal amount = Increments.toDecimal(value);
+      BigDecimal amount = RowDelta.toDecimal(value);
       SqlType type = table.columns().get(increment.getKey()).type();
       try {
         BigDecimal scaled =
             type.hasModifiers() ? amount.setScale(type.scale(), RoundingMode.UNNECESSARY) : amount;
         entries.add(
-            new Increments.Entry(
+            new RowDelta.Entry(
                 increment.getKey(),
+                false,
                 type.kind().isInteger() ? (Object) amount.longValueExact() : scaled));
       } catch (ArithmeticException _) {
-        return Increments.NONE;
+        return RowDelta.NONE;
       }
     }
-    return new Increments(entries);
+    if (!entries.isEmpty() && !blindValues.isEmpty()) {
+      blindValues.forEach(
+          (column, value) ->
+              entries.add(
+                  new RowDelta.Entry(column, true, value.evaluate(keyRow, programArguments))));
+      entries.sort(Comparator.comparingInt(RowDelta.Entry::columnIndex));
+    }
+    return new RowDelta(entries);
   }
 
   /** Returns whether {@code check}, which held for the old row, may fail for the new one. */

@@ -55,6 +55,19 @@ final class LinearExpressions {
     };
   }
 
+  /** Returns true only if both {@code condition} and its negation are convex in the column. */
+  static boolean isMonotonic(Expression condition, int columnIndex) {
+    return isConvex(condition, columnIndex)
+        && switch (condition) {
+          case Expression.Or(var operands) ->
+              selectDependent(operands, columnIndex).stream()
+                  .allMatch(operand -> isMonotonic(operand, columnIndex));
+          case Expression.Comparison comparison ->
+              comparison.operator().isStrict() && comparison.operator() != ComparisonOperator.EQUAL;
+          default -> false;
+        };
+  }
+
   private static boolean isOffset(Expression expression, int columnIndex) {
     return switch (expression) {
       case Expression.ColumnReference column -> column.index() == columnIndex;

@@ -1,6 +1,8 @@
 package dev.muro.table;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.BytesReader;
+import dev.muro.common.BytesWriter;
 import dev.muro.txn.api.Escrow;
 import dev.muro.types.RowCodec;
 import java.math.BigDecimal;
@@ -11,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Constraints are tested for the new delta only: the states without it were tested when the last
  * of their deltas was admitted. A pending delta's filter is tested again, because the new delta may
  * commit before it.
+ *
+ * <p>Deltas may also assign columns. The last in the serial order wins, so no overlapping delta may
+ * depend on the old value of such a column.
  */
 final class RowEscrow implements Escrow {
   /** A box has two to the power of this many corners. */
@@ -47,6 +53,15 @@ final class RowEscrow implements Escrow {
   /** The pending deltas whose filters read the row. */
   private final Map<Bytes, FilteredDelta> filteredDeltas = new LinkedHashMap<>();
 
+  /** By column index, the number of pending deltas that assign it. */
+  private final Map<Integer, Integer> assignmentCounts = new TreeMap<>();
+
+  /** By column index, the number of pending deltas that depend on its old value. */
+  private final Map<Integer, Integer> inputCounts = new TreeMap<>();
+
+  /** By column index, the serial position of the last committed assignment. */
+  private final Map<Integer, Bytes> assignmentPositions = new TreeMap<>();
+
   RowEscrow(Function<Bytes, RowOperation> decoder) {
     this.decoder = decoder;
   }
@@ -54,9 +69,10 @@ final class RowEscrow implements Escrow {
   @Override
   public boolean admitsDelta(Bytes value, Bytes delta) {
     RowOperation added = decoder.apply(delta);
-    BitSet pendingColumns = new BitSet();
-    intervals.keySet().forEach(pendingColumns::set);
+    BitSet pendingColumns = listPendingColumns();
     if (intervals.size() > MAX_COLUMN_COUNT
+        || dependsOnAssignment(added)
+        || added.delta().listAssignedColumns().stream().anyMatch(inputCounts::containsKey)
         || added.program().getNonConvexColumns().intersects(pendingColumns)) {
       return false;
     }
@@ -69,19 +85,63 @@ final class RowEscrow implements Escrow {
       }
       projection.or(pending.program().getFilterColumns());
     }
+    return holdsAtAllCorners(
+        value,
+        projection,
+        oldRow -> {
+          @Nullable Object[] newRow = added.program().updateRow(oldRow, added.arguments());
+          return newRow != null
+              && affected.stream()
+                  .allMatch(pending -> pending.program().matchesRow(newRow, pending.arguments()));
+        });
+  }
+
+  @Override
+  public boolean declinesDelta(Bytes value, Bytes delta) {
+    RowOperation added = decoder.apply(delta);
+    if (intervals.size() > MAX_COLUMN_COUNT || dependsOnAssignment(added)) {
+      return false;
+    }
+    BitSet projection = listPendingColumns();
+    projection.or(added.program().getReadColumns());
+    return added.program().listConvexFailures(listPendingColumns(), added.arguments()).stream()
+        .anyMatch(failure -> holdsAtAllCorners(value, projection, failure));
+  }
+
+  @Override
+  public Bytes commitDelta(Bytes delta, Bytes serialPosition) {
+    List<RowDelta.Entry> entries = RowDelta.readFrom(new BytesReader(delta)).entries();
+    List<RowDelta.Entry> effective = new ArrayList<>(entries.size());
+    for (RowDelta.Entry entry : entries) {
+      if (!entry.assigns()
+          || serialPosition.equals(
+              assignmentPositions.merge(entry.columnIndex(), serialPosition, Bytes::max))) {
+        effective.add(entry);
+      }
+    }
+    return effective.size() == entries.size()
+        ? delta
+        : new RowDelta(effective).writeTo(new BytesWriter()).toBytes();
+  }
+
+  private BitSet listPendingColumns() {
+    BitSet columns = new BitSet();
+    intervals.keySet().forEach(columns::set);
+    return columns;
+  }
+
+  private boolean dependsOnAssignment(RowOperation operation) {
+    return assignmentCounts.keySet().stream().anyMatch(operation.program().getInputColumns()::get);
+  }
+
+  private boolean holdsAtAllCorners(
+      Bytes value, BitSet projection, Predicate<@Nullable Object[]> condition) {
     @Nullable Object[] committedRow = new Object[projection.length()];
     RowCodec.decodeInto(value, projection, committedRow);
     for (int corner = 0; corner < 1 << intervals.size(); corner++) {
-      @Nullable Object[] oldRow = createCornerRow(committedRow, corner);
-      @Nullable Object[] newRow =
-          oldRow == null ? null : added.program().updateRow(oldRow, added.arguments());
-      if (newRow == null) {
+      @Nullable Object[] row = createCornerRow(committedRow, corner);
+      if (row == null || !condition.test(row)) {
         return false;
-      }
-      for (RowOperation pending : affected) {
-        if (!pending.program().matchesRow(newRow, pending.arguments())) {
-          return false;
-        }
       }
     }
     return true;
@@ -99,13 +159,19 @@ final class RowEscrow implements Escrow {
 
   private void changePending(Bytes delta, int countChange) {
     RowOperation operation = decoder.apply(delta);
-    for (Increments.Entry entry : operation.increments().entries()) {
+    operation.program().getInputColumns().stream()
+        .forEach(column -> changeCount(inputCounts, column, countChange));
+    for (RowDelta.Entry entry : operation.delta().entries()) {
+      if (entry.assigns()) {
+        changeCount(assignmentCounts, entry.columnIndex(), countChange);
+        continue;
+      }
       intervals.compute(
           entry.columnIndex(),
           (_, previous) -> {
             Interval changed =
                 (previous == null ? Interval.ZERO : previous)
-                    .changeBy(Increments.toDecimal(entry.amount()), countChange);
+                    .changeBy(RowDelta.toDecimal(entry.getAmount()), countChange);
             return changed.deltaCount() == 0 ? null : changed;
           });
     }
@@ -119,11 +185,15 @@ final class RowEscrow implements Escrow {
     }
   }
 
+  private static void changeCount(Map<Integer, Integer> counts, int column, int change) {
+    counts.merge(column, change, (count, _) -> count + change == 0 ? null : count + change);
+  }
+
   /** Returns the pending deltas whose filters read a column that {@code added} changes. */
   private List<RowOperation> listAffectedFilters(RowOperation added) {
     List<RowOperation> affected = new ArrayList<>(0);
     for (FilteredDelta pending : filteredDeltas.values()) {
-      for (Increments.Entry entry : added.increments().entries()) {
+      for (RowDelta.Entry entry : added.delta().entries()) {
         if (pending.operation().program().getFilterColumns().get(entry.columnIndex())) {
           affected.add(pending.operation());
           break;
@@ -143,7 +213,7 @@ final class RowEscrow implements Escrow {
       BigDecimal offset =
           (corner >> bit++ & 1) == 0 ? entry.getValue().low() : entry.getValue().high();
       if (committed != null) {
-        BigDecimal sum = Increments.toDecimal(committed).add(offset);
+        BigDecimal sum = RowDelta.toDecimal(committed).add(offset);
         try {
           row[entry.getKey()] = committed instanceof Long ? (Object) sum.longValueExact() : sum;
         } catch (ArithmeticException _) {

@@ -30,13 +30,13 @@ public final class RowTransformer implements ValueTransformer {
 
   @Override
   public Bytes applyDelta(Bytes value, Bytes delta) {
-    return Increments.readFrom(new BytesReader(delta)).addToRow(value);
+    return RowDelta.readFrom(new BytesReader(delta)).applyToRow(value);
   }
 
   @Override
   public Bytes stripConditions(Bytes delta) {
     BytesReader reader = new BytesReader(delta);
-    Increments.readFrom(reader);
+    RowDelta.readFrom(reader);
     return delta.slice(0, reader.position());
   }
 
@@ -51,8 +51,10 @@ public final class RowTransformer implements ValueTransformer {
     }
     BytesReader reader = new BytesReader(operation);
     return new RowOperation(
-        Increments.readFrom(reader),
-        programs.computeIfAbsent(reader.readBytes(), CompiledRowProgram::new),
+        RowDelta.readFrom(reader),
+        programs.computeIfAbsent(
+            reader.readBytes(),
+            encoded -> new CompiledRowProgram(RowProgram.CODEC.decode(encoded))),
         EvaluationContext.EMPTY.withParameters(RowCodec.readRow(reader)));
   }
 }

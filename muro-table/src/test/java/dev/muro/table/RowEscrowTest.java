@@ -21,6 +21,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,6 +66,7 @@ class RowEscrowTest {
   @ValueSource(ints = {0, 32_700})
   void admittedDeltasSucceedInEveryPossibleOrder(long initialCount) {
     int overlapCount = 0;
+    int declineCount = 0;
     for (int seed = 0; seed < 300; seed++) {
       Random random = new Random(seed);
       Bytes initial = encodeRow(initialCount, "30.00");
@@ -77,6 +79,15 @@ class RowEscrowTest {
           boolean admitted = escrow.admitsDelta(value, delta);
           if (pending.isEmpty()) {
             assertThat(admitted).isEqualTo(transformer.transformValue(value, delta) != null);
+          }
+          if (escrow.declinesDelta(value, delta)) {
+            Bytes outcome = value;
+            for (Admitted other : pending) {
+              outcome =
+                  random.nextBoolean() ? transformer.applyDelta(outcome, other.delta()) : outcome;
+            }
+            assertThat(transformer.transformValue(outcome, delta)).as("seed %d", seed).isNull();
+            declineCount += pending.isEmpty() ? 0 : 1;
           }
           if (admitted) {
             overlapCount += pending.isEmpty() ? 0 : 1;
@@ -99,6 +110,7 @@ class RowEscrowTest {
       }
     }
     assertThat(overlapCount).isGreaterThan(1000);
+    assertThat(declineCount).isGreaterThan(50);
   }
 
   @Test
@@ -141,6 +153,30 @@ class RowEscrowTest {
     }
   }
 
+  @Test
+  void assignmentOverlapsOnlyDeltasThatIgnoreItsColumn() {
+    Expression increment = buildOperator("+", createColumn(COUNT), createNumber("1"));
+    Bytes assigning =
+        encodeDelta(Expression.Constant.TRUE, Map.of(COUNT, increment, MONEY, createNumber("2.5")));
+    // Its CHECK reads the assigned column.
+    Bytes checking = encodeDelta(Expression.Constant.TRUE, COUNT, increment);
+    Bytes row = encodeRow(1, "30.00");
+    for (Bytes pending : List.of(assigning, checking)) {
+      escrow.addDelta(pending);
+      assertThat(List.of(assigning, checking))
+          .filteredOn(delta -> escrow.admitsDelta(row, delta))
+          .containsExactly(pending);
+      escrow.removeDelta(pending);
+    }
+    for (Bytes stored : List.of(row, RowCodec.encode(new Object[] {1L}))) {
+      assertThat(transformer.applyDelta(stored, transformer.stripConditions(assigning)))
+          .isEqualTo(transformer.transformValue(stored, assigning));
+    }
+    escrow.commitDelta(assigning, Bytes.EMPTY.successor());
+    assertThat(transformer.applyDelta(row, escrow.commitDelta(assigning, Bytes.EMPTY)))
+        .isEqualTo(encodeRow(2, "30.00"));
+  }
+
   private Bytes executeSerially(Bytes initial, List<Admitted> committed, Random random) {
     BitSet executed = new BitSet();
     Bytes value = initial;
@@ -176,6 +212,13 @@ class RowEscrowTest {
   }
 
   private static Bytes encodeDelta(Expression filter, int column, Expression value) {
+    return encodeDelta(filter, Map.of(column, value));
+  }
+
+  private static Bytes encodeDelta(Expression filter, Map<Integer, Expression> values) {
+    Map<Integer, Expression> assignments = new TreeMap<>(values);
+    assignments.replaceAll(
+        (column, value) -> BUILDER.coerceForAssignment(value, TYPES.get(column), "c"));
     MemoryTransaction transaction = new MemoryTransaction();
     TableDescriptor table = CATALOG.getTable("items");
     boolean isDelta =
@@ -184,7 +227,7 @@ class RowEscrowTest {
                 table,
                 Map.of(0, Expression.Constant.of(1L, SqlType.INT8)),
                 filter,
-                Map.of(column, BUILDER.coerceForAssignment(value, TYPES.get(column), "c")))
+                assignments)
             .bufferUpdate(transaction, KeyHints.NONE, EvaluationContext.EMPTY);
     return isDelta
         ? transaction

@@ -58,6 +58,7 @@ final class TransactionController {
   private @Nullable Checkpoint checkpoint;
   private @Nullable EngineTransaction lastAttempt;
   private int replayCount;
+  private boolean hasReturnedRows;
 
   /** Stands for the savepoints that precede the engine's transaction. */
   private @Nullable EngineSavepoint initialSavepoint;
@@ -196,6 +197,7 @@ final class TransactionController {
   }
 
   void recordUnconfirmedRows() {
+    hasReturnedRows = true;
     if (confirmedOutputBytes != null || options == null || options.readOnly()) {
       return;
     }
@@ -235,7 +237,11 @@ final class TransactionController {
 
   /** Executes ROLLBACK. */
   void rollback() {
-    confirmRows();
+    if (transaction != null && hasReturnedRows) {
+      // The client may have seen a locked row that was not replicated. The block ends in any case.
+      state = state.withStatus(SessionState.Status.NO_BLOCK);
+      transaction.confirmReads();
+    }
     abort();
     endTransaction(state.settingsAfterRollback());
   }
@@ -315,7 +321,7 @@ final class TransactionController {
 
   private void confirmRows() {
     if (confirmedOutputBytes != null && transaction != null) {
-      transaction.confirmReads();
+      transaction.confirmSharedReads();
     }
     confirmedOutputBytes = null;
   }
@@ -359,6 +365,7 @@ final class TransactionController {
     initialSavepoint = null;
     hasLostSavepoints = false;
     replayCount = 0;
+    hasReturnedRows = false;
   }
 
   private void discardCheckpoint() {

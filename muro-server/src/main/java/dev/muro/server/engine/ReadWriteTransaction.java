@@ -36,6 +36,8 @@ import dev.muro.txn.api.StaleSchemaException;
 import dev.muro.types.SqlType;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction that locks what it reads and buffers what it writes. */
@@ -261,10 +263,19 @@ final class ReadWriteTransaction extends AbstractTransaction {
 
   @Override
   public void confirmReads() {
+    awaitConfirmation(KvTransaction::confirmReads);
+  }
+
+  @Override
+  public void confirmSharedReads() {
+    awaitConfirmation(KvTransaction::confirmSharedReads);
+  }
+
+  private void awaitConfirmation(Function<KvTransaction, CompletableFuture<Void>> confirmation) {
     watchCancellation();
     if (transaction != null) {
       try {
-        Futures.await(transaction.confirmReads());
+        Futures.await(confirmation.apply(transaction));
       } catch (MuroException e) {
         throw translateError(e);
       }

@@ -14,7 +14,13 @@ public final class AccountTransformer implements ValueTransformer {
 
   @Override
   public Bytes applyDelta(Bytes value, Bytes delta) {
-    return BankKeys.Account.decode(value).addAmount(BankKeys.decodeAmount(delta)).encode();
+    BankKeys.Account before = BankKeys.Account.decode(value);
+    BankKeys.Account after = before.addAmount(BankKeys.decodeAmount(delta));
+    boolean isOverridden = delta.length() > Long.BYTES;
+    return (isOverridden
+            ? new BankKeys.Account(after.balance(), after.version(), before.lastAmount())
+            : after)
+        .encode();
   }
 
   @Override
@@ -26,6 +32,22 @@ public final class AccountTransformer implements ValueTransformer {
   public Escrow createEscrow() {
     return new Escrow() {
       private long pendingDebits;
+      private long pendingCredits;
+      private Bytes lastPosition = Bytes.EMPTY;
+
+      @Override
+      public boolean declinesDelta(Bytes value, Bytes delta) {
+        return BankKeys.Account.decode(value).balance()
+                + pendingCredits
+                + BankKeys.decodeAmount(delta)
+            < 0;
+      }
+
+      @Override
+      public Bytes commitDelta(Bytes delta, Bytes serialPosition) {
+        lastPosition = Bytes.max(lastPosition, serialPosition);
+        return lastPosition.equals(serialPosition) ? delta : delta.successor();
+      }
 
       @Override
       public boolean admitsDelta(Bytes value, Bytes delta) {
@@ -37,11 +59,13 @@ public final class AccountTransformer implements ValueTransformer {
 
       @Override
       public void addDelta(Bytes delta) {
+        pendingCredits += Math.max(0, BankKeys.decodeAmount(delta));
         pendingDebits += Math.min(0, BankKeys.decodeAmount(delta));
       }
 
       @Override
       public void removeDelta(Bytes delta) {
+        pendingCredits -= Math.max(0, BankKeys.decodeAmount(delta));
         pendingDebits -= Math.min(0, BankKeys.decodeAmount(delta));
       }
     };

@@ -30,7 +30,7 @@ public final class BankHistory {
   private final List<String> violations = new ArrayList<>();
   private final Map<Long, Outcome> outcomes = new LinkedHashMap<>();
   private final Map<Version, Long> commitTimestamps = new HashMap<>();
-  private final Map<Version, Long> balances = new HashMap<>();
+  private final Map<Version, Account> states = new HashMap<>();
   private final List<Read> reads = new ArrayList<>();
   private final Map<Long, List<Integer>> accountsByTransfer = new HashMap<>();
 
@@ -115,7 +115,8 @@ public final class BankHistory {
       int account = BankKeys.decodeAccount(row.key());
       Account sum = derived.computeIfAbsent(account, key -> new Account(initialBalance, 0));
       if (BankKeys.isAccountKey(row.key())) {
-        stored.put(account, Account.decode(row.value()));
+        Account state = Account.decode(row.value());
+        stored.put(account, new Account(state.balance(), state.version()));
       } else {
         long amount = BankKeys.decodeAmount(row.value());
         derived.put(account, new Account(sum.balance() + amount, sum.version() + 1));
@@ -193,9 +194,9 @@ public final class BankHistory {
     if (state.balance() < 0) {
       addViolation(version + " is overdrawn: " + state.balance());
     }
-    Long other = balances.put(version, state.balance());
-    if (other != null && other != state.balance()) {
-      addViolation(version + " had the balances " + other + " and " + state.balance());
+    Account other = states.put(version, state);
+    if (other != null && !other.equals(state)) {
+      addViolation(version + " had the states " + other + " and " + state);
     }
   }
 

@@ -9,19 +9,26 @@ import org.jspecify.annotations.Nullable;
 
 /** The bank's rows. Each account is followed by its ledger rows, so a split keeps them together. */
 public final class BankKeys {
-  /** An account's state. {@code version} counts its transfers. */
-  public record Account(long balance, long version) {
+  /**
+   * An account's state. {@code version} counts its transfers, and each assigns {@code lastAmount}.
+   */
+  public record Account(long balance, long version, long lastAmount) {
+    public Account(long balance, long version) {
+      this(balance, version, 0);
+    }
+
     Account addAmount(long amount) {
-      return new Account(balance + amount, version + 1);
+      return new Account(balance + amount, version + 1, amount);
     }
 
     public Bytes encode() {
-      return Bytes.wrap(ByteBuffer.allocate(16).putLong(balance).putLong(version).array());
+      return Bytes.wrap(
+          ByteBuffer.allocate(24).putLong(balance).putLong(version).putLong(lastAmount).array());
     }
 
     public static Account decode(@Nullable Bytes value) {
       ByteBuffer buffer = ByteBuffer.wrap(requireNonNull(value, "account is missing").unwrap());
-      return new Account(buffer.getLong(), buffer.getLong());
+      return new Account(buffer.getLong(), buffer.getLong(), buffer.getLong());
     }
   }
 

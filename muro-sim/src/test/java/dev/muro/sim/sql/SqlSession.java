@@ -87,6 +87,9 @@ final class SqlSession implements StatementContext {
           for (Object[] row = result.fetchRow(); row != null; row = result.fetchRow()) {
             rows.add(row);
           }
+          if (!rows.isEmpty()) {
+            transaction.confirmSharedReads();
+          }
         }
       }
       return new Result(catalog, rows);

@@ -1,6 +1,7 @@
 package dev.muro.sim.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.muro.common.Futures;
 import dev.muro.common.SiteId;
@@ -94,6 +95,62 @@ class TellerRoundTripTest {
         .allMatch(excess -> excess >= 0 && excess < LOCAL_MILLIS);
   }
 
+  @Test
+  void declinedDebitsHoldUpNoTransfer() {
+    createBank();
+    String debit = "UPDATE accounts SET balance = balance - 5000 WHERE id = " + EMPLOYER;
+    List<CompletableFuture<Long>> excessMillis = new ArrayList<>();
+    List<CompletableFuture<Long>> violations = new ArrayList<>();
+    for (int round = 0; round < 40; round++) {
+      excessMillis.add(
+          measureExcess(REMOTE_MILLIS + REPLICATION_MILLIS, false, listTransfer(REMOTE_ACCOUNT)));
+      violations.add(measureExcess(0, round % 2 == 0, List.of(debit)));
+      excessMillis.add(
+          measureExcess(
+              2 * REPLICATION_MILLIS + LOCAL_MILLIS,
+              round % 2 == 0,
+              List.of(debit + " AND balance >= 5000")));
+      cluster.getSimulation().runFor(Duration.ofMillis(5));
+    }
+    assertThat(cluster.await(Futures.collectAll(excessMillis)))
+        .allMatch(excess -> excess < LOCAL_MILLIS);
+    violations.forEach(
+        violation ->
+            assertThatThrownBy(() -> cluster.await(violation))
+                .hasMessageContaining("accounts_balance_check"));
+  }
+
+  @Test
+  void returnedBalancesDoNotWaitForEachOthersReplication() {
+    createBank();
+    List<CompletableFuture<Long>> excessMillis = new ArrayList<>();
+    for (int round = 0; round < 40; round++) {
+      excessMillis.add(
+          measureExcess(
+              REPLICATION_MILLIS,
+              true,
+              List.of(listTransfer(HOME_ACCOUNT).getFirst() + " RETURNING balance")));
+      cluster.getSimulation().runFor(Duration.ofMillis(1));
+    }
+    assertThat(cluster.await(Futures.collectAll(excessMillis)))
+        .allMatch(excess -> excess < LOCAL_MILLIS);
+  }
+
+  @Test
+  void payrollBatchTakesOneRound() {
+    createBank();
+    cluster.runStatement(
+        0, "INSERT INTO accounts SELECT id, 10, 0 FROM generate_series(100, 399) id");
+    List<String> statements = new ArrayList<>(listTransfer(HOME_ACCOUNT));
+    for (int payee = 100; payee < 400; payee++) {
+      List<String> transfer = listTransfer(payee);
+      statements.addAll(List.of(transfer.get(1), transfer.get(3)));
+      cluster.runStatement(0, "SELECT balance FROM accounts WHERE id = " + payee);
+    }
+    assertThat(cluster.await(measureExcess(REMOTE_MILLIS + REPLICATION_MILLIS, false, statements)))
+        .isLessThan(LOCAL_MILLIS);
+  }
+
   private void createBank() {
     for (int site = 1; site < SqlCluster.SITE_COUNT; site++) {
       for (int other = 0; other < site; other++) {
@@ -111,7 +168,7 @@ class TellerRoundTripTest {
             "CALL muro.pause_allocator()",
             "CREATE TABLE regions (id int PRIMARY KEY)",
             "CREATE TABLE customers (id int PRIMARY KEY, region_id int NOT NULL REFERENCES regions, address text)",
-            "CREATE TABLE accounts (id int PRIMARY KEY, customer_id int NOT NULL REFERENCES customers, balance numeric(18,2) NOT NULL CHECK (balance >= 0))",
+            "CREATE TABLE accounts (id int PRIMARY KEY, customer_id int NOT NULL REFERENCES customers, balance numeric(18,2) NOT NULL CHECK (balance >= 0), updated_at timestamptz)",
             "CREATE TABLE entries (account_id int NOT NULL REFERENCES accounts, transfer_id int, PRIMARY KEY (account_id, transfer_id))",
             "INSERT INTO regions VALUES (0), (1)",
             "INSERT INTO customers VALUES (0, 0), (1, 0), (10, 1)",
@@ -128,7 +185,7 @@ class TellerRoundTripTest {
   }
 
   private List<String> listTransfer(int payee) {
-    String update = "UPDATE accounts SET balance = balance + %d WHERE id = %d";
+    String update = "UPDATE accounts SET balance = balance + %d, updated_at = now() WHERE id = %d";
     String insert = "INSERT INTO entries VALUES (%d, " + ++lastTransferId + ")";
     return List.of(
         update.formatted(-1, EMPLOYER),

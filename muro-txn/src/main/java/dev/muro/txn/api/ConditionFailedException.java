@@ -5,7 +5,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 
 /** A {@code putIfAbsent} or {@code requirePresent} did not hold. Nothing was applied. */
-public final class ConditionFailedException extends MuroException {
+public sealed class ConditionFailedException extends MuroException permits DeltaDeclinedException {
   private static final long serialVersionUID = 1L;
 
   private final transient Bytes key;

@@ -16,4 +16,17 @@ public interface Escrow {
 
   /** Removes {@code delta}, which was added before. */
   void removeDelta(Bytes delta);
+
+  /** Returns true only if {@code delta} fails in the same way whichever pending deltas commit. */
+  default boolean declinesDelta(Bytes value, Bytes delta) {
+    return false;
+  }
+
+  /**
+   * Records that {@code delta} has committed, and returns its effect on a value that includes the
+   * deltas recorded before. Those may follow it in the serial order, and so override parts of it.
+   */
+  default Bytes commitDelta(Bytes delta, Bytes serialPosition) {
+    return delta;
+  }
 }

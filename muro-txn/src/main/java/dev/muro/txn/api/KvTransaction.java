@@ -79,7 +79,8 @@ public interface KvTransaction extends KvReader {
 
   /**
    * Like {@link #transformAtCommit}, but {@code delta} does not wait for other transactions' deltas
-   * on {@code key} if the key's {@link Escrow} admits it.
+   * on {@code key} if the key's {@link Escrow} admits it. The commit may decline it because of an
+   * unreplicated write; {@link #reserveDelta} does not.
    */
   boolean addDeltaAtCommit(Bytes key, Bytes delta);
 
@@ -87,7 +88,8 @@ public interface KvTransaction extends KvReader {
    * Like {@link #addDeltaAtCommit}, but makes a trip to have {@code delta} admitted now. The commit
    * or a later read can then decline it only if the reservation was lost or that read had to wait.
    *
-   * @return false, with no effect, also if {@code key} is absent or the delta is declined
+   * @return false, with no effect, also if {@code key} is absent. Fails with {@link
+   *     DeltaDeclinedException} if the delta is declined
    */
   CompletableFuture<Boolean> reserveDelta(Bytes key, Bytes delta);
 
@@ -111,6 +113,15 @@ public interface KvTransaction extends KvReader {
    * command tag would hold a hot row's lock for a round trip.
    */
   CompletableFuture<Void> confirmReads();
+
+  /**
+   * Like {@link #confirmReads}, but does not wait for the replication of what was read under
+   * exclusive locks. It is for the rows of a transaction that goes on, so that a hot row's lock
+   * passes on faster than once per wide-area round trip.
+   */
+  default CompletableFuture<Void> confirmSharedReads() {
+    return confirmReads();
+  }
 
   /**
    * Commits and ends the transaction. Fails with 40003 if the outcome is unknown; after any other

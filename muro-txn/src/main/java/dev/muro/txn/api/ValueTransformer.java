@@ -4,8 +4,9 @@ import dev.muro.common.Bytes;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives operations and deltas their meaning. A delta is an operation whose effect commutes with
- * that of every other delta. All methods run on the node loop, so they must be quick.
+ * Gives operations and deltas their meaning. A delta is an operation that can be admitted before
+ * its order among the other deltas is known; they are applied in the serial order. All methods run
+ * on the node loop, so they must be quick.
  */
 public interface ValueTransformer {
   /** Returns the result of the operation or delta {@code operation}, or null to decline it. */

@@ -1,5 +1,6 @@
 package dev.muro.txn.gateway;
 
+import dev.muro.common.Bytes;
 import dev.muro.common.Futures;
 import dev.muro.common.GroupId;
 import dev.muro.common.MuroException;
@@ -7,6 +8,7 @@ import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.replica.GroupRoute;
 import dev.muro.txn.api.ConditionFailedException;
+import dev.muro.txn.api.DeltaDeclinedException;
 import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.txn.api.StaleSchemaException;
 import dev.muro.txn.api.WorkloadObserver;
@@ -131,6 +133,7 @@ record GatewayContext(
                   .formatted(group.value(), describeGroup(group)));
       case Response.LockTimeout _ ->
           new MuroException(SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
+      case Response.Declined(Bytes key, Bytes value) -> new DeltaDeclinedException(key, value);
       case Response.ConditionFailed failed -> new ConditionFailedException(failed.key());
       case Response.StaleSchema stale -> new StaleSchemaException(stale.minimumVersion());
       case Response.Unavailable _ -> new GroupUnavailableException(group, describeGroup(group));

@@ -3,6 +3,7 @@ package dev.muro.txn.gateway;
 import dev.muro.common.Futures;
 import dev.muro.common.GroupId;
 import dev.muro.txn.api.ConditionFailedException;
+import dev.muro.txn.api.DeltaDeclinedException;
 import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.Contender;
 import dev.muro.txn.protocol.Request;
@@ -93,14 +94,15 @@ final class LockOwner {
     }
   }
 
-  /** Like {@link #lockPart}, but returns false if a condition or a delta fails. */
+  /** Like {@link #lockPart}, but returns false if a key is absent. */
   CompletableFuture<Boolean> tryLockPart(
       CommitPart whole, long readTimestamp, BooleanSupplier cancelled) {
     return lockPart(whole, readTimestamp, cancelled)
         .thenApply(_ -> true)
         .exceptionallyCompose(
             failure ->
-                Futures.unwrap(failure) instanceof ConditionFailedException
+                Futures.unwrap(failure) instanceof ConditionFailedException failed
+                        && !(failed instanceof DeltaDeclinedException)
                     ? CompletableFuture.completedFuture(false)
                     : CompletableFuture.failedFuture(failure));
   }

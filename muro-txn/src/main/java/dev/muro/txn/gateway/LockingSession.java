@@ -60,8 +60,8 @@ final class LockingSession {
   }
 
   /** Thread-safe. */
-  boolean hasUnconfirmedReads() {
-    return !readSet.isConfirmed();
+  boolean hasUnconfirmedReads(boolean includesExclusive) {
+    return !(includesExclusive ? readSet.isConfirmed() : readSet.isConsistent());
   }
 
   CompletableFuture<List<ReadResult>> read(List<ReadRequest> requests, boolean exclusive) {
@@ -84,7 +84,7 @@ final class LockingSession {
     return enqueueRead(() -> snapshot.share(spans));
   }
 
-  /** Locks {@code part} and reserves its deltas. Returns false if a condition or delta fails. */
+  /** Locks {@code part} and reserves its deltas. Returns false if a key is absent. */
   CompletableFuture<Boolean> reservePart(CommitPart part) {
     return enqueueRead(
         () -> {
@@ -100,11 +100,10 @@ final class LockingSession {
         });
   }
 
-  CompletableFuture<Void> confirmReads() {
+  CompletableFuture<Void> confirmReads(boolean includesExclusive) {
     return enqueueRead(
         () ->
-            readSet
-                .awaitDependencies()
+            (includesExclusive ? readSet.awaitDependencies() : readSet.awaitSharedDependencies())
                 .thenCompose(
                     _ ->
                         readSet.validateReads(

@@ -203,8 +203,17 @@ final class Transaction implements KvTransaction {
 
   @Override
   public CompletableFuture<Void> confirmReads() {
-    return session.hasUnconfirmedReads()
-        ? gateway.submit(session::confirmReads)
+    return awaitConfirmation(true);
+  }
+
+  @Override
+  public CompletableFuture<Void> confirmSharedReads() {
+    return awaitConfirmation(false);
+  }
+
+  private CompletableFuture<Void> awaitConfirmation(boolean includesExclusive) {
+    return session.hasUnconfirmedReads(includesExclusive)
+        ? gateway.submit(() -> session.confirmReads(includesExclusive))
         : CompletableFuture.completedFuture(null);
   }
 

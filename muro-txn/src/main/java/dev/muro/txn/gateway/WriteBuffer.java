@@ -40,6 +40,9 @@ final class WriteBuffer {
   /** Bounds the work that one commit does on a leader's loop. */
   private static final int MAX_TRANSFORMS = 64;
 
+  /** The same for deltas that are not reserved, whose rows the leader limits in size. */
+  private static final int MAX_DELTAS = 4096;
+
   /**
    * Up to this many, conditions are checked in the order of their calls. Further keys that must be
    * absent become writes of the kind {@code INSERT}, and more writes than this are packed.
@@ -219,7 +222,7 @@ final class WriteBuffer {
   }
 
   boolean addDelta(Bytes key, Bytes delta) {
-    if (!acceptsOperation(key)) {
+    if (hasUndoneOperation || findWrite(key) != null || operations.size() >= MAX_DELTAS) {
       return false;
     }
     putWrite(new Write(key, delta, Write.Kind.DELTA));
@@ -232,9 +235,10 @@ final class WriteBuffer {
     if (operations.isEmpty()) {
       return List.of();
     }
-    List<KeyRange> ranges = KeyRange.ofReads(requests);
-    return operations.keySet().stream()
-        .filter(key -> ranges.stream().anyMatch(range -> range.containsKey(key)))
+    return KeyRange.ofReads(requests).stream()
+        .map(KeyRange::toSpan)
+        .flatMap(span -> operations.subMap(span.start(), span.end()).keySet().stream())
+        .distinct()
         .toList();
   }
 

@@ -34,6 +34,8 @@ public final class LockHolder {
   /** The start of the current lock wait, which lasts while its request is sent again. */
   private @Nullable Long waitStartNanos;
 
+  private @Nullable Long admissionWaitStartNanos;
+
   private final List<StagedSpan> stagedSpans = new ArrayList<>(0);
   private long readBytes;
 
@@ -99,5 +101,21 @@ public final class LockHolder {
   /** Returns whether the latest request may wait for its locks. */
   public boolean mayWait() {
     return lockTimeoutNanos > 0;
+  }
+
+  /** Starts a wait for the admission of a delta unless one is in progress, and returns its age. */
+  public long continueAdmissionWait(long nowNanos) {
+    if (admissionWaitStartNanos == null) {
+      admissionWaitStartNanos = nowNanos;
+    }
+    return nowNanos - admissionWaitStartNanos;
+  }
+
+  public void endAdmissionWait() {
+    admissionWaitStartNanos = null;
+  }
+
+  public long getLockTimeoutNanos() {
+    return lockTimeoutNanos;
   }
 }

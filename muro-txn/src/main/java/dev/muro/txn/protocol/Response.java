@@ -154,4 +154,9 @@ public sealed interface Response {
 
   /** The request has waited for its contender's lock timeout. Nothing was appended. */
   record LockTimeout() implements Response {}
+
+  /**
+   * A delta of a {@code LockPart} fails on the replicated {@code value}, with any pending deltas.
+   */
+  record Declined(Bytes key, Bytes value) implements Response {}
 }

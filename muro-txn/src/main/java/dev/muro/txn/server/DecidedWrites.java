@@ -13,8 +13,10 @@ import dev.muro.txn.protocol.Write;
 import dev.muro.txn.state.SortedWrites;
 import dev.muro.txn.state.UnresolvedPrepare;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -58,6 +60,7 @@ final class DecidedWrites {
   static List<Write> listOverrides(
       GroupContext group, List<UnresolvedPrepare> prepares, List<KeyRange> ranges, long timestamp) {
     NavigableMap<Bytes, Write> overrides = new TreeMap<>();
+    Map<Bytes, NavigableMap<Bytes, Bytes>> deltasByKey = new TreeMap<>();
     for (UnresolvedPrepare prepare : prepares) {
       if (group.state().findPrepare(prepare.getCommand().id()) == null) {
         continue;
@@ -73,20 +76,25 @@ final class DecidedWrites {
       }
       for (Write write : writes) {
         if (write.isDelta()) {
-          Bytes value =
-              overrides
-                  .computeIfAbsent(write.key(), key -> readWithQueuedDeltas(group, key, timestamp))
-                  .value();
-          if (visible && value != null) {
-            overrides.put(
-                write.key(),
-                new Write(write.key(), group.transformer().applyDelta(value, write.getDelta())));
+          NavigableMap<Bytes, Bytes> deltas =
+              deltasByKey.computeIfAbsent(
+                  write.key(), key -> group.state().getDeltaQueues().copyQueued(key, timestamp));
+          if (visible) {
+            deltas.put(
+                prepare
+                    .getCommand()
+                    .id()
+                    .encodeSerialPosition(requireNonNull(prepare.getOutcomeTimestamp())),
+                write.getDelta());
           }
         } else if (visible) {
           overrides.put(write.key(), write);
         }
       }
     }
+    deltasByKey.forEach(
+        (key, deltas) ->
+            overrides.put(key, readWithDeltas(group, key, timestamp, deltas.values())));
     return List.copyOf(overrides.values());
   }
 
@@ -114,10 +122,12 @@ final class DecidedWrites {
     return merged;
   }
 
-  private static Write readWithQueuedDeltas(GroupContext group, Bytes key, long timestamp) {
-    Bytes stored = Mvcc.get(group.replica().getStore(), key, timestamp).value();
-    return new Write(
-        key,
-        stored == null ? null : group.state().getDeltaQueues().applyQueued(key, stored, timestamp));
+  private static Write readWithDeltas(
+      GroupContext group, Bytes key, long timestamp, Collection<Bytes> deltas) {
+    Bytes value = Mvcc.get(group.replica().getStore(), key, timestamp).value();
+    for (Bytes delta : deltas) {
+      value = value == null ? null : group.transformer().applyDelta(value, delta);
+    }
+    return new Write(key, value);
   }
 }

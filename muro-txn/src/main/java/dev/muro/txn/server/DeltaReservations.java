@@ -5,11 +5,15 @@ import static java.util.Objects.requireNonNull;
 import dev.muro.common.Bytes;
 import dev.muro.txn.api.Escrow;
 import dev.muro.txn.lock.LockHolder;
+import dev.muro.txn.protocol.CommitId;
+import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.txn.protocol.Write;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * A leader's pending deltas, by key and by lock holder. A holder's deltas are pending until its
@@ -23,7 +27,7 @@ final class DeltaReservations {
   private static final int MAX_DELTAS_PER_KEY = 4096;
 
   /** Every replica rewrites the value on its node loop. A larger one needs an ordinary write. */
-  private static final int MAX_VALUE_BYTES = 64 << 10;
+  static final int MAX_VALUE_BYTES = 64 << 10;
 
   /** One resolution can turn all deltas of a key into versions. This bounds their total size. */
   private static final int MAX_VERSION_BYTES_PER_KEY = 4 << 20;
@@ -40,7 +44,7 @@ final class DeltaReservations {
   private final GroupContext group;
   private final Escrow emptyEscrow;
   private final Map<Bytes, KeyEscrow> escrows = new HashMap<>();
-  private final Map<LockHolder, List<Write>> deltasByHolder = new HashMap<>();
+  private final Map<LockHolder, Set<Write>> deltasByHolder = new HashMap<>();
 
   DeltaReservations(GroupContext group) {
     this.group = group;
@@ -61,28 +65,60 @@ final class DeltaReservations {
         && pending.escrow.admitsDelta(value, delta.getDelta());
   }
 
-  boolean hasPendingDeltas(Bytes key) {
-    return escrows.containsKey(key);
+  /** Returns whether {@code delta}, which is not admitted, fails whatever the pending deltas do. */
+  boolean declinesDelta(Write delta, Bytes value) {
+    KeyEscrow pending = escrows.get(delta.key());
+    return pending == null || pending.escrow.declinesDelta(value, delta.getDelta());
+  }
+
+  /**
+   * Records a commit, and returns {@code writes} with the effects of {@link Escrow#commitDelta}.
+   */
+  List<Write> commitDeltas(List<Write> writes, CommitId id, long timestamp) {
+    if (escrows.isEmpty() || writes instanceof PackedWrites) {
+      return writes;
+    }
+    List<Write> effective = new ArrayList<>(writes.size());
+    for (Write write : writes) {
+      KeyEscrow pending = write.isDelta() ? escrows.get(write.key()) : null;
+      effective.add(
+          pending == null
+              ? write
+              : new Write(
+                  write.key(),
+                  pending.escrow.commitDelta(write.getDelta(), id.encodeSerialPosition(timestamp)),
+                  Write.Kind.DELTA));
+    }
+    return effective;
+  }
+
+  /** The prepares of an earlier term may precede deltas that committed in that term. */
+  private KeyEscrow createEscrow(Bytes key) {
+    Escrow escrow = group.transformer().createEscrow();
+    group
+        .state()
+        .getDeltaQueues()
+        .copyQueued(key, Long.MAX_VALUE)
+        .forEach((position, delta) -> escrow.commitDelta(delta, position));
+    return new KeyEscrow(escrow);
   }
 
   boolean isReserved(LockHolder holder, Write delta) {
     return listReserved(holder).contains(delta);
   }
 
-  List<Write> listReserved(LockHolder holder) {
-    return deltasByHolder.getOrDefault(holder, List.of());
+  Set<Write> listReserved(LockHolder holder) {
+    return deltasByHolder.getOrDefault(holder, Set.of());
   }
 
   /** Makes the deltas among {@code writes} pending. They must have just been admitted. */
   void reserveDeltas(LockHolder holder, List<Write> writes) {
     for (Write write : writes) {
       if (write.isDelta() && !isReserved(holder, write)) {
-        KeyEscrow pending =
-            escrows.computeIfAbsent(
-                write.key(), _ -> new KeyEscrow(group.transformer().createEscrow()));
+        KeyEscrow pending = escrows.computeIfAbsent(write.key(), this::createEscrow);
         pending.escrow.addDelta(write.getDelta());
         pending.pendingCount++;
-        deltasByHolder.computeIfAbsent(holder, _ -> new ArrayList<>(2)).add(write);
+        deltasByHolder.computeIfAbsent(holder, _ -> new LinkedHashSet<>(4)).add(write);
       }
     }
   }
@@ -93,7 +129,7 @@ final class DeltaReservations {
   }
 
   void releaseDeltas(LockHolder holder) {
-    List<Write> deltas = deltasByHolder.remove(holder);
+    Set<Write> deltas = deltasByHolder.remove(holder);
     if (deltas != null) {
       deltas.forEach(this::removeFromEscrow);
     }

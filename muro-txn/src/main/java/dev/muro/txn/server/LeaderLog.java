@@ -144,9 +144,7 @@ final class LeaderLog {
       return overlay.writes().getFirst().value();
     }
     Bytes stored = Mvcc.get(group.replica().getStore(), key, Mvcc.MAX_TIMESTAMP).value();
-    return stored == null
-        ? null
-        : group.state().getDeltaQueues().applyQueued(key, stored, Mvcc.MAX_TIMESTAMP);
+    return stored == null ? null : group.state().getDeltaQueues().applyQueued(key, stored);
   }
 
   /**

@@ -43,6 +43,7 @@ final class LockingService {
   private final LatestReader reader;
   private final DeltaReservations reservations;
   private final LockWaiter waiter;
+  private final DeltaAdmission admission;
 
   /**
    * The commits that wait for log capacity, a split or read leases, and so not in the lock table.
@@ -65,6 +66,7 @@ final class LockingService {
     this.advancer = advancer;
     locks = prepares.getLocks();
     waiter = new LockWaiter(group, gate, prepares);
+    admission = new DeltaAdmission(group, gate, log, prepares);
     reservations = prepares.getReservations();
     reader = new LatestReader(group, gate, log, group.replica().getTerm());
   }
@@ -114,13 +116,20 @@ final class LockingService {
             return;
           }
           Bytes failedKey = findAbsentKey(part);
-          failedKey = failedKey == null ? admitDeltas(part, holder, null) : failedKey;
+          failedKey = failedKey == null ? admission.admitDeltas(part, holder, null) : failedKey;
           Lock stronger = failedKey == null ? null : findStrongerLock(part, failedKey, escalated);
+          if (failedKey != null
+              && stronger != null
+              && awaitDelta(part, failedKey, holder, false, call, () -> lockPart(request, call))) {
+            return;
+          }
           if (stronger != null) {
             lockPart(request, concatenate(escalated, List.of(stronger)), call);
           } else if (failedKey != null) {
-            call.sendReply(new Response.ConditionFailed(failedKey));
+            holder.endAdmissionWait();
+            replyFailedKey(failedKey, call);
           } else {
+            holder.endAdmissionWait();
             locks.holdLocks(holder, needed);
             reservations.reserveDeltas(holder, part.writes());
             advancer.requestCeiling(request.readTimestamp());
@@ -134,35 +143,25 @@ final class LockingService {
         });
   }
 
+  private void replyFailedKey(Bytes key, Call call) {
+    Bytes value = log.readLatestValue(key);
+    if (value == null) {
+      call.sendReply(new Response.ConditionFailed(key));
+      return;
+    }
+    long index = log.findOverlay(KeyRange.ofKey(key)).index();
+    group
+        .waitList()
+        .waitUntil(
+            call,
+            () -> log.isApplied(index),
+            () -> call.sendReply(new Response.Declined(key, value)));
+  }
+
   private @Nullable Bytes findAbsentKey(CommitPart part) {
     for (Condition condition : part.conditions()) {
       if (condition.present() && log.readLatestValue(condition.key()) == null) {
         return condition.key();
-      }
-    }
-    return null;
-  }
-
-  /**
-   * Returns the key of the first delta of {@code part} that can't be admitted now, or null.
-   *
-   * @param results if not null, a copy of the writes, whose deltas are replaced with the new values
-   */
-  private @Nullable Bytes admitDeltas(
-      CommitPart part, LockHolder holder, @Nullable List<Write> results) {
-    for (int index = 0; index < part.writes().size(); index++) {
-      Write write = part.writes().get(index);
-      boolean reserved = write.isDelta() && reservations.isReserved(holder, write);
-      if (!write.isDelta() || (reserved && results == null)) {
-        continue;
-      }
-      Bytes value = log.readLatestValue(write.key());
-      if (value == null || !(reserved || reservations.admitsDelta(write, value))) {
-        return write.key();
-      }
-      if (results != null) {
-        results.set(
-            index, new Write(write.key(), group.transformer().applyDelta(value, write.getDelta())));
       }
     }
     return null;
@@ -176,9 +175,23 @@ final class LockingService {
   private @Nullable Lock findStrongerLock(CommitPart part, Bytes key, List<Lock> escalated) {
     List<Write> written = SortedWrites.selectRange(part.writes(), KeyRange.ofKey(key));
     boolean certain =
-        !written.isEmpty() && !(written.getFirst().isDelta() && reservations.hasPendingDeltas(key));
+        !written.isEmpty()
+            && (!written.getFirst().isDelta() || admission.isDeclined(written.getFirst()));
     Lock stronger = Lock.ofKey(key, written.isEmpty() ? LockMode.SHARED : LockMode.WRITE);
     return certain || escalated.contains(stronger) ? null : stronger;
+  }
+
+  /** Applies {@link DeltaAdmission#awaitDecision} if {@code part} has a delta on {@code key}. */
+  private boolean awaitDelta(
+      CommitPart part,
+      Bytes key,
+      LockHolder holder,
+      boolean multiGroupCommit,
+      Call call,
+      Runnable retry) {
+    List<Write> written = SortedWrites.selectRange(part.writes(), KeyRange.ofKey(key));
+    return !written.isEmpty()
+        && admission.awaitDecision(written.getFirst(), holder, multiGroupCommit, call, retry);
   }
 
   private static List<Lock> concatenate(List<Lock> first, List<Lock> second) {
@@ -408,6 +421,11 @@ final class LockingService {
     if (!validateReads(part, holder, call)) {
       return;
     }
+    Bytes excessKey = admission.findExcessDelta(part);
+    if (excessKey != null) {
+      replyWithoutEntry(new Response.ConditionFailed(excessKey), 0, 0, holder, call);
+      return;
+    }
     List<Write> writes =
         part.writes() instanceof PackedWrites ? part.writes() : new ArrayList<>(part.writes());
     Condition failed = reader.applyConditions(part, writes);
@@ -419,13 +437,25 @@ final class LockingService {
       writes = check.writes();
     } else if (failedKey == null) {
       results = request.participants().isEmpty() ? new ArrayList<>(writes) : null;
-      failedKey = admitDeltas(part, holder, results);
+      failedKey = admission.admitDeltas(part, holder, results);
     }
     if (failedKey != null) {
       Lock stronger = findStrongerLock(part, failedKey, escalated);
+
+      if (stronger != null
+          && awaitDelta(
+              part,
+              failedKey,
+              holder,
+              !request.participants().isEmpty(),
+              call,
+              () -> commit(request, call))) {
+        return;
+      }
       if (stronger == null) {
-        replyWithoutEntry(
-            new Response.ConditionFailed(failedKey), log.getLastIndex(), 0, holder, call);
+        // The caller repeats a declined delta by itself before it reports anything.
+        long index = failed == null && !(writes instanceof PackedWrites) ? 0 : log.getLastIndex();
+        replyWithoutEntry(new Response.ConditionFailed(failedKey), index, 0, holder, call);
       } else {
         commit(request, concatenate(escalated, List.of(stronger)), call);
       }
@@ -462,6 +492,7 @@ final class LockingService {
           new Command.Commit(request.id(), timestamp, writes),
           results == null ? writes : results,
           call)) {
+        reservations.commitDeltas(writes, request.id(), timestamp);
         locks.releaseHolder(holder);
         return;
       }

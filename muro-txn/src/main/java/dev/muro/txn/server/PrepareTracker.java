@@ -12,6 +12,7 @@ import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.protocol.TransactionId;
+import dev.muro.txn.protocol.Write;
 import dev.muro.txn.routing.NodeServices;
 import dev.muro.txn.state.Command;
 import dev.muro.txn.state.GroupState;
@@ -200,8 +201,13 @@ final class PrepareTracker {
     if (prepare != null) {
 
       node.getClock().observeTimestamp(request.timestamp());
+      List<Write> writes =
+          request.timestamp() == Request.Resolve.ABORTED
+              ? prepare.command.writes()
+              : reservations.commitDeltas(
+                  prepare.command.writes(), request.id(), request.timestamp());
       if (!log.appendResolve(
-          new Command.Resolve(request.id(), request.timestamp()), prepare.command.writes(), call)) {
+          new Command.Resolve(request.id(), request.timestamp()), writes, call)) {
         call.sendReply(group.createNotLeader());
         return;
       }

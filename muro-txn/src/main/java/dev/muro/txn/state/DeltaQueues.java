@@ -2,20 +2,24 @@ package dev.muro.txn.state;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.muro.common.AddedField;
 import dev.muro.common.Bytes;
+import dev.muro.common.BytesWriter;
 import dev.muro.common.Codec;
 import dev.muro.storage.WriteBatch;
 import dev.muro.storage.mvcc.Mvcc;
 import dev.muro.txn.api.ValueTransformer;
+import dev.muro.txn.protocol.CommitId;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Write;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
-import java.util.PriorityQueue;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes committed deltas to the store as whole versions, in timestamp order. Deltas commit out of
@@ -24,17 +28,28 @@ import java.util.function.LongFunction;
  */
 public final class DeltaQueues {
   /** A committed delta that is not in the store's versions. {@code sequence} names its record. */
-  record QueuedDelta(long timestamp, long sequence, Bytes key, Bytes delta) {}
+  record QueuedDelta(
+      long timestamp,
+      long sequence,
+      Bytes key,
+      Bytes delta,
+      @AddedField @Nullable Bytes serialPosition) {
+    /** A record without a position has only additions, whose order does not matter. */
+    Bytes getPosition() {
+      return serialPosition != null
+          ? serialPosition
+          : new BytesWriter().writeLong(timestamp).writeLong(sequence).toBytes();
+    }
+  }
 
   static final Codec<QueuedDelta> CODEC = Codec.ofStored(QueuedDelta.class);
 
   /** Exists while the key has an unresolved prepare with a delta. */
   private static final class KeyQueue {
     final NavigableSet<Long> prepareTimestamps = new TreeSet<>();
-    final PriorityQueue<QueuedDelta> deltas =
-        new PriorityQueue<>(
-            Comparator.comparingLong(QueuedDelta::timestamp)
-                .thenComparingLong(QueuedDelta::sequence));
+
+    /** By serial position. */
+    final NavigableMap<Bytes, QueuedDelta> deltas = new TreeMap<>();
   }
 
   private final ValueTransformer transformer;
@@ -53,18 +68,28 @@ public final class DeltaQueues {
     return queue == null ? 0 : queue.deltas.size();
   }
 
-  /**
-   * Returns {@code storedValue}, the newest version of {@code key}, with its queued deltas up to
-   * {@code timestamp}.
-   */
-  public Bytes applyQueued(Bytes key, Bytes storedValue, long timestamp) {
+  /** Returns the queued deltas of {@code key} up to {@code timestamp}, by serial position. */
+  public NavigableMap<Bytes, Bytes> copyQueued(Bytes key, long timestamp) {
+    NavigableMap<Bytes, Bytes> copy = new TreeMap<>();
+    KeyQueue queue = queues.get(key);
+    if (queue != null) {
+      queue.deltas.forEach(
+          (position, queued) -> {
+            if (queued.timestamp() <= timestamp) {
+              copy.put(position, queued.delta());
+            }
+          });
+    }
+    return copy;
+  }
+
+  /** Returns {@code storedValue}, the newest version of {@code key}, with its queued deltas. */
+  public Bytes applyQueued(Bytes key, Bytes storedValue) {
     KeyQueue queue = queues.get(key);
     Bytes value = storedValue;
     if (queue != null) {
-      for (QueuedDelta queued : queue.deltas) {
-        if (queued.timestamp() <= timestamp) {
-          value = transformer.applyDelta(value, queued.delta());
-        }
+      for (QueuedDelta queued : queue.deltas.values()) {
+        value = transformer.applyDelta(value, queued.delta());
       }
     }
     return value;
@@ -90,17 +115,19 @@ public final class DeltaQueues {
 
   /** Adds a record that was read from the store, after the prepares. */
   void loadDelta(QueuedDelta queued) {
-    requireNonNull(queues.get(queued.key()), "a queued delta has no prepare").deltas.add(queued);
+    requireNonNull(queues.get(queued.key()), "a queued delta has no prepare")
+        .deltas
+        .put(queued.getPosition(), queued);
     lastSequence = Math.max(lastSequence, queued.sequence());
   }
 
   /** Commits {@code write} in a transaction that has no prepare. */
-  void commitDelta(Write write, long timestamp, WriteBatch batch) {
+  void commitDelta(Write write, CommitId id, long timestamp, WriteBatch batch) {
     KeyQueue queue = queues.get(write.key());
     if (queue == null) {
       writeVersion(write.key(), timestamp, write.getDelta(), batch);
     } else {
-      enqueueDelta(queue, write, timestamp, batch);
+      enqueueDelta(queue, write, id, timestamp, batch);
     }
   }
 
@@ -118,10 +145,11 @@ public final class DeltaQueues {
       if (committed && queue.deltas.isEmpty() && timestamp < blockedFrom) {
         writeVersion(write.key(), timestamp, write.getDelta(), batch);
       } else if (committed) {
-        enqueueDelta(queue, write, timestamp, batch);
+        enqueueDelta(queue, write, prepare.id(), timestamp, batch);
       }
-      while (!queue.deltas.isEmpty() && queue.deltas.element().timestamp() < blockedFrom) {
-        QueuedDelta queued = queue.deltas.remove();
+      while (!queue.deltas.isEmpty()
+          && queue.deltas.firstEntry().getValue().timestamp() < blockedFrom) {
+        QueuedDelta queued = queue.deltas.pollFirstEntry().getValue();
         batch.delete(recordKeyEncoder.apply(queued.sequence()));
         writeVersion(queued.key(), queued.timestamp(), queued.delta(), batch);
       }
@@ -131,11 +159,16 @@ public final class DeltaQueues {
     }
   }
 
-  private void enqueueDelta(KeyQueue queue, Write write, long timestamp, WriteBatch batch) {
+  private void enqueueDelta(
+      KeyQueue queue, Write write, CommitId id, long timestamp, WriteBatch batch) {
     QueuedDelta queued =
         new QueuedDelta(
-            timestamp, ++lastSequence, write.key(), transformer.stripConditions(write.getDelta()));
-    queue.deltas.add(queued);
+            timestamp,
+            ++lastSequence,
+            write.key(),
+            transformer.stripConditions(write.getDelta()),
+            id.encodeSerialPosition(timestamp));
+    queue.deltas.put(queued.getPosition(), queued);
     batch.insert(recordKeyEncoder.apply(queued.sequence()), CODEC.encode(queued));
   }
 

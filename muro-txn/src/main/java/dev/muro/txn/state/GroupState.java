@@ -207,7 +207,7 @@ public final class GroupState {
         applyWrites(commit.id(), commit.timestamp(), commit.writes(), batch);
         for (Write write : SortedWrites.listDeltaCandidates(commit.writes())) {
           if (write.isDelta()) {
-            deltaQueues.commitDelta(write, commit.timestamp(), batch);
+            deltaQueues.commitDelta(write, commit.id(), commit.timestamp(), batch);
           }
         }
       }

@@ -1,0 +1,136 @@
+package dev.muro.txn.server;
+
+import dev.muro.common.Bytes;
+import dev.muro.txn.lock.LockHolder;
+import dev.muro.txn.lock.LockTable;
+import dev.muro.txn.protocol.CommitPart;
+import dev.muro.txn.protocol.Response;
+import dev.muro.txn.protocol.Timeouts;
+import dev.muro.txn.protocol.Write;
+import dev.muro.txn.state.SortedWrites;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Admits, declines or delays the deltas of a request. One that depends on the outcome of pending
+ * deltas waits without a lock, so that it holds up no other; see journal/hot-rows.md.
+ */
+final class DeltaAdmission {
+  /** After this wait a delta asks for a write lock, so that later deltas can't starve it. */
+  private static final long MAX_UNLOCKED_WAIT_NANOS = 1000 * Timeouts.MILLISECOND;
+
+  /** Polling bounds the work of a waiting delta, however often its row changes. */
+  private static final long POLL_INTERVAL_NANOS = 4 * Timeouts.MILLISECOND;
+
+  /** Every replica rewrites all rows of a commit in one step. */
+  private static final int MAX_COMMIT_VALUE_BYTES = 8 << 20;
+
+  private final GroupContext group;
+  private final LeaderGate gate;
+  private final LeaderLog log;
+  private final LockTable locks;
+  private final DeltaReservations reservations;
+
+  DeltaAdmission(GroupContext group, LeaderGate gate, LeaderLog log, PrepareTracker prepares) {
+    this.group = group;
+    this.gate = gate;
+    this.log = log;
+    locks = prepares.getLocks();
+    reservations = prepares.getReservations();
+  }
+
+  /**
+   * Returns the key of the first delta of {@code part} that can't be admitted now, or null.
+   *
+   * @param results if not null, a copy of the writes, whose deltas are replaced with the new values
+   */
+  @Nullable Bytes admitDeltas(CommitPart part, LockHolder holder, @Nullable List<Write> results) {
+    for (int index = 0; index < part.writes().size(); index++) {
+      Write write = part.writes().get(index);
+      boolean reserved = write.isDelta() && reservations.isReserved(holder, write);
+      if (!write.isDelta() || (reserved && results == null)) {
+        continue;
+      }
+      Bytes value = log.readLatestValue(write.key());
+      if (value == null || !(reserved || reservations.admitsDelta(write, value))) {
+        return write.key();
+      }
+      if (results != null) {
+        results.set(
+            index, new Write(write.key(), group.transformer().applyDelta(value, write.getDelta())));
+      }
+    }
+    return null;
+  }
+
+  /** Returns the key of the delta with which the rows of {@code part} become too large, or null. */
+  @Nullable Bytes findExcessDelta(CommitPart part) {
+    if (part.writes().size() <= MAX_COMMIT_VALUE_BYTES / DeltaReservations.MAX_VALUE_BYTES) {
+      return null;
+    }
+    long byteCount = 0;
+    for (Write write : SortedWrites.listDeltaCandidates(part.writes())) {
+      Bytes value = write.isDelta() ? log.readLatestValue(write.key()) : null;
+      byteCount += value == null ? 0 : value.length();
+      if (byteCount > MAX_COMMIT_VALUE_BYTES) {
+        return write.key();
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether {@code delta}, which is not admitted, fails whatever the pending deltas do. */
+  boolean isDeclined(Write delta) {
+    Bytes value = log.readLatestValue(delta.key());
+    return value == null || reservations.declinesDelta(delta, value);
+  }
+
+  /**
+   * Runs {@code retry} once {@code delta} can be decided, or answers {@code call}. Returns false,
+   * with no effect, if its holder has waited too long.
+   */
+  boolean awaitDecision(
+      Write delta, LockHolder holder, boolean multiGroupCommit, Call call, Runnable retry) {
+    if (holder.continueAdmissionWait(group.node().getMonotonicNanos()) >= MAX_UNLOCKED_WAIT_NANOS) {
+      return false;
+    }
+    group
+        .node()
+        .schedule(
+            POLL_INTERVAL_NANOS,
+            () -> {
+              Response reply = findEndOfWait(holder, multiGroupCommit, call);
+              if (reply != null) {
+                call.sendReply(reply);
+              } else if (isDecidable(delta)
+                  || !awaitDecision(delta, holder, multiGroupCommit, call, retry)) {
+                retry.run();
+              }
+            });
+    return true;
+  }
+
+  private boolean isDecidable(Write delta) {
+    Bytes value = log.readLatestValue(delta.key());
+    return value == null
+        || reservations.admitsDelta(delta, value)
+        || reservations.declinesDelta(delta, value);
+  }
+
+  private @Nullable Response findEndOfWait(LockHolder holder, boolean multiGroupCommit, Call call) {
+    long nowNanos = group.node().getMonotonicNanos();
+    if (!gate.hasLease()) {
+      return group.createNotLeader();
+    }
+    if (!holder.equals(locks.findHolder(holder.getContender().id()))) {
+      return new Response.Conflict("an older transaction needed its locks");
+    }
+    if (holder.continueAdmissionWait(nowNanos) >= holder.getLockTimeoutNanos()) {
+      return new Response.LockTimeout();
+    }
+    if (call.getRemainingHoldNanos(nowNanos) > 0) {
+      return null;
+    }
+    return multiGroupCommit ? new Response.Blocked() : new Response.Waiting(false);
+  }
+}
