@@ -18,5 +18,6 @@ public enum Service {
   STATISTICS,
   REWRITE,
   HINTS,
-  SEQUENCES
+  SEQUENCES,
+  SESSIONS
 }

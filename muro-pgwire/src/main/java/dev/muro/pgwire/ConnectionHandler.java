@@ -3,6 +3,7 @@ package dev.muro.pgwire;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.pgwire.auth.ScramAuthenticator;
+import dev.muro.pgwire.engine.SessionDirectory;
 import dev.muro.pgwire.protocol.ClientConnection;
 import dev.muro.pgwire.protocol.ConnectionClosedException;
 import dev.muro.pgwire.protocol.MessageBody;
@@ -107,11 +108,10 @@ final class ConnectionHandler {
         code = body.readInt();
       }
       if (code == CANCEL_REQUEST_CODE) {
-        MuroException cause =
-            new MuroException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
+
         registry
             .findSession(new SessionRegistry.BackendKey(body.readInt(), body.readInt()))
-            .ifPresent(session -> session.cancel(cause));
+            .ifPresent(Session::cancelByRequest);
         return Optional.empty();
       }
       // Most drivers send a CancelRequest without TLS, so this check follows it.
@@ -164,7 +164,8 @@ final class ConnectionHandler {
           SqlState.INVALID_CATALOG_NAME,
           "database \"" + parameters.database() + "\" does not exist");
     }
-    SessionRegistry.BackendKey key = registry.createKey();
+    SessionDirectory directory = services.engine().getSessionDirectory();
+    SessionRegistry.BackendKey key = registry.createKey(directory.allocateProcessId());
     Session session =
         new Session(services, reader, writer, createSettings(parameters, key.processId()));
     connection.setDisconnectListener(
@@ -172,10 +173,13 @@ final class ConnectionHandler {
             session.terminate(
                 new MuroException(SqlState.CONNECTION_FAILURE, "connection to client lost")));
     registry.addSession(key, session);
+    directory.addSession(
+        key.processId(), new ConnectedSession(session, connection, services.timer()));
     try {
       writer.writeBackendKeyData(key.processId(), key.secretKey());
       session.run();
     } finally {
+      directory.removeSession(key.processId());
       registry.removeSession(key);
     }
   }

@@ -14,7 +14,6 @@ final class SessionRegistry {
   private final int maxSessionCount;
   private final SecureRandom random;
   private final Map<BackendKey, Session> sessions = new HashMap<>();
-  private int lastProcessId;
 
   /** Identifies a session; only its own client knows {@code secretKey}. */
   record BackendKey(int processId, int secretKey) {}
@@ -28,9 +27,8 @@ final class SessionRegistry {
     return new MuroException(SqlState.TOO_MANY_CONNECTIONS, "sorry, too many clients already");
   }
 
-  synchronized BackendKey createKey() {
-    lastProcessId = lastProcessId % Integer.MAX_VALUE + 1;
-    return new BackendKey(lastProcessId, random.nextInt());
+  BackendKey createKey(int processId) {
+    return new BackendKey(processId, random.nextInt());
   }
 
   synchronized void addSession(BackendKey key, Session session) {

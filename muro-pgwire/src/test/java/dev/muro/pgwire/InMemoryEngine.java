@@ -5,9 +5,11 @@ import dev.muro.common.SqlState;
 import dev.muro.pgwire.engine.CopySink;
 import dev.muro.pgwire.engine.Engine;
 import dev.muro.pgwire.engine.EngineTransaction;
+import dev.muro.pgwire.engine.LocalSessionDirectory;
 import dev.muro.pgwire.engine.PreparedStatement;
 import dev.muro.pgwire.engine.ResultColumn;
 import dev.muro.pgwire.engine.RetryTransactionException;
+import dev.muro.pgwire.engine.SessionDirectory;
 import dev.muro.pgwire.engine.StatementContext;
 import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.pgwire.engine.TransactionOptions;
@@ -43,6 +45,7 @@ import java.util.stream.LongStream;
  * generate_series(a, b) AS id}. {@code SELECT * FROM blocked} waits for a cancellation.
  */
 final class InMemoryEngine implements Engine {
+  private final SessionDirectory sessions = new LocalSessionDirectory(0);
   static final Instant STALE_TIMESTAMP = Instant.parse("2026-01-02T03:04:05.000006Z");
 
   private static final List<ResultColumn> COLUMNS =
@@ -250,5 +253,10 @@ final class InMemoryEngine implements Engine {
         throw failure;
       }
     }
+  }
+
+  @Override
+  public SessionDirectory getSessionDirectory() {
+    return sessions;
   }
 }

@@ -19,6 +19,7 @@ import dev.muro.server.schema.CatalogCache;
 import dev.muro.server.schema.CatalogStore;
 import dev.muro.server.schema.SchemaChanger;
 import dev.muro.server.schema.SequenceAllocator;
+import dev.muro.server.status.SessionService;
 import dev.muro.server.status.StatementView;
 import dev.muro.server.status.SystemViews;
 import dev.muro.table.HintDirectory;
@@ -79,6 +80,7 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
             executor,
             resources.hintBytes());
     StatementRegistry statements = new StatementRegistry();
+    SessionService sessions = new SessionService(environment, topology, transport, executor);
     SystemViews views =
         new SystemViews(
             topology,
@@ -86,7 +88,8 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
             new FragmentView(environment.loop(), topology, groups, admin),
             data.moves(),
             data.status(),
-            new StatementView(environment, topology, transport, executor, statements));
+            new StatementView(environment, topology, transport, executor, statements),
+            sessions);
     SequenceAllocator sequences =
         new SequenceAllocator(environment, topology, transport, data.client(), executor);
     QueryEngine queries =
@@ -125,6 +128,7 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
             statistics,
             hints,
             new SystemProcedures(topology, groups, data.allocatorControl(), catalogStore),
+            sessions,
             views.listViews()),
         refreshTasks);
   }

@@ -83,4 +83,32 @@ class CancellationTest extends ClusterTestBase {
     }
     assertThat(executeSql(lockPayee)).containsExactly("2|100");
   }
+
+  @Test
+  @Timeout(60)
+  void operatorAtAnotherNodeEndsTheWaiterAndTheHolder() throws SQLException {
+    FutureTask<?> transfer = new FutureTask<>(() -> executeSql(TRANSFER));
+    Thread.ofPlatform().start(transfer);
+    try (Connection operator = cluster.connect(0)) {
+      String cancel =
+          "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE state = 'active' AND query LIKE 'UPDATE%'";
+      List<String> results = List.of();
+      while (results.isEmpty()) {
+        results = TestCluster.executeSql(operator, cancel);
+      }
+      assertThat(results).containsExactly("t");
+      assertThatThrownBy(transfer::get).hasMessageContaining("due to user request");
+      assertThat(
+              TestCluster.executeSql(
+                  operator,
+                  "SELECT node_name, pg_terminate_backend(pid) FROM pg_stat_activity WHERE state = 'idle in transaction' AND xact_start <= now()"))
+          .containsExactly("s3-1|t");
+      assertThat(
+              TestCluster.executeSql(
+                  operator,
+                  "SELECT balance, pg_cancel_backend(-7) FROM wallets WHERE id = 1 FOR UPDATE"))
+          .containsExactly("100|f");
+    }
+    assertThat(holder.isValid(0)).isFalse();
+  }
 }

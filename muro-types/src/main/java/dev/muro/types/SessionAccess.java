@@ -21,4 +21,7 @@ public interface SessionAccess {
    * last.
    */
   SequencedMap<String, Long> getSequenceValues();
+
+  /** Cancels or terminates the session {@code processId}. Returns false if there is none. */
+  boolean signalSession(int processId, boolean terminates);
 }

@@ -35,4 +35,6 @@ public interface Engine {
 
   /** Begins a transaction. The session calls it just before the first statement executes. */
   EngineTransaction begin(TransactionOptions options);
+
+  SessionDirectory getSessionDirectory();
 }

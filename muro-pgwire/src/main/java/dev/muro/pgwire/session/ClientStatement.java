@@ -102,4 +102,8 @@ final class ClientStatement {
     prepared = current;
     return current;
   }
+
+  String getText() {
+    return parsed == null ? "" : parsed.getSource().text().sql();
+  }
 }

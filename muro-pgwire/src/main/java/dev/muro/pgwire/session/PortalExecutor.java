@@ -40,6 +40,7 @@ final class PortalExecutor {
   private final SessionFunctions functions;
   private final Cancellation cancellation = new Cancellation();
   private final StatementTimer timer;
+  private final ActivityTracker tracker;
 
   PortalExecutor(
       SessionServices services,
@@ -49,6 +50,7 @@ final class PortalExecutor {
       SessionObjects objects,
       TransactionController transactions) {
     this.services = services;
+    this.tracker = new ActivityTracker(transactions.getState(), services.readClock());
     this.timer = new StatementTimer(services.timer(), cancellation);
     this.reader = reader;
     this.writer = writer;
@@ -56,11 +58,21 @@ final class PortalExecutor {
     this.transactions = transactions;
     this.notifier = new ClientNotifier(writer, transactions);
     this.commands = new SessionCommands(transactions, objects, notifier);
-    this.functions = new SessionFunctions(transactions, commands, notifier, this::flushIfFull);
+    this.functions =
+        new SessionFunctions(
+            services.engine().getSessionDirectory(),
+            transactions,
+            commands,
+            notifier,
+            this::flushIfFull);
   }
 
   Cancellation getCancellation() {
     return cancellation;
+  }
+
+  ActivityTracker getTracker() {
+    return tracker;
   }
 
   /** Ends the deadline of the last statement. */
@@ -101,6 +113,11 @@ final class PortalExecutor {
       return;
     }
     transactions.checkNotFailed(syntax);
+    tracker.recordStatement(
+        transactions.getState(),
+        transactions.getStartTime(),
+        services.readClock(),
+        portal.getStatement().getText());
     timer.startStatement(transactions.getState().settings().getStatementTimeoutMillis());
     String commandTag;
     try {

@@ -2,6 +2,7 @@ package dev.muro.pgwire.session;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.pgwire.engine.ClientSession;
 import dev.muro.pgwire.engine.Engine;
 import dev.muro.pgwire.protocol.ClientConnection;
 import dev.muro.pgwire.protocol.ConnectionClosedException;
@@ -54,6 +55,16 @@ public final class Session {
   /** Cancels the running batch, if any, with {@code error}. Thread-safe. */
   public void cancel(MuroException error) {
     executor.getCancellation().cancel(error);
+  }
+
+  /** Cancels the running batch, if any, on behalf of a client. Thread-safe. */
+  public void cancelByRequest() {
+    cancel(new MuroException(SqlState.QUERY_CANCELED, "canceling statement due to user request"));
+  }
+
+  /** Thread-safe. */
+  public ClientSession.Activity getActivity() {
+    return executor.getTracker().getActivity();
   }
 
   /** Cancels the running batch and all later ones, and so ends a busy session. Thread-safe. */
@@ -296,6 +307,7 @@ public final class Session {
 
   private void writeReadyForQuery() {
     SessionState state = transactions.getState();
+    executor.getTracker().recordIdle(state);
     if (!state.settings().equals(reportedSettings)) {
       state.settings().reportChanges(reportedSettings, writer::writeParameterStatus);
       reportedSettings = state.settings();

@@ -1,5 +1,6 @@
 package dev.muro.pgwire.session;
 
+import dev.muro.pgwire.engine.SessionDirectory;
 import dev.muro.pgwire.settings.Settings;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.SessionAccess;
@@ -8,16 +9,19 @@ import org.jspecify.annotations.Nullable;
 
 /** The session's side of the functions that its statements call. */
 final class SessionFunctions implements SessionAccess {
+  private final SessionDirectory directory;
   private final TransactionController transactions;
   private final SessionCommands commands;
   private final ClientNotifier notifier;
   private final Runnable flushIfFull;
 
   SessionFunctions(
+      SessionDirectory directory,
       TransactionController transactions,
       SessionCommands commands,
       ClientNotifier notifier,
       Runnable flushIfFull) {
+    this.directory = directory;
     this.transactions = transactions;
     this.commands = commands;
     this.notifier = notifier;
@@ -52,5 +56,10 @@ final class SessionFunctions implements SessionAccess {
   @Override
   public SequencedMap<String, Long> getSequenceValues() {
     return commands.getSequenceValues();
+  }
+
+  @Override
+  public boolean signalSession(int processId, boolean terminates) {
+    return directory.signalSession(processId, terminates);
   }
 }

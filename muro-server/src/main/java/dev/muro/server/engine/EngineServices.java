@@ -2,6 +2,7 @@ package dev.muro.server.engine;
 
 import dev.muro.common.Clock;
 import dev.muro.common.resource.ResourceControls;
+import dev.muro.pgwire.engine.SessionDirectory;
 import dev.muro.planner.QueryEngine;
 import dev.muro.planner.statistics.StatisticsService;
 import dev.muro.planner.workload.StatementRegistry;
@@ -29,4 +30,5 @@ public record EngineServices(
     StatisticsService statistics,
     KeyHints hints,
     SystemProcedures procedures,
+    SessionDirectory sessions,
     List<SystemView> systemViews) {}

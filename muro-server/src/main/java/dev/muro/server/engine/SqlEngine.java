@@ -8,6 +8,7 @@ import dev.muro.pgwire.engine.Cancellation;
 import dev.muro.pgwire.engine.Engine;
 import dev.muro.pgwire.engine.EngineTransaction;
 import dev.muro.pgwire.engine.PreparedStatement;
+import dev.muro.pgwire.engine.SessionDirectory;
 import dev.muro.pgwire.engine.TransactionOptions;
 import dev.muro.server.schema.StoredCatalog;
 import dev.muro.sql.parser.SourceStatement;
@@ -80,5 +81,10 @@ public final class SqlEngine implements Engine {
     return options.readOnly()
         ? new ReadOnlyTransaction(services, options)
         : new ReadWriteTransaction(services, options);
+  }
+
+  @Override
+  public SessionDirectory getSessionDirectory() {
+    return services.sessions();
   }
 }

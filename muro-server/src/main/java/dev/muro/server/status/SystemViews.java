@@ -20,7 +20,8 @@ public final class SystemViews implements SystemViewSource {
       FragmentView fragments,
       AllocatorStore moves,
       StatusService status,
-      StatementView statements) {
+      StatementView statements,
+      SessionService sessions) {
     NodeViews nodeViews = new NodeViews(topology, status);
     views.addAll(
         List.of(
@@ -30,7 +31,8 @@ public final class SystemViews implements SystemViewSource {
             nodeViews.defineNodes(),
             nodeViews.defineLinks(),
             nodeViews.defineLocalLinks(),
-            statements.defineStatements()));
+            statements.defineStatements(),
+            sessions.defineActivity()));
     views.addAll(LayoutViews.definePolicyViews(moves, topology));
   }
 

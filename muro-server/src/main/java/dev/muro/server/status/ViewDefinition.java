@@ -9,14 +9,20 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A view in the schema {@code muro} with one row for each element of type {@code T}. */
+/** A system view with one row for each element of type {@code T}. */
 final class ViewDefinition<T> {
+  private final String schema;
   private final String name;
   private final Supplier<List<T>> source;
   private final List<ResultColumn> columns = new ArrayList<>();
   private final List<Function<T, @Nullable Object>> accessors = new ArrayList<>();
 
   ViewDefinition(String name, Supplier<List<T>> source) {
+    this("muro", name, source);
+  }
+
+  ViewDefinition(String schema, String name, Supplier<List<T>> source) {
+    this.schema = schema;
     this.name = name;
     this.source = source;
   }
@@ -29,11 +35,11 @@ final class ViewDefinition<T> {
   }
 
   String getQualifiedName() {
-    return "muro." + name;
+    return schema + "." + name;
   }
 
   SystemView toSystemView() {
-    return new SystemView("muro", name, List.copyOf(columns));
+    return new SystemView(schema, name, List.copyOf(columns));
   }
 
   List<@Nullable Object[]> readRows() {

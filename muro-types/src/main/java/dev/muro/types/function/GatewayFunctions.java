@@ -14,6 +14,7 @@ import dev.muro.types.RoutineAccess;
 import dev.muro.types.SequenceAccess;
 import dev.muro.types.SessionAccess;
 import dev.muro.types.SqlType;
+import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
 import java.util.Arrays;
@@ -35,7 +36,12 @@ public final class GatewayFunctions {
   public static final Set<String> SEQUENCE_FUNCTION_NAMES = Set.of("nextval", "currval", "setval");
 
   private static final Set<String> OTHER_NAMES =
-      Set.of("lastval", "pg_get_serial_sequence", "set_config");
+      Set.of(
+          "lastval",
+          "pg_get_serial_sequence",
+          "set_config",
+          "pg_cancel_backend",
+          "pg_terminate_backend");
   private static final String STABLE_CALL = "routine_stable";
   private static final String VOLATILE_CALL = "routine_volatile";
   private static final String WRITING_CALL = "routine_writing";
@@ -93,6 +99,16 @@ public final class GatewayFunctions {
             TEXT,
             Volatility.VOLATILE,
             (FunctionBody.NullAware) GatewayFunctions::setConfig));
+    functions.addVolatile(
+        "pg_cancel_backend",
+        List.of(TypeKind.INT4),
+        BOOLEAN,
+        (values, context) -> signalSession((Long) values[0], false, context));
+    functions.addVolatile(
+        "pg_terminate_backend",
+        List.of(TypeKind.INT4),
+        BOOLEAN,
+        (values, context) -> signalSession((Long) values[0], true, context));
     FunctionBody.NullAware callBody =
         (values, context) ->
             context
@@ -220,5 +236,15 @@ public final class GatewayFunctions {
           subject + " is not yet defined in this session");
     }
     return value;
+  }
+
+  private static boolean signalSession(
+      long processId, boolean terminates, EvaluationContext context) {
+    SessionAccess session = context.getAttachment(SessionAccess.class);
+    boolean exists = session.signalSession((int) processId, terminates);
+    if (!exists) {
+      session.sendNotice("WARNING", "01000", "PID " + processId + " is not a backend process");
+    }
+    return exists;
   }
 }

@@ -1,0 +1,36 @@
+package dev.muro.pgwire;
+
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.pgwire.engine.ClientSession;
+import dev.muro.pgwire.protocol.ClientConnection;
+import dev.muro.pgwire.session.Session;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/** A session with the means to end it from another thread. */
+record ConnectedSession(
+    Session session, ClientConnection connection, ScheduledExecutorService timer)
+    implements ClientSession {
+  /** The time for sending the error. A client that does not read would keep its session open. */
+  private static final int CLOSE_DELAY_MILLIS = 500;
+
+  @Override
+  public Activity getActivity() {
+    return session.getActivity();
+  }
+
+  @Override
+  public void cancelStatement() {
+    session.cancelByRequest();
+  }
+
+  @Override
+  public void terminateSession() {
+    session.terminate(
+        new MuroException(
+            SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command"));
+    connection.shutdownInput();
+    var _ = timer.schedule(connection::close, CLOSE_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+  }
+}

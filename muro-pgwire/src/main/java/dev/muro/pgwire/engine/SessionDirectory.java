@@ -1,0 +1,14 @@
+package dev.muro.pgwire.engine;
+
+/** The sessions of a cluster. Thread-safe. */
+public interface SessionDirectory {
+  /** Returns a process identifier that no session of the cluster has. */
+  int allocateProcessId();
+
+  void addSession(int processId, ClientSession session);
+
+  void removeSession(int processId);
+
+  /** Cancels or terminates a session of any node. Returns false if there is none. May block. */
+  boolean signalSession(int processId, boolean terminates);
+}
