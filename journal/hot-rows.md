@@ -35,6 +35,13 @@ also get the same timestamp when clocks count logically, and each group broke th
 and then the commit's identifier. The first version did not record one-group commits in the escrow; seven of `BankSimulationTest`'s eleven
 runs then saw two states of one version.
 
+## Reading a hot row's other columns
+
+A transfer function that first selects the account's product took a shared lock, so calls on one account wounded each other and drained
+its deltas. Such a query now reads without a lock and adds the values to the row's delta as a condition. That is safe only where no output
+leaves before the commit, so it is limited to transactions that arrived whole. A row that is only read gets an empty delta, and so a new
+version. A replay, as after a declined debit, still takes the lock.
+
 ## Exact values
 
 The lock of a hot row passed on when a commit was appended, but the successor could not send its row until that commit was replicated. So

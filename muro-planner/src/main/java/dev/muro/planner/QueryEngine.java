@@ -28,6 +28,7 @@ import dev.muro.planner.statistics.StatisticsSource;
 import dev.muro.planner.statistics.TableStatistics;
 import dev.muro.replica.Layout;
 import dev.muro.sql.plan.BoundStatement;
+import dev.muro.table.DeferredUpdate;
 import dev.muro.table.KeyHints;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
@@ -72,6 +73,7 @@ public final class QueryEngine implements AutoCloseable {
   private final ExecutionLimits limits;
   private final TaskService tasks;
   private final ReadShipper shipper;
+  private final DeltaColumns deltaColumns = new DeltaColumns();
   private final Function<Catalog, SequenceAccess> sequences;
   private volatile RoutineCache routineCache = new RoutineCache(Catalog.EMPTY);
 
@@ -149,9 +151,17 @@ public final class QueryEngine implements AutoCloseable {
       Catalog catalog,
       boolean inReadWriteTransaction,
       EvaluationContext evaluation) {
-    return new StatementPlanner(
-            createEnvironment(catalog), evaluation.withoutBindings(), statement.effects())
-        .planStatement(statement, !inReadWriteTransaction);
+    StatementPlan plan =
+        new StatementPlanner(
+                createEnvironment(catalog), evaluation.withoutBindings(), statement.effects())
+            .planStatement(statement, !inReadWriteTransaction);
+    DeferredUpdate deferred = plan.getDeferredUpdate();
+    if (deferred != null
+        && deferred.isDelta()
+        && statement.action() instanceof BoundStatement.Update update) {
+      deltaColumns.recordDelta(update);
+    }
+    return plan;
   }
 
   /**
@@ -233,7 +243,10 @@ public final class QueryEngine implements AutoCloseable {
       EvaluationContext evaluation,
       Runnable cancellationCheck) {
     return createExecution(plan, evaluation, cancellationCheck)
-        .runInTransaction(transaction, deferChecks);
+        .runInTransaction(
+            transaction,
+            deferChecks ? deltaColumns.createReader(plan, transaction) : transaction,
+            deferChecks);
   }
 
   /** Returns {@code evaluation} with access to the sequences of {@code catalog}. */

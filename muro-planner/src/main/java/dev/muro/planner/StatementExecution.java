@@ -101,7 +101,7 @@ final class StatementExecution {
         });
   }
 
-  ResultCursor runInTransaction(KvTransaction transaction, boolean deferChecks) {
+  ResultCursor runInTransaction(KvTransaction transaction, KvReader reader, boolean deferChecks) {
     attachFunctions(transaction, deferChecks);
     DeferredUpdate update = plan.getDeferredUpdate();
     OptionalInt rowCount =
@@ -116,7 +116,7 @@ final class StatementExecution {
         () -> {
           Invariants.check(
               !plan.isDistributed(), "the plan was not made for a read-write transaction");
-          TaskContext context = createContext(transaction);
+          TaskContext context = createContext(reader);
           StepPlans steps = plan.getSteps();
           if (steps != null) {
             return new StepExecution(
@@ -251,7 +251,7 @@ final class StatementExecution {
       boolean deferChecks) {
     try (ResultCursor result =
         new StatementExecution(engine, pointPlan, node, arguments, cancellationCheck)
-            .runInTransaction(transaction, deferChecks)) {
+            .runInTransaction(transaction, transaction, deferChecks)) {
       return result.getAffectedRowCount() == 1;
     }
   }

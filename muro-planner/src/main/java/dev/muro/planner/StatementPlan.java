@@ -20,7 +20,9 @@ import dev.muro.table.DeferredUpdate;
 import dev.muro.types.EvaluationContext;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,7 @@ public final class StatementPlan {
   private final CostModel costModel;
   private final @Nullable EvaluationContext plannedEvaluation;
   private final List<Span> readSpans;
+  private final Map<Integer, BitSet> readColumns = new TreeMap<>();
   private final @Nullable ShippablePlan shippablePlan;
 
   StatementPlan(
@@ -126,6 +129,11 @@ public final class StatementPlan {
     return output == Output.ROWS && needsFixedSnapshot() && !needsTransaction();
   }
 
+  /** Returns the columns that the operators read, by table identifier. */
+  Map<Integer, BitSet> getReadColumns() {
+    return readColumns;
+  }
+
   OperatorFactory getRoot() {
     return root;
   }
@@ -185,6 +193,7 @@ public final class StatementPlan {
       // A hint is verified against the row.
       access.index().listReadColumns().forEach(columns::set);
     }
+    readColumns.computeIfAbsent(read.table().id(), _ -> new BitSet()).or(columns);
     keySpaceIds.addAll(read.table().layout().listKeySpaces(columns, SliceRange.ALL));
     if (access != null) {
       keySpaceIds.add(access.index().keySpaceId());

@@ -12,6 +12,9 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -74,6 +77,26 @@ class DeferredUpdateTest extends ClusterTestBase {
     }
     assertThat(executeSql("COMMIT", "SELECT funds, note FROM wallets WHERE id = 1"))
         .containsExactly("49.00|a");
+  }
+
+  @Test
+  void functionSeesAChangeOfTheColumnThatItReadWithoutALock() throws Exception {
+    executeSql(
+        "CREATE OR REPLACE FUNCTION pay() RETURNS text LANGUAGE plpgsql AS $$ DECLARE seen text; BEGIN"
+            + " SELECT note INTO seen FROM wallets WHERE id = 1; UPDATE wallets SET funds = funds + 1 WHERE id = 1; RETURN seen; END $$",
+        "SELECT pay()");
+    try (Connection other = cluster.connect(3)) {
+      TestCluster.executeSql(other, "BEGIN", "UPDATE wallets SET funds = funds + 1 WHERE id = 1");
+      executeSql("SET lock_timeout = '20s'", "SELECT pay()");
+      TestCluster.executeSql(other, "UPDATE wallets SET note = 'new' WHERE id = 1");
+      FutureTask<List<String>> payment = new FutureTask<>(() -> executeSql("SELECT pay()"));
+      Thread.ofPlatform().start(payment);
+      assertThatThrownBy(() -> payment.get(200, TimeUnit.MILLISECONDS))
+          .isInstanceOf(TimeoutException.class);
+      TestCluster.executeSql(other, "COMMIT");
+      assertThat(payment.get()).containsExactly("new");
+    }
+    assertThat(executeSql("SELECT funds FROM wallets WHERE id = 1")).containsExactly("14.00");
   }
 
   @Test

@@ -111,11 +111,7 @@ public final class DeferredUpdate {
       Map<Integer, Expression> key,
       Expression filter,
       Map<Integer, Expression> assignments) {
-    boolean changesKey =
-        Stream.concat(
-                table.listStoredIndexes().stream().map(index -> index.listReadColumns()),
-                table.foreignKeys().stream().map(foreignKey -> foreignKey.columns()))
-            .anyMatch(columns -> !Collections.disjoint(columns, assignments.keySet()));
+    boolean changesKey = !Collections.disjoint(listKeyColumns(table), assignments.keySet());
     BitSet usedColumns = Expressions.getReferencedColumns(filter);
     assignments.forEach(
         (column, value) -> {
@@ -154,6 +150,15 @@ public final class DeferredUpdate {
     return isCheap
         ? new DeferredUpdate(catalog, table, key, assignments, arguments, program)
         : null;
+  }
+
+  /** Returns the indexed and the referencing columns, which no deferred update changes. */
+  static List<Integer> listKeyColumns(TableDescriptor table) {
+    return Stream.concat(
+            table.listStoredIndexes().stream().map(index -> index.listReadColumns()),
+            table.foreignKeys().stream().map(foreignKey -> foreignKey.columns()))
+        .flatMap(List::stream)
+        .toList();
   }
 
   /** Returns whether the update is a delta for all amounts that need no rounding. */

@@ -59,6 +59,9 @@ final class RowEscrow implements Escrow {
   /** By column index, the number of pending deltas that depend on its old value. */
   private final Map<Integer, Integer> inputCounts = new TreeMap<>();
 
+  /** By column index, the number of pending deltas that expect one value. */
+  private final Map<Integer, Integer> guardCounts = new TreeMap<>();
+
   /** By column index, the serial position of the last committed assignment. */
   private final Map<Integer, Bytes> assignmentPositions = new TreeMap<>();
 
@@ -73,6 +76,9 @@ final class RowEscrow implements Escrow {
     if (intervals.size() > MAX_COLUMN_COUNT
         || dependsOnAssignment(added)
         || added.delta().listAssignedColumns().stream().anyMatch(inputCounts::containsKey)
+        || added.delta().entries().stream()
+            .anyMatch(entry -> guardCounts.containsKey(entry.columnIndex()))
+        || !satisfiesGuard(value, added)
         || added.program().getNonConvexColumns().intersects(pendingColumns)) {
       return false;
     }
@@ -99,6 +105,10 @@ final class RowEscrow implements Escrow {
   @Override
   public boolean declinesDelta(Bytes value, Bytes delta) {
     RowOperation added = decoder.apply(delta);
+    // A guarded transaction is replayed with locks, which is quicker than a wait.
+    if (!satisfiesGuard(value, added)) {
+      return true;
+    }
     if (intervals.size() > MAX_COLUMN_COUNT || dependsOnAssignment(added)) {
       return false;
     }
@@ -130,6 +140,16 @@ final class RowEscrow implements Escrow {
     return columns;
   }
 
+  private boolean satisfiesGuard(Bytes value, RowOperation operation) {
+    for (RowDelta.Entry entry : operation.expected()) {
+      if (intervals.containsKey(entry.columnIndex())
+          || assignmentCounts.containsKey(entry.columnIndex())) {
+        return false;
+      }
+    }
+    return operation.hasExpectedValues(value);
+  }
+
   private boolean dependsOnAssignment(RowOperation operation) {
     return assignmentCounts.keySet().stream().anyMatch(operation.program().getInputColumns()::get);
   }
@@ -159,6 +179,9 @@ final class RowEscrow implements Escrow {
 
   private void changePending(Bytes delta, int countChange) {
     RowOperation operation = decoder.apply(delta);
+    operation
+        .expected()
+        .forEach(entry -> changeCount(guardCounts, entry.columnIndex(), countChange));
     operation.program().getInputColumns().stream()
         .forEach(column -> changeCount(inputCounts, column, countChange));
     for (RowDelta.Entry entry : operation.delta().entries()) {

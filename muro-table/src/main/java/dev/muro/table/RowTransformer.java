@@ -21,7 +21,7 @@ public final class RowTransformer implements ValueTransformer {
     RowOperation decoded = decodeOperation(operation);
     @Nullable Object[] newRow =
         decoded.program().updateRow(decoded.program().decodeRow(value), decoded.arguments());
-    if (newRow == null) {
+    if (newRow == null || !decoded.hasExpectedValues(value)) {
       return null;
     }
     Bytes encoded = RowCodec.encode(newRow);
@@ -41,6 +41,15 @@ public final class RowTransformer implements ValueTransformer {
   }
 
   @Override
+  public Bytes addGuard(Bytes operation, Bytes guard) {
+    BytesReader reader = new BytesReader(guard);
+    RowDelta.readFrom(reader);
+    reader.readBytes();
+    RowCodec.readRow(reader);
+    return RowOperation.appendExpected(operation, RowOperation.readExpected(reader));
+  }
+
+  @Override
   public Escrow createEscrow() {
     return new RowEscrow(this::decodeOperation);
   }
@@ -55,6 +64,7 @@ public final class RowTransformer implements ValueTransformer {
         programs.computeIfAbsent(
             reader.readBytes(),
             encoded -> new CompiledRowProgram(RowProgram.CODEC.decode(encoded))),
-        EvaluationContext.EMPTY.withParameters(RowCodec.readRow(reader)));
+        EvaluationContext.EMPTY.withParameters(RowCodec.readRow(reader)),
+        RowOperation.readExpected(reader));
   }
 }

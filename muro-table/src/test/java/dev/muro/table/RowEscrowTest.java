@@ -177,6 +177,35 @@ class RowEscrowTest {
         .isEqualTo(encodeRow(2, "30.00"));
   }
 
+  @Test
+  void guardOverlapsOnlyDeltasOnOtherColumns() {
+    Bytes row = encodeRow(1, "30.00");
+    BitSet guardedColumns = new BitSet();
+    guardedColumns.set(COUNT);
+    Bytes payment =
+        encodeDelta(
+            Expression.Constant.TRUE,
+            MONEY,
+            buildOperator("+", createColumn(MONEY), createNumber("1")));
+    Bytes count =
+        encodeDelta(
+            Expression.Constant.TRUE,
+            COUNT,
+            buildOperator("+", createColumn(COUNT), createNumber("1")));
+    Bytes guarded = transformer.addGuard(payment, GuardedReader.encodeGuard(row, guardedColumns));
+    for (Bytes pending : List.of(guarded, count)) {
+      escrow.addDelta(pending);
+      assertThat(List.of(payment, guarded, count))
+          .filteredOn(delta -> escrow.admitsDelta(row, delta))
+          .containsExactly(payment, pending);
+      escrow.removeDelta(pending);
+    }
+    assertThat(transformer.transformValue(encodeRow(1, "5.00"), guarded))
+        .isEqualTo(encodeRow(1, "6.00"));
+    assertThat(transformer.transformValue(encodeRow(2, "30.00"), guarded)).isNull();
+    assertThat(escrow.admitsDelta(encodeRow(2, "30.00"), guarded)).isFalse();
+  }
+
   private Bytes executeSerially(Bytes initial, List<Admitted> committed, Random random) {
     BitSet executed = new BitSet();
     Bytes value = initial;

@@ -59,6 +59,7 @@ class TellerRoundTripTest {
     CREATE FUNCTION transfer(payer int, payee int) RETURNS int LANGUAGE plpgsql AS $$
     DECLARE new_id int := nextval('transfer_ids');
     BEGIN
+      PERFORM customer_id FROM accounts WHERE id = payer;
       UPDATE accounts SET balance = balance - 1 WHERE id = payer AND balance >= 1;
       IF NOT FOUND THEN RAISE 'declined'; END IF;
       UPDATE accounts SET balance = balance + 1 WHERE id = payee;

@@ -161,4 +161,19 @@ public interface KvTransaction extends KvReader {
   default CompletableFuture<KvSnapshot> shareSnapshot(List<Span> spans) {
     throw new UnsupportedOperationException("the transaction " + this + " has no snapshot");
   }
+
+  /**
+   * Reads {@code key} at its leader without a lock or this transaction's writes. It proves nothing.
+   */
+  default CompletableFuture<ReadResult> peekValue(Bytes key) {
+    return CompletableFuture.completedFuture(ReadResult.EMPTY);
+  }
+
+  /**
+   * Like {@link #addDeltaAtCommit} for a delta that changes nothing, so a further operation on
+   * {@code key} can join it.
+   */
+  default boolean addGuardAtCommit(Bytes key, Bytes guard) {
+    return false;
+  }
 }

@@ -20,4 +20,9 @@ public interface ValueTransformer {
 
   /** Returns an escrow without pending deltas. */
   Escrow createEscrow();
+
+  /** Returns {@code operation} with the condition of {@code guard}, an empty delta. Thread-safe. */
+  default Bytes addGuard(Bytes operation, Bytes guard) {
+    throw new UnsupportedOperationException("the transformer " + this + " has no guards");
+  }
 }

@@ -1,5 +1,6 @@
 package dev.muro.txn.gateway;
 
+import dev.muro.common.Bytes;
 import dev.muro.common.Futures;
 import dev.muro.common.GroupId;
 import dev.muro.common.MuroException;
@@ -82,6 +83,21 @@ final class LockingSession {
 
   CompletableFuture<KvSnapshot> shareSnapshot(List<Span> spans) {
     return enqueueRead(() -> snapshot.share(spans));
+  }
+
+  CompletableFuture<ReadResult> peekValue(Bytes key) {
+    GroupId group = gateway.node().getLayout().locateKey(key).getGroupId();
+    return gateway
+        .callGroup(
+            new Request.Peek(group, owner.getSchemaVersion(), key),
+            CallOptions.DEFAULT.withCancellation(this::hasEnded))
+        .thenApply(
+            response ->
+                switch (response) {
+                  case Response.SnapshotRows rows -> rows.results().getFirst();
+                  case Response.WrongGroup _ -> ReadResult.EMPTY;
+                  default -> throw gateway.toException(group, response);
+                });
   }
 
   /** Locks {@code part} and reserves its deltas. Returns false if a key is absent. */

@@ -1,6 +1,7 @@
 package dev.muro.txn.gateway;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.Invariants;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.txn.api.KvSavepoint;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The caller's side of a read-write transaction: its buffer, merged into the results of reads. */
@@ -120,12 +122,31 @@ final class Transaction implements KvTransaction {
 
   @Override
   public boolean transformAtCommit(Bytes key, Bytes operation) {
-    return buffer.addTransform(key, operation);
+    return joinGuard(key, operation, buffer::addTransform);
   }
 
   @Override
   public boolean addDeltaAtCommit(Bytes key, Bytes delta) {
-    return buffer.addDelta(key, delta);
+    return joinGuard(key, delta, buffer::addDelta);
+  }
+
+  @Override
+  public boolean addGuardAtCommit(Bytes key, Bytes guard) {
+    return joinGuard(key, guard, buffer::addGuard);
+  }
+
+  @Override
+  public CompletableFuture<ReadResult> peekValue(Bytes key) {
+    return gateway.submit(() -> session.peekValue(key));
+  }
+
+  /** Passes {@code operation} to {@code adder}, combined with the guard of {@code key}, if any. */
+  private boolean joinGuard(Bytes key, Bytes operation, BiPredicate<Bytes, Bytes> adder) {
+    Bytes guard = buffer.removeGuard(key);
+    boolean isAdded =
+        adder.test(key, guard == null ? operation : transformer.addGuard(operation, guard));
+    Invariants.check(isAdded || guard == null, "the write buffer did not replace a guard");
+    return isAdded;
   }
 
   @Override

@@ -71,6 +71,9 @@ final class WriteBuffer {
   /** Written keys that are absent from the store, and need no check. */
   private final Set<Bytes> absentKeys = new HashSet<>();
 
+  /** The keys of {@link #operations} whose delta changes nothing. */
+  private final Set<Bytes> guardedKeys = new HashSet<>(0);
+
   private final SpillArea spillArea;
   private final UndoLog undoLog = new UndoLog(this::restoreWrite);
 
@@ -230,6 +233,25 @@ final class WriteBuffer {
     return true;
   }
 
+  boolean addGuard(Bytes key, Bytes guard) {
+    return !undoLog.hasSavepoint()
+        && acceptsOperation(key)
+        && addDelta(key, guard)
+        && guardedKeys.add(key);
+  }
+
+  /** Removes and returns the guard of {@code key}, if any operation can replace it. */
+  @Nullable Bytes removeGuard(Bytes key) {
+    if (undoLog.hasSavepoint()
+        || hasUndoneOperation
+        || operations.size() > MAX_TRANSFORMS
+        || !guardedKeys.remove(key)) {
+      return null;
+    }
+    subtractSize(writes.remove(key));
+    return operations.remove(key);
+  }
+
   /** Returns the keys with an operation that any of {@code requests} would read. */
   List<Bytes> listTransformedKeys(List<ReadRequest> requests) {
     if (operations.isEmpty()) {
@@ -254,6 +276,7 @@ final class WriteBuffer {
     }
     operations.remove(key);
     conditions.remove(key);
+    guardedKeys.remove(key);
     addWrite(key, result);
   }
 

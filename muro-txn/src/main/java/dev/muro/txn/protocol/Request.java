@@ -1,5 +1,6 @@
 package dev.muro.txn.protocol;
 
+import dev.muro.common.Bytes;
 import dev.muro.common.EncodedWith;
 import dev.muro.common.GroupId;
 import dev.muro.common.Span;
@@ -202,6 +203,14 @@ public sealed interface Request {
     @Override
     public List<KeyRange> listRanges() {
       return List.of(span.toRange());
+    }
+  }
+
+  /** Reads the newest value of {@code key} without a lock, for {@code SnapshotRows}. */
+  record Peek(GroupId group, long schemaVersion, Bytes key) implements ToGroup {
+    @Override
+    public List<KeyRange> listRanges() {
+      return List.of(KeyRange.ofKey(key));
     }
   }
 }

@@ -3,6 +3,7 @@ package dev.muro.txn.server;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.txn.api.KvClient;
+import dev.muro.txn.api.ReadResult;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.SnapshotMode;
@@ -87,6 +88,7 @@ final class Leader {
           call.sendReply(new Response.Conflict("a write that it read may have been lost"));
         }
       }
+      case Request.Peek peek -> peekValue(peek, call);
       case Request.CheckWritable check -> checkWritable(check, call);
       case Request.Fence fence -> fenceSchema(fence, call);
       case Request.Clear clear -> clearSpans(clear, call);
@@ -176,6 +178,15 @@ final class Leader {
       drainFuture.completeExceptionally(
           new IllegalStateException("group " + group.getGroupId() + " lost its leader"));
     }
+  }
+
+  private void peekValue(Request.Peek peek, Call call) {
+    Response rejection = gate.findRejection(peek.listRanges(), peek.schemaVersion());
+    call.sendReply(
+        rejection != null
+            ? rejection
+            : new Response.SnapshotRows(
+                0, List.of(ReadResult.ofValue(peek.key(), log.readLatestValue(peek.key())))));
   }
 
   private void handOverClock() {
