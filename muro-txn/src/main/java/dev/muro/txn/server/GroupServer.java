@@ -50,6 +50,9 @@ final class GroupServer implements ReplicaStateMachine {
       case Request.QueryOutcome query ->
           call.sendReply(group.state().findMergedOutcome(query.group(), query.id()));
       case Request.Forget _ -> handleRequest(request, call);
+      // This group's timestamps cover all commits of the merged one.
+      case Request.GetFreshTimestamp fresh when fresh.spans().isEmpty() ->
+          handleRequest(request, call);
       // The merged group resolved all its prepares before it was frozen.
       case Request.Resolve _ -> call.sendReply(new Response.Done());
       case Request.AwaitApplied _ ->
