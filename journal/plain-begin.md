@@ -31,6 +31,9 @@ Read-then-update on one row is optimistic under both policies: each commit fails
 first 40001 the query therefore locks from the start, exclusively if its table was updated next. Such locks can be wounded, so one
 read-only transaction with several queries turns this off for the next 256 writers.
 
+The first version kept those locks when the transaction began to write, and one seed of a simulation sweep deadlocked on them. They are now
+released at the first write, which leaves the reads to the commit's validation, and after 1 s in any case.
+
 What remains: a mispredicted transaction that loses a lock, on a row that then changes, gets 40001 at its next query.
 
 A validation that scans more than 8 MiB fails, which would have made `SELECT sum(...)` followed by an `INSERT` fail on an idle cluster.

@@ -86,6 +86,23 @@ class ReadPolicyTest {
     assertThat(cluster.await(readBalance(FAR_ACCOUNT))).isEqualTo(1000);
   }
 
+  @Test
+  void briefReadersThatWriteEachOthersRowsDoNotDeadlock() {
+    KvTransaction other = cluster.getClient(HOME_LEADER).begin(1, null);
+    List<ReadRequest> home = List.of(new ReadRequest.Get(BankKeys.encodeAccountKey(HOME_ACCOUNT)));
+    List<ReadRequest> near =
+        List.of(new ReadRequest.Get(BankKeys.encodeAccountKey(BankFixture.NEAR_ACCOUNT)));
+    List.of(reader, other).forEach(transaction -> transaction.setReadPolicy(ReadPolicy.TRY_LOCK));
+    cluster.await(CompletableFuture.allOf(reader.read(home), other.read(near)));
+    List.of(reader, other).forEach(transaction -> transaction.setReadPolicy(ReadPolicy.LOCK));
+    assertThat(
+            cluster
+                .measureDuration(
+                    CompletableFuture.anyOf(reader.readForUpdate(near), other.readForUpdate(home)))
+                .toMillis())
+        .isLessThan(50);
+  }
+
   private CompletableFuture<Long> runFarTransfer() {
     return fixture.bank.runTransfer(
         HOME_LEADER, HOME_ACCOUNT, FAR_ACCOUNT, 7, Transfer.Method.DELTA);

@@ -197,6 +197,9 @@ final class LockingSession {
   }
 
   private <T> CompletableFuture<T> afterLastRead(Supplier<CompletableFuture<T>> operation) {
+    if (policy == ReadPolicy.LOCK) {
+      owner.releaseTryLocks();
+    }
     CompletableFuture<Void> validation = readSet.getLastValidation();
     return lastRead.isDone() && validation.isDone()
         ? operation.get()
