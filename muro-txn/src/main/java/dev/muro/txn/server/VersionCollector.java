@@ -14,7 +14,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Deletes the versions below each group's collection threshold, one small step at a time. */
 final class VersionCollector {
-  private static final long PASS_INTERVAL_NANOS = Timeouts.RETENTION_NANOS / 2;
+  private static final long MIN_PAUSE_NANOS = Timeouts.RETENTION_NANOS / 2;
+  private static final long MAX_PAUSE_NANOS = 2 * Timeouts.RETENTION_NANOS;
+
+  /**
+   * A pass also reads the retained versions and the tombstones of earlier passes, so long passes are
+   * cheaper when they are rare.
+   */
+  private static final int PAUSE_PER_PASS_DURATION = 30;
 
   /** The deletions of a step are added to the store's write-behind buffer on the node loop. */
   private static final int MAX_VERSIONS_PER_STEP = 256;
@@ -26,6 +33,8 @@ final class VersionCollector {
   private final NodeServices node;
   private final Collection<GroupServer> servers;
   private final ArrayDeque<Task> tasks = new ArrayDeque<>();
+private long passStartNanos;
+private long passDurationNanos;
 
   /** Creates a collector over {@code servers}, a live view. */
   VersionCollector(NodeServices node, Collection<GroupServer> servers) {
@@ -35,8 +44,9 @@ final class VersionCollector {
 
   void schedulePass() {
     node.schedule(
-        PASS_INTERVAL_NANOS,
-        () -> {
+        Math.clamp(PAUSE_PER_PASS_DURATION * passDurationNanos, MIN_PAUSE_NANOS, MAX_PAUSE_NANOS),
+() -> {
+passStartNanos = node.getMonotonicNanos();
           for (GroupServer server : servers) {
             for (Span span : server.getContext().replica().getDescriptor().spans()) {
               tasks.addLast(new Task(server, span));
@@ -49,7 +59,8 @@ final class VersionCollector {
   private void runStep() {
     Task task = pollValidTask();
     if (task == null) {
-      schedulePass();
+passDurationNanos = node.getMonotonicNanos() - passStartNanos;
+schedulePass();
       return;
     }
     GroupContext group = task.server().getContext();

@@ -1,0 +1,41 @@
+package dev.muro.sim;
+
+import static dev.muro.sim.BankFixture.HOME_ACCOUNT;
+import static dev.muro.sim.BankFixture.HOME_LEADER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.muro.common.Bytes;
+import dev.muro.sim.bank.BankKeys;
+import dev.muro.storage.mvcc.Mvcc;
+import dev.muro.txn.api.KvClient;
+import dev.muro.txn.api.KvTransaction;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class VersionCollectionTest {
+  private static final Bytes KEY = BankKeys.encodeLedgerKey(HOME_ACCOUNT, 1);
+
+  private final KvCluster cluster = new BankFixture(1).cluster;
+
+  @Test
+  void supersededVersionIsRetainedForAMinuteAndThenCollected() {
+    long oldTimestamp = commitValue(1);
+    long newTimestamp = commitValue(2);
+
+    cluster.runFor(Duration.ofSeconds(55));
+    assertThat(readStoredValue(oldTimestamp)).isEqualTo(Bytes.of(1));
+    cluster.runFor(Duration.ofSeconds(65));
+    assertThat(readStoredValue(oldTimestamp)).isNull();
+    assertThat(readStoredValue(newTimestamp)).isEqualTo(Bytes.of(2));
+  }
+
+  private long commitValue(int value) {
+    KvTransaction transaction = cluster.getClient(HOME_LEADER).begin(KvClient.ANY_SCHEMA_VERSION, null);
+    transaction.put(KEY, Bytes.of(value));
+    return cluster.await(transaction.commit());
+  }
+
+  private Bytes readStoredValue(long timestamp) {
+    return Mvcc.get(cluster.getStore(HOME_LEADER), KEY, timestamp).value();
+  }
+}
