@@ -76,8 +76,12 @@ final class ChannelConnection implements ClientConnection {
         throw new ConnectionClosedException();
       }
       if (registeredInterest == 0) {
-        // A full read-ahead buffer has ended the watch for a disconnection.
-        requestInterest(SelectionKey.OP_READ);
+        // A full read-ahead buffer has ended the watch for a disconnection. While a stream such as
+        // COPY fills it again at once, the loop need not be woken.
+        input.readAhead();
+        if (input.canReadAhead() || input.hasEnded()) {
+          requestInterest(SelectionKey.OP_READ);
+        }
       }
       return count;
     } catch (IOException _) {
