@@ -1,0 +1,83 @@
+# The CPU time of a transfer
+
+## Problem
+
+A home transfer took 830 µs over its three copies and a cross-region one 1,380 µs. The targets were 400 and 700 µs.
+
+## Method
+
+An 8-core virtual machine runs three sites, 20 and 24 ms from the first, with each node pinned to two cores. The bank has
+215,000 accounts and 860,000 history rows with 200-byte documents. An open-loop client sends pipelined transfers between
+uniformly drawn accounts: 2,400/s in one group (*home*), or 2,000/s to a group that is led by another site (*cross*) or by
+the site's other node (*split*). CPU time comes from each thread's `schedstat`.
+
+Other tenants of the host changed the cost of the same build by 45% within minutes, and one compaction doubles an 8 s run.
+So each protocol change got a temporary switch, and one run alternated between the settings every 1.25 s. These tables give
+the median of four windows, for the loops, the log thread and the store's writer of all nodes.
+
+## Batching, each change by itself
+
+| Setting | Home, µs | Wake-ups | TCP segments | p50, p99 in ms |
+|---|---|---|---|---|
+| All on, urgent appends every 2 ms | 553 | 3.7 | 4.1 | 22.6, 27.0 |
+| The leader syncs at once | 625 | 5.8 | 4.1 | 22.8, 28.3 |
+| Both followers are urgent | 579 | 4.5 | 5.0 | 22.6, 27.0 |
+| The other follower every 4 ms instead of 8 | 551; that follower 75 instead of 60 | 4.0 | 4.3 | 22.5, 27.5 |
+| Urgent appends every 1 ms | 591 | 4.9 | 5.2 | 21.7, 27.3 |
+| Plus acknowledgements on the appends' connection | 540 | 3.7 | 3.7 | 22.6, 27.4 |
+
+Two of the segments are the client's, and the link emulator doubles the others.
+
+- **The urgent interval** is 1.5 ms. At 2 ms, `TellerRoundTripTest` found a commit 6 ms above its baseline.
+- **The fastest quorum** is chosen by the time from an append to its acknowledgement, not by the round trip, which ignores a
+  slow disk. That needed the pacing to move from `Outbox` to `Replicator`: a delay after the send time would have made
+  the batched follower look slow for ever. The price is that a stall of the near follower costs up to 8 ms more than the
+  other's round trip, until its acknowledgement is overdue. A quiet leader still sends to both at once.
+- **Resolutions that ride along** gain nothing at 2,000 split transfers/s (945 against 941 µs), where the interval batches them
+  anyway. At 600/s they cut the wake-ups from 20.3 to 17.2, and the near follower's loop and log from 730 to 620 µs.
+- **Prewritten segments**, timed outside Muro on three machines: a sync takes 60–74 µs of CPU instead of 121–146, and 0.15–0.18 ms
+  instead of 0.26–0.31. `O_DIRECT` saved only 6–12 µs more, and would need aligned writes.
+
+## RocksDB
+
+The first profile had a surprise: compaction was the largest item, at 50 to 120 µs per copy. These runs applied 800,000
+transfers to a store alone, on a busy machine. µs per transfer:
+
+| Memtable, level-0 files, base level | Compression | Writer | Compaction | Sum | Two absence checks |
+|---|---|---|---|---|---|
+| 16 MiB, 4, 128 MiB (before) | From level 1 | 34 | 70 | 104 | 13 |
+| 64 MiB, 4, 1 GiB | From level 1 | 44 | 46 | 90 | 12 |
+| 128 MiB, 4, 2 GiB | From level 1 | 54 | 27 | 80 | 12 |
+| 64 MiB, 4, 512 MiB | Last level | 47 | 33 | 80 | 13 |
+| 32 MiB, 8, 1 GiB | Last level | 37 | 41 | 78 | 14 |
+| **32 MiB, 8, 512 MiB**, 730,000 transfers | Last level | 36 | 31 | 67 | 17 |
+| 64 MiB, universal compaction | From level 1 | 45 | 20 | 66 | 14 |
+
+A larger memtable returns a third of its gain as cache misses in the skip list, and a split waits for its flush. Universal
+compaction can need twice the disk. Huge pages for `malloc` changed nothing (42.0 and 42.4 µs in the writer).
+
+Version collection took 12.6 µs per transfer and copy, and 5.7 µs with a quarter of the passes. Its pause now grows with the
+length of a pass.
+
+## Stalls
+
+A RocksDB write stall used to reach the node loop through the full write-behind buffer, and large batches were written on
+the loop. Now every batch is buffered, and applying waits while the buffer is full. Commits then wait, but leases and reads go on.
+
+A backlog is applied in turns of 0.3 ms. A fixed turn would starve applying on a busy loop, so a turn may last as long as
+the pause before it. The next turn is a timer, because Netty runs queued tasks for 10 ms before it polls its sockets.
+Neither change showed in the p99 of the mix above, which has no backlog.
+
+## Tried and removed
+
+| Idea | Result |
+|---|---|
+| Followers apply only every 8 ms | 553 against 555 µs. Their misses are in the data, not in the code. |
+| Answers to resolutions wait up to 20 ms for a later packet | 945 against 915 µs and the same segments: they already leave with the votes of the same applied batch. |
+
+## Not built
+
+| Idea | Why not |
+|---|---|
+| One `WriteBatch` for several entries | It saves two of eleven buffered keys, which never reach RocksDB. The whole append to the buffer is below 1% of a node. |
+| Followers that acknowledge straight to the coordinator | It adds packets, and it breaks the rule that reads rely on: no client knows of a prepare before its leader has applied it. Reads would have to wait for unapplied prepares too. |
