@@ -45,3 +45,18 @@ A transaction row is about 270 bytes in the log, so a 400 Mbit/s link carries 18
 The gateway needs 10 µs per row to parse and encode, and as much again for garbage collection.
 
 Not tried: ingesting SST files, spreading a load over groups, foreign-key checks off the loop, and an idle machine.
+
+## On two pinned cores
+
+One node is gateway and leader, with the allocator paused. It loads 3 million history rows with 100-byte documents over eight
+connections, on a virtual machine. One run each: aa2b1cf loaded 56,000 rows/s, and the build with these changes 68,000.
+
+| Change | Share of the node before, after |
+|---|---|
+| Large batches pass through the write-behind buffer | RocksDB's write on the loop 5.3%, the copy into the buffer 1.9% |
+| A session refills its read-ahead buffer itself, instead of waking the session loop for every 4 KiB | Session loop 7.5%, under 1% |
+| Timestamps in the canonical form skip the regular expression | Parsing of values 5.4%, 2.0% |
+| [Fewer compactions](transfer-cost.md#rocksdb) | 14.7%, 11.8% |
+
+The profile is now flat: the gateway takes 24%, the loop 22%, the collector 16% and RocksDB's threads 22%. Only ingesting
+files would change the rate by a multiple.

@@ -74,6 +74,7 @@ Neither change showed in the p99 of the mix above, which has no backlog.
 |---|---|
 | Followers apply only every 8 ms | 553 against 555 µs. Their misses are in the data, not in the code. |
 | Answers to resolutions wait up to 20 ms for a later packet | 945 against 915 µs and the same segments: they already leave with the votes of the same applied batch. |
+| A busy connection flushes at most every 0.2 or 0.4 ms, and sessions do not wake a loop whose flush is due | Both nodes of a site at 5,000 mixed operations/s, half of them for the other: 620 and 626 µs against 636, and 7.6 and 7.3 segments against 7.7, for 0.05 to 0.1 ms more at p50. A loop that is busy enough to gain batches by itself. Measured on loopback only. |
 
 ## Not built
 

@@ -30,7 +30,8 @@ class VersionCollectionTest {
   }
 
   private long commitValue(int value) {
-    KvTransaction transaction = cluster.getClient(HOME_LEADER).begin(KvClient.ANY_SCHEMA_VERSION, null);
+    KvTransaction transaction =
+        cluster.getClient(HOME_LEADER).begin(KvClient.ANY_SCHEMA_VERSION, null);
     transaction.put(KEY, Bytes.of(value));
     return cluster.await(transaction.commit());
   }

@@ -18,8 +18,8 @@ final class VersionCollector {
   private static final long MAX_PAUSE_NANOS = 2 * Timeouts.RETENTION_NANOS;
 
   /**
-   * A pass also reads the retained versions and the tombstones of earlier passes, so long passes are
-   * cheaper when they are rare.
+   * A pass also reads the retained versions and the tombstones of earlier passes, so long passes
+   * are cheaper when they are rare.
    */
   private static final int PAUSE_PER_PASS_DURATION = 30;
 
@@ -33,8 +33,8 @@ final class VersionCollector {
   private final NodeServices node;
   private final Collection<GroupServer> servers;
   private final ArrayDeque<Task> tasks = new ArrayDeque<>();
-private long passStartNanos;
-private long passDurationNanos;
+  private long passStartNanos;
+  private long passDurationNanos;
 
   /** Creates a collector over {@code servers}, a live view. */
   VersionCollector(NodeServices node, Collection<GroupServer> servers) {
@@ -45,8 +45,8 @@ private long passDurationNanos;
   void schedulePass() {
     node.schedule(
         Math.clamp(PAUSE_PER_PASS_DURATION * passDurationNanos, MIN_PAUSE_NANOS, MAX_PAUSE_NANOS),
-() -> {
-passStartNanos = node.getMonotonicNanos();
+        () -> {
+          passStartNanos = node.getMonotonicNanos();
           for (GroupServer server : servers) {
             for (Span span : server.getContext().replica().getDescriptor().spans()) {
               tasks.addLast(new Task(server, span));
@@ -59,8 +59,8 @@ passStartNanos = node.getMonotonicNanos();
   private void runStep() {
     Task task = pollValidTask();
     if (task == null) {
-passDurationNanos = node.getMonotonicNanos() - passStartNanos;
-schedulePass();
+      passDurationNanos = node.getMonotonicNanos() - passStartNanos;
+      schedulePass();
       return;
     }
     GroupContext group = task.server().getContext();
