@@ -42,6 +42,9 @@ public final class AllocatorNode {
   /** Time for the report of an agent's own node to reach it before it forwards the site's. */
   private static final long FORWARD_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+  /** Beyond this, refused requests are mostly retries. */
+  private static final double MAX_DEMAND_FACTOR = 4;
+
   private final Environment environment;
   private final ClusterTopology topology;
   private final Transport transport;
@@ -128,14 +131,18 @@ public final class AllocatorNode {
     environment.loop().schedule(FORWARD_DELAY_NANOS, () -> reportSite(dependencies));
     NodeId self = environment.nodeId();
     PlannerAccess access = planner;
+    // Only admitted requests are sampled, but the refused ones need capacity too.
+    double demandFactor =
+        Math.clamp(environment.controls().admission().getDemandFactor(), 1, MAX_DEMAND_FACTOR);
     List<LedGroup> groups = reporter.listLedGroups();
     sendMessage(
         SiteAgent.findAgent(topology, self, transport.getLinkStatistics()),
         new NodeReport(
-            sampler.drain(),
+            sampler.drain().stream().map(sample -> sample.multiplyWeight(demandFactor)).toList(),
             access == null ? List.of() : statementReporter.drainCounts(access.statements()),
             groups,
-            utilization.smoothResources(dependencies.resources().get(), loopDelayNanos),
+            utilization.smoothResources(
+                dependencies.resources().get(), loopDelayNanos, demandFactor),
             roundTrips.hashCode()));
     boolean leadsSystemGroup =
         groups.stream().anyMatch(group -> group.groupId().equals(GroupDescriptor.SYSTEM_GROUP));

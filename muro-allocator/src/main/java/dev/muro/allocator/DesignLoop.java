@@ -1,7 +1,8 @@
 package dev.muro.allocator;
 
-import dev.muro.allocator.design.ClusteringSearch;
 import dev.muro.allocator.design.DesignSearch;
+import dev.muro.allocator.design.SampledRow;
+import dev.muro.allocator.design.SampledRowReader;
 import dev.muro.allocator.design.StatementRate;
 import dev.muro.allocator.design.StatementWindow;
 import dev.muro.allocator.search.ClusterState;
@@ -9,17 +10,22 @@ import dev.muro.allocator.search.CopyGains;
 import dev.muro.allocator.search.Decision;
 import dev.muro.allocator.workload.Workload;
 import dev.muro.catalog.Catalog;
+import dev.muro.common.Bytes;
 import dev.muro.common.Environment;
 import dev.muro.common.Futures;
 import dev.muro.common.SiteId;
 import dev.muro.common.Span;
 import dev.muro.common.WorkClass;
 import dev.muro.planner.workload.StatementCount;
+import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.KvClient;
+import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.ReadRequest;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,13 +43,18 @@ final class DesignLoop {
   /** The first rounds run cold code, which says little about the later ones. */
   private static final double MAX_INTERVAL_SECONDS = 60;
 
+  /** After a rewrite, this many rounds follow without a pause: the next table may depend on it. */
+  private static final int QUICK_ROUND_COUNT = 4;
+
   private final Environment environment;
   private final AllocatorDependencies dependencies;
   private final DesignSearch search = new DesignSearch();
   private final StatementWindow statements = new StatementWindow();
   private CopyGains copyGains = CopyGains.NONE;
-  private List<ClusteringSearch.SampledRow> readRows = List.of();
+  private Map<SampledRow.Request, SampledRow> readRows = Map.of();
+  private long readRowsCatalogVersion;
   private double nextRoundSeconds;
+  private int quickRoundCount;
 
   DesignLoop(Environment environment, AllocatorDependencies dependencies) {
     this.environment = environment;
@@ -65,7 +76,7 @@ final class DesignLoop {
     // During a failure the layout is temporary, and the nodes have more urgent work.
     if (startSeconds < nextRoundSeconds
         || cluster.policy().paused()
-        || !cluster.suspectNodes().isEmpty()
+        || !cluster.deadNodes().containsAll(cluster.suspectNodes())
         || cluster.pendingMoves().containsKey(Decision.NO_GROUP)) {
       return;
     }
@@ -75,7 +86,8 @@ final class DesignLoop {
       return;
     }
     Catalog catalog = dependencies.catalog().get();
-    List<ClusteringSearch.SampledRow> rows = readRows;
+    Map<SampledRow.Request, SampledRow> rows =
+        readRowsCatalogVersion == catalog.version() ? readRows : Map.of();
     nextRoundSeconds = Double.POSITIVE_INFINITY;
     Futures.logFailure(
         environment
@@ -111,37 +123,47 @@ final class DesignLoop {
                   if (result.expectsRewrite()) {
                     nextRoundSeconds = getNowSeconds() + MIN_INTERVAL_SECONDS;
                   }
+                  quickRoundCount =
+                      result.rewrite().isPresent()
+                          ? QUICK_ROUND_COUNT
+                          : Math.max(0, quickRoundCount - 1);
+                  if (quickRoundCount > 0) {
+                    nextRoundSeconds = 0;
+                  }
                   copyGains = result.copyGains();
                   result.rewrite().ifPresent(starter);
-                  readRows(result.rowsToRead());
+                  readRows(catalog, result.rowsToRead(), rows.isEmpty());
                 }));
   }
 
-  private void readRows(List<ClusteringSearch.SampledRow> rows) {
-    readRows = List.of();
-    if (rows.isEmpty()) {
-      return;
-    }
-    KvClient client = dependencies.client().withoutSampling();
-    List<ReadRequest> requests =
-        rows.stream().<ReadRequest>map(row -> new ReadRequest.Get(row.key())).toList();
+  /** Reads rows for the next round, which is due at once if they are the {@code isFirstSample}. */
+  private void readRows(Catalog catalog, List<SampledRow.Request> requests, boolean isFirstSample) {
+    readRows = Map.of();
     Futures.logFailure(
-        client
-            .beginFixedSnapshot(KvClient.ANY_SCHEMA_VERSION, List.of(Span.USER))
-            .thenCompose(
-                snapshot -> snapshot.read(requests).whenComplete((_, _) -> snapshot.close()))
+        new SampledRowReader(catalog, this::readFirstEntry)
+            .readRows(requests)
             .thenAcceptAsync(
-                results ->
-                    readRows =
-                        IntStream.range(0, rows.size())
-                            .mapToObj(
-                                i ->
-                                    new ClusteringSearch.SampledRow(
-                                        rows.get(i).key(),
-                                        rows.get(i).origin(),
-                                        results.get(i).getValue()))
-                            .toList(),
+                rows -> {
+                  readRows = rows;
+                  readRowsCatalogVersion = catalog.version();
+                  if (isFirstSample && !rows.isEmpty() && Double.isFinite(nextRoundSeconds)) {
+                    nextRoundSeconds = 0;
+                  }
+                },
                 environment.loop()));
+  }
+
+  private CompletableFuture<Optional<KeyValue>> readFirstEntry(Bytes keyPrefix) {
+    KvSnapshot snapshot =
+        dependencies.client().withoutSampling().beginAdaptiveSnapshot(KvClient.ANY_SCHEMA_VERSION);
+    return snapshot
+        .read(List.of(new ReadRequest.Scan(Span.ofPrefix(keyPrefix), false, 1, Integer.MAX_VALUE)))
+        .whenComplete((_, _) -> snapshot.close())
+        .handle(
+            (results, failure) ->
+                failure == null
+                    ? results.getFirst().rows().stream().findFirst()
+                    : Optional.empty());
   }
 
   private double getNowSeconds() {

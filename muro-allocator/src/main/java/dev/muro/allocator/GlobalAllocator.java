@@ -195,7 +195,13 @@ final class GlobalAllocator {
         environment
             .loop()
             .offload(
-                WorkClass.BACKGROUND,
+                // On a busy node, background work queues for seconds.
+                cluster
+                        .resources()
+                        .getOrDefault(environment.nodeId(), NodeResources.DEFAULT)
+                        .isSaturated()
+                    ? WorkClass.REBALANCE
+                    : WorkClass.BACKGROUND,
                 () ->
                     new Result(
                         loadedSearch.decide(cluster, workload, nowSeconds),

@@ -28,7 +28,10 @@ final class LedGroupReporter {
   /** A group that has grown by this factor is estimated, and its keys are sampled, again. */
   private static final double GROWTH_FACTOR = 1.2;
 
-  private static final int SIZE_SAMPLE_COUNT = 48;
+  private static final int SIZE_SAMPLE_COUNT = 32;
+
+  /** Spans with under about 1% of the bytes are not sampled. */
+  private static final int MIN_SPAN_SAMPLE_COUNT = 3;
 
   private record Sizes(Map<Integer, Long> bytesByKeySpace, List<SizeSample> samples) {
     static final Sizes UNKNOWN = new Sizes(Map.of(), List.of());
@@ -144,8 +147,9 @@ final class LedGroupReporter {
 
   private CompletableFuture<List<SizeSample>> sampleSpan(
       Span span, long spanBytes, long totalBytes) {
-    int count = (int) Math.round((double) SIZE_SAMPLE_COUNT * spanBytes / totalBytes);
-    return count == 0
+    // The square root resolves the small tables too, by which a family that is being loaded is cut.
+    int count = (int) Math.round(SIZE_SAMPLE_COUNT * Math.sqrt((double) spanBytes / totalBytes));
+    return count < MIN_SPAN_SAMPLE_COUNT
         ? CompletableFuture.completedFuture(List.of())
         : dependencies
             .admin()

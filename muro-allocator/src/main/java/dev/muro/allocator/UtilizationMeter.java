@@ -15,11 +15,16 @@ final class UtilizationMeter {
   private double utilization;
 
   /**
-   * Returns {@code measured} with the average utilization, which includes {@code loopDelayNanos}.
+   * Returns {@code measured} with the average utilization. {@code loopDelayNanos} raises it, and so
+   * does a {@code demandFactor} of offered to admitted requests.
    */
-  NodeResources smoothResources(NodeResources measured, long loopDelayNanos) {
+  NodeResources smoothResources(NodeResources measured, long loopDelayNanos, double demandFactor) {
     double sample =
-        Math.min(1, Math.max(measured.utilization(), loopDelayNanos / SATURATED_DELAY_NANOS));
+        Math.min(
+            1,
+            Math.max(
+                measured.utilization() * demandFactor, loopDelayNanos / SATURATED_DELAY_NANOS));
+
     utilization += (sample - utilization) / SMOOTHING_REPORTS;
     return new NodeResources(measured.coreCount(), measured.freeDiskBytes(), utilization);
   }

@@ -378,4 +378,14 @@ public record Catalog(
     listChildren(table).forEach(child -> keySpaceIds.addAll(listFamilyKeySpaces(child)));
     return List.copyOf(keySpaceIds);
   }
+
+  /**
+   * Returns whether {@code key} is NOT NULL, and references the primary key of a table that is not
+   * below {@code table}.
+   */
+  public boolean canDerivePath(TableDescriptor table, ForeignKey key) {
+    return new TableFactory(this).canDerivePath(table.columns(), key)
+        && Stream.iterate(getTable(key.referencedTableId()), Objects::nonNull, this::findParent)
+            .noneMatch(ancestor -> ancestor.id() == table.id());
+  }
 }

@@ -90,14 +90,11 @@ final class TableAlterer {
       throw LayoutFactory.createInvalidLayoutError(
           table, "foreign key \"" + name + "\" must be NOT NULL and reference a primary key");
     }
-    for (TableDescriptor ancestor = catalog.getTable(key.referencedTableId());
-        ancestor != null;
-        ancestor = catalog.findParent(ancestor)) {
-      if (ancestor.id() == table.id()) {
-        throw LayoutFactory.createInvalidLayoutError(
-            table, "foreign key \"" + name + "\" references the table or one of its descendants");
-      }
+    if (!catalog.canDerivePath(table, key)) {
+      throw LayoutFactory.createInvalidLayoutError(
+          table, "foreign key \"" + name + "\" references the table or one of its descendants");
     }
+
     return key;
   }
 

@@ -37,9 +37,11 @@ public final class PriorityGovernor {
 
   private static final Pattern COMPILER_NAME = Pattern.compile("C[12] Compiler");
 
-  /** The threads of the concurrent collector and of RocksDB. */
+  /**
+   * The threads of the concurrent collector and of compactions. Splits and writes wait for flushes.
+   */
   private static final Pattern NATIVE_WORKER_NAME =
-      Pattern.compile("ZWorker|Shenandoah GC|G1 Conc|rocksdb:");
+      Pattern.compile("ZWorker|Shenandoah GC|G1 Conc|rocksdb:(low|bottom)");
 
   private static final Path TASK_DIRECTORY = Path.of("/proc/self/task");
 

@@ -6,6 +6,12 @@ public enum WorkClass {
   LOG,
   /** Reads and scans for which a client waits. */
   READ,
-  /** Flushes, snapshots and other work for which no client waits. */
+  /**
+   * Flushes, snapshots and placement decisions. They relieve a busy node, so they get a fair share
+   * of it.
+   */
+  REBALANCE,
+
+  /** Other work for which no client waits. */
   BACKGROUND
 }

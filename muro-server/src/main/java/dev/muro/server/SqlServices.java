@@ -112,7 +112,13 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
     refreshTasks.put("catalog", catalogStore::refreshCache);
     refreshTasks.put("rewrites", data.rewrites()::resumeRewrites);
     refreshTasks.put("statistics", statistics::refreshStatistics);
-    refreshTasks.put("hints", () -> hints.retainIndexes(catalog.getCatalog()));
+    refreshTasks.put(
+        "hints",
+        () -> {
+          hints.retainIndexes(catalog.getCatalog());
+          hints.preloadIndexes(
+              catalog.getCatalog(), table -> statistics.getStatistics(table).rowCount());
+        });
     return new SqlServices(
         new EngineServices(
             environment.clock(),

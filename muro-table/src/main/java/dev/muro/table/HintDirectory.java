@@ -3,6 +3,7 @@ package dev.muro.table;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.StorageKeys;
+import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
 import dev.muro.common.Environment;
 import dev.muro.common.Futures;
@@ -12,6 +13,7 @@ import dev.muro.common.Span;
 import dev.muro.net.Transport;
 import dev.muro.replica.Layout;
 import dev.muro.txn.api.KvClient;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
@@ -23,6 +25,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +58,25 @@ public final class HintDirectory implements KeyHints {
   /** The groups of one index that are loaded at once. */
   private static final int MAX_PARALLEL_LOADS = 4;
 
+  /** The misses of a smaller table end within a few round trips. */
+  private static final double MIN_PRELOADED_ROW_COUNT = 100_000;
+
+  /** Twice an entry's usual size, so that half of the memory is left to indexes that are missed. */
+  private static final long BYTES_PER_PRELOADED_ENTRY = 20;
+
+  private static final double RELOAD_GROWTH_FACTOR = 1.25;
+  private static final double STABLE_GROWTH_FACTOR = 1.01;
+
+  /**
+   * Row counts are refreshed about as often as they are checked, so one equal pair shows nothing.
+   */
+  private static final int MIN_STABLE_CALL_COUNT = 2;
+
+  private record Growth(double preloadedRowCount, double lastRowCount, int stableCallCount) {}
+
+  private final long maxPreloadedEntryCount;
+  private final Map<Integer, Long> loadedEntryCounts = new ConcurrentHashMap<>();
+  private Map<Integer, Growth> growths = Map.of();
   private final Executor executor;
   private final Supplier<Layout> layouts;
 
@@ -84,6 +106,7 @@ public final class HintDirectory implements KeyHints {
       Executor executor,
       long maxBytes) {
     this.layouts = layouts;
+    this.maxPreloadedEntryCount = maxBytes / BYTES_PER_PRELOADED_ENTRY;
     this.executor = executor;
     this.table = new HintTable(maxBytes / LEARNED_MEMORY_DIVISOR);
     this.segments =
@@ -110,12 +133,53 @@ public final class HintDirectory implements KeyHints {
     segments.retainKeySpaces(live::contains);
   }
 
+  /**
+   * Loads the indexes of large tables before their first miss: after a start, and once a table has
+   * grown by a quarter and then stopped. Call it every few seconds, from one thread.
+   */
+  public void preloadIndexes(Catalog catalog, ToDoubleFunction<TableDescriptor> rowCounts) {
+    Map<Integer, Growth> current = new HashMap<>();
+    double remainingEntryCount = (double) maxPreloadedEntryCount;
+    for (TableDescriptor descriptor : catalog.tables().values()) {
+      double rowCount = rowCounts.applyAsDouble(descriptor);
+      for (IndexDescriptor index : descriptor.indexes()) {
+        if (index.kind() == IndexDescriptor.Kind.GLOBAL
+            && index.unique()
+            && rowCount >= MIN_PRELOADED_ROW_COUNT
+            && rowCount <= remainingEntryCount) {
+          remainingEntryCount -= rowCount;
+          current.put(index.keySpaceId(), preloadIfGrown(index.keySpaceId(), rowCount));
+        }
+      }
+    }
+    growths = current;
+  }
+
+  private Growth preloadIfGrown(int keySpaceId, double rowCount) {
+    Growth growth = growths.getOrDefault(keySpaceId, new Growth(0, 0, 0));
+    int stableCallCount =
+        rowCount > STABLE_GROWTH_FACTOR * growth.lastRowCount() ? 0 : growth.stableCallCount() + 1;
+    double loadedCount =
+        Math.max(
+            growth.preloadedRowCount(), (double) loadedEntryCounts.getOrDefault(keySpaceId, 0L));
+    boolean isDue =
+        stableCallCount >= MIN_STABLE_CALL_COUNT && rowCount > RELOAD_GROWTH_FACTOR * loadedCount;
+    AtomicLong budget = getMissBudget(keySpaceId);
+    if (isDue && budget.getAndUpdate(missCount -> Math.min(missCount, 0)) > 0) {
+      executor.execute(() -> budget.set(loadIndex(keySpaceId)));
+    }
+    return new Growth(isDue ? rowCount : growth.preloadedRowCount(), rowCount, stableCallCount);
+  }
+
+  private AtomicLong getMissBudget(int keySpaceId) {
+    return missBudgets.computeIfAbsent(keySpaceId, _ -> new AtomicLong(FIRST_LOAD_MISS_COUNT));
+  }
+
   @Override
   public void recordSuffix(Bytes indexKey, Bytes suffix) {
     table.putSuffix(indexKey, suffix);
     int keySpaceId = StorageKeys.getKeySpaceId(indexKey);
-    AtomicLong budget =
-        missBudgets.computeIfAbsent(keySpaceId, _ -> new AtomicLong(FIRST_LOAD_MISS_COUNT));
+    AtomicLong budget = getMissBudget(keySpaceId);
     if (budget.decrementAndGet() == 0) {
       executor.execute(() -> budget.set(loadIndex(keySpaceId)));
     }
@@ -153,6 +217,7 @@ public final class HintDirectory implements KeyHints {
       LOG.info("key space {} has more than the {} hints that fit", keySpaceId, load.entryCount);
       return Long.MAX_VALUE;
     }
+    loadedEntryCounts.put(keySpaceId, load.entryCount.get());
     loadTimestamps.put(keySpaceId, load.maxTimestamp.get());
     LOG.info("loaded {} hints of key space {}", load.entryCount, keySpaceId);
     return FIRST_LOAD_MISS_COUNT + load.entryCount.get() / ENTRIES_PER_MISS;

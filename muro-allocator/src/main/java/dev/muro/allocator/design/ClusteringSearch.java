@@ -1,6 +1,8 @@
 package dev.muro.allocator.design;
 
-import dev.muro.catalog.ColumnDescriptor;
+import static java.util.Objects.requireNonNull;
+
+import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
@@ -12,28 +14,27 @@ import dev.muro.cost.RowCosts;
 import dev.muro.planner.physical.PlanningEnvironment;
 import dev.muro.planner.statistics.TableStatistics;
 import dev.muro.replica.GroupRoute;
-import dev.muro.types.KeyCodec;
-import dev.muro.types.RowCodec;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a column that tells which site uses a row, for a table whose keys do not.
+ * Finds what tells which site uses a row, for a table whose keys do not: a column or the keys of
+ * the table itself, or of one that it references, directly or not.
  *
  * <p>The <em>locality</em> of an order of the sampled rows is the fraction of neighbors that the
  * same site used. It estimates the share of requests that cutting that order could make local.
  */
-public final class ClusteringSearch {
+final class ClusteringSearch {
   private static final int MIN_ROW_COUNT = 100;
   private static final int MAX_ROW_COUNT = 400;
 
@@ -43,16 +44,68 @@ public final class ClusteringSearch {
   /** Six times the standard error of a locality from the fewest rows. */
   private static final double MIN_LOCALITY_GAIN = 0.3;
 
+  /** Within this of the best locality, the path that keeps the most tables together is taken. */
+  private static final double LOCALITY_TOLERANCE = 0.05;
+
   /** Tables with fewer remote requests are not worth a rewrite. */
   private static final double MIN_REMOTE_SHARE = 0.4;
 
-  /** A row that {@code origin} has used. {@code value} is null until it has been read. */
-  public record SampledRow(Bytes key, SiteId origin, @Nullable Bytes value) {}
+  /**
+   * The order of {@code column}, or if that is null of the keys, of the last of {@code tables}.
+   * Each of {@code keys} leads from one table to the next.
+   */
+  private record Path(
+      List<TableDescriptor> tables, List<ForeignKey> keys, @Nullable Integer column) {
+    /** Returns the position of {@code row}; rows under one row of the last table have the same. */
+    Bytes encodePosition(SampledRow row) {
+      SampledRow top = row;
+      for (ForeignKey key : keys) {
+        top = top.parents().get(key.name());
+        if (top == null) {
+          return Bytes.EMPTY;
+        }
+      }
+      return column == null
+          ? top.key()
+          : top.encodeColumn(tables.getLast(), column).concat(top.key());
+    }
+
+    /** Returns the rewrites that lead to this path, from the top down. */
+    List<LayoutChange.Recluster> listChanges() {
+      List<LayoutChange.Recluster> changes = new ArrayList<>();
+      if (column != null) {
+        changes.add(new LayoutChange.Recluster(tables.getLast().name(), null, List.of(column)));
+      }
+      for (int i = keys.size() - 1; i >= 0; i--) {
+        if (!keys.get(i).equals(tables.get(i).parentKey())) {
+          changes.add(
+              new LayoutChange.Recluster(tables.get(i).name(), keys.get(i).name(), List.of()));
+        }
+      }
+      return changes;
+    }
+
+    /** Returns the number of indexes that begin with a key of this path, and so would be local. */
+    long countLocalIndexes() {
+      return IntStream.range(0, keys.size())
+          .mapToLong(
+              i ->
+                  tables.get(i).indexes().stream()
+                      .filter(index -> keys.get(i).columns().contains(index.columns().getFirst()))
+                      .count())
+          .sum();
+    }
+
+    String describeTarget() {
+      return tables.getLast().name()
+          + (column == null ? "" : "." + tables.getLast().columns().get(column).name());
+    }
+  }
 
   private final PlanningEnvironment environment;
   private final Objective objective;
   private final TableDescriptor table;
-  private final Map<Bytes, SampledRow> rows = new LinkedHashMap<>();
+  private final Map<Bytes, SiteId> originsByKey = new LinkedHashMap<>();
   private double requestsPerSecond;
   private double remoteRequestsPerSecond;
   private double remoteScore;
@@ -74,76 +127,121 @@ public final class ClusteringSearch {
           ratePerSecond
               * objective.computeScore(environment.costModel().estimateRead(origin, leader, 1, 0));
     }
-    rows.putIfAbsent(key, new SampledRow(key, origin, null));
+    originsByKey.putIfAbsent(key, origin);
   }
 
   /** Returns the rows to read for the next round: none unless a better path could exist. */
-  List<SampledRow> listRowsToRead() {
-    if (rows.size() < MIN_ROW_COUNT
-        || remoteRequestsPerSecond < MIN_REMOTE_SHARE * requestsPerSecond
-        || computeLocality(rows.values(), SampledRow::key) > MAX_PRESENT_LOCALITY) {
+  List<SampledRow.Request> listRowsToRead() {
+    if (originsByKey.size() < MIN_ROW_COUNT
+        || remoteRequestsPerSecond < MIN_REMOTE_SHARE * requestsPerSecond) {
       return List.of();
     }
-    // The rows are in the order of their sites' reports, so a prefix would miss sites.
-    List<SampledRow> all = List.copyOf(rows.values());
+    // The keys are in the order of their sites' reports, so a prefix would miss sites.
+    List<Map.Entry<Bytes, SiteId>> all = List.copyOf(originsByKey.entrySet());
     int count = Math.min(MAX_ROW_COUNT, all.size());
-    return IntStream.range(0, count)
+    Map<Bytes, SiteId> thinned = new LinkedHashMap<>();
+    IntStream.range(0, count)
         .mapToObj(i -> all.get((int) ((long) i * all.size() / count)))
-        .toList();
+        .forEach(entry -> thinned.put(entry.getKey(), entry.getValue()));
+    return computeLocality(thinned) > MAX_PRESENT_LOCALITY
+        ? List.of()
+        : thinned.entrySet().stream()
+            .map(entry -> new SampledRow.Request(entry.getKey(), entry.getValue()))
+            .toList();
   }
 
-  /** Returns the best new path by {@code readRows}, which may include rows of other tables. */
-  Optional<RewriteOption> findBest(List<SampledRow> readRows, double insertsPerSecond) {
-    List<SampledRow> sample =
-        readRows.stream()
-            .filter(
-                row -> row.value() != null && StorageKeys.getKeySpaceId(row.key()) == table.id())
-            .toList();
+  /**
+   * Returns the first rewrite towards the best path by {@code readRows}, which may include rows of
+   * other tables. Its price is that of all the path's rewrites.
+   */
+  Optional<RewriteOption> findBest(
+      Map<SampledRow.Request, SampledRow> readRows, double insertsPerSecond) {
+    Map<SampledRow.Request, SampledRow> sample = new LinkedHashMap<>(readRows);
+    sample.values().removeIf(row -> StorageKeys.getKeySpaceId(row.key()) != table.id());
     if (sample.size() < MIN_ROW_COUNT || listRowsToRead().isEmpty()) {
       return Optional.empty();
     }
-    double presentLocality = computeLocality(sample, SampledRow::key);
+    Path present = new Path(List.of(table), List.of(), null);
+    double presentLocality = computeLocality(sample, present);
+    List<Map.Entry<Path, Double>> localities =
+        listPaths(present).map(path -> Map.entry(path, computeLocality(sample, path))).toList();
+    double bestLocality = localities.stream().mapToDouble(Map.Entry::getValue).max().orElseThrow();
+    double minLocality =
+        Math.max(presentLocality + MIN_LOCALITY_GAIN, bestLocality - LOCALITY_TOLERANCE);
     double scorePerRequest = remoteScore / remoteRequestsPerSecond;
-    // The primary key then needs a global index, which every insert must reach.
-    double indexScore = table.isKeyedByPrimaryKey() ? insertsPerSecond * scorePerRequest : 0;
-    List<RewriteOption> options = new ArrayList<>();
-    for (int column : table.listStoredColumns(table.id())) {
-      ColumnDescriptor descriptor = table.columns().get(column);
-      double locality = computeLocality(sample, row -> encodeColumn(row, column).concat(row.key()));
-      if (descriptor.notNull()
-          && !descriptor.hidden()
-          && locality - presentLocality >= MIN_LOCALITY_GAIN) {
-        String reason =
-            String.format(
-                Locale.ROOT,
-                "%s: cluster by %s, which predicts the site of %.0f%% of the requests",
-                table.name(),
-                descriptor.name(),
-                100 * locality);
-        double gain =
-            (locality - presentLocality) * requestsPerSecond * scorePerRequest - indexScore;
-        options.add(new RewriteOption(createChange(column), gain, computePrice(table), reason));
-      }
-    }
-    return options.stream()
-        .filter(option -> option.gain() > 0)
-        .max(Comparator.comparingDouble(RewriteOption::gain));
+    return localities.stream()
+        .filter(entry -> entry.getValue() >= minLocality)
+        .map(Map.Entry::getKey)
+        .filter(path -> !path.listChanges().isEmpty())
+        .max(
+            Comparator.comparingLong(Path::countLocalIndexes)
+                .thenComparing(path -> path.column() == null)
+                .thenComparingInt(path -> path.keys().size()))
+        .map(
+            path -> {
+              double gain =
+                  scorePerRequest
+                      * ((bestLocality - presentLocality) * requestsPerSecond
+                          - (addsGlobalIndex(path) ? insertsPerSecond : 0));
+              return createOption(path, gain, bestLocality);
+            })
+        .filter(option -> option.gain() > 0);
   }
 
-  /** A foreign key to a root's primary key orders the rows equally, and makes their join local. */
-  private LayoutChange createChange(int column) {
-    return table.foreignKeys().stream()
-        .filter(
-            key -> key.columns().equals(List.of(column)) && key.referencedTableId() != table.id())
-        .filter(
-            key -> {
-              TableDescriptor parent = environment.catalog().getTable(key.referencedTableId());
-              return parent.isKeyedByPrimaryKey()
-                  && parent.primaryKey().equals(key.referencedColumns());
-            })
-        .findFirst()
-        .map(key -> new LayoutChange.Recluster(table.name(), key.name(), List.of()))
-        .orElseGet(() -> new LayoutChange.Recluster(table.name(), null, List.of(column)));
+  /** Returns whether the primary key would need a global index, which every insert must reach. */
+  private boolean addsGlobalIndex(Path path) {
+    List<Integer> leading =
+        path.keys().isEmpty()
+            ? List.of(requireNonNull(path.column()))
+            : path.keys().getFirst().columns();
+    return table.isKeyedByPrimaryKey() && !table.primaryKey().containsAll(leading);
+  }
+
+  private RewriteOption createOption(Path path, double gain, double locality) {
+    List<LayoutChange.Recluster> changes = path.listChanges();
+    String reason =
+        String.format(
+            Locale.ROOT,
+            "%s: cluster by %s, which predicts the site of %.0f%% of the requests for %s",
+            changes.getFirst().tableName(),
+            path.describeTarget(),
+            100 * locality,
+            table.name());
+    double price =
+        changes.stream()
+            .mapToDouble(change -> computePrice(environment.catalog().getTable(change.tableName())))
+            .sum();
+    return new RewriteOption(changes.getFirst(), gain, price, reason);
+  }
+
+  /** Returns {@code start}, which has no column, and all paths that continue it. */
+  private Stream<Path> listPaths(Path start) {
+    TableDescriptor top = start.tables().getLast();
+    Stream<Path> byColumn =
+        top.listStoredColumns(top.id()).stream()
+            .filter(
+                column ->
+                    top.columns().get(column).notNull() && !top.columns().get(column).hidden())
+            .map(column -> new Path(start.tables(), start.keys(), column));
+    Stream<Path> byParent =
+        SampledRowReader.listParentKeys(environment.catalog(), top).stream()
+            .filter(
+                key ->
+                    start.keys().size() < SampledRowReader.MAX_DEPTH
+                        && start.tables().stream()
+                            .noneMatch(visited -> visited.id() == key.referencedTableId()))
+            .flatMap(
+                key ->
+                    listPaths(
+                        new Path(
+                            Stream.concat(
+                                    start.tables().stream(),
+                                    Stream.of(
+                                        environment.catalog().getTable(key.referencedTableId())))
+                                .toList(),
+                            Stream.concat(start.keys().stream(), Stream.of(key)).toList(),
+                            null)));
+    return Stream.concat(Stream.of(start), Stream.concat(byColumn, byParent));
   }
 
   private double computePrice(TableDescriptor copied) {
@@ -158,24 +256,19 @@ public final class ClusteringSearch {
         + environment.catalog().listChildren(copied).stream().mapToDouble(this::computePrice).sum();
   }
 
-  private Bytes encodeColumn(SampledRow row, int column) {
-    @Nullable Object[] values = new Object[table.columns().size()];
-    RowCodec.decodeInto(
-        Objects.requireNonNull(row.value()), TableUse.toBitSet(List.of(column)), values);
-    return KeyCodec.encode(new Object[] {values[column]});
+  private static double computeLocality(Map<SampledRow.Request, SampledRow> sample, Path path) {
+    Map<Bytes, SiteId> origins = new HashMap<>();
+    sample.forEach(
+        (request, row) ->
+            origins.putIfAbsent(path.encodePosition(row).concat(row.key()), request.origin()));
+    return computeLocality(origins);
   }
 
-  private static double computeLocality(
-      Collection<SampledRow> sample, Function<SampledRow, Bytes> order) {
-    List<SiteId> origins =
-        sample.stream()
-            .map(row -> Map.entry(order.apply(row), row.origin()))
-            .sorted(Map.Entry.comparingByKey())
-            .map(Map.Entry::getValue)
-            .toList();
+  private static double computeLocality(Map<Bytes, SiteId> originsByPosition) {
+    List<SiteId> origins = List.copyOf(new TreeMap<>(originsByPosition).values());
     return IntStream.range(1, origins.size())
             .filter(i -> origins.get(i).equals(origins.get(i - 1)))
             .count()
-        / (origins.size() - 1.0);
+        / Math.max(1.0, origins.size() - 1);
   }
 }

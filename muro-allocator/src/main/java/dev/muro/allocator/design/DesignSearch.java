@@ -8,6 +8,8 @@ import dev.muro.allocator.search.Decision;
 import dev.muro.allocator.workload.KeyAccess;
 import dev.muro.allocator.workload.OperationSample;
 import dev.muro.allocator.workload.Workload;
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
@@ -19,12 +21,14 @@ import dev.muro.planner.physical.PlanningEnvironment;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 
 /**
@@ -35,10 +39,15 @@ public final class DesignSearch {
   /** A rewrite's gain must last this long: longer than a spike. */
   private static final double CONFIRMATION_SECONDS = 30;
 
+  /** A spike cannot make a column predict the sites, so a second sample confirms a path. */
+  private static final double PATH_CONFIRMATION_SECONDS = 10;
+
   /** A longer gap between rounds is not evidence that a gain lasted. */
   private static final double MAX_ELAPSED_SECONDS = 120;
 
-  /** A table is not rewritten again for this long, whatever the first rewrite's outcome. */
+  /**
+   * A table gets no second rewrite of one kind for this long, whatever the first rewrite's outcome.
+   */
   private static final double BACKOFF_SECONDS = 1800;
 
   /** The weight of the newest round in the copy gains. The others damp the planner's jumps. */
@@ -59,19 +68,25 @@ public final class DesignSearch {
       PlanningEnvironment environment,
       Workload workload,
       List<StatementRate> statements,
-      List<ClusteringSearch.SampledRow> readRows,
+      Map<SampledRow.Request, SampledRow> readRows,
       double nowSeconds) {}
 
   /** The output of one round. {@code expectsRewrite} if one has paid back and has yet to start. */
   public record Result(
       Optional<Decision> rewrite,
       CopyGains copyGains,
-      List<ClusteringSearch.SampledRow> rowsToRead,
+      List<SampledRow.Request> rowsToRead,
       boolean expectsRewrite) {}
 
   private record Opportunity(Class<?> kind, double seconds, double forgoneScore) {}
 
-  private final Map<String, Double> backoffEndSeconds = new HashMap<>();
+  private record Subject(String tableName, Class<?> kind) {
+    static Subject of(LayoutChange change) {
+      return new Subject(change.tableName(), change.getClass());
+    }
+  }
+
+  private final Map<Subject, Double> backoffEndSeconds = new HashMap<>();
   private Map<String, Opportunity> opportunities = Map.of();
   private CopyGains copyGains = CopyGains.NONE;
   private double lastRoundSeconds;
@@ -92,10 +107,14 @@ public final class DesignSearch {
         isJoint(input)
             ? copyGains.blendWith(findCopyGains(input, analytics), COPY_GAIN_SMOOTHING)
             : CopyGains.NONE;
-    List<ClusteringSearch.SampledRow> rowsToRead = new ArrayList<>();
+    List<SampledRow.Request> rowsToRead = new ArrayList<>();
     List<RewriteOption> options = listRewrites(input, analytics, rowsToRead);
     Optional<Decision> rewrite =
-        chooseRewrite(options, elapsedSeconds, input.cluster().pendingMoves().isEmpty());
+        chooseRewrite(
+            options,
+            input.environment().catalog(),
+            elapsedSeconds,
+            input.cluster().pendingMoves().isEmpty());
     boolean expectsRewrite =
         options.stream()
             .anyMatch(
@@ -156,7 +175,7 @@ public final class DesignSearch {
   }
 
   private List<RewriteOption> listRewrites(
-      Input input, AnalyticWorkload analytics, List<ClusteringSearch.SampledRow> rowsToRead) {
+      Input input, AnalyticWorkload analytics, List<SampledRow.Request> rowsToRead) {
     PlanningEnvironment environment = input.environment();
     Objective objective = Objective.TRANSACTIONAL.withAlpha(input.cluster().policy().alpha());
     List<TableUse> allUses = TableUse.listUses(environment, input.statements());
@@ -167,7 +186,7 @@ public final class DesignSearch {
       boolean isUsed =
           !uses.isEmpty()
               || !analytics.listQueries(query -> query.readsTable(table.id())).isEmpty();
-      if (!isUsed || table.isBeingRewritten() || backoffEndSeconds.containsKey(table.name())) {
+      if (!isUsed || table.isBeingRewritten()) {
         continue;
       }
       Optional<RewriteOption> option = Optional.empty();
@@ -189,7 +208,33 @@ public final class DesignSearch {
                       .findBest(isJoint(input) ? computeNewestSliceBytes(input, table) : 0))
           .ifPresent(options::add);
     }
-    return options;
+    return combineOptions(options);
+  }
+
+  /** Returns one option per table. Several tables can gain from the same rewrite. */
+  private List<RewriteOption> combineOptions(List<RewriteOption> options) {
+    Map<LayoutChange, RewriteOption> byChange = new LinkedHashMap<>();
+    options.stream()
+        .filter(option -> !backoffEndSeconds.containsKey(Subject.of(option.change())))
+        .forEach(
+            option ->
+                byChange.merge(
+                    option.change(),
+                    option,
+                    (first, second) ->
+                        new RewriteOption(
+                            first.change(),
+                            first.gain() + second.gain(),
+                            Math.max(first.price(), second.price()),
+                            first.reason())));
+    Map<String, RewriteOption> byTable = new LinkedHashMap<>();
+    byChange.forEach(
+        (change, option) ->
+            byTable.merge(
+                change.tableName(),
+                option,
+                BinaryOperator.maxBy(Comparator.comparingDouble(RewriteOption::gain))));
+    return List.copyOf(byTable.values());
   }
 
   private static Map<Integer, ClusteringSearch> attributeAccesses(
@@ -240,7 +285,7 @@ public final class DesignSearch {
    * @param mayStart false during other moves, which the placing of the new key spaces would abort
    */
   private Optional<Decision> chooseRewrite(
-      List<RewriteOption> options, double elapsedSeconds, boolean mayStart) {
+      List<RewriteOption> options, Catalog catalog, double elapsedSeconds, boolean mayStart) {
     Map<String, Opportunity> continued = new HashMap<>();
     List<RewriteOption> due = new ArrayList<>();
     for (RewriteOption option : options) {
@@ -254,9 +299,13 @@ public final class DesignSearch {
                   old.seconds() + elapsedSeconds,
                   old.forgoneScore() + Math.max(0, option.gain()) * elapsedSeconds);
       continued.put(option.change().tableName(), next);
-      if (mayStart
-          && next.seconds() >= CONFIRMATION_SECONDS
-          && next.forgoneScore() >= option.price()) {
+      boolean hasPaidBack =
+          next.seconds()
+                  >= (kind == LayoutChange.Recluster.class
+                      ? PATH_CONFIRMATION_SECONDS
+                      : CONFIRMATION_SECONDS)
+              && next.forgoneScore() >= option.price();
+      if (mayStart && (hasPaidBack || continuesPath(option.change(), catalog))) {
         due.add(option);
       }
     }
@@ -265,7 +314,7 @@ public final class DesignSearch {
         due.stream().max(Comparator.comparingDouble(RewriteOption::gain));
     chosen.ifPresent(
         option ->
-            backoffEndSeconds.put(option.change().tableName(), lastRoundSeconds + BACKOFF_SECONDS));
+            backoffEndSeconds.put(Subject.of(option.change()), lastRoundSeconds + BACKOFF_SECONDS));
     return chosen.map(
         option ->
             new Decision(
@@ -274,5 +323,17 @@ public final class DesignSearch {
                 new Action.Rewrite(option.change()),
                 option.reason(),
                 option.gain()));
+  }
+
+  /** Returns whether {@code change} follows a parent's new path, whose price has included it. */
+  private boolean continuesPath(LayoutChange change, Catalog catalog) {
+    return change instanceof LayoutChange.Recluster recluster
+        && catalog.getTable(change.tableName()).foreignKeys().stream()
+            .filter(key -> key.name().equals(recluster.parentKeyName()))
+            .map(
+                key ->
+                    new Subject(
+                        catalog.getTable(key.referencedTableId()).name(), change.getClass()))
+            .anyMatch(backoffEndSeconds::containsKey);
   }
 }

@@ -15,7 +15,6 @@ import dev.muro.planner.physical.TableAccess;
 import dev.muro.planner.statistics.TableStatistics;
 import dev.muro.replica.Layout;
 import dev.muro.types.KeyCodec;
-import dev.muro.types.RowCodec;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
 import java.util.ArrayList;
@@ -89,10 +88,10 @@ final class FragmentationSearch {
         IntStream.range(0, table.columns().size())
             .mapToDouble(
                 column ->
-                    statistics.sampleRows().stream()
-                        .mapToInt(row -> RowCodec.encodeValue(row[column]).length())
-                        .average()
-                        .orElse(0))
+                    // The sampled rows are no guide, since their long values are truncated.
+                    column < statistics.columns().size()
+                        ? statistics.columns().get(column).encodedBytes()
+                        : 0)
             .toArray();
   }
 

@@ -63,12 +63,10 @@ public final class AllocationSearch {
       boolean hasClients =
           group.traffic().isSignificant() || histories.getHistory(state).hasProvenLeader();
       if (round.isMovable(state) && !round.cluster.hasSuspectVoter(state.assignment())) {
-        if (!hasClients) {
-          bulkLoads.planGroup(state);
-        }
+        bulkLoads.planGroup(state, hasClients);
         // A pending opportunity may cut the group by origin, which is the better cut.
         if (round.isIdle(state) && !histories.getHistory(state).hasNewOpportunity()) {
-          sizes.planGroup(state, hasClients);
+          sizes.planGroup(group, hasClients);
         }
       }
     }

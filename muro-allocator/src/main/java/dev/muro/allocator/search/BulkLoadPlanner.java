@@ -1,36 +1,83 @@
 package dev.muro.allocator.search;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.muro.allocator.workload.KeyAccess;
 import dev.muro.allocator.workload.Workload;
+import dev.muro.catalog.Family;
+import dev.muro.catalog.StorageKeys;
+import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
+import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * Places a key range at the site that bulk-loads it, while the range is small. It is a first guess,
- * so it applies only to groups that no request has placed.
+ * so it applies only to families that have had no requests.
  */
 final class BulkLoadPlanner {
   /** A larger group waits for the evidence of requests. */
   private static final long MAX_MOVED_BYTES = 256L << 20;
 
+  private static final int MIN_SAMPLES_PER_PART = 4;
+
+  /** One node loads a smaller family within seconds. */
+  private static final long MIN_SCATTERED_BYTES = 1L << 20;
+
   private final RoundContext round;
+  private final List<Span> loadedFamilySpans;
+  private final List<Bytes> loadedKeys;
+  private final Map<Family, KeyCuts> scatteredCuts;
   private final Map<GroupId, Map<SiteId, List<Span>>> loadedSpansByGroup = new HashMap<>();
 
   BulkLoadPlanner(RoundContext round, Workload workload) {
     this.round = round;
     GroupIndex index = new GroupIndex(round.cluster.groups());
-    for (LoadedRanges.Range range :
-        LoadedRanges.findRanges(workload.bulkBatches(), round.cluster.families())) {
+    Set<Integer> requestedRootIds = round.histories.requestedRootIds;
+    round
+        .cluster
+        .families()
+        .groupByFamily(
+            round.groups.stream().flatMap(group -> group.observations().stream()).toList())
+        .forEach(
+            (family, observations) -> {
+              if (!requestedRootIds.contains(family.keySpaceIds().getFirst())
+                  && Traffic.of(observations).isSignificant()) {
+                requestedRootIds.add(family.keySpaceIds().getFirst());
+              }
+            });
+    List<KeyAccess> writes =
+        workload.bulkBatches().stream()
+            .flatMap(batch -> batch.samples().stream())
+            .flatMap(sample -> sample.accesses().stream())
+            .toList();
+    loadedKeys = writes.stream().map(KeyAccess::key).toList();
+
+    loadedFamilySpans =
+        SpanSets.normalize(
+            round.cluster.families().groupByFamily(writes, KeyAccess::key).keySet().stream()
+                .filter(family -> !requestedRootIds.contains(family.keySpaceIds().getFirst()))
+                .flatMap(family -> Families.toSpans(family, Bytes.EMPTY, null).stream())
+                .toList());
+    LoadedRanges loaded = new LoadedRanges(workload.bulkBatches(), round.cluster.families());
+    scatteredCuts = loaded.findScatteredCuts();
+    for (LoadedRanges.Range range : loaded.findRanges()) {
       Map<GroupId, GroupState> owners = new TreeMap<>();
       range.keys().stream()
+          .filter(key -> SpanSets.findContaining(loadedFamilySpans, key) != null)
           .map(index::findOwner)
           .filter(Objects::nonNull)
           .forEach(owner -> owners.put(owner.id(), owner));
@@ -45,8 +92,54 @@ final class BulkLoadPlanner {
     }
   }
 
-  /** Makes at most one decision for {@code group}. */
-  void planGroup(GroupState group) {
+  /**
+   * Makes at most one decision for {@code group}, which requests have placed if {@code hasClients}.
+   */
+  void planGroup(GroupState group, boolean hasClients) {
+    // The owner of the last keys receives all new tables, whatever its other tables need.
+    if (!hasClients || group.spans().getLast().end().equals(Span.USER.end())) {
+      followLoaders(group);
+      if (round.isIdle(group)) {
+        cutScatteredFamilies(group);
+      }
+      if (hasClients && round.isIdle(group)) {
+        separateLoadedFamilies(group);
+      }
+    }
+  }
+
+  private void separateLoadedFamilies(GroupState group) {
+    List<Span> spans = SpanSets.intersect(loadedFamilySpans, group.spans());
+    if (sumKeySpaceBytes(group, spans) > GroupState.MIN_SPLIT_BYTES / 2) {
+
+      round.splitGroup(group, List.of(spans), "separate the tables that are being loaded", 0);
+    }
+  }
+
+  private void cutScatteredFamilies(GroupState group) {
+    List<List<Span>> parts = new ArrayList<>();
+    scatteredCuts.forEach(
+        (family, cuts) -> {
+          List<Span> spans = SpanSets.normalize(Families.toSpans(family, Bytes.EMPTY, null));
+          if (SpanSets.subtract(spans, SpanSets.intersect(loadedFamilySpans, group.spans()))
+                  .isEmpty()
+              && sumKeySpaceBytes(group, spans) >= MIN_SCATTERED_BYTES) {
+            parts.addAll(cuts.listParts(family, group));
+          }
+        });
+    if (parts.size() > 1) {
+      parts.forEach(part -> round.histories.createPartHistory(part).allowSpreading());
+      round.splitGroup(group, parts, "spread the keys that all sites load", 0);
+    }
+  }
+
+  private long sumKeySpaceBytes(GroupState group, List<Span> spans) {
+    return round.cluster.families().cutByKeySpace(spans).keySet().stream()
+        .mapToLong(id -> group.bytesByKeySpace().getOrDefault(id, 0L))
+        .sum();
+  }
+
+  private void followLoaders(GroupState group) {
     MoveHistory history = round.histories.getHistory(group);
     SequencedMap<SiteId, List<Span>> parts =
         new LinkedHashMap<>(loadedSpansByGroup.getOrDefault(group.id(), Map.of()));
@@ -65,16 +158,80 @@ final class BulkLoadPlanner {
           "separate the rows that are loaded from "
               + parts.keySet().stream().map(round.topology::getSiteName).toList(),
           0);
+    } else if (round.topology.getSiteOf(group.assignment().leader()).equals(loader)) {
+      spreadOverSite(group, history);
     } else if (loader != null
         && loadedSpansByGroup.containsKey(group.id())
         && group.sizeBytes() <= MAX_MOVED_BYTES) {
       round
           .getSearch(group)
           .findNearestPlacement(loader)
-          .filter(
-              target ->
-                  !target.leader().equals(round.topology.getSiteOf(group.assignment().leader())))
           .ifPresent(target -> round.placeGroup(group, target, "its rows are loaded there", 0));
+    }
+  }
+
+  /** Gives each node of the loader's site a part, whose followers are on different nodes too. */
+  private void spreadOverSite(GroupState group, MoveHistory history) {
+    if (history.getNodeOffset() > 0) {
+      rotateNodes(group, history);
+      return;
+    }
+    int nodeCount =
+        round
+            .cluster
+            .listResponsiveNodes(round.topology.getSiteOf(group.assignment().leader()))
+            .size();
+    List<List<Span>> parts =
+        history.isSplitForLoad() ? List.of() : findEqualParts(group, nodeCount);
+    if (!parts.isEmpty()) {
+      history.recordLoadSplit();
+      for (int i = 0; i < parts.size(); i++) {
+        MoveHistory partHistory = round.histories.createPartHistory(parts.get(i));
+        partHistory.recordFirstLoader(requireNonNull(history.getLoaderSite()));
+        partHistory.recordLoadSplit();
+        partHistory.setNodeOffset(i + 1);
+      }
+      round.splitGroup(group, parts, "spread the loaded rows over the nodes of their site", 0);
+    }
+  }
+
+  /** Cuts by the completed tables: those being loaded have only some of their keys yet. */
+  private List<List<Span>> findEqualParts(GroupState group, int partCount) {
+    Set<Integer> loadedIds =
+        loadedKeys.stream()
+            .filter(key -> SpanSets.findContaining(group.spans(), key) != null)
+            .map(StorageKeys::getKeySpaceId)
+            .collect(Collectors.toSet());
+    List<SizeSample> samples =
+        group.listOwnedSamples().stream()
+            .filter(sample -> !loadedIds.contains(StorageKeys.getKeySpaceId(sample.key())))
+            .toList();
+    return round.cluster.families().groupByFamily(samples, SizeSample::key).entrySet().stream()
+        .max(Comparator.comparingInt(entry -> entry.getValue().size()))
+        .filter(entry -> entry.getValue().size() >= MIN_SAMPLES_PER_PART * partCount)
+        .stream()
+        .flatMap(
+            entry ->
+                KeyCuts.findShortest(SizeSample.sumBySuffix(entry.getValue()), partCount)
+                    .listParts(entry.getKey(), group)
+                    .stream()
+                    .skip(1))
+        .toList();
+  }
+
+  private void rotateNodes(GroupState group, MoveHistory history) {
+    Assignment target = group.assignment();
+    for (NodeId voter : group.assignment().voters()) {
+      List<NodeId> nodes = round.cluster.listResponsiveNodes(round.topology.getSiteOf(voter));
+      NodeId sibling = nodes.get((nodes.indexOf(voter) + history.getNodeOffset()) % nodes.size());
+      if (!target.voters().contains(sibling)
+          && round.loads.hasDiskSpace(sibling, group.sizeBytes())) {
+        target = target.replaceNode(voter, sibling);
+      }
+    }
+    String reason = "spread loaded rows to " + round.topology.getNode(target.leader()).name();
+    if (round.reassignGroup(group, target, Decision.Kind.REBALANCE, reason, 0)) {
+      history.setNodeOffset(0);
     }
   }
 }

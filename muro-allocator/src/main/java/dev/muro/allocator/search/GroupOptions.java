@@ -113,6 +113,14 @@ final class GroupOptions {
           .filter(part -> !part.target().readLeaseSites().isEmpty())
           .forEach(parts::add);
     }
+    if (demand
+        .traffic()
+        .findHomeSite()
+        .filter(home -> !home.equals(whole.target().leader()))
+        .isPresent()) {
+      // The whole group is too large to be worth moving.
+      parts.addAll(listStages());
+    }
     return parts.stream()
         .filter(part -> computeNetGain(part) > Math.max(0, computeNetGain(whole)))
         .max(Comparator.comparingDouble(this::computeNetGain))

@@ -2,6 +2,7 @@ package dev.muro.allocator.search;
 
 import dev.muro.common.GroupId;
 import dev.muro.common.Span;
+import dev.muro.common.SpanSets;
 import java.util.List;
 import java.util.Map;
 
@@ -29,5 +30,12 @@ public record GroupState(
       long sizeBytes,
       Map<Integer, Long> bytesByKeySpace) {
     this(id, spans, assignment, sizeBytes, bytesByKeySpace, List.of());
+  }
+
+  /** Returns the {@code sizeSamples} without those from before a split. */
+  List<SizeSample> listOwnedSamples() {
+    return sizeSamples.stream()
+        .filter(sample -> SpanSets.findContaining(spans, sample.key()) != null)
+        .toList();
   }
 }

@@ -26,21 +26,25 @@ record KeyCuts(List<Bytes> suffixes, double largestShare) {
   private static final double MAX_IMBALANCE = 1.2;
 
   /**
-   * Returns the shortest prefixes that cut {@code weightsBySuffix} into {@code partCount} parts.
+   * Returns the shortest prefixes that cut {@code weightsBySuffix} into {@code partCount} parts. A
+   * fraction makes the last part lighter.
    */
-  static KeyCuts findShortest(Map<Bytes, Double> weightsBySuffix, int partCount) {
+  static KeyCuts findShortest(Map<Bytes, Double> weightsBySuffix, double partCount) {
     KeyCuts cuts = findAtDepth(weightsBySuffix, 1, partCount);
     for (int depth = 2;
         depth <= MAX_DEPTH && cuts.largestShare() > MAX_IMBALANCE / partCount;
         depth++) {
       KeyCuts deeper = findAtDepth(weightsBySuffix, depth, partCount);
-      cuts = deeper.largestShare() * MAX_IMBALANCE < cuts.largestShare() ? deeper : cuts;
+      cuts =
+          cuts.suffixes().isEmpty() || deeper.largestShare() * MAX_IMBALANCE < cuts.largestShare()
+              ? deeper
+              : cuts;
     }
     return cuts;
   }
 
   /** Returns the prefixes of {@code depth} columns that are nearest to the weight's quantiles. */
-  static KeyCuts findAtDepth(Map<Bytes, Double> weightsBySuffix, int depth, int partCount) {
+  static KeyCuts findAtDepth(Map<Bytes, Double> weightsBySuffix, int depth, double partCount) {
     Map<Bytes, Double> weightsByPrefix = new TreeMap<>();
     weightsBySuffix.forEach(
         (suffix, weight) ->
@@ -51,7 +55,7 @@ record KeyCuts(List<Bytes> suffixes, double largestShare) {
     double partWeight = 0;
     double largestWeight = 0;
     for (Map.Entry<Bytes, Double> entry : weightsByPrefix.entrySet()) {
-      int remainingCount = partCount - suffixes.size();
+      double remainingCount = partCount - suffixes.size();
       if (remainingCount > 1
           && partWeight > 0
           && partWeight + entry.getValue() / 2 > remainingWeight / remainingCount) {

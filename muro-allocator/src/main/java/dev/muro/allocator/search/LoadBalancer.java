@@ -12,7 +12,10 @@ final class LoadBalancer {
   private static final double MAX_NEW_LEADER_SHARES = 1.1;
 
   /** The same for any other group. The difference exceeds the sampling noise. */
-  static final double MAX_LEADER_SHARES = 1.6;
+  private static final double MAX_LEADER_SHARES = 1.6;
+
+  /** The same for a part of a group that was split for its load, whose shares are averaged. */
+  static final double MAX_PART_LEADER_SHARES = 1.3;
 
   /** What the pacer allows one copy, on any link. */
   static final double MAX_COPY_BYTES_PER_SECOND = 60e6;
@@ -37,13 +40,22 @@ final class LoadBalancer {
     MoveHistory history = round.histories.getHistory(state);
     SiteId site = best.target().leader();
     boolean staysAtLeader = site.equals(round.topology.getSiteOf(state.assignment().leader()));
-    double shareCount = round.loads.countLeaderShares(state);
+    double shareCount =
+        history.smoothLeaderShares(
+            round.loads.countLeaderShares(state), round.times.elapsedSeconds());
+    // A part of a spread region gives up only its excess.
+    double partCount =
+        history.isSplitForLoad() && shareCount < 2 ? shareCount : Math.ceil(shareCount);
+    double maxShareCount =
+        history.isUnsettled()
+            ? MAX_NEW_LEADER_SHARES
+            : history.isSplitForLoad() ? MAX_PART_LEADER_SHARES : MAX_LEADER_SHARES;
     List<List<Span>> parts =
         !round.cluster.hasSuspectVoter(state.assignment())
-                && shareCount > (history.isUnsettled() ? MAX_NEW_LEADER_SHARES : MAX_LEADER_SHARES)
+                && shareCount > maxShareCount
                 && site.equals(round.loads.getHomeSite(state))
                 && (staysAtLeader || !history.hasProvenLeader())
-            ? LoadSplitter.findParts(group, round.cluster.families(), (int) Math.ceil(shareCount))
+            ? LoadSplitter.findParts(group, round.cluster.families(), partCount)
             : List.of();
     Optional<NodeChooser.Rebalancing> rebalancing =
         staysAtLeader && best.gain() == 0
@@ -51,8 +63,14 @@ final class LoadBalancer {
             : Optional.empty();
     history.recordImbalance(
         !parts.isEmpty() || rebalancing.isPresent(), round.times.elapsedSeconds());
+    boolean relievesLeader =
+        !parts.isEmpty()
+            || rebalancing
+                .filter(move -> move.busyNode().equals(state.assignment().leader()))
+                .isPresent();
     if (!history.isImbalanceConfirmed(
-        round.loads.getPresentLoad(state.assignment().leader()) > NodeLoads.URGENT_LOAD)) {
+        relievesLeader
+            && round.loads.getPresentLoad(state.assignment().leader()) > NodeLoads.URGENT_LOAD)) {
       return false;
     }
     if (!parts.isEmpty()) {

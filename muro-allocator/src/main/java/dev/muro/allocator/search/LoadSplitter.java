@@ -14,7 +14,7 @@ final class LoadSplitter {
   private static final int MIN_SAMPLES_PER_PART = 40;
 
   /** Deeper cuts are useless if one row keeps this share of the load in one part. */
-  private static final double MAX_PART_SHARE = 0.8;
+  private static final double MAX_PART_SHARE = 0.85;
 
   private LoadSplitter() {}
 
@@ -22,13 +22,13 @@ final class LoadSplitter {
    * Returns up to {@code partCount - 1} parts to split off {@code group}. They are ranges of its
    * busiest family; the first range and all other families remain.
    */
-  static List<List<Span>> findParts(GroupWorkload group, Families families, int partCount) {
+  static List<List<Span>> findParts(GroupWorkload group, Families families, double partCount) {
     Map.Entry<Family, List<Observation>> busiest =
         families.groupByFamily(group.observations()).entrySet().stream()
             .max(Comparator.comparingInt(entry -> entry.getValue().size()))
             .orElse(null);
-    int count = Math.min(partCount, group.traffic().sampleCount() / MIN_SAMPLES_PER_PART);
-    if (busiest == null || count < 2) {
+    int maxCount = group.traffic().sampleCount() / MIN_SAMPLES_PER_PART;
+    if (busiest == null || maxCount < 2) {
       return List.of();
     }
 
@@ -39,7 +39,7 @@ final class LoadSplitter {
             observation ->
                 loadsBySuffix.merge(
                     observation.getSuffix(), observation.ratePerSecond(), Double::sum));
-    KeyCuts cuts = KeyCuts.findShortest(loadsBySuffix, count);
+    KeyCuts cuts = KeyCuts.findShortest(loadsBySuffix, Math.min(partCount, maxCount));
     return cuts.largestShare() > MAX_PART_SHARE
         ? List.of()
         : cuts.listParts(busiest.getKey(), group.state()).stream().skip(1).toList();

@@ -10,7 +10,9 @@ import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Finds the key ranges that sites bulk-load side by side, each its own. */
 final class LoadedRanges {
@@ -20,6 +22,11 @@ final class LoadedRanges {
   /** Keys follow their sites if this share of the runs is long. By chance, about half can be. */
   private static final double MIN_LONG_RUN_SHARE = 0.8;
 
+  /** Every transaction of the load has a participant in each part. */
+  private static final int MAX_SCATTERED_PART_COUNT = 6;
+
+  private static final int MIN_SCATTERED_RUNS_PER_SITE = 4;
+
   /**
    * The {@code spans} that {@code site} is loading, and the {@code keys} that were sampled in them.
    */
@@ -27,13 +34,38 @@ final class LoadedRanges {
 
   private record Write(SiteId origin, Bytes key, Bytes firstValue) {}
 
-  private LoadedRanges() {}
+  private final Map<Family, List<List<Write>>> runsByFamily = new LinkedHashMap<>();
 
   /**
    * Returns the ranges of the families that several sites write in {@code bulkBatches}. A single
    * loader says nothing about where its rows are needed.
    */
-  static List<Range> findRanges(List<Workload.Batch> bulkBatches, Families families) {
+  List<Range> findRanges() {
+    return runsByFamily.entrySet().stream()
+        .flatMap(entry -> toRanges(entry.getKey(), entry.getValue()).stream())
+        .toList();
+  }
+
+  /**
+   * Returns even cuts of the families whose keys several sites write at random, such as a global
+   * index. Their first samples already show the final distribution.
+   */
+  Map<Family, KeyCuts> findScatteredCuts() {
+    Map<Family, KeyCuts> cuts = new LinkedHashMap<>();
+    runsByFamily.forEach(
+        (family, runs) -> {
+          long siteCount = runs.stream().map(run -> run.getFirst().origin()).distinct().count();
+          Map<Bytes, Double> weights = new LinkedHashMap<>();
+          runs.forEach(run -> weights.put(run.getFirst().firstValue(), 1.0));
+          long partCount = Math.min(MAX_SCATTERED_PART_COUNT, siteCount / 2);
+          if (partCount > 1 && weights.size() >= MIN_SCATTERED_RUNS_PER_SITE * siteCount) {
+            cuts.put(family, KeyCuts.findAtDepth(weights, 1, (double) partCount));
+          }
+        });
+    return cuts;
+  }
+
+  LoadedRanges(List<Workload.Batch> bulkBatches, Families families) {
     List<Write> writes = new ArrayList<>();
     for (Workload.Batch batch : bulkBatches) {
       batch.samples().stream()
@@ -48,11 +80,9 @@ final class LoadedRanges {
                           StorageKeys.truncateSuffix(StorageKeys.getSuffix(key), 1))));
     }
     writes.sort(Comparator.comparing(Write::firstValue));
-    List<Range> ranges = new ArrayList<>();
     families
         .groupByFamily(writes, Write::key)
-        .forEach((family, sorted) -> ranges.addAll(toRanges(family, listRuns(sorted))));
-    return ranges;
+        .forEach((family, sorted) -> runsByFamily.put(family, listRuns(sorted)));
   }
 
   private static List<List<Write>> listRuns(List<Write> sortedWrites) {

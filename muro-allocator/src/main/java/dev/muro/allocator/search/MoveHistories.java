@@ -4,8 +4,10 @@ import dev.muro.common.GroupId;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** The {@link MoveHistory} of every group. */
@@ -20,6 +22,11 @@ final class MoveHistories {
   private final Map<List<Span>, MoveHistory> partHistories = new HashMap<>();
 
   final LoadCalibration calibration = new LoadCalibration();
+  final SparseSamples sparseSamples = new SparseSamples();
+
+  /** The root key spaces of the families that have had significant traffic. */
+  final Set<Integer> requestedRootIds = new HashSet<>();
+
   private double lastSplitSeconds;
   private double nowSeconds;
 

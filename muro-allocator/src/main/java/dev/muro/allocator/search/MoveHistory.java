@@ -100,6 +100,13 @@ final class MoveHistory {
   /** Whether the group is a part of a load that has no site of its own. */
   private boolean maySpread;
 
+  private boolean hasSpread;
+
+  /** By how many nodes each copy has yet to move within its site, away from the other parts. */
+  private int nodeOffset;
+
+  private double meanLeaderShares;
+
   static MoveHistory restoreFrom(SearchMemory.Entry entry, double nowSeconds) {
     MoveHistory history = new MoveHistory();
     history.provenLeader = entry.provenLeader();
@@ -154,6 +161,15 @@ final class MoveHistory {
 
   void allowSpreading() {
     maySpread = true;
+    hasSpread = false;
+  }
+
+  boolean hasSpread() {
+    return hasSpread;
+  }
+
+  void recordSpreading() {
+    hasSpread = true;
   }
 
   void recordActivity() {
@@ -225,7 +241,26 @@ final class MoveHistory {
 
   void recordLoadSplit() {
     splitForLoad = true;
+    meanLeaderShares = 1;
     recordRebalancing();
+  }
+
+  boolean isSplitForLoad() {
+    return splitForLoad;
+  }
+
+  /** Returns {@code shareCount}, or after a split for load its mean over the recent rounds. */
+  double smoothLeaderShares(double shareCount, double elapsedSeconds) {
+    meanLeaderShares += (shareCount - meanLeaderShares) * elapsedSeconds / RATE_MEMORY_SECONDS;
+    return splitForLoad ? meanLeaderShares : shareCount;
+  }
+
+  int getNodeOffset() {
+    return nodeOffset;
+  }
+
+  void setNodeOffset(int value) {
+    nodeOffset = value;
   }
 
   void recordRebalancing() {
@@ -378,7 +413,14 @@ final class MoveHistory {
     return opportunityShapes.stream().anyMatch(shape -> isReversal(shape, nowSeconds));
   }
 
+  /**
+   * Leaving the last move's leader site counts for any target, or a rotation would never back off.
+   */
   private boolean isReversal(Shape shape, double nowSeconds) {
-    return shape.equals(previousShape) && nowSeconds - lastMoveSeconds < REVERSAL_MEMORY_SECONDS;
+    return previousShape != null
+        && (shape.equals(previousShape)
+            || (!previousShape.leader().equals(provenLeader)
+                && !shape.leader().equals(provenLeader)))
+        && nowSeconds - lastMoveSeconds < REVERSAL_MEMORY_SECONDS;
   }
 }

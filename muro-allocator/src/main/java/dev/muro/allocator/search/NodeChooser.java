@@ -22,6 +22,9 @@ final class NodeChooser {
   /** The smallest relief worth a copy, as a fraction of the busy node's load. */
   private static final double MIN_RELATIVE_RELIEF = 0.12;
 
+  /** A failover leaves no time to copy, so the load that it would bring outweighs any other. */
+  private static final double STANDBY_WEIGHT = 4;
+
   /** The {@code target} that takes load off {@code busyNode}, which has {@code busyLoad}. */
   record Rebalancing(NodeId busyNode, Assignment target, double busyLoad) {}
 
@@ -82,7 +85,11 @@ final class NodeChooser {
         .filter(node -> !excluded.contains(node) && loads.hasDiskSpace(node, group.sizeBytes()))
         .min(
             Comparator.comparing((NodeId node) -> !anchorNodes.contains(node))
-                .thenComparingDouble(node -> loads.getFailoverLoad(node, group)));
+                .thenComparingDouble(
+                    node ->
+                        loads.getPlannedLoad(node)
+                            + STANDBY_WEIGHT
+                                * loads.getStandbyLoad(node, loads.getHomeSite(group))));
   }
 
   /**
@@ -106,7 +113,7 @@ final class NodeChooser {
       // A follower's copy crosses the wide area, so later it moves only if clients are delayed.
       loadOf =
           settling
-              ? node -> loads.getSurgeLoad(node, group)
+              ? node -> loads.getStandbyLoad(node, topology.getSiteOf(current.leader()))
               : node -> loads.getPresentLoad(node) / NodeLoads.URGENT_LOAD;
     }
     double loadBefore = loadOf.applyAsDouble(busyNode);

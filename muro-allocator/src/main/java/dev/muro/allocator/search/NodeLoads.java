@@ -56,7 +56,7 @@ final class NodeLoads {
     private long incomingBytes;
     private final Map<SiteId, Double> surgeCores = new HashMap<>();
 
-    /** By home site: the cores that the node would need if its copies became leaders. */
+    /** By the leaders' site: the cores that the node would need if its copies became leaders. */
     private final Map<SiteId, Double> standbyCores = new HashMap<>();
   }
 
@@ -140,19 +140,12 @@ final class NodeLoads {
     return (load.cores + surgeCores) / getCapCores(node);
   }
 
-  /** Returns the load of {@code node} during a surge at the home site of {@code group}. */
-  double getSurgeLoad(NodeId node, GroupState group) {
-    double surgeCores = getNodeLoad(node).surgeCores.getOrDefault(getHomeSite(group), 0.0);
-    return getPresentLoad(node) + surgeCores / getCapCores(node);
-  }
-
   /**
-   * Returns the planned load of {@code node} after a failover of the home site of {@code group}. It
+   * Returns the load that {@code node} would take over if {@code leaderSite} failed at its peak. It
    * keeps the followers of one site's groups on different nodes.
    */
-  double getFailoverLoad(NodeId node, GroupState group) {
-    double standbyCores = getNodeLoad(node).standbyCores.getOrDefault(getHomeSite(group), 0.0);
-    return getPlannedLoad(node) + standbyCores / getCapCores(node);
+  double getStandbyLoad(NodeId node, SiteId leaderSite) {
+    return getNodeLoad(node).standbyCores.getOrDefault(leaderSite, 0.0) / getCapCores(node);
   }
 
   /**
@@ -186,7 +179,9 @@ final class NodeLoads {
       node.surgeCores.merge(load.home(), sign * cores * (load.surgeFactor() - 1), Double::sum);
       if (!leads) {
         node.standbyCores.merge(
-            load.home(), sign * load.leaderCores() * load.surgeFactor(), Double::sum);
+            cluster.topology().getSiteOf(assignment.leader()),
+            sign * load.leaderCores() * load.surgeFactor(),
+            Double::sum);
       }
       if (!group.assignment().voters().contains(voter)) {
         node.incomingBytes += sign * group.sizeBytes();

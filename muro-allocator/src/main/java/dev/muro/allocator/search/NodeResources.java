@@ -8,4 +8,9 @@ package dev.muro.allocator.search;
 public record NodeResources(int coreCount, long freeDiskBytes, double utilization) {
   /** Assumed for a node that has not reported, and in simulations. */
   public static final NodeResources DEFAULT = new NodeResources(2, 1L << 50, 0);
+
+  /** Returns whether the node has too little idle time for background work. */
+  public boolean isSaturated() {
+    return utilization > 0.75;
+  }
 }

@@ -171,7 +171,7 @@ final class PlacementPlanner {
     return round.cluster.suspectNodes().isEmpty()
         && options.getGroup().traffic().findHomeSite().equals(Optional.of(current.leader()))
         && round.loads.getPresentLoad(state.assignment().leader()) < NodeLoads.URGENT_LOAD
-        && round.loads.countLeaderShares(state) <= LoadBalancer.MAX_LEADER_SHARES
+        && round.loads.countLeaderShares(state) <= LoadBalancer.MAX_PART_LEADER_SHARES
         && history.skipSearch(current.leader(), nowSeconds);
   }
 

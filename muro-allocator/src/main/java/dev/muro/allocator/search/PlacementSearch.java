@@ -80,8 +80,10 @@ final class PlacementSearch {
     return objective.computeScore(cost);
   }
 
+  /** Omits the storage of the fewest copies: no move changes it, so no margin may include it. */
   double computeScore(Placement placement, GroupDemand demand) {
-    double score = computeScore(estimateWorkload(placement, demand));
+    Cost fixedStorage = new Cost(0, 0, 0, 0, (double) minCopyCount * demand.sizeBytes(), 0);
+    double score = computeScore(estimateWorkload(placement, demand)) - computeScore(fixedStorage);
     for (Map.Entry<SiteId, Double> gain : demand.copyGains().entrySet()) {
       score += placement.copies().contains(gain.getKey()) ? 0 : gain.getValue();
     }

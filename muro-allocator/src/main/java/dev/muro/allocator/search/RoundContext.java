@@ -49,7 +49,9 @@ final class RoundContext {
     this.histories = histories;
     this.times = times;
     this.margins = margins;
-    this.groups = GroupWorkload.attributeWorkload(cluster, workload);
+    this.groups =
+        histories.sparseSamples.addEarlierSamples(
+            GroupWorkload.attributeWorkload(cluster, workload), times);
     this.loads = new NodeLoads(cluster, groups);
     loads.calibrateCaps(histories.calibration, times.elapsedSeconds());
     this.alignment = new FamilyAlignment(cluster);

@@ -1,16 +1,13 @@
 package dev.muro.allocator.search;
 
 import dev.muro.allocator.workload.Workload;
-import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
 import dev.muro.common.Span;
-import dev.muro.common.SpanSets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -47,7 +44,10 @@ final class SizePlanner {
             GroupState.MIN_SPLIT_BYTES,
             MAX_GROUP_BYTES);
     round.cluster.groups().stream()
-        .filter(group -> group.sizeBytes() >= MIN_SPREAD_BYTES)
+        .filter(
+            group ->
+                group.sizeBytes() >= MIN_SPREAD_BYTES
+                    || round.histories.getHistory(group).maySpread())
         .forEach(
             group ->
                 ledGroupCounts.merge(
@@ -55,9 +55,11 @@ final class SizePlanner {
   }
 
   /**
-   * Makes at most one decision for {@code group}, which requests have placed if {@code hasClients}.
+   * Makes at most one decision for the group of {@code workload}, which requests have placed if
+   * {@code hasClients}.
    */
-  void planGroup(GroupState group, boolean hasClients) {
+  void planGroup(GroupWorkload workload, boolean hasClients) {
+    GroupState group = workload.state();
     MoveHistory history = round.histories.getHistory(group);
     boolean isUnplaced =
         !hasClients
@@ -65,7 +67,7 @@ final class SizePlanner {
             && round.alignment.findAnchor(group).isEmpty();
     List<List<Span>> parts =
         group.sizeBytes() > (isUnplaced && isLoading ? shareBytes : MAX_GROUP_BYTES)
-            ? findParts(group)
+            ? findParts(workload)
             : List.of();
     if (!parts.isEmpty()) {
       if (isUnplaced && isLoading) {
@@ -75,39 +77,41 @@ final class SizePlanner {
         round.histories.recordSplit(history, parts);
       }
       round.splitGroup(group, parts, "the group has grown to " + group.sizeBytes() + " bytes", 0);
-    } else if (isUnplaced
-        && isLoading
-        && history.maySpread()
-        && group.sizeBytes() >= MIN_SPREAD_BYTES) {
+    } else if (isUnplaced && isLoading && history.maySpread() && !history.hasSpread()) {
       spreadGroup(group);
     }
+  }
+
+  /** Large key spaces that no request touches go first, so that the others stay in few groups. */
+  private List<List<Span>> findParts(GroupWorkload workload) {
+    GroupState group = workload.state();
+    Map<Integer, List<Span>> unused = round.cluster.families().cutByKeySpace(group.spans());
+    workload.observations().forEach(observation -> unused.remove(observation.getKeySpaceId()));
+    unused
+        .keySet()
+        .removeIf(id -> group.bytesByKeySpace().getOrDefault(id, 0L) < MAX_GROUP_BYTES / 2);
+    return workload.traffic().isSignificant() && !unused.isEmpty()
+        ? List.of(unused.values().stream().flatMap(List::stream).toList())
+        : findRanges(group);
   }
 
   /**
    * Cuts between families, and within the large ones. Below {@link #MAX_GROUP_BYTES}, rows with one
    * value of the first key column stay together.
    */
-  private List<List<Span>> findParts(GroupState group) {
+  private List<List<Span>> findRanges(GroupState group) {
     boolean isOversized = group.sizeBytes() > MAX_GROUP_BYTES;
     long partBytes = (isOversized ? MAX_GROUP_BYTES : shareBytes) / 2;
-    List<SizeSample> ownedSamples =
-        group.sizeSamples().stream()
-            .filter(sample -> SpanSets.findContaining(group.spans(), sample.key()) != null)
-            .toList();
+
     List<List<Span>> parts = new ArrayList<>();
     round
         .cluster
         .families()
-        .groupByFamily(ownedSamples, SizeSample::key)
+        .groupByFamily(group.listOwnedSamples(), SizeSample::key)
         .forEach(
             (family, samples) -> {
-              Map<Bytes, Double> bytesBySuffix = new LinkedHashMap<>();
-              samples.forEach(
-                  sample ->
-                      bytesBySuffix.merge(
-                          StorageKeys.getSuffix(sample.key()),
-                          (double) sample.sizeBytes(),
-                          Double::sum));
+              Map<Bytes, Double> bytesBySuffix = SizeSample.sumBySuffix(samples);
+
               long familyBytes = samples.stream().mapToLong(SizeSample::sizeBytes).sum();
               if (familyBytes >= MIN_SPREAD_BYTES) {
                 int partCount = Math.clamp(familyBytes / partBytes, 1, MAX_PART_COUNT);
@@ -144,6 +148,7 @@ final class SizePlanner {
     String reason = "spread loaded rows to " + round.topology.getNode(target).name();
     if (assignment != null
         && round.reassignGroup(group, assignment, Decision.Kind.REBALANCE, reason, 0)) {
+      round.histories.getHistory(group).recordSpreading();
       ledGroupCounts.merge(leader, -1, Integer::sum);
       ledGroupCounts.merge(target, 1, Integer::sum);
     }

@@ -4,7 +4,7 @@ import java.util.List;
 
 /** One short transaction or snapshot, standing for {@code weight} operations like it. */
 public record OperationSample(double weight, List<KeyAccess> accesses) {
-  OperationSample multiplyWeight(double factor) {
+  public OperationSample multiplyWeight(double factor) {
     return new OperationSample(weight * factor, accesses);
   }
 

@@ -24,6 +24,7 @@ import dev.muro.common.SiteId;
 import dev.muro.common.Span;
 import dev.muro.cost.CostModel;
 import dev.muro.planner.physical.PlanningEnvironment;
+import dev.muro.planner.statistics.TableSketch;
 import dev.muro.planner.statistics.TableStatistics;
 import dev.muro.planner.workload.RecordedStatement;
 import dev.muro.replica.GroupDescriptor;
@@ -32,6 +33,7 @@ import dev.muro.replica.Layout;
 import dev.muro.sql.binder.Binder;
 import dev.muro.sql.parser.SqlParser;
 import dev.muro.sql.plan.BoundStatement;
+import dev.muro.txn.api.KeyValue;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.KeyCodec;
 import dev.muro.types.RowCodec;
@@ -40,9 +42,11 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -71,7 +75,7 @@ class DesignSearchTest {
   private double eventCount = 100_000;
   private boolean usesDepots;
   private KeyAccess.Kind sampledKind = KeyAccess.Kind.SNAPSHOT_READ;
-  private List<ClusteringSearch.SampledRow> readRows = List.of();
+  private Map<SampledRow.Request, SampledRow> readRows = Map.of();
   private CopyGains copyGains = CopyGains.NONE;
 
   @Test
@@ -222,15 +226,16 @@ class DesignSearchTest {
           .rewrite()
           .ifPresent(decision -> changes.add(((Action.Rewrite) decision.action()).change()));
       copyGains = result.copyGains();
-      readRows = result.rowsToRead().stream().map(this::readRow).toList();
+      readRows =
+          new SampledRowReader(catalog, this::readDevice).readRows(result.rowsToRead()).join();
     }
     return changes;
   }
 
-  private ClusteringSearch.SampledRow readRow(ClusteringSearch.SampledRow row) {
-    long id = (Long) KeyCodec.decode(StorageKeys.getSuffix(row.key())).getFirst();
-    return new ClusteringSearch.SampledRow(
-        row.key(), row.origin(), RowCodec.encode(createDevice(id)));
+  private CompletableFuture<Optional<KeyValue>> readDevice(Bytes key) {
+    long id = (Long) KeyCodec.decode(StorageKeys.getSuffix(key)).getFirst();
+    return CompletableFuture.completedFuture(
+        Optional.of(new KeyValue(key, RowCodec.encode(createDevice(id)))));
   }
 
   /** Each site reads the devices of its own depot, or else any. */
@@ -261,10 +266,9 @@ class DesignSearchTest {
   }
 
   private TableStatistics createStatistics(double rowCount, LongFunction<Object[]> createRow) {
-    return new TableStatistics(
-        rowCount,
-        rowCount * (documentBytes + 50),
-        LongStream.range(0, 200).mapToObj(createRow).toList());
+    TableSketch sketch = new TableSketch(createRow.apply(0).length, 200, 1);
+    LongStream.range(0, 200).forEach(id -> sketch.addRow(createRow.apply(id), id % 2 == 0));
+    return sketch.summarize(rowCount, rowCount * (documentBytes + 50), List.of());
   }
 
   private static Catalog createCatalog(String... definitions) {

@@ -6,6 +6,7 @@ import dev.muro.allocator.search.SyntheticCluster.Move;
 import dev.muro.allocator.search.SyntheticCluster.Source;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
+import dev.muro.types.KeyCodec;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -40,7 +41,9 @@ class AllocationSearchTest extends SyntheticClusterTestBase {
         moves.stream().mapToLong(Move::copiedBytes).sum() / 1_000_000,
         moves.stream().mapToInt(Move::finishSecond).max().orElseThrow());
     assertRegionalLayout();
-    assertThat(cluster.getGroups()).hasSize(siteCount * nodesPerSite + 2);
+    assertThat(cluster.getGroups())
+        .as("groups after %s", moves)
+        .hasSize(siteCount * nodesPerSite + 2);
     long startNanos = cluster.searchCpuNanos;
     assertThat(cluster.run(100, createPaydayLoad(operationsPerSecond, 3))).isEmpty();
     System.out.printf(
@@ -90,6 +93,42 @@ class AllocationSearchTest extends SyntheticClusterTestBase {
               return sources;
             });
     assertThat(moves).isEmpty();
+  }
+
+  @ParameterizedTest(name = "{0} s at {1} sites")
+  @CsvSource({"60, 3", "70, 4"})
+  void rotatingSpikesCopyTheRegionOnceAtMost(int spikeSeconds, int siteCount) {
+    convergeUnderEvenLoad();
+
+    List<Move> moves =
+        cluster.run(
+            9 * spikeSeconds,
+            second -> {
+              List<Source> sources = new ArrayList<>(createEvenLoad(OPERATIONS_PER_SECOND));
+              sources.add(
+                  createTellers((4 + second / spikeSeconds % siteCount) % SITE_COUNT, 3, 9_000));
+              return sources;
+            });
+
+    assertThat(moves)
+        .filteredOn(move -> move.copiedBytes() > 0)
+        .hasSizeLessThanOrEqualTo(GROUPS_PER_REGION);
+  }
+
+  @Test
+  void regionOfManyGroupsFollowsItsClients() {
+    convergeUnderEvenLoad();
+    for (long customer = 19_800; customer > 6_000; customer -= 200) {
+      cluster.splitOff(
+          Families.toSpans(
+              SyntheticBank.FAMILIES.getFirst(),
+              KeyCodec.encode(3L, customer),
+              KeyCodec.encode(3L, customer + 200)));
+    }
+
+    cluster.run(200, createShiftedLoad(3, 4));
+
+    assertThat(listRegionLeaders(3)).isSubsetOf(cluster.topology.getNodesOf(new SiteId(4)));
   }
 
   @Test
@@ -205,8 +244,7 @@ class AllocationSearchTest extends SyntheticClusterTestBase {
     cluster.loseSite(new SiteId(3));
     cluster.run(6, createShiftedLoad(3, substitute));
     assertThat(getRegionPlacement(3).leader()).isEqualTo(new SiteId(substitute));
-    assertThat(cluster.run(60, createShiftedLoad(3, substitute)))
-        .allMatch(move -> move.decision().kind() == Decision.Kind.REBALANCE);
+    assertThat(cluster.run(60, createShiftedLoad(3, substitute))).isEmpty();
     assertThat(listRegionLeaders(3)).hasSize(GROUPS_PER_REGION);
 
     cluster.restoreSites();

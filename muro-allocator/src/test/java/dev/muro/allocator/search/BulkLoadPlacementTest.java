@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.muro.common.SiteId;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** The layout during a bulk load, and when the first requests follow it. */
 class BulkLoadPlacementTest extends SyntheticClusterTestBase {
   @Test
   void regionsThatSitesLoadSideBySideMoveThereWhileTheyAreSmall() {
-    createBank(41, 5_000_000);
+    createBank(41, 12_000_000);
+    // Another table of the initial group already has clients.
+    cluster.run(10, List.of(new SyntheticCluster.Source(0, 100, bank::drawProductUpdate)));
 
     // The sites begin at different times.
     cluster.run(
@@ -25,15 +28,69 @@ class BulkLoadPlacementTest extends SyntheticClusterTestBase {
     for (int region = 0; region < 41; region++) {
       assertThat(getRegionPlacement(region).leader()).isEqualTo(new SiteId(region));
     }
-    assertThat(cluster.getGroups()).hasSize(42);
+    // The index has six groups, and the initial group remains.
+    assertThat(cluster.getGroups()).hasSize(41 + 6 + 1);
     assertThat(cluster.moves)
         .filteredOn(move -> move.copiedBytes() > 0)
-        .hasSizeLessThanOrEqualTo(41);
+        .hasSizeLessThanOrEqualTo(41 + 6);
+  }
+
+  @Test
+  void regionThatGrowsAtItsLoaderIsSpreadOverDisjointNodes() {
+    createBank(SITE_COUNT, 5_000_000);
+    List<SyntheticCluster.Source> loaders =
+        IntStream.range(0, SITE_COUNT).mapToObj(site -> createLoader(site, site)).toList();
+    cluster.run(10, loaders);
+    cluster.setRegionBytes(40_000_000);
+    cluster.run(20, loaders);
+
+    for (long region = 0; region < SITE_COUNT; region++) {
+      Assignment first =
+          cluster
+              .getOwner(SyntheticBank.createKey(SyntheticBank.ACCOUNTS, region, 9_000L))
+              .assignment();
+      Assignment second =
+          cluster
+              .getOwner(SyntheticBank.createKey(SyntheticBank.ACCOUNTS, region, 11_000L))
+              .assignment();
+      assertThat(first.toPlacement(cluster.topology))
+          .isEqualTo(second.toPlacement(cluster.topology));
+      assertThat(first.voters()).doesNotContainAnyElementsOf(second.voters());
+    }
+
+    assertThat(
+            LongStream.range(0, 10)
+                .mapToObj(
+                    step ->
+                        cluster
+                            .getOwner(
+                                SyntheticBank.createKey(
+                                    SyntheticBank.ACCOUNT_INDEX, step * 100_000))
+                            .assignment()
+                            .leader())
+                .distinct())
+        .hasSize(3);
+
+    // The first half of the customers gets 76% of the requests, and the first 18% get half.
+    cluster.run(160, createEvenLoad(34_000));
+    assertThat(
+            cluster
+                .getOwner(SyntheticBank.createKey(SyntheticBank.ACCOUNTS, 3L, 0L))
+                .assignment()
+                .leader())
+        .isNotEqualTo(
+            cluster
+                .getOwner(SyntheticBank.createKey(SyntheticBank.ACCOUNTS, 3L, 8_000L))
+                .assignment()
+                .leader());
+    assertThat(cluster.run(100, createPaydayLoad(34_000, 3)))
+        .noneMatch(move -> move.copiedBytes() > 0);
   }
 
   @Test
   void loadThroughOneSiteIsSpreadAndThenFollowsItsClients() {
     createBank(41, 0);
+    cluster.run(10, List.of(new SyntheticCluster.Source(0, 100, bank::drawProductUpdate)));
     for (int step = 1; step <= 32; step++) {
       cluster.setRegionBytes(step * 5_000_000L);
       cluster.run(6, List.of(createLoader(0, step)));

@@ -29,6 +29,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -87,6 +88,7 @@ final class SyntheticCluster {
   private final int siteCount;
   private long regionBytes;
   private final double archiveShare;
+  private final NavigableMap<Bytes, SizeSample> storedKeys = new TreeMap<>();
   private int nowSecond;
   private long nextGroupId = 100;
 
@@ -105,8 +107,7 @@ final class SyntheticCluster {
         IntStream.range(0, 3)
             .mapToObj(site -> topology.getNodesOf(new SiteId(site)).getFirst())
             .toList();
-    Span all =
-        new Span(StorageKeys.createKey(1, Bytes.EMPTY), StorageKeys.createKey(100, Bytes.EMPTY));
+    Span all = new Span(StorageKeys.createKey(1, Bytes.EMPTY), Span.USER.end());
     putGroup(new GroupId(2), List.of(all), new Assignment(voters.getFirst(), voters, List.of()));
   }
 
@@ -157,6 +158,7 @@ final class SyntheticCluster {
   /** Changes the size of every region, as a load does. */
   void setRegionBytes(long bytes) {
     regionBytes = bytes;
+    storedKeys.clear();
     getGroups().forEach(group -> putGroup(group.id(), group.spans(), group.assignment()));
   }
 
@@ -289,7 +291,7 @@ final class SyntheticCluster {
     return window.getWorkload(nowSecond);
   }
 
-  private void putGroup(GroupId id, List<Span> spans, Assignment assignment) {
+  private void generateStoredKeys() {
     List<SizeSample> samples = new ArrayList<>();
     Map<Integer, Double> shares =
         Map.of(
@@ -313,13 +315,31 @@ final class SyntheticCluster {
         new SizeSample(
             SyntheticBank.createKey(SyntheticBank.ACCOUNT_INDEX, 0L),
             (long) (regionBytes * (1 - archiveShare) / 10)));
-    samples.removeIf(sample -> SpanSets.findContaining(spans, sample.key()) == null);
+    samples.forEach(sample -> storedKeys.put(sample.key(), sample));
+  }
+
+  private void putGroup(GroupId id, List<Span> spans, Assignment assignment) {
+    if (storedKeys.isEmpty()) {
+      generateStoredKeys();
+    }
+    List<SizeSample> samples =
+        spans.stream()
+            .flatMap(span -> storedKeys.subMap(span.start(), span.end()).values().stream())
+            .toList();
     Map<Integer, Long> bytes = new TreeMap<>();
     samples.forEach(
         sample ->
             bytes.merge(StorageKeys.getKeySpaceId(sample.key()), sample.sizeBytes(), Long::sum));
 
     long sizeBytes = 10_000 + bytes.values().stream().mapToLong(Long::longValue).sum();
-    groups.put(id, new GroupState(id, spans, assignment, sizeBytes, bytes, samples));
+    groups.put(
+        id,
+        new GroupState(
+            id,
+            spans,
+            assignment,
+            sizeBytes,
+            bytes,
+            sizeBytes < GroupState.MIN_SPLIT_BYTES ? List.of() : samples));
   }
 }

@@ -53,6 +53,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private final Consumer<Throwable> fatalErrorHandler;
   private final ExecutorService logPool;
   private final ExecutorService readPool;
+  private final ExecutorService rebalancePool;
   private final ExecutorService backgroundPool;
   private volatile boolean stopped;
 
@@ -78,6 +79,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     logPool =
         Executors.newSingleThreadExecutor(ThreadClass.FOREGROUND.createFactory(name + "-log-"));
     readPool = createPool(name + "-read-", READ_THREAD_COUNT);
+    rebalancePool = createPool(name + "-rebalance-", BACKGROUND_THREAD_COUNT);
     backgroundPool =
         Executors.newFixedThreadPool(
             BACKGROUND_THREAD_COUNT, ThreadClass.BACKGROUND.createFactory(name + "-background-"));
@@ -116,6 +118,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         switch (workClass) {
           case LOG -> logPool;
           case READ -> readPool;
+          case REBALANCE -> rebalancePool;
           case BACKGROUND -> backgroundPool;
         };
     try {
@@ -187,6 +190,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         .awaitUninterruptibly();
     logPool.close();
     readPool.close();
+    rebalancePool.close();
     backgroundPool.close();
   }
 }

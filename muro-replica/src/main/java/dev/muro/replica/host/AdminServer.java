@@ -3,6 +3,7 @@ package dev.muro.replica.host;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
+import dev.muro.common.WorkClass;
 import dev.muro.replica.GroupAdminException.Reason;
 import dev.muro.replica.GroupRoute;
 import dev.muro.replica.Layout;
@@ -128,7 +129,13 @@ final class AdminServer {
         request.groupId(),
         replica -> {
           if (getSpans(request).stream().allMatch(replica.getDescriptor()::containsSpan)) {
-            return context.background().call(read);
+            // Sampling keys takes long enough to delay a flush or a snapshot.
+            return context
+                .environment()
+                .loop()
+                .offload(
+                    request instanceof SampleKeys ? WorkClass.BACKGROUND : WorkClass.REBALANCE,
+                    read);
           }
           return CompletableFuture.completedFuture(
               new Failed(Reason.GENERATION_MISMATCH, request.groupId() + " has been split"));

@@ -18,11 +18,11 @@ final class BackgroundWork {
   }
 
   <T> CompletableFuture<T> call(Callable<T> work) {
-    return loop.offload(WorkClass.BACKGROUND, work);
+    return loop.offload(WorkClass.REBALANCE, work);
   }
 
   CompletableFuture<Void> run(Runnable work) {
-    return run(WorkClass.BACKGROUND, work);
+    return run(WorkClass.REBALANCE, work);
   }
 
   CompletableFuture<Void> run(WorkClass workClass, Runnable work) {

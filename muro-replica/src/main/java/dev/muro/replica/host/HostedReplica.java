@@ -62,6 +62,7 @@ final class HostedReplica implements Replica, StateMachine {
   private static final Codec<Command> COMMAND_CODEC = Codec.ofStored(Command.class);
 
   private final NodeContext context;
+  private long bulkPauseEndNanos = Long.MIN_VALUE;
   private final Host host;
   private final BufferedEncoder<Command> encoder = new BufferedEncoder<>(COMMAND_CODEC);
   private final Bytes positionKey;
@@ -462,7 +463,12 @@ final class HostedReplica implements Replica, StateMachine {
 
   @Override
   public boolean hasBulkCapacity() {
-    return getRaftGroup().hasBulkCapacity();
+    return context.getNowNanos() >= bulkPauseEndNanos && getRaftGroup().hasBulkCapacity();
+  }
+
+  /** Makes large entries wait for {@code durationNanos} from now; 0 ends an earlier pause. */
+  void pauseBulkWrites(long durationNanos) {
+    bulkPauseEndNanos = context.getNowNanos() + durationNanos;
   }
 
   @Override

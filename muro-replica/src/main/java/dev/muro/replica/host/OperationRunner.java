@@ -32,6 +32,12 @@ final class OperationRunner {
   /** A retry within this time, also at a new leader, reuses the learners and their snapshots. */
   private static final long LEARNER_GRACE_NANOS = SECONDS.toNanos(10);
 
+  /**
+   * A load keeps seconds of entries in flight, behind which no follower catches up. So large
+   * entries wait for an operation, for at most the time that the move of a small group takes.
+   */
+  private static final long BULK_PAUSE_NANOS = SECONDS.toNanos(8);
+
   private final NodeContext context;
   private final Map<GroupId, Execution> executions = new LinkedHashMap<>();
 
@@ -71,6 +77,7 @@ final class OperationRunner {
     Execution started = new Execution(replica, request, createOperation.get());
     executions.put(request.groupId(), started);
     CompletableFuture<Outcome> outcome = started.awaitOutcome();
+    replica.pauseBulkWrites(BULK_PAUSE_NANOS);
     started.step();
     return outcome;
   }
@@ -150,6 +157,7 @@ final class OperationRunner {
     void finish(Outcome outcome) {
       finished = true;
       operation.close();
+      replica.pauseBulkWrites(0);
       executions.remove(request.groupId(), this);
       if (polls.isEmpty() && outcome instanceof Failed failure) {
         undeliveredFailures.put(request, failure);

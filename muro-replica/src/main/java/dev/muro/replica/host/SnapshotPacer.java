@@ -14,6 +14,9 @@ final class SnapshotPacer {
   /** Guarantees progress when delay has another cause. A quarter of the slowest link. */
   static final double MIN_BYTES_PER_SECOND = 3e6;
 
+  /** The same within a site, for a network of 1 Gbit/s. */
+  private static final double MIN_LOCAL_BYTES_PER_SECOND = 30e6;
+
   /** Stays below the fastest link, where a queue could be detected only after it has formed. */
   static final double MAX_BYTES_PER_SECOND = 110e6;
 
@@ -52,8 +55,14 @@ final class SnapshotPacer {
 
   private static final double DECREASE_FACTOR = 0.75;
 
-  private double bytesPerSecond = MIN_BYTES_PER_SECOND;
+  private final double minBytesPerSecond;
+  private double bytesPerSecond;
   private double congestedBytesPerSecond;
+
+  /** The two rates before the last decrease, which is undone if a pause has caused it. */
+  private double undecreasedBytesPerSecond;
+
+  private double earlierCongestedBytesPerSecond;
   private long nextSendNanos;
   private long baseRoundTripNanos = Long.MAX_VALUE;
   private long intervalStartNanos;
@@ -73,7 +82,9 @@ final class SnapshotPacer {
    */
   private long externalDelayNanos;
 
-  SnapshotPacer(long nowNanos) {
+  SnapshotPacer(long nowNanos, boolean isWithinSite) {
+    minBytesPerSecond = isWithinSite ? MIN_LOCAL_BYTES_PER_SECOND : MIN_BYTES_PER_SECOND;
+    bytesPerSecond = minBytesPerSecond;
     nextSendNanos = nowNanos;
     intervalStartNanos = nowNanos;
     lastDecreaseNanos = nowNanos;
@@ -82,7 +93,7 @@ final class SnapshotPacer {
   /** Reserves the link for {@code byteCount} bytes, and returns how long to wait before sending. */
   long reserveDelayNanos(long nowNanos, int byteCount) {
     if (nowNanos - nextSendNanos > IDLE_RESET_NANOS) {
-      bytesPerSecond = MIN_BYTES_PER_SECOND;
+      bytesPerSecond = minBytesPerSecond;
       congestedBytesPerSecond = 0;
       baseRoundTripNanos = Long.MAX_VALUE;
     }
@@ -103,21 +114,29 @@ final class SnapshotPacer {
     long roundTripNanos = nowNanos - sendNanos;
     baseRoundTripNanos = Math.min(baseRoundTripNanos, roundTripNanos);
     if (sendNanos < lastDecreaseNanos) {
-      // This chunk cannot show the effect of the last decrease.
+      // This chunk cannot show the effect of the last decrease, but it can show that none was
+      // needed.
+      if (roundTripNanos - baseRoundTripNanos <= getToleratedDelayNanos()) {
+        bytesPerSecond = undecreasedBytesPerSecond;
+        congestedBytesPerSecond = earlierCongestedBytesPerSecond;
+      }
       startInterval(nowNanos);
       return;
     }
     // The minimum ignores pauses of either node; a standing queue delays every chunk.
     intervalMinRoundTripNanos = Math.min(intervalMinRoundTripNanos, roundTripNanos);
     long elapsedNanos = nowNanos - intervalStartNanos;
+
     if (elapsedNanos < INTERVAL_NANOS) {
       return;
     }
     long delayNanos = intervalMinRoundTripNanos - baseRoundTripNanos;
     updateExternalDelay(delayNanos);
-    if (delayNanos > TARGET_DELAY_NANOS + Math.max(2 * loopLatenessNanos, externalDelayNanos)) {
+    if (delayNanos > getToleratedDelayNanos()) {
+      undecreasedBytesPerSecond = bytesPerSecond;
+      earlierCongestedBytesPerSecond = congestedBytesPerSecond;
       congestedBytesPerSecond = bytesPerSecond;
-      bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, bytesPerSecond * DECREASE_FACTOR);
+      bytesPerSecond = Math.max(minBytesPerSecond, bytesPerSecond * DECREASE_FACTOR);
       lastDecreaseNanos = nowNanos;
     } else if (intervalBytes * 1e9 / elapsedNanos > bytesPerSecond / 2) {
       // Only a rate that was really used is known to be harmless.
@@ -127,11 +146,15 @@ final class SnapshotPacer {
     startInterval(nowNanos);
   }
 
+  private long getToleratedDelayNanos() {
+    return TARGET_DELAY_NANOS + Math.max(2 * loopLatenessNanos, externalDelayNanos);
+  }
+
   private void updateExternalDelay(long delayNanos) {
     long errorNanos = Math.min(delayNanos, MAX_EXTERNAL_DELAY_NANOS) - externalDelayNanos;
     if (errorNanos < 0) {
       externalDelayNanos += errorNanos / EXTERNAL_DELAY_DECAY_INTERVALS;
-    } else if (bytesPerSecond < 2 * MIN_BYTES_PER_SECOND) {
+    } else if (bytesPerSecond < 2 * minBytesPerSecond) {
       // At a higher rate the delay may be this pacer's own.
       externalDelayNanos += errorNanos / 2;
     }

@@ -47,7 +47,10 @@ final class SnapshotSender {
     SnapshotPacer pacer =
         pacers.computeIfAbsent(
             context.topology().getSiteOf(destination),
-            _ -> new SnapshotPacer(context.getNowNanos()));
+            site ->
+                new SnapshotPacer(
+                    context.getNowNanos(),
+                    site.equals(context.topology().getSiteOf(context.self()))));
     OutgoingSnapshot transfer =
         new OutgoingSnapshot(
             context,

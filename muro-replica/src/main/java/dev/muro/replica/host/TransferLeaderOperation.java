@@ -20,6 +20,7 @@ final class TransferLeaderOperation implements GroupOperation {
   private final HostedReplica replica;
   private final NodeId target;
   private final long startNanos;
+  private final long initialLastIndex;
   private boolean started;
 
   TransferLeaderOperation(NodeContext context, HostedReplica replica, NodeId target) {
@@ -27,6 +28,7 @@ final class TransferLeaderOperation implements GroupOperation {
     this.replica = replica;
     this.target = target;
     startNanos = context.getNowNanos();
+    initialLastIndex = replica.getLastIndex();
   }
 
   @Override
@@ -45,7 +47,14 @@ final class TransferLeaderOperation implements GroupOperation {
     if (started || context.getNowNanos() - startNanos > CATCH_UP_TIMEOUT_NANOS) {
       return new Failed(Reason.UNAVAILABLE, "target " + target + " did not catch up");
     }
-    started = replica.getRaftGroup().transferLeadership(target);
+    // A backlog of large entries would outlast the transfer's timeout.
+    boolean hasBacklog =
+        replica.getAppliedIndex() < initialLastIndex
+            || replica.getRaftGroup().getFollowers().stream()
+                .anyMatch(
+                    follower ->
+                        follower.node().equals(target) && follower.matchIndex() < initialLastIndex);
+    started = !hasBacklog && replica.getRaftGroup().transferLeadership(target);
     return null;
   }
 }

@@ -17,17 +17,23 @@ final class SnapshotPacerTest {
 
   @ParameterizedTest
   @CsvSource({
-    "100, 80, 0",
-    "100, 20, 0",
-    "400, 50, 0",
-    "1000, 20, 0",
-    "1000, 80, 0",
-    "400, 40, 6",
-    "400, 40, 20"
+    "100, 80, 0, 0",
+    "100, 20, 0, 0",
+    "400, 50, 0, 0",
+    "1000, 20, 0, 0",
+    "1000, 80, 0, 0",
+    "400, 40, 6, 0",
+    "400, 40, 20, 0",
+    "400, 40, 0, 25",
+    "400, 40, 0, 80"
   })
   void usesMostOfLinkAndKeepsItsQueueShort(
-      double rateMbitS, long roundTripMillis, long maxReceiverDelayMillis) {
-    SnapshotPacer pacer = new SnapshotPacer(0);
+      double rateMbitS,
+      long roundTripMillis,
+      long maxReceiverDelayMillis,
+      long receiverTurnMillis) {
+
+    SnapshotPacer pacer = new SnapshotPacer(0, false);
     double linkBytesPerSecond = rateMbitS * 1e6 / 8;
     long transmissionNanos = (long) (OutgoingSnapshot.CHUNK_BYTES * 1e9 / linkBytesPerSecond);
     Deque<Acknowledgement> inFlight = new ArrayDeque<>();
@@ -44,16 +50,18 @@ final class SnapshotPacerTest {
       // The queue of a busy receiver grows and shrinks within about 300 ms.
       long receiverDelayNanos =
           (long) (maxReceiverDelayMillis * 5e5 * (1 - Math.cos(nowNanos / 5e7)));
+      // A receiver with long turns acknowledges in bursts.
+      long arrivalNanos = linkFreeNanos + roundTripMillis * 1_000_000 + receiverDelayNanos;
+      long turnNanos = Math.max(1, receiverTurnMillis * 1_000_000);
       inFlight.add(
-          new Acknowledgement(
-              nowNanos, linkFreeNanos + roundTripMillis * 1_000_000 + receiverDelayNanos));
+          new Acknowledgement(nowNanos, Math.ceilDiv(arrivalNanos, turnNanos) * turnNanos));
     }
 
     double bytesPerSecond =
         queueNanos.size() * (OutgoingSnapshot.CHUNK_BYTES * 1e9 / DURATION_NANOS);
     long p99Nanos = queueNanos.stream().sorted().toList().get(queueNanos.size() * 99 / 100);
-    assertThat(bytesPerSecond)
-        .isGreaterThan((maxReceiverDelayMillis > 10 ? 0.25 : 0.6) * linkBytesPerSecond);
-    assertThat(p99Nanos).isLessThan(8_000_000 + maxReceiverDelayMillis * 1_000_000);
+    assertThat(bytesPerSecond).isGreaterThan(0.6 * linkBytesPerSecond);
+    assertThat(p99Nanos)
+        .isLessThan(8_000_000 + (maxReceiverDelayMillis + receiverTurnMillis) * 1_000_000);
   }
 }

@@ -1,5 +1,6 @@
 package dev.muro.sim.sql;
 
+import dev.muro.allocator.PlannerAccess;
 import dev.muro.allocator.search.NodeResources;
 import dev.muro.catalog.Catalog;
 import dev.muro.common.ClusterTopology;
@@ -154,5 +155,13 @@ final class SqlNode {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Lets the allocator see the statements, and so rewrite tables. */
+  void attachPlanner() {
+    getData()
+        .allocator()
+        .attachPlanner(
+            new PlannerAccess(services.statements(), services.queries()::createEnvironment));
   }
 }

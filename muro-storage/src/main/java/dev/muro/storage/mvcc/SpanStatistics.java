@@ -21,7 +21,7 @@ public final class SpanStatistics {
   private static final long EXACT_SCAN_BYTES = 256 << 10;
 
   /** A sampled key may miss its quantile by this fraction of the distance between quantiles. */
-  private static final int QUANTILE_TOLERANCE_DIVISOR = 16;
+  private static final int QUANTILE_TOLERANCE_DIVISOR = 4;
 
   /** Most of a larger span lies in files, whose estimate is good down to a few blocks. */
   private static final long LARGE_SPAN_BYTES = 4 << 20;
