@@ -153,6 +153,11 @@ public final class BenchOptions implements Cloneable {
       description = "pause, partition or kill: how outage loses the hot site. Default: pause.")
   public FaultKind faultKind = FaultKind.PAUSE;
 
+  @Option(
+      names = "--client-faults",
+      description = "Leave an auditor's transaction open, and let tellers time out and disconnect.")
+  public boolean hasClientFaults;
+
   @Option(names = "--one-node", description = "In outage, lose only the hot site's first node.")
   public boolean losesOneNode;
 
@@ -240,6 +245,7 @@ public final class BenchOptions implements Cloneable {
         transferKeys,
         transferForm,
         new TrafficPlan.Payroll(paysHomeRegion, overdraftPercent / 100.0),
+        hasClientFaults,
         connectionCount,
         siteName == null ? null : findSiteIndex("--site", siteName, siteNames));
   }

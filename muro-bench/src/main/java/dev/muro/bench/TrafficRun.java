@@ -3,6 +3,7 @@ package dev.muro.bench;
 import dev.muro.bench.bank.Audit;
 import dev.muro.bench.cluster.ClusterFile;
 import dev.muro.bench.driver.AuditRunner;
+import dev.muro.bench.driver.ClientFaults;
 import dev.muro.bench.driver.Completion;
 import dev.muro.bench.driver.FailureCounts;
 import dev.muro.bench.driver.HeadOffice;
@@ -112,6 +113,10 @@ final class TrafficRun implements AutoCloseable {
     localAccess.emulator().takeUsage();
     Duration cpuAtStart = ProcessMonitor.readOwnCpuTime();
     CompletableFuture<InterestRunner.Result> interestRun = startInterestRun();
+    ClientFaults clientFaults = new ClientFaults(context, plan.schedule().hotSiteIndex());
+    if (plan.hasClientFaults() && plan.hasClientsAt(plan.schedule().hotSiteIndex())) {
+      clientFaults.start();
+    }
     LayoutMonitor.Report layout;
     try (OutageRun _ = startOutage(measured.getTimeline());
         LayoutMonitor monitor =
@@ -128,6 +133,7 @@ final class TrafficRun implements AutoCloseable {
         ProcessMonitor.readOwnCpuTime().minus(cpuAtStart).toNanos()
             / (double) (System.nanoTime() - startNanos);
     EmulatorProbe.Usage emulator = localAccess.emulator().takeUsage();
+    clientFaults.stop();
     tellers.stop();
     return measured.summarize(
         warmUp,

@@ -8,6 +8,7 @@ import java.nio.channels.Selector;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -95,9 +96,12 @@ public final class ClientLoop implements AutoCloseable {
     selector.wakeup();
   }
 
-  private void submitTask(Runnable task) {
+  void submitTask(Runnable task) {
     tasks.add(task);
-    if (sleeping) {
+    if (sleeping && Thread.currentThread().isVirtual()) {
+      // Waking the selector takes one of its locks.
+      ForkJoinPool.commonPool().execute(selector::wakeup);
+    } else if (sleeping) {
       selector.wakeup();
     }
   }

@@ -123,7 +123,13 @@ public record ClusterFile(
    * Opens a serializable connection that fails when the node is silent for {@code socketTimeout}.
    */
   public Connection connect(Node node, Duration socketTimeout) throws SQLException {
+    return connect(node, socketTimeout, Duration.ZERO);
+  }
+
+  Connection connect(Node node, Duration socketTimeout, Duration statementTimeout)
+      throws SQLException {
     PGSimpleDataSource source = new PGSimpleDataSource();
+    source.setOptions("-c statement_timeout=" + statementTimeout.toMillis());
     source.setServerNames(new String[] {node.host()});
     source.setPortNumbers(new int[] {node.sqlPort()});
     source.setDatabaseName(database);

@@ -38,6 +38,7 @@ public final class FailoverConnection implements AutoCloseable {
   private final SiteRouting routing;
   private final List<Candidate> candidates = new ArrayList<>();
   private final Map<String, PreparedStatement> statements = new HashMap<>();
+  private Duration statementTimeout = Duration.ZERO;
   private volatile int candidateIndex;
   private volatile @Nullable Connection connection;
   private @Nullable CompletableFuture<Optional<Connection>> failback;
@@ -75,6 +76,11 @@ public final class FailoverConnection implements AutoCloseable {
             });
   }
 
+  /** Sets the {@code statement_timeout} of the connections that are opened from now on. */
+  public void setStatementTimeout(Duration timeout) {
+    statementTimeout = timeout;
+  }
+
   /** Returns the open connection, or makes one attempt to connect. */
   public Connection getConnection() throws SQLException {
     if (connection == null) {
@@ -82,7 +88,8 @@ public final class FailoverConnection implements AutoCloseable {
         moveToNextNode();
       }
       try {
-        connection = cluster.connect(candidates.get(candidateIndex).node(), socketTimeout);
+        connection =
+            cluster.connect(candidates.get(candidateIndex).node(), socketTimeout, statementTimeout);
       } catch (SQLException e) {
         moveToNextNode();
         throw e;
@@ -181,10 +188,16 @@ public final class FailoverConnection implements AutoCloseable {
     }
   }
 
-  /** Makes the running or the next request fail. Any thread may call this. */
   void abortIfConnectedTo(int siteIndex) {
+    if (candidates.get(candidateIndex).siteIndex() == siteIndex) {
+      abort();
+    }
+  }
+
+  /** Makes the running or the next request fail. Any thread may call this. */
+  void abort() {
     Connection current = connection;
-    if (current != null && candidates.get(candidateIndex).siteIndex() == siteIndex) {
+    if (current != null) {
       try {
         current.abort(Runnable::run);
       } catch (SQLException e) {
@@ -199,7 +212,8 @@ public final class FailoverConnection implements AutoCloseable {
 
   private Optional<Connection> tryConnectToPreferredNode() {
     try {
-      return Optional.of(cluster.connect(candidates.getFirst().node(), socketTimeout));
+      return Optional.of(
+          cluster.connect(candidates.getFirst().node(), socketTimeout, statementTimeout));
     } catch (SQLException e) {
       return Optional.empty();
     }

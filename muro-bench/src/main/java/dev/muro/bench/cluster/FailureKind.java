@@ -8,7 +8,8 @@ public enum FailureKind {
   /** Not applied: the transaction lost a conflict. Retry at once. */
   CONFLICT,
   /**
-   * Not applied: a majority is unreachable or a resource limit was reached. Retry after a delay.
+   * Not applied: a majority is unreachable or a time or resource limit was reached. Retry after a
+   * delay.
    */
   UNAVAILABLE,
   /** The transaction is applied whole or not at all. */
@@ -26,7 +27,7 @@ public enum FailureKind {
     String sqlState = Objects.requireNonNullElse(failure.getSQLState(), "");
     return switch (sqlState) {
       case "40001", "40P01" -> CONFLICT;
-      case "57P03" -> UNAVAILABLE;
+      case "57P03", "57014" -> UNAVAILABLE;
       case "40003" -> OUTCOME_UNKNOWN;
       case "57P01", "57P02" -> CONNECTION_LOST;
       case "23505" -> DUPLICATE_KEY;

@@ -11,9 +11,9 @@ import java.net.SocketImpl;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
-import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -21,17 +21,18 @@ import org.jspecify.annotations.Nullable;
 final class LoopSocket extends SocketImpl {
   private static final long FULL_BUFFER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-  private final Selector selector;
+  private final ClientLoop loop;
   private final SocketChannel channel;
   private volatile int timeoutMillis;
 
-  /** Guarded by this, like {@link #readable} and the key's interest. */
-  private @Nullable Thread reader;
+  private volatile @Nullable Thread reader;
+  private final AtomicBoolean readable = new AtomicBoolean();
 
-  private boolean readable;
+  /** Whether the loop polls the channel, or has been asked to. */
+  private final AtomicBoolean polled = new AtomicBoolean();
 
   LoopSocket(ClientLoop loop) throws IOException {
-    selector = loop.getSelector();
+    this.loop = loop;
     channel = SocketChannel.open();
   }
 
@@ -40,7 +41,7 @@ final class LoopSocket extends SocketImpl {
     channel.socket().connect(target, connectTimeoutMillis);
     address = channel.socket().getInetAddress();
     port = channel.socket().getPort();
-    channel.configureBlocking(false).register(selector, 0, this);
+    channel.configureBlocking(false).register(loop.getSelector(), 0, this);
   }
 
   @Override
@@ -53,30 +54,31 @@ final class LoopSocket extends SocketImpl {
     connect(new InetSocketAddress(host, targetPort), 0);
   }
 
-  /** Without a reader, the socket is no longer polled, since it would stay readable. */
-  synchronized void signalReadable() {
-    readable = true;
-    if (reader == null) {
+  /** Runs on the loop. A socket that nobody reads is no longer polled, since it stays readable. */
+  void signalReadable() {
+    if (readable.get()) {
       setInterest(0);
-    } else {
-      LockSupport.unpark(reader);
+      polled.set(false);
     }
+    readable.set(true);
+    LockSupport.unpark(reader);
   }
 
+  /** Runs on the loop: a virtual thread that waits for the selector's locks would deadlock it. */
   private void setInterest(int operations) {
-    SelectionKey key = channel.keyFor(selector);
-    if (key != null && key.isValid() && key.interestOps() != operations) {
+    SelectionKey key = channel.keyFor(loop.getSelector());
+    if (key != null && key.isValid()) {
       key.interestOps(operations);
-      selector.wakeup();
     }
   }
 
-  /** Returns whether a read is worth trying; otherwise registers the caller as the reader. */
-  private synchronized boolean takeReadable() {
-    boolean ready = readable || !channel.isOpen();
-    readable = false;
-    reader = ready ? null : Thread.currentThread();
-    setInterest(SelectionKey.OP_READ);
+  /** Registers the caller as the reader, and returns whether a read is worth trying. */
+  private boolean takeReadable() {
+    reader = Thread.currentThread();
+    boolean ready = readable.getAndSet(false) || !channel.isOpen();
+    if (!polled.get() && polled.compareAndSet(false, true)) {
+      loop.submitTask(() -> setInterest(SelectionKey.OP_READ));
+    }
     return ready;
   }
 
@@ -134,11 +136,16 @@ final class LoopSocket extends SocketImpl {
   }
 
   @Override
-  protected synchronized void close() throws IOException {
-    channel.close();
-    signalReadable();
-    // The descriptor of a registered channel is closed by the next selection.
-    selector.wakeup();
+  protected void close() {
+    loop.submitTask(
+        () -> {
+          try {
+            channel.close();
+          } catch (IOException _) {
+            // The descriptor is released even so.
+          }
+          LockSupport.unpark(reader);
+        });
   }
 
   @Override

@@ -1,8 +1,10 @@
 package dev.muro.bench.cluster;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** The clients' load balancer: it keeps all connections away from a failed site. Thread-safe. */
 public final class SiteRouting {
@@ -20,6 +22,12 @@ public final class SiteRouting {
   public void removeSite(int siteIndex) {
     failedSiteIndex = siteIndex;
     connections.forEach(connection -> connection.abortIfConnectedTo(siteIndex));
+  }
+
+  /** Breaks one connection, whatever it is doing. */
+  public void abortRandomConnection() {
+    List<FailoverConnection> candidates = List.copyOf(connections);
+    candidates.get(ThreadLocalRandom.current().nextInt(candidates.size())).abort();
   }
 
   /** Allows connections to the failed site again. */

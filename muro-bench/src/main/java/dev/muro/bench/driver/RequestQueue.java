@@ -1,5 +1,6 @@
 package dev.muro.bench.driver;
 
+import dev.muro.bench.cluster.SpinLock;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -16,6 +17,7 @@ final class RequestQueue<T> {
     private volatile @Nullable T request;
   }
 
+  private final SpinLock lock = new SpinLock();
   private final int capacity;
   private final boolean rotatesTellers;
   private final Deque<T> requests = new ArrayDeque<>();
@@ -35,7 +37,7 @@ final class RequestQueue<T> {
   /** Returns false if the queue is full. */
   boolean offer(T request) {
     Waiter<T> waiter;
-    synchronized (this) {
+    try (SpinLock _ = lock.acquire()) {
       waiter = waiters.pollFirst();
       if (waiter == null) {
         return requests.size() < capacity && requests.add(request);
@@ -53,7 +55,7 @@ final class RequestQueue<T> {
    */
   @Nullable T poll(Duration timeout, boolean wasBusy) {
     Waiter<T> waiter = new Waiter<>();
-    synchronized (this) {
+    try (SpinLock _ = lock.acquire()) {
       if (!requests.isEmpty()) {
         return requests.remove();
       }
@@ -65,14 +67,16 @@ final class RequestQueue<T> {
     }
     LockSupport.parkNanos(timeout.toNanos());
     if (waiter.request == null) {
-      synchronized (this) {
+      try (SpinLock _ = lock.acquire()) {
         waiters.remove(waiter);
       }
     }
     return waiter.request;
   }
 
-  synchronized boolean isEmpty() {
-    return requests.isEmpty();
+  boolean isEmpty() {
+    try (SpinLock _ = lock.acquire()) {
+      return requests.isEmpty();
+    }
   }
 }

@@ -173,6 +173,9 @@ public final class TellerDriver implements AutoCloseable {
       RequestQueue<Request> queue = pool.get(index % queueCount);
       FailoverConnection connection =
           context.routing().createConnection(context.cluster(), site, index, SOCKET_TIMEOUT);
+      if (plan.hasClientFaults()) {
+        connection.setStatementTimeout(ClientFaults.STATEMENT_TIMEOUT);
+      }
       ClientLoop loop = loops.get(tellerThreads.size() % loops.size());
       tellerThreads.add(loop.startClient(() -> runTeller(connection, queue)));
     }

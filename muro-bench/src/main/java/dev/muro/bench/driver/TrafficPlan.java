@@ -26,6 +26,7 @@ public record TrafficPlan(
     TransferKeys transferKeys,
     TransferForm transferForm,
     Payroll payroll,
+    boolean hasClientFaults,
     @Nullable Integer connectionCount,
     @Nullable Integer generatorSite) {
 
