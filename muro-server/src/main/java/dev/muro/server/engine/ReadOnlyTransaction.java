@@ -1,5 +1,6 @@
 package dev.muro.server.engine;
 
+import dev.muro.txn.api.UnprovenAgeException;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
@@ -23,13 +24,17 @@ final class ReadOnlyTransaction extends AbstractTransaction {
   /** Opened by the first statement that reads a table, unless that is the only one and fresh. */
   private @Nullable KvSnapshot snapshot;
 
+/** Whether an earlier statement has read the snapshot, so that no replay can replace it. */
+private boolean isSnapshotInUse;
+
   ReadOnlyTransaction(EngineServices services, TransactionOptions options) {
     super(services, options);
   }
 
   @Override
   public StatementResult execute(PreparedStatement prepared, StatementContext context) {
-    try {
+isSnapshotInUse = snapshot != null;
+try {
       CompiledStatement statement = pinSchema(prepared);
       return createResult(
           statement, services.clock().getMonotonicNanos(), openCursor(statement, context));
@@ -88,6 +93,11 @@ final class ReadOnlyTransaction extends AbstractTransaction {
   }
 
   @Override
+MuroException translateError(MuroException error) {
+return error instanceof UnprovenAgeException && isSnapshotInUse ? new MuroException(SqlState.CANNOT_CONNECT_NOW, String.valueOf(error.getMessage()), error) : super.translateError(error);
+}
+
+@Override
   public CopySink beginCopy(PreparedStatement statement, StatementContext context) {
     throw new MuroException(
         SqlState.READ_ONLY_SQL_TRANSACTION, "cannot execute COPY FROM in a read-only transaction");

@@ -1,5 +1,6 @@
 package dev.muro.txn.gateway;
 
+import dev.muro.txn.api.UnprovenAgeException;
 import dev.muro.common.Bytes;
 import dev.muro.common.Futures;
 import dev.muro.common.GroupId;
@@ -107,10 +108,7 @@ record GatewayContext(
           new MuroException(
               SqlState.SERIALIZATION_FAILURE,
               "could not serialize access: group " + group.value() + " kept refusing the commit");
-      case Response.Uncertain _ ->
-          new MuroException(
-              SqlState.SERIALIZATION_FAILURE,
-              "group " + group.value() + " cannot prove the age of the stale snapshot");
+      case Response.Uncertain _ -> new UnprovenAgeException(group);
       case Response.SnapshotTooOld _ ->
           new MuroException(
               SqlState.SERIALIZATION_FAILURE,
