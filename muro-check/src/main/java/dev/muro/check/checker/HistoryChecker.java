@@ -1,12 +1,24 @@
 package dev.muro.check.checker;
 
+import dev.muro.check.history.FaultEvent;
 import dev.muro.check.history.FinalState;
 import dev.muro.check.history.History;
 import java.time.Duration;
 
 /** Runs every checker. */
 public final class HistoryChecker {
-  private HistoryChecker() {}
+  private static final long MAX_RESTART_OUTAGE_MICROS = 10_000_000;
+
+private HistoryChecker() {}
+
+private static void checkRestartsDuringOutages(History history, Findings findings) {
+OutageMeter meter = new OutageMeter(history.operations());
+for (FaultEvent fault : history.faults()) {
+if (fault.kind().equals("outage-restart")) {
+meter.findLongest(fault.startMicros(), fault.endMicros(), fault.sites()).filter(outage -> outage.computeMicros() > MAX_RESTART_OUTAGE_MICROS).ifPresent(outage -> findings.add(Anomaly.NO_RECOVERY, "%s during %s", outage, fault));
+}
+}
+}
 
   /**
    * Adds the history's anomalies to {@code findings}.
@@ -15,6 +27,7 @@ public final class HistoryChecker {
    */
   public static void check(History history, Duration clockTolerance, Findings findings) {
     ResponseChecker.check(history, findings);
+checkRestartsDuringOutages(history, findings);
     TransferChecker.checkAudits(history, findings);
     FinalState state = history.finalState();
     if (state != null) {

@@ -19,7 +19,10 @@ public final class FaultRunner {
   /** Long enough for a new leader to be elected and to acknowledge writes. */
   private static final Duration STEP_DURATION = Duration.ofSeconds(4);
 
-  private final ClusterFile cluster;
+  /** After this long without a site, another may restart without waiting for it. */
+private static final Duration OUTAGE_DURATION = Duration.ofSeconds(30);
+
+private final ClusterFile cluster;
   private final FaultInjector injector;
   private final RunClock clock;
   private final RandomGenerator random;
@@ -44,7 +47,7 @@ public final class FaultRunner {
         switch (kind) {
           case KILL, PAUSE, RESTART, WIPE, ROLLBACK, PARTITION, PARTITION_RESTART ->
               candidates.subList(0, 1);
-          case PARTITION_PAIR -> candidates.subList(0, 2);
+          case PARTITION_PAIR, OUTAGE_RESTART -> candidates.subList(0, 2);
           case OLD_MAJORITY -> candidates.subList(0, 3);
           case KILL_ALL -> candidates;
         };
@@ -72,6 +75,7 @@ public final class FaultRunner {
       case PARTITION_RESTART -> cutOff = partition(sites, nodes);
       case PARTITION_PAIR -> partition(sites, List.of());
       case OLD_MAJORITY -> runOldMajority(sites);
+case OUTAGE_RESTART -> restartDuringOutage(sites);
     }
     boolean stopsProcesses = kind != FaultKind.PARTITION && kind != FaultKind.PARTITION_PAIR;
     return new FaultEvent(
@@ -129,7 +133,23 @@ public final class FaultRunner {
     }
   }
 
-  private void runOldMajority(List<String> sites) throws IOException, InterruptedException {
+  private void restartDuringOutage(List<String> sites) throws IOException, InterruptedException {
+List<String> lost = listNodes(sites.subList(0, 1));
+List<String> restarted = listNodes(sites.subList(1, 2));
+ensureSavedDisks(restarted);
+injector.killNodes(lost);
+Thread.sleep(OUTAGE_DURATION);
+if (random.nextBoolean()) {
+injector.restoreDisks(restarted);
+} else {
+injector.killNodes(restarted);
+}
+injector.startNodes(restarted);
+Thread.sleep(OUTAGE_DURATION.dividedBy(2));
+injector.startNodes(lost);
+}
+
+private void runOldMajority(List<String> sites) throws IOException, InterruptedException {
     List<String> upToDate = listNodes(sites.subList(0, 1));
     List<String> rolledBack = listNodes(sites.subList(1, 2));
     List<String> lagging = listNodes(sites.subList(2, 3));
