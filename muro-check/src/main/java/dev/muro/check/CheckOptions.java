@@ -21,7 +21,9 @@ public final class CheckOptions {
       paramLabel = "KIND",
       split = ",",
       arity = "0..1",
-      description = "Any of ${COMPLETION-CANDIDATES} (all but outage-restart)."+" Without a value: no faults.")
+      description =
+          "Any of ${COMPLETION-CANDIDATES} (all but outage-restart)."
+              + " Without a value: no faults.")
   @Nullable List<FaultKind> faults;
 
   @Option(names = "--workers", paramLabel = "N", description = "Busy clients per site (8).")
@@ -80,7 +82,7 @@ public final class CheckOptions {
     if (faults == null) {
       return List.of(FaultKind.values()).stream()
           .filter(kind -> kind != FaultKind.OUTAGE_RESTART)
-.filter(kind -> canInject && kind.getMinSiteCount() <= siteCount)
+          .filter(kind -> canInject && kind.getMinSiteCount() <= siteCount)
           .toList();
     }
     for (FaultKind kind : faults) {

@@ -9,16 +9,19 @@ import java.time.Duration;
 public final class HistoryChecker {
   private static final long MAX_RESTART_OUTAGE_MICROS = 10_000_000;
 
-private HistoryChecker() {}
+  private HistoryChecker() {}
 
-private static void checkRestartsDuringOutages(History history, Findings findings) {
-OutageMeter meter = new OutageMeter(history.operations());
-for (FaultEvent fault : history.faults()) {
-if (fault.kind().equals("outage-restart")) {
-meter.findLongest(fault.startMicros(), fault.endMicros(), fault.sites()).filter(outage -> outage.computeMicros() > MAX_RESTART_OUTAGE_MICROS).ifPresent(outage -> findings.add(Anomaly.NO_RECOVERY, "%s during %s", outage, fault));
-}
-}
-}
+  private static void checkRestartsDuringOutages(History history, Findings findings) {
+    OutageMeter meter = new OutageMeter(history.operations());
+    for (FaultEvent fault : history.faults()) {
+      if (fault.kind().equals("outage-restart")) {
+        meter
+            .findLongest(fault.startMicros(), fault.endMicros(), fault.sites())
+            .filter(outage -> outage.computeMicros() > MAX_RESTART_OUTAGE_MICROS)
+            .ifPresent(outage -> findings.add(Anomaly.NO_RECOVERY, "%s during %s", outage, fault));
+      }
+    }
+  }
 
   /**
    * Adds the history's anomalies to {@code findings}.
@@ -27,7 +30,7 @@ meter.findLongest(fault.startMicros(), fault.endMicros(), fault.sites()).filter(
    */
   public static void check(History history, Duration clockTolerance, Findings findings) {
     ResponseChecker.check(history, findings);
-checkRestartsDuringOutages(history, findings);
+    checkRestartsDuringOutages(history, findings);
     TransferChecker.checkAudits(history, findings);
     FinalState state = history.finalState();
     if (state != null) {

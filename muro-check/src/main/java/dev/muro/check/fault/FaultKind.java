@@ -24,8 +24,8 @@ public enum FaultKind {
   KILL_ALL(1),
   /** C is down, A and B commit, A stops, B returns with an old disk, C returns, and then A. */
   OLD_MAJORITY(3),
-/** One site has been down for 30 s when another restarts, half of the time with old disks. */
-OUTAGE_RESTART(3);
+  /** One site has been down for 30 s when another restarts, half of the time with old disks. */
+  OUTAGE_RESTART(3);
 
   private final int minSiteCount;
 

@@ -20,9 +20,9 @@ public final class FaultRunner {
   private static final Duration STEP_DURATION = Duration.ofSeconds(4);
 
   /** After this long without a site, another may restart without waiting for it. */
-private static final Duration OUTAGE_DURATION = Duration.ofSeconds(30);
+  private static final Duration OUTAGE_DURATION = Duration.ofSeconds(30);
 
-private final ClusterFile cluster;
+  private final ClusterFile cluster;
   private final FaultInjector injector;
   private final RunClock clock;
   private final RandomGenerator random;
@@ -75,7 +75,7 @@ private final ClusterFile cluster;
       case PARTITION_RESTART -> cutOff = partition(sites, nodes);
       case PARTITION_PAIR -> partition(sites, List.of());
       case OLD_MAJORITY -> runOldMajority(sites);
-case OUTAGE_RESTART -> restartDuringOutage(sites);
+      case OUTAGE_RESTART -> restartDuringOutage(sites);
     }
     boolean stopsProcesses = kind != FaultKind.PARTITION && kind != FaultKind.PARTITION_PAIR;
     return new FaultEvent(
@@ -134,22 +134,22 @@ case OUTAGE_RESTART -> restartDuringOutage(sites);
   }
 
   private void restartDuringOutage(List<String> sites) throws IOException, InterruptedException {
-List<String> lost = listNodes(sites.subList(0, 1));
-List<String> restarted = listNodes(sites.subList(1, 2));
-ensureSavedDisks(restarted);
-injector.killNodes(lost);
-Thread.sleep(OUTAGE_DURATION);
-if (random.nextBoolean()) {
-injector.restoreDisks(restarted);
-} else {
-injector.killNodes(restarted);
-}
-injector.startNodes(restarted);
-Thread.sleep(OUTAGE_DURATION.dividedBy(2));
-injector.startNodes(lost);
-}
+    List<String> lost = listNodes(sites.subList(0, 1));
+    List<String> restarted = listNodes(sites.subList(1, 2));
+    ensureSavedDisks(restarted);
+    injector.killNodes(lost);
+    Thread.sleep(OUTAGE_DURATION);
+    if (random.nextBoolean()) {
+      injector.restoreDisks(restarted);
+    } else {
+      injector.killNodes(restarted);
+    }
+    injector.startNodes(restarted);
+    Thread.sleep(OUTAGE_DURATION.dividedBy(2));
+    injector.startNodes(lost);
+  }
 
-private void runOldMajority(List<String> sites) throws IOException, InterruptedException {
+  private void runOldMajority(List<String> sites) throws IOException, InterruptedException {
     List<String> upToDate = listNodes(sites.subList(0, 1));
     List<String> rolledBack = listNodes(sites.subList(1, 2));
     List<String> lagging = listNodes(sites.subList(2, 3));

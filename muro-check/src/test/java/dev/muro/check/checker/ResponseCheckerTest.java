@@ -14,17 +14,17 @@ import org.junit.jupiter.api.Test;
 class ResponseCheckerTest {
   private final HistoryBuilder history = new HistoryBuilder();
 
-@Test
-void rejectsSlowRestartDuringAnOutage() {
-List<String> sites = List.of("r01", "r02");
-history.faults.add(new FaultEvent("outage-restart", sites, sites, 0, 50_000_000, null));
-history.addTransaction(history.createSuccess(1, 9_000));
-assertThat(history.findAnomalies()).isEmpty();
+  @Test
+  void rejectsSlowRestartDuringAnOutage() {
+    List<String> sites = List.of("r01", "r02");
+    history.faults.add(new FaultEvent("outage-restart", sites, sites, 0, 50_000_000, null));
+    history.addTransaction(history.createSuccess(1, 9_000));
+    assertThat(history.findAnomalies()).isEmpty();
 
-history.addTransaction(history.createFailure(30_000, 34_000, "57P03"));
-history.addTransaction(history.createSuccess(41_000, 41_100));
-assertThat(history.findAnomalies()).containsExactly(Anomaly.NO_RECOVERY);
-}
+    history.addTransaction(history.createFailure(30_000, 34_000, "57P03"));
+    history.addTransaction(history.createSuccess(41_000, 41_100));
+    assertThat(history.findAnomalies()).containsExactly(Anomaly.NO_RECOVERY);
+  }
 
   @Test
   void rejectsInternalError() {

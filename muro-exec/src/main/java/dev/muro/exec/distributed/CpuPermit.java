@@ -2,7 +2,6 @@ package dev.muro.exec.distributed;
 
 import dev.muro.txn.api.KvReader;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
@@ -22,8 +21,8 @@ final class CpuPermit {
    */
   private static final long READ_HOLD_MILLIS = 10;
 
-  /** Fair; null for the root stage, which runs on the session's thread without a permit. */
-  private final @Nullable Semaphore permits;
+  /** Null for the root stage, which runs on the session's thread without a permit. */
+  private final @Nullable PermitQueue permits;
 
   private final @Nullable CpuThrottle throttle;
 
@@ -35,7 +34,10 @@ final class CpuPermit {
 
   private long resumedAtNanos;
 
-  CpuPermit(@Nullable Semaphore permits, @Nullable CpuThrottle throttle, LongSupplier clock) {
+  /** The time with the permit before the last pause. */
+  private long settledWorkNanos;
+
+  CpuPermit(@Nullable PermitQueue permits, @Nullable CpuThrottle throttle, LongSupplier clock) {
     this.clock = clock;
     this.permits = permits;
     this.throttle = throttle;
@@ -48,7 +50,7 @@ final class CpuPermit {
 
   void acquire() {
     if (permits != null) {
-      permits.acquireUninterruptibly();
+      permits.requestPermit(clock.getAsLong(), settledWorkNanos + earlierWorkNanos).join();
       acquiredAtNanos = clock.getAsLong();
       resumedAtNanos = acquiredAtNanos;
     }
@@ -57,7 +59,7 @@ final class CpuPermit {
   void release() {
     if (permits != null) {
       earlierWorkNanos += clock.getAsLong() - resumedAtNanos;
-      permits.release();
+      permits.releasePermit();
     }
   }
 
@@ -65,7 +67,7 @@ final class CpuPermit {
   void yieldIfExpired() {
     pauseIfBusy();
     if (permits != null
-        && permits.hasQueuedThreads()
+        && permits.hasWaiters()
         && clock.getAsLong() - acquiredAtNanos > TIME_SLICE_NANOS) {
       release();
       acquire();
@@ -82,6 +84,7 @@ final class CpuPermit {
       // A longer time was mostly spent descheduled or in reads.
       LockSupport.parkNanos(
           throttle.computePauseNanos(Math.min(workNanos, 3 * TIME_SLICE_NANOS), nowNanos));
+      settledWorkNanos += workNanos;
       earlierWorkNanos = 0;
       resumedAtNanos = clock.getAsLong();
     }

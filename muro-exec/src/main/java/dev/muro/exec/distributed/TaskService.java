@@ -29,7 +29,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -68,7 +67,7 @@ public final class TaskService implements AutoCloseable {
   private final NodeServices node;
   private final ExecutionLimits limits;
   private final MemoryPool memoryPool;
-  private final Semaphore cpuPermits;
+  private final PermitQueue cpuPermits;
   private final QueryCpuClock queryClock = new QueryCpuClock();
   private final CpuThrottle throttle;
   private final LoadMeter loadMeter;
@@ -93,11 +92,12 @@ public final class TaskService implements AutoCloseable {
     this.node = node;
     this.limits = limits;
     this.memoryPool = new MemoryPool(limits.memory(), node.storage().spillDirectory());
-    this.cpuPermits = new Semaphore(limits.cpuPermits(), true);
+    this.cpuPermits = new PermitQueue(limits.cpuPermits());
     int coreCount = Runtime.getRuntime().availableProcessors();
 
     this.throttle =
-        new CpuThrottle(limits.cpuClock(), queryClock::readCpuNanos, coreCount, System.nanoTime());
+        new CpuThrottle(
+            limits.javaCpuClock(), queryClock::readCpuNanos, coreCount, System.nanoTime());
     this.loadMeter =
         new LoadMeter(
             () -> limits.cpuClock().getAsLong() - queryClock.readCpuNanos(),

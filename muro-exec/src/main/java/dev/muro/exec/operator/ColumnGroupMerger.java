@@ -1,14 +1,14 @@
 package dev.muro.exec.operator;
 
-import java.util.BitSet;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.exec.column.ColumnBatch;
 import dev.muro.exec.column.Vector;
 import dev.muro.exec.kernel.VectorFilter;
 import dev.muro.exec.plan.TableRead;
 import dev.muro.types.EvaluationContext;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,11 +23,11 @@ final class ColumnGroupMerger implements ColumnOperator {
   private final ColumnBatch tableRows;
   private final ColumnBatch output;
 
-/** For each group, the position of each assembled row's entry in the group's batch. */
-private final List<IntArrayList> positionsByGroup = new ArrayList<>();
+  /** For each group, the position of each assembled row's entry in the group's batch. */
+  private final List<IntArrayList> positionsByGroup = new ArrayList<>();
 
-/** For each group, the assembled rows that have no entry in it. */
-private final List<BitSet> absencesByGroup = new ArrayList<>();
+  /** For each group, the assembled rows that have no entry in it. */
+  private final List<BitSet> absencesByGroup = new ArrayList<>();
 
   /**
    * Merges {@code inputs}, of which the first has every row and is group 0.
@@ -43,8 +43,8 @@ private final List<BitSet> absencesByGroup = new ArrayList<>();
     this.columnsByGroup = columnsByGroup;
     for (int group = 0; group < inputs.size(); group++) {
       groups.add(new PathInput(inputs.get(group), columnsByGroup.get(group).size() - 1));
-positionsByGroup.add(new IntArrayList());
-absencesByGroup.add(new BitSet());
+      positionsByGroup.add(new IntArrayList());
+      absencesByGroup.add(new BitSet());
     }
     outputColumns = read.outputColumns();
     table = read.table();
@@ -64,12 +64,12 @@ absencesByGroup.add(new BitSet());
     while (!groups.getFirst().isFinished) {
       groups.stream().filter(PathInput::needsBatch).forEach(PathInput::readBatch);
       positionsByGroup.forEach(IntArrayList::clear);
-absencesByGroup.forEach(BitSet::clear);
+      absencesByGroup.forEach(BitSet::clear);
       // Ending with the first input batch bounds the output, however wide the rows are.
       while (alignGroups()) {
         matchRow();
-}
-gatherColumns();
+      }
+      gatherColumns();
       int count = selectRows();
       if (count > 0) {
         for (int column = 0; column < output.getWidth(); column++) {
@@ -121,37 +121,40 @@ gatherColumns();
   }
 
   private void matchRow() {
-// Group 0 comes last, because the others are compared with its row.
-for (int index = groups.size() - 1; index >= 0; index--) {
-PathInput group = groups.get(index);
-IntArrayList positions = positionsByGroup.get(index);
-if (index == 0 || (!group.isFinished && compareWithLeadingRow(group) == 0)) {
-positions.add(group.row++);
-} else {
-absencesByGroup.get(index).set(positions.size());
-positions.add(0);
-}
-}
-}
+    // Group 0 comes last, because the others are compared with its row.
+    for (int index = groups.size() - 1; index >= 0; index--) {
+      PathInput group = groups.get(index);
+      IntArrayList positions = positionsByGroup.get(index);
+      if (index == 0 || (!group.isFinished && compareWithLeadingRow(group) == 0)) {
+        positions.add(group.row++);
+      } else {
+        absencesByGroup.get(index).set(positions.size());
+        positions.add(0);
+      }
+    }
+  }
 
-/** Copies no string, so a function of a dictionary's entry is still evaluated once. */
-private void gatherColumns() {
-int count = positionsByGroup.getFirst().size();
-for (int index = 0; index < groups.size(); index++) {
-List<Integer> columns = columnsByGroup.get(index);
-BitSet absences = absencesByGroup.get(index);
-for (int column = 0; column < columns.size() - (index == 0 ? 0 : 1); column++) {
-Vector target = tableRows.getColumn(columns.get(column));
-if (absences.cardinality() == count) {
-target.fillNulls(count);
-} else {
-target.gather(groups.get(index).batch.getColumn(column), positionsByGroup.get(index).elements(), count);
-absences.stream().forEach(row -> target.enableNulls()[row] = true);
-}
-}
-}
-tableRows.setRowCount(count);
-}
+  /** Copies no string, so a function of a dictionary's entry is still evaluated once. */
+  private void gatherColumns() {
+    int count = positionsByGroup.getFirst().size();
+    for (int index = 0; index < groups.size(); index++) {
+      List<Integer> columns = columnsByGroup.get(index);
+      BitSet absences = absencesByGroup.get(index);
+      for (int column = 0; column < columns.size() - (index == 0 ? 0 : 1); column++) {
+        Vector target = tableRows.getColumn(columns.get(column));
+        if (absences.cardinality() == count) {
+          target.fillNulls(count);
+        } else {
+          target.gather(
+              groups.get(index).batch.getColumn(column),
+              positionsByGroup.get(index).elements(),
+              count);
+          absences.stream().forEach(row -> target.enableNulls()[row] = true);
+        }
+      }
+    }
+    tableRows.setRowCount(count);
+  }
 
   private int compareWithLeadingRow(PathInput group) {
     PathInput leading = groups.getFirst();

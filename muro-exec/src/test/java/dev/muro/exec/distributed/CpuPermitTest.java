@@ -2,7 +2,6 @@ package dev.muro.exec.distributed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
@@ -13,7 +12,7 @@ class CpuPermitTest {
     // The throttle reads its CPU clock when it is created, and when it computes a pause.
     AtomicLong cpuClockReadCount = new AtomicLong();
     CpuThrottle throttle = new CpuThrottle(cpuClockReadCount::incrementAndGet, () -> 0, 2, 0);
-    CpuPermit permit = new CpuPermit(new Semaphore(1), throttle, clock::get);
+    CpuPermit permit = new CpuPermit(new PermitQueue(1), throttle, clock::get);
     permit.acquire();
 
     clock.addAndGet(6_000_000);

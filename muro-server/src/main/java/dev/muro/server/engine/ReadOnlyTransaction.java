@@ -1,6 +1,5 @@
 package dev.muro.server.engine;
 
-import dev.muro.txn.api.UnprovenAgeException;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
@@ -15,6 +14,7 @@ import dev.muro.planner.StatementPlan;
 import dev.muro.server.schema.OpenTransactions;
 import dev.muro.server.schema.StoredCatalog;
 import dev.muro.txn.api.KvSnapshot;
+import dev.muro.txn.api.UnprovenAgeException;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +24,8 @@ final class ReadOnlyTransaction extends AbstractTransaction {
   /** Opened by the first statement that reads a table, unless that is the only one and fresh. */
   private @Nullable KvSnapshot snapshot;
 
-/** Whether an earlier statement has read the snapshot, so that no replay can replace it. */
-private boolean isSnapshotInUse;
+  /** Whether an earlier statement has read the snapshot, so that no replay can replace it. */
+  private boolean isSnapshotInUse;
 
   ReadOnlyTransaction(EngineServices services, TransactionOptions options) {
     super(services, options);
@@ -33,8 +33,8 @@ private boolean isSnapshotInUse;
 
   @Override
   public StatementResult execute(PreparedStatement prepared, StatementContext context) {
-isSnapshotInUse = snapshot != null;
-try {
+    isSnapshotInUse = snapshot != null;
+    try {
       CompiledStatement statement = pinSchema(prepared);
       return createResult(
           statement, services.clock().getMonotonicNanos(), openCursor(statement, context));
@@ -93,11 +93,13 @@ try {
   }
 
   @Override
-MuroException translateError(MuroException error) {
-return error instanceof UnprovenAgeException && isSnapshotInUse ? new MuroException(SqlState.CANNOT_CONNECT_NOW, String.valueOf(error.getMessage()), error) : super.translateError(error);
-}
+  MuroException translateError(MuroException error) {
+    return error instanceof UnprovenAgeException && isSnapshotInUse
+        ? new MuroException(SqlState.CANNOT_CONNECT_NOW, String.valueOf(error.getMessage()), error)
+        : super.translateError(error);
+  }
 
-@Override
+  @Override
   public CopySink beginCopy(PreparedStatement statement, StatementContext context) {
     throw new MuroException(
         SqlState.READ_ONLY_SQL_TRANSACTION, "cannot execute COPY FROM in a read-only transaction");

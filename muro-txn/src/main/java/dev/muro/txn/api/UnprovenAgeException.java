@@ -9,6 +9,8 @@ public final class UnprovenAgeException extends MuroException {
   private static final long serialVersionUID = 1L;
 
   public UnprovenAgeException(GroupId group) {
-    super(SqlState.SERIALIZATION_FAILURE, "group " + group.value() + " cannot prove the age of the stale snapshot");
+    super(
+        SqlState.SERIALIZATION_FAILURE,
+        "group " + group.value() + " cannot prove the age of the stale snapshot");
   }
 }

@@ -1,0 +1,31 @@
+package dev.muro.exec;
+
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
+
+/**
+ * The CPU time of the process's Java threads in nanoseconds. It leaves out the compilers, the
+ * collector and RocksDB's threads, which can fill a node that serves few requests. Thread-safe.
+ */
+final class JavaThreadCpuClock implements LongSupplier {
+  private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+  private Map<Long, Long> nanosByThreadId = Map.of();
+  private long totalNanos;
+
+  @Override
+  public synchronized long getAsLong() {
+    long[] threadIds = threads.getAllThreadIds();
+    long[] nanos = threads.getThreadCpuTime(threadIds);
+    Map<Long, Long> current = new HashMap<>();
+    for (int index = 0; index < threadIds.length; index++) {
+      // A thread that has just ended has -1.
+      totalNanos += Math.max(0, nanos[index] - nanosByThreadId.getOrDefault(threadIds[index], 0L));
+      current.put(threadIds[index], nanos[index]);
+    }
+    nanosByThreadId = current;
+    return totalNanos;
+  }
+}

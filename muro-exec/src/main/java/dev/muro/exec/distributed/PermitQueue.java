@@ -1,0 +1,54 @@
+package dev.muro.exec.distributed;
+
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A node's permits to compute. A task queues as if it had arrived later by a multiple of the work
+ * that it has done, so short tasks overtake long ones. Thread-safe.
+ */
+final class PermitQueue {
+  /** Exceeds the factor by which the throttle can stretch work. */
+  private static final int DELAY_PER_WORK = 8;
+
+  /** Bounds how long newer tasks can overtake a waiting one. */
+  private static final long MAX_DELAY_NANOS = 1_000_000_000;
+
+  private record Waiter(long dueNanos, CompletableFuture<Boolean> grant) {}
+
+  private final PriorityQueue<Waiter> waiters =
+      new PriorityQueue<>(Comparator.comparingLong(Waiter::dueNanos));
+  private int freeCount;
+
+  PermitQueue(int permitCount) {
+    freeCount = permitCount;
+  }
+
+  /** Completes when a task that has computed for {@code workNanos} has a permit. */
+  synchronized CompletableFuture<Boolean> requestPermit(long nowNanos, long workNanos) {
+    if (freeCount > 0) {
+      freeCount--;
+      return CompletableFuture.completedFuture(true);
+    }
+    Waiter waiter =
+        new Waiter(
+            nowNanos + Math.min(MAX_DELAY_NANOS, DELAY_PER_WORK * workNanos),
+            new CompletableFuture<>());
+    waiters.add(waiter);
+    return waiter.grant();
+  }
+
+  synchronized void releasePermit() {
+    Waiter next = waiters.poll();
+    if (next == null) {
+      freeCount++;
+    } else {
+      next.grant().complete(true);
+    }
+  }
+
+  synchronized boolean hasWaiters() {
+    return !waiters.isEmpty();
+  }
+}
