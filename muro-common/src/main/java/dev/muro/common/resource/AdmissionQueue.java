@@ -34,10 +34,10 @@ public final class AdmissionQueue {
   private static final long SHEDDING_TIMEOUT_NANOS = Duration.ofMillis(100).toNanos();
 
   /**
-   * Early refusals are this far apart on average. A refusal costs half of a point read, so clients
+   * Early refusals are this far apart on average. A refusal costs most of a point read, so clients
    * that retry at once could otherwise keep the node busy with refusals alone.
    */
-  private static final long REFUSAL_INTERVAL_NANOS = 100_000;
+  private static final long REFUSAL_INTERVAL_NANOS = 250_000;
 
   /**
    * A permit counts for one to two periods. A request that takes longer waits for something else.

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BlockLoader implements AutoCloseable {
   /** The decoded size at which a block of wide rows ends. */
-  private static final long MAX_BLOCK_BYTES = 2 << 20;
+  static final long MAX_BLOCK_BYTES = 2 << 20;
 
   /** A patch is merged into the base when it has this fraction of a block's rows. */
   private static final int MAX_PATCH_DIVISOR = 32;

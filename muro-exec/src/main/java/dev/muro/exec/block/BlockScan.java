@@ -35,7 +35,10 @@ public final class BlockScan implements AutoCloseable {
       List<Integer> outputColumns,
       BitSet cachedColumns) {}
 
-  private final BlockSource source;
+  /** The heap to build the largest block: its rows, and their encoded and compressed forms. */
+public static final long BUILD_HEAP_BYTES = 4 * BlockLoader.MAX_BLOCK_BYTES;
+
+private final BlockSource source;
   private final BlockIndex index;
   private final Request request;
   private final VectorFilter filter;

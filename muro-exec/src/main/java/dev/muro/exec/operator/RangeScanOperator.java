@@ -1,5 +1,6 @@
 package dev.muro.exec.operator;
 
+import dev.muro.exec.block.BlockScan;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TableLayout;
 import dev.muro.common.Bytes;
@@ -82,7 +83,9 @@ final class RangeScanOperator implements ColumnOperator, TaskResource {
   }
 
   private ColumnOperator openSegment(Span range) {
-    if (!memory.tryResize(slices.stream().mapToLong(SliceScan::estimateHeapBytes).sum())) {
+    long bufferBytes = slices.stream().mapToLong(SliceScan::estimateHeapBytes).sum();
+// The buffers grow while the segment is read, most of all if it builds blocks of wide rows.
+if (!memory.tryResize(slices.isEmpty() ? 0 : bufferBytes + BlockScan.BUILD_HEAP_BYTES)) {
       // Rows are slower, but need no buffers for each slice.
       close();
     }
