@@ -1,5 +1,7 @@
 package dev.muro.cli;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.postgresql.PGConnection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.cli.cluster.ClusterDescription;
@@ -133,7 +135,20 @@ class MemoryLimitTest {
   }
 
   @Test
-  void readSetsAreLimitedTogether() throws Exception {
+void preparedStatementsAreLimitedTogether() throws Exception {
+ Connection connection = connect();
+ connection.unwrap(PGConnection.class).setPrepareThreshold(1);
+ String sql = "SELECT " + "random() + 1, ".repeat(1000);
+ List<PreparedStatement> statements = new ArrayList<>();
+ assertThatThrownBy(() -> {
+  while (statements.size() < 10_000) {
+   statements.add(connection.prepareStatement(sql + statements.size()));
+   statements.getLast().executeQuery().close();
+  }
+ }).isInstanceOfSatisfying(SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("53200"));
+}
+
+@Test void readSetsAreLimitedTogether() throws Exception {
     createTable("locked", 0);
     List<String> results = new ArrayList<>();
     while (results.size() < 200 && !results.contains(OUT_OF_MEMORY)) {

@@ -19,8 +19,8 @@ public final class HeapGuard {
   private static final long MIN_COUNTED_BYTES = 1024;
   private static final long CHECK_INTERVAL_BYTES = 256 * 1024;
 
-  /** A counted byte is assumed to be retained this often, in encoded and decoded copies. */
-  private static final int COPY_FACTOR = 4;
+  /** A large value is assumed to be retained this often, in encoded and decoded copies. */
+  private static final int COPY_FACTOR = 3;
 
   /** A collection is forced when the live heap may exceed this share. */
   private static final double COLLECTION_SHARE = 0.75;
@@ -39,61 +39,65 @@ public final class HeapGuard {
   private static final long COLLECTION_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final Runtime runtime = Runtime.getRuntime();
+private final long heapBytes = runtime.maxMemory();
   private final AtomicLong uncheckedBytes = new AtomicLong();
-  private final Lock lock = new ReentrantLock();
+  private final AtomicLong reservedBytes = new AtomicLong();
+private final ReentrantLock lock = new ReentrantLock();
   private volatile boolean full;
 
   /** Rises with the counted allocations, and falls with the used heap after each collection. */
-  private long liveBoundBytes;
+  private volatile long unreservedBoundBytes = measureUsedBytes();
 
   private long lastCollectionNanos;
 
   private HeapGuard() {}
 
-  /** Fails with 53200 unless the heap has room for {@code bytes} more. */
-  public void checkRoomFor(long bytes) {
-    if (!hasRoomFor(bytes)) {
-      throw new MuroException(
-          SqlState.OUT_OF_MEMORY,
-          "out of memory: the node's heap of %d bytes has no room for %d more"
-              .formatted(runtime.maxMemory(), bytes));
-    }
-  }
 
-  boolean hasRoomFor(long bytes) {
-    if (bytes < MIN_COUNTED_BYTES
-        || (uncheckedBytes.addAndGet(bytes) < CHECK_INTERVAL_BYTES && !full)) {
-      return true;
-    }
-    lock.lock();
-    try {
-      full = isFullAfter(bytes);
-      return !full
-          || (bytes <= LedgerAccount.FREE_BYTES
-              && liveBoundBytes <= runtime.maxMemory() * SMALL_REFUSAL_SHARE);
-    } finally {
-      lock.unlock();
-    }
-  }
+/** Fails with 53200 unless the heap has room for {@code bytes} that no ledger has reserved. */
+public void checkRoomFor(long bytes) {
+ if (bytes < MIN_COUNTED_BYTES) { return; }
+ // Counting more than short statements allocate would force collections on a healthy node.
+ long countedBytes = bytes < CHECK_INTERVAL_BYTES ? bytes : COPY_FACTOR * bytes;
+ if ((uncheckedBytes.addAndGet(countedBytes) >= CHECK_INTERVAL_BYTES || full) && !hasRoomFor(bytes)) {
+  throw new MuroException(SqlState.OUT_OF_MEMORY, "out of memory: the node's heap of %d bytes has no room for %d more".formatted(heapBytes, bytes));
+ }
+}
 
-  private boolean isFullAfter(long bytes) {
-    liveBoundBytes =
-        Math.min(
-            liveBoundBytes + COPY_FACTOR * uncheckedBytes.getAndSet(0), measureUsedBytes() + bytes);
-    if (liveBoundBytes <= runtime.maxMemory() * (full ? REFUSAL_SHARE : COLLECTION_SHARE)) {
-      return false;
-    }
-    if (!full || System.nanoTime() - lastCollectionNanos > COLLECTION_INTERVAL_NANOS) {
-      // Only a collection tells live objects from garbage. The JDK does the same for direct
-      // buffers.
-      System.gc();
-      lastCollectionNanos = System.nanoTime();
-      liveBoundBytes = measureUsedBytes() + bytes;
-    }
-    return liveBoundBytes > runtime.maxMemory() * REFUSAL_SHARE;
-  }
+/** Counts {@code bytes} that a ledger reserves, or returns false if the heap has no room. */
+boolean tryAddReservation(long bytes) {
+ boolean needsCheck = reservedBytes.addAndGet(bytes) + unreservedBoundBytes > heapBytes * COLLECTION_SHARE || full;
+ if (needsCheck && !hasRoomFor(bytes)) { removeReservation(bytes); return false; }
+ return true;
+}
 
-  private long measureUsedBytes() {
-    return runtime.totalMemory() - runtime.freeMemory();
+void removeReservation(long bytes) { reservedBytes.addAndGet(-bytes); }
+
+private boolean hasRoomFor(long bytes) {
+ // A short statement does not wait for another's collection.
+ if (!full && bytes < CHECK_INTERVAL_BYTES && lock.isLocked()) { return true; }
+ lock.lock();
+ try {
+  long liveBytes = estimateLiveBytes(bytes);
+  if (liveBytes <= heapBytes * (full ? REFUSAL_SHARE : COLLECTION_SHARE)) {
+   full = false;
+  } else if (!full || System.nanoTime() - lastCollectionNanos > COLLECTION_INTERVAL_NANOS) {
+   // Only a collection tells live objects from garbage; the JDK's direct buffers force one too.
+   System.gc();
+   lastCollectionNanos = System.nanoTime();
+   liveBytes = measureUsedBytes() + bytes;
+   unreservedBoundBytes = liveBytes;
+   full = liveBytes > heapBytes * REFUSAL_SHARE;
   }
+  return !full || (bytes <= LedgerAccount.FREE_BYTES && liveBytes <= heapBytes * SMALL_REFUSAL_SHARE);
+ } finally { lock.unlock(); }
+}
+
+private long estimateLiveBytes(long newBytes) {
+ long usedBytes = measureUsedBytes() + newBytes;
+ long boundBytes = Math.min(unreservedBoundBytes + uncheckedBytes.getAndSet(0), usedBytes);
+ unreservedBoundBytes = boundBytes;
+ return Math.min(boundBytes + reservedBytes.get(), usedBytes);
+}
+
+private long measureUsedBytes() { return runtime.totalMemory() - runtime.freeMemory(); }
 }

@@ -80,8 +80,8 @@ public final class MemoryLedger {
   }
 
   public void release(MemoryUse use, long bytes) {
-    getBalance(use).reservedBytes.addAndGet(-bytes);
-    totalBytes.addAndGet(-bytes);
+    getBalance(use).reservedBytes.addAndGet(-bytes); totalBytes.addAndGet(-bytes);
+if (use != MemoryUse.LEADERS) { HeapGuard.PROCESS.removeReservation(bytes); }
   }
 
   public MuroException createRefusal(MemoryUse use) {
@@ -102,10 +102,9 @@ public final class MemoryLedger {
     if (!tryAdd(reservedBytes, bytes, limitBytes)) {
       return false;
     }
-    if ((use == MemoryUse.LEADERS || HeapGuard.PROCESS.hasRoomFor(bytes))
-        && tryAdd(totalBytes, bytes, computeTotalLimit(limitBytes))) {
-      return true;
-    }
+    if (tryAdd(totalBytes, bytes, computeTotalLimit(limitBytes))) {
+if (use == MemoryUse.LEADERS || HeapGuard.PROCESS.tryAddReservation(bytes)) { return true; }
+totalBytes.addAndGet(-bytes); }
     reservedBytes.addAndGet(-bytes);
     return false;
   }

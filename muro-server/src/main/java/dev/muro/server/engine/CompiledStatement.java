@@ -26,8 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A statement that is bound to one catalog version, with its cached plans. Thread-safe. */
 final class CompiledStatement implements PreparedStatement {
-  /** A typical syntax tree with its bound form and plan. Sessions share and retain them. */
-  private static final long PLAN_HEAP_BYTES = 8 * 1024;
+  
 
   private final EngineServices services;
   private final SourceStatement source;
@@ -45,7 +44,7 @@ final class CompiledStatement implements PreparedStatement {
       SourceStatement source,
       List<SqlType> declaredTypes,
       StoredCatalog schema) {
-    HeapGuard.PROCESS.checkRoomFor(PLAN_HEAP_BYTES);
+    
     this.services = services;
     this.source = source;
     this.schema = schema;
