@@ -1,8 +1,7 @@
 package dev.muro.cli;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.postgresql.PGConnection;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.muro.cli.cluster.ClusterDescription;
 import dev.muro.cli.cluster.ClusterDirectory;
@@ -33,6 +32,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
 
 /** Each test asks a node process for more than its heap of 400 MiB. */
 @Timeout(300)
@@ -135,20 +135,24 @@ class MemoryLimitTest {
   }
 
   @Test
-void preparedStatementsAreLimitedTogether() throws Exception {
- Connection connection = connect();
- connection.unwrap(PGConnection.class).setPrepareThreshold(1);
- String sql = "SELECT " + "random() + 1, ".repeat(1000);
- List<PreparedStatement> statements = new ArrayList<>();
- assertThatThrownBy(() -> {
-  while (statements.size() < 10_000) {
-   statements.add(connection.prepareStatement(sql + statements.size()));
-   statements.getLast().executeQuery().close();
+  void preparedStatementsAreLimitedTogether() throws Exception {
+    Connection connection = connect();
+    connection.unwrap(PGConnection.class).setPrepareThreshold(1);
+    String sql = "SELECT " + "random() + 1, ".repeat(1000);
+    List<PreparedStatement> statements = new ArrayList<>();
+    assertThatThrownBy(
+            () -> {
+              while (statements.size() < 10_000) {
+                statements.add(connection.prepareStatement(sql + statements.size()));
+                statements.getLast().executeQuery().close();
+              }
+            })
+        .isInstanceOfSatisfying(
+            SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("53200"));
   }
- }).isInstanceOfSatisfying(SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("53200"));
-}
 
-@Test void readSetsAreLimitedTogether() throws Exception {
+  @Test
+  void readSetsAreLimitedTogether() throws Exception {
     createTable("locked", 0);
     List<String> results = new ArrayList<>();
     while (results.size() < 200 && !results.contains(OUT_OF_MEMORY)) {

@@ -4,8 +4,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** The decision of the {@link AdmissionQueue} about one request. */
 public sealed interface Admission {
-  /** The right to run. The requests of one period share an instance, which counts them. */
+  /** The right to run. The requests of one tick share an instance, which counts them. */
   final class Permit implements Admission {
+    /** The holder count of an expired permit, which no later change makes positive. */
+    static final int EXPIRED = Integer.MIN_VALUE / 2;
+
     final AtomicInteger holderCount = new AtomicInteger();
 
     Permit() {}

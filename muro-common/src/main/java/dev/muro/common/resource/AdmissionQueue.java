@@ -3,6 +3,7 @@ package dev.muro.common.resource;
 import dev.muro.common.resource.Admission.Permit;
 import dev.muro.common.resource.Admission.Refusal;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
@@ -34,20 +35,23 @@ public final class AdmissionQueue {
   private static final long SHEDDING_TIMEOUT_NANOS = Duration.ofMillis(100).toNanos();
 
   /**
-   * Early refusals are this far apart on average. A refusal costs most of a point read, so clients
-   * that retry at once could otherwise keep the node busy with refusals alone.
+   * Refusals of sessions are this far apart on average. A refusal costs most of a point read, so
+   * clients that retry at once could otherwise keep the node busy with refusals alone.
    */
   private static final long REFUSAL_INTERVAL_NANOS = 250_000;
 
-  /**
-   * A permit counts for one to two periods. A request that takes longer waits for something else.
-   */
-  private static final long PERMIT_PERIOD_NANOS = Duration.ofMillis(400).toNanos();
+  /** A burst of refusals after a late tick would delay the sessions that run. */
+  private static final long MAX_REFUSAL_CREDIT_NANOS = Duration.ofMillis(25).toNanos();
+
+  /** A request that runs for longer waits for something other than the loops. */
+  private static final long PERMIT_LIFETIME_NANOS = Duration.ofMillis(500).toNanos();
 
   /** After this long without a tick, the node loop is behind with its sockets. */
   private static final long OVERDUE_TICK_NANOS = Duration.ofMillis(70).toNanos();
 
   private static final long DEMAND_WINDOW_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private record EarlierPermit(Permit permit, long expiryNanos) {}
 
   private record Waiter(long arrivalNanos, CompletableFuture<Admission> decision) {}
 
@@ -61,9 +65,10 @@ public final class AdmissionQueue {
 
   private final AtomicInteger rotationIndex = new AtomicInteger();
   private final AtomicInteger waitingCount = new AtomicInteger();
+  private final AtomicInteger runningCount = new AtomicInteger();
   private final LongAdder admittedCount = new LongAdder();
   private volatile Permit currentPermit = new Permit();
-  private volatile Permit previousPermit = new Permit();
+
   private volatile boolean started;
   private volatile boolean shedding;
   private volatile long lastTickNanos;
@@ -72,8 +77,9 @@ public final class AdmissionQueue {
   /** Confined to {@link #runTick}, as are the following fields. */
   private long backlogStartNanos;
 
+  private final Deque<EarlierPermit> earlierPermits = new ArrayDeque<>();
   private long lastRefusalNanos;
-  private long periodStartNanos;
+
   private long windowStartNanos;
   private long windowRefusalCount;
 
@@ -86,9 +92,8 @@ public final class AdmissionQueue {
       queues.put(type, queue);
       rotation.addAll(Collections.nCopies(type.getWeight(), queue));
     }
-    periodStartNanos = monotonicNanos.getAsLong();
-    windowStartNanos = periodStartNanos;
-    lastTickNanos = periodStartNanos;
+    lastTickNanos = monotonicNanos.getAsLong();
+    windowStartNanos = lastTickNanos;
   }
 
   /** Returns a permit, or null if the request must {@link #enqueueRequest wait}. */
@@ -115,7 +120,7 @@ public final class AdmissionQueue {
 
   /** Ends the request that got {@code permit}. A permit that is never released expires. */
   public void releasePermit(Permit permit) {
-    permit.holderCount.decrementAndGet();
+    returnPermit(permit);
     admitWaiters();
   }
 
@@ -135,21 +140,18 @@ public final class AdmissionQueue {
   /** Adapts to the loops' present queueing delay, and ends overdue waits. For one thread. */
   public void runTick(long delayNanos) {
     long nowNanos = monotonicNanos.getAsLong();
-    long refusalBudget = (nowNanos - lastTickNanos) / REFUSAL_INTERVAL_NANOS;
+    long refusalBudget =
+        Math.min(nowNanos - lastTickNanos, MAX_REFUSAL_CREDIT_NANOS) / REFUSAL_INTERVAL_NANOS;
     lastTickNanos = nowNanos;
     started = true;
-    limit.recordDelay(delayNanos, countRunning());
-    if (nowNanos - periodStartNanos >= PERMIT_PERIOD_NANOS) {
-      periodStartNanos = nowNanos;
-      previousPermit = currentPermit;
-      currentPermit = new Permit();
-    }
+    limit.recordDelay(delayNanos, runningCount.get());
+    expirePermits(nowNanos);
     admitWaiters();
     if (waitingCount.get() == 0) {
       backlogStartNanos = nowNanos;
     }
     for (AdmissionClass type : AdmissionClass.values()) {
-      refusalBudget -= refuseOverdue(type, refusalBudget, nowNanos);
+      refuseOverdue(type, refusalBudget, nowNanos);
     }
     if (nowNanos - lastRefusalNanos > OVERLOAD_NANOS) {
       shedding = false;
@@ -164,14 +166,15 @@ public final class AdmissionQueue {
     }
   }
 
-  /** Returns the number of refusals, of which at most {@code budget} are early. */
-  private int refuseOverdue(AdmissionClass type, long budget, long nowNanos) {
+  /** Beyond {@code budget}, only another node must be answered by its timeout. */
+  private void refuseOverdue(AdmissionClass type, long budget, long nowNanos) {
     Deque<Waiter> queue = Objects.requireNonNull(queues.get(type));
     int count = 0;
     for (Waiter oldest = queue.peekFirst(); oldest != null; oldest = queue.peekFirst()) {
       long timeoutNanos =
           shedding && count < budget ? SHEDDING_TIMEOUT_NANOS : type.getTimeoutNanos();
-      if (nowNanos - oldest.arrivalNanos() < timeoutNanos) {
+      if (nowNanos - oldest.arrivalNanos() < timeoutNanos
+          || (count >= budget && type == AdmissionClass.LOCAL_TRANSACTION)) {
         break;
       }
       if (queue.removeFirstOccurrence(oldest)) {
@@ -180,7 +183,6 @@ public final class AdmissionQueue {
         oldest.decision().complete(chooseRefusal(nowNanos));
       }
     }
-    return count;
   }
 
   private Refusal chooseRefusal(long nowNanos) {
@@ -206,7 +208,7 @@ public final class AdmissionQueue {
           Timing.ADMISSION_WAIT, monotonicNanos.getAsLong() - waiter.arrivalNanos());
       Permit permit = issuePermit();
       if (!waiter.decision().complete(permit)) {
-        permit.holderCount.decrementAndGet();
+        returnPermit(permit);
       }
     }
   }
@@ -224,16 +226,29 @@ public final class AdmissionQueue {
 
   private Permit issuePermit() {
     Permit permit = currentPermit;
-    permit.holderCount.incrementAndGet();
+    if (permit.holderCount.incrementAndGet() > 0) {
+      runningCount.incrementAndGet();
+    }
     admittedCount.increment();
     return permit;
   }
 
   private boolean hasFreePermit() {
-    return countRunning() < limit.getLimit();
+    return runningCount.get() < limit.getLimit();
   }
 
-  private int countRunning() {
-    return currentPermit.holderCount.get() + previousPermit.holderCount.get();
+  private void returnPermit(Permit permit) {
+    if (permit.holderCount.getAndDecrement() > 0) {
+      runningCount.decrementAndGet();
+    }
+  }
+
+  private void expirePermits(long nowNanos) {
+    earlierPermits.add(new EarlierPermit(currentPermit, nowNanos + PERMIT_LIFETIME_NANOS));
+    currentPermit = new Permit();
+    while (nowNanos - earlierPermits.element().expiryNanos() >= 0) {
+      runningCount.addAndGet(
+          -earlierPermits.remove().permit().holderCount.getAndSet(Permit.EXPIRED));
+    }
   }
 }

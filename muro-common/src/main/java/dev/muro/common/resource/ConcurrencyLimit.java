@@ -16,13 +16,18 @@ final class ConcurrencyLimit {
   /** One pause, however long, is no proof of overload. */
   private static final double MAX_DECREASE = 0.3;
 
-  /** Follows requests that pile up behind a failover, once the delay has been low for a while. */
-private static final double FAST_INCREASE = 0.2;
+  /**
+   * Follows requests that pile up behind a failover, once the delay has been low for a while. The
+   * work of one step is about the target delay.
+   */
+  private static final double FAST_INCREASE = 48;
 
-/** A saturated node also has moments without delay, after which a large step would overload it. */
-private static final double SLOW_INCREASE = 0.015;
+  /**
+   * A saturated node also has moments without delay, after which a large step would overload it.
+   */
+  private static final double SLOW_INCREASE = 8;
 
-private static final int MIN_LOW_SAMPLE_COUNT = 20;
+  private static final int MIN_LOW_SAMPLE_COUNT = 20;
 
   /** Keeps the node working when the delay has another cause, such as a busy machine. */
   private static final int MIN_LIMIT = 48;
@@ -32,8 +37,8 @@ private static final int MIN_LOW_SAMPLE_COUNT = 20;
 
   private volatile int limit = IDLE_LIMIT;
 
-/** The consecutive samples at or below the target. */
-private long lowSampleCount;
+  /** The consecutive samples at or below the target. */
+  private long lowSampleCount;
 
   /** Thread-safe. */
   int getLimit() {
@@ -45,11 +50,11 @@ private long lowSampleCount;
     double next = limit;
     if (delayNanos > TARGET_DELAY_NANOS) {
       lowSampleCount = 0;
-next *= 1 - Math.min(MAX_DECREASE, (delayNanos - TARGET_DELAY_NANOS) / DECREASE_NANOS);
+      next *= 1 - Math.min(MAX_DECREASE, (delayNanos - TARGET_DELAY_NANOS) / DECREASE_NANOS);
     } else {
       double slack = 1 - (double) Math.max(0, delayNanos) / TARGET_DELAY_NANOS;
       double increase = ++lowSampleCount > MIN_LOW_SAMPLE_COUNT ? FAST_INCREASE : SLOW_INCREASE;
-next = next * (1 + increase * slack * slack) + 1;
+      next += increase * slack * slack + 1;
     }
     limit = Math.clamp((long) next, MIN_LIMIT, Math.max(IDLE_LIMIT, 2 * runningCount));
   }

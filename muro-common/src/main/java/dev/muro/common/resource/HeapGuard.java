@@ -4,7 +4,6 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
@@ -39,10 +38,10 @@ public final class HeapGuard {
   private static final long COLLECTION_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final Runtime runtime = Runtime.getRuntime();
-private final long heapBytes = runtime.maxMemory();
+  private final long heapBytes = runtime.maxMemory();
   private final AtomicLong uncheckedBytes = new AtomicLong();
   private final AtomicLong reservedBytes = new AtomicLong();
-private final ReentrantLock lock = new ReentrantLock();
+  private final ReentrantLock lock = new ReentrantLock();
   private volatile boolean full;
 
   /** Rises with the counted allocations, and falls with the used heap after each collection. */
@@ -52,52 +51,72 @@ private final ReentrantLock lock = new ReentrantLock();
 
   private HeapGuard() {}
 
-
-/** Fails with 53200 unless the heap has room for {@code bytes} that no ledger has reserved. */
-public void checkRoomFor(long bytes) {
- if (bytes < MIN_COUNTED_BYTES) { return; }
- // Counting more than short statements allocate would force collections on a healthy node.
- long countedBytes = bytes < CHECK_INTERVAL_BYTES ? bytes : COPY_FACTOR * bytes;
- if ((uncheckedBytes.addAndGet(countedBytes) >= CHECK_INTERVAL_BYTES || full) && !hasRoomFor(bytes)) {
-  throw new MuroException(SqlState.OUT_OF_MEMORY, "out of memory: the node's heap of %d bytes has no room for %d more".formatted(heapBytes, bytes));
- }
-}
-
-/** Counts {@code bytes} that a ledger reserves, or returns false if the heap has no room. */
-boolean tryAddReservation(long bytes) {
- boolean needsCheck = reservedBytes.addAndGet(bytes) + unreservedBoundBytes > heapBytes * COLLECTION_SHARE || full;
- if (needsCheck && !hasRoomFor(bytes)) { removeReservation(bytes); return false; }
- return true;
-}
-
-void removeReservation(long bytes) { reservedBytes.addAndGet(-bytes); }
-
-private boolean hasRoomFor(long bytes) {
- // A short statement does not wait for another's collection.
- if (!full && bytes < CHECK_INTERVAL_BYTES && lock.isLocked()) { return true; }
- lock.lock();
- try {
-  long liveBytes = estimateLiveBytes(bytes);
-  if (liveBytes <= heapBytes * (full ? REFUSAL_SHARE : COLLECTION_SHARE)) {
-   full = false;
-  } else if (!full || System.nanoTime() - lastCollectionNanos > COLLECTION_INTERVAL_NANOS) {
-   // Only a collection tells live objects from garbage; the JDK's direct buffers force one too.
-   System.gc();
-   lastCollectionNanos = System.nanoTime();
-   liveBytes = measureUsedBytes() + bytes;
-   unreservedBoundBytes = liveBytes;
-   full = liveBytes > heapBytes * REFUSAL_SHARE;
+  /** Fails with 53200 unless the heap has room for {@code bytes} that no ledger has reserved. */
+  public void checkRoomFor(long bytes) {
+    if (bytes < MIN_COUNTED_BYTES) {
+      return;
+    }
+    // Counting more than short statements allocate would force collections on a healthy node.
+    long countedBytes = bytes < CHECK_INTERVAL_BYTES ? bytes : COPY_FACTOR * bytes;
+    if ((uncheckedBytes.addAndGet(countedBytes) >= CHECK_INTERVAL_BYTES || full)
+        && !hasRoomFor(bytes)) {
+      throw new MuroException(
+          SqlState.OUT_OF_MEMORY,
+          "out of memory: the node's heap of %d bytes has no room for %d more"
+              .formatted(heapBytes, bytes));
+    }
   }
-  return !full || (bytes <= LedgerAccount.FREE_BYTES && liveBytes <= heapBytes * SMALL_REFUSAL_SHARE);
- } finally { lock.unlock(); }
-}
 
-private long estimateLiveBytes(long newBytes) {
- long usedBytes = measureUsedBytes() + newBytes;
- long boundBytes = Math.min(unreservedBoundBytes + uncheckedBytes.getAndSet(0), usedBytes);
- unreservedBoundBytes = boundBytes;
- return Math.min(boundBytes + reservedBytes.get(), usedBytes);
-}
+  /** Counts {@code bytes} that a ledger reserves, or returns false if the heap has no room. */
+  boolean tryAddReservation(long bytes) {
+    boolean needsCheck =
+        reservedBytes.addAndGet(bytes) + unreservedBoundBytes > heapBytes * COLLECTION_SHARE
+            || full;
+    if (needsCheck && !hasRoomFor(bytes)) {
+      removeReservation(bytes);
+      return false;
+    }
+    return true;
+  }
 
-private long measureUsedBytes() { return runtime.totalMemory() - runtime.freeMemory(); }
+  void removeReservation(long bytes) {
+    reservedBytes.addAndGet(-bytes);
+  }
+
+  private boolean hasRoomFor(long bytes) {
+    // A short statement does not wait for another's collection.
+    if (!full && bytes < CHECK_INTERVAL_BYTES && lock.isLocked()) {
+      return true;
+    }
+    lock.lock();
+    try {
+      long liveBytes = estimateLiveBytes(bytes);
+      if (liveBytes <= heapBytes * (full ? REFUSAL_SHARE : COLLECTION_SHARE)) {
+        full = false;
+      } else if (!full || System.nanoTime() - lastCollectionNanos > COLLECTION_INTERVAL_NANOS) {
+        // Only a collection tells live objects from garbage; the JDK's direct buffers force one
+        // too.
+        System.gc();
+        lastCollectionNanos = System.nanoTime();
+        liveBytes = measureUsedBytes() + bytes;
+        unreservedBoundBytes = liveBytes;
+        full = liveBytes > heapBytes * REFUSAL_SHARE;
+      }
+      return !full
+          || (bytes <= LedgerAccount.FREE_BYTES && liveBytes <= heapBytes * SMALL_REFUSAL_SHARE);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private long estimateLiveBytes(long newBytes) {
+    long usedBytes = measureUsedBytes() + newBytes;
+    long boundBytes = Math.min(unreservedBoundBytes + uncheckedBytes.getAndSet(0), usedBytes);
+    unreservedBoundBytes = boundBytes;
+    return Math.min(boundBytes + reservedBytes.get(), usedBytes);
+  }
+
+  private long measureUsedBytes() {
+    return runtime.totalMemory() - runtime.freeMemory();
+  }
 }

@@ -80,14 +80,17 @@ public final class MemoryLedger {
   }
 
   public void release(MemoryUse use, long bytes) {
-    getBalance(use).reservedBytes.addAndGet(-bytes); totalBytes.addAndGet(-bytes);
-if (use != MemoryUse.LEADERS) { HeapGuard.PROCESS.removeReservation(bytes); }
+    getBalance(use).reservedBytes.addAndGet(-bytes);
+    totalBytes.addAndGet(-bytes);
+    if (use != MemoryUse.LEADERS) {
+      HeapGuard.PROCESS.removeReservation(bytes);
+    }
   }
 
   public MuroException createRefusal(MemoryUse use) {
     return new MuroException(
         SqlState.OUT_OF_MEMORY,
-        "out of memory: %s on this node hold %d of at most %d bytes, and all work %d of %d"
+        "%s on this node exceed their memory limit: they hold %d of %d bytes, all work %d of %d"
             .formatted(
                 use.name().toLowerCase(Locale.ROOT),
                 getReservedBytes(use),
@@ -103,8 +106,11 @@ if (use != MemoryUse.LEADERS) { HeapGuard.PROCESS.removeReservation(bytes); }
       return false;
     }
     if (tryAdd(totalBytes, bytes, computeTotalLimit(limitBytes))) {
-if (use == MemoryUse.LEADERS || HeapGuard.PROCESS.tryAddReservation(bytes)) { return true; }
-totalBytes.addAndGet(-bytes); }
+      if (use == MemoryUse.LEADERS || HeapGuard.PROCESS.tryAddReservation(bytes)) {
+        return true;
+      }
+      totalBytes.addAndGet(-bytes);
+    }
     reservedBytes.addAndGet(-bytes);
     return false;
   }

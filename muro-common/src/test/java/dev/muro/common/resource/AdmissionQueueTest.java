@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  */
 class AdmissionQueueTest {
   private static final int CAPACITY_PER_MILLISECOND = 5;
+  private static final int SESSION_COUNT = 10_000;
   private static final long MILLISECOND = 1_000_000;
 
   private record Request(long arrivalMillis, Admission.Permit permit) {}
@@ -40,9 +41,9 @@ class AdmissionQueueTest {
     offerLoad(6 * CAPACITY_PER_MILLISECOND, 30_000);
     assertThat(timelyCount).isGreaterThan(30_000 * CAPACITY_PER_MILLISECOND * 95 / 100);
     assertThat(maxLoopDelayMillis).isLessThan(200);
-    assertThat(queue.getDemandFactor()).isBetween(6.0, 13.0);
+    assertThat(queue.getDemandFactor()).isBetween(3.0, 8.0);
 
-    offerLoad(CAPACITY_PER_MILLISECOND - 1, 2000);
+    offerLoad(CAPACITY_PER_MILLISECOND - 1, 3000);
     refusedCount = 0;
     offerLoad(CAPACITY_PER_MILLISECOND - 1, 2000);
     assertThat(refusedCount).isZero();
@@ -78,7 +79,9 @@ class AdmissionQueueTest {
       if (nowMillis == tickDueMillis) {
         loop.add(this::runTick);
       }
-      for (int index = 0; index < requestsPerMillisecond; index++) {
+      for (int index = 0;
+          index < requestsPerMillisecond && queue.getWaitingCount() < SESSION_COUNT;
+          index++) {
         submitRequest(nowMillis);
       }
       for (int index = 0; index < CAPACITY_PER_MILLISECOND && !paused && !loop.isEmpty(); index++) {
@@ -95,7 +98,7 @@ class AdmissionQueueTest {
   private void runTick() {
     maxLoopDelayMillis = Math.max(maxLoopDelayMillis, nowMillis - tickDueMillis);
     queue.runTick((nowMillis - tickDueMillis) * MILLISECOND);
-    tickDueMillis = nowMillis + 10;
+    tickDueMillis = nowMillis + (queue.getWaitingCount() > 0 ? 5 : 20);
   }
 
   private void submitRequest(long arrivalMillis) {

@@ -36,9 +36,9 @@ public final class BlockScan implements AutoCloseable {
       BitSet cachedColumns) {}
 
   /** The heap to build the largest block: its rows, and their encoded and compressed forms. */
-public static final long BUILD_HEAP_BYTES = 4 * BlockLoader.MAX_BLOCK_BYTES;
+  public static final long BUILD_HEAP_BYTES = 4 * BlockLoader.MAX_BLOCK_BYTES;
 
-private final BlockSource source;
+  private final BlockSource source;
   private final BlockIndex index;
   private final Request request;
   private final VectorFilter filter;

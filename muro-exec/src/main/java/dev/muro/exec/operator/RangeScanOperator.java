@@ -1,10 +1,10 @@
 package dev.muro.exec.operator;
 
-import dev.muro.exec.block.BlockScan;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TableLayout;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
+import dev.muro.exec.block.BlockScan;
 import dev.muro.exec.block.BlockSource;
 import dev.muro.exec.column.ColumnBatch;
 import dev.muro.exec.plan.TableRead;
@@ -84,8 +84,8 @@ final class RangeScanOperator implements ColumnOperator, TaskResource {
 
   private ColumnOperator openSegment(Span range) {
     long bufferBytes = slices.stream().mapToLong(SliceScan::estimateHeapBytes).sum();
-// The buffers grow while the segment is read, most of all if it builds blocks of wide rows.
-if (!memory.tryResize(slices.isEmpty() ? 0 : bufferBytes + BlockScan.BUILD_HEAP_BYTES)) {
+    // The buffers grow while the segment is read, most of all if it builds blocks of wide rows.
+    if (!memory.tryResize(slices.isEmpty() ? 0 : bufferBytes + BlockScan.BUILD_HEAP_BYTES)) {
       // Rows are slower, but need no buffers for each slice.
       close();
     }

@@ -1,9 +1,8 @@
 package dev.muro.pgwire.session;
 
-import dev.muro.pgwire.protocol.SessionMemory;
-import dev.muro.common.resource.HeapGuard;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.common.resource.HeapGuard;
 import dev.muro.pgwire.engine.ClientSession;
 import dev.muro.pgwire.engine.Engine;
 import dev.muro.pgwire.protocol.ClientConnection;
@@ -13,6 +12,7 @@ import dev.muro.pgwire.protocol.FrontendMessage;
 import dev.muro.pgwire.protocol.MessageReader;
 import dev.muro.pgwire.protocol.MessageWriter;
 import dev.muro.pgwire.protocol.MessageWriter.EmptyMessage;
+import dev.muro.pgwire.protocol.SessionMemory;
 import dev.muro.pgwire.settings.Settings;
 import dev.muro.sql.ast.Statement;
 import dev.muro.types.SqlType;
@@ -27,7 +27,7 @@ public final class Session {
   private static final Logger LOGGER = LoggerFactory.getLogger(Session.class);
   private static final Object[] NO_PARAMETERS = new Object[0];
   private static final String UNNAMED = "";
-private static final long PLAN_HEAP_BYTES = 8 * 1024;
+  private static final long PLAN_HEAP_BYTES = 8 * 1024;
 
   private final StatementCache statementCache;
   private final Engine engine;
@@ -240,9 +240,13 @@ private static final long PLAN_HEAP_BYTES = 8 * 1024;
   }
 
   private void parseStatement(FrontendMessage.Parse parse) {
-    if (parse.statementName().isEmpty()) { objects.getStatements().remove(UNNAMED); } else {
-// The session keeps the tree and its plan after the shared cache has evicted them.
-HeapGuard.PROCESS.checkRoomFor(PLAN_HEAP_BYTES + SessionMemory.estimateStatementBytes(parse.sql())); }
+    if (parse.statementName().isEmpty()) {
+      objects.getStatements().remove(UNNAMED);
+    } else {
+      // The session keeps the tree and its plan after the shared cache has evicted them.
+      HeapGuard.PROCESS.checkRoomFor(
+          PLAN_HEAP_BYTES + SessionMemory.estimateStatementBytes(parse.sql()));
+    }
     List<ParsedStatement> statements = statementCache.parse(parse.sql());
     if (statements.size() > 1) {
       throw new MuroException(

@@ -3,7 +3,6 @@ package dev.muro.server.engine;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.Views;
 import dev.muro.common.MuroException;
-import dev.muro.common.resource.HeapGuard;
 import dev.muro.common.resource.Timing;
 import dev.muro.pgwire.engine.PreparedStatement;
 import dev.muro.pgwire.engine.ResultColumn;
@@ -26,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A statement that is bound to one catalog version, with its cached plans. Thread-safe. */
 final class CompiledStatement implements PreparedStatement {
-  
 
   private final EngineServices services;
   private final SourceStatement source;
@@ -44,7 +42,7 @@ final class CompiledStatement implements PreparedStatement {
       SourceStatement source,
       List<SqlType> declaredTypes,
       StoredCatalog schema) {
-    
+
     this.services = services;
     this.source = source;
     this.schema = schema;
