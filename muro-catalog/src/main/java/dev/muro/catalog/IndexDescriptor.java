@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param constraint whether CREATE TABLE made it, so that DROP INDEX can't remove it
  * @param expressions the keys that are computed from the table's row
  * @param predicate selects the rows of a partial index
+ * @param undeclaredColumnCount how many of the last {@code columns} only come from the primary key
  */
 public record IndexDescriptor(
     int keySpaceId,
@@ -34,7 +35,7 @@ public record IndexDescriptor(
     boolean unique,
     boolean constraint,
     @AddedField List<Expression> expressions,
-    @AddedField @Nullable Expression predicate) {
+    @AddedField @Nullable Expression predicate, @AddedField int undeclaredColumnCount) {
   /**
    * The entry of {@code columns} for the first expression; further ones descend. Elsewhere, -1
    * means no column.
@@ -127,7 +128,6 @@ public record IndexDescriptor(
         requiredEqualityColumns,
         unique,
         constraint,
-        expressions,
-        predicate);
+        expressions, predicate, undeclaredColumnCount);
   }
 }

@@ -113,8 +113,7 @@ final class TableFactory {
     IndexDescriptor oldKeyIndex = table.findUniqueIndex(table.primaryKey()).orElseThrow();
     for (IndexDescriptor index : table.indexes().subList(1, table.indexes().size())) {
       List<Integer> declared =
-          index.columns().stream()
-              .filter(column -> column < 0 || !table.columns().get(column).hidden())
+          index.columns().stream().limit(index.columns().size() - index.undeclaredColumnCount()).filter(column -> column < 0 || !table.columns().get(column).hidden())
               .toList();
       Set<Integer> descending =
           declared.stream()
@@ -185,7 +184,7 @@ final class TableFactory {
             true,
             true,
             List.of(),
-            null);
+            null, 0);
     TableDescriptor table =
         new TableDescriptor(
             clustered.keySpaceId(),
@@ -283,7 +282,7 @@ final class TableFactory {
             unique,
             constraint,
             expressions,
-            predicate));
+            predicate, columns.size() - leading.size()));
     return table.withIndexes(indexes);
   }
 

@@ -1,6 +1,7 @@
 package dev.muro.planner;
 
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.postgres.PostgresCatalog;
 import dev.muro.common.MuroException;
 import dev.muro.exec.ResultCursor;
 import dev.muro.exec.RowModifier;
@@ -69,7 +70,7 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
     this.callDepth = parent == null ? 0 : parent.callDepth;
     this.evaluation =
         (parent == null
-                ? engine.attachSequences(callerEvaluation, caller.getCatalog())
+                ? engine.attachSequences(callerEvaluation, caller.getCatalog()).attach(new PostgresCatalog(caller.getCatalog(), callerEvaluation.getSettings()))
                 : callerEvaluation)
             .attach(this);
   }

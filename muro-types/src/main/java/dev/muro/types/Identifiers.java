@@ -1,7 +1,9 @@
 package dev.muro.types;
 
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The keywords that restrict identifiers, and the quoting that avoids them. */
 public final class Identifiers {
@@ -34,7 +36,9 @@ public final class Identifiers {
 
   private Identifiers() {}
 
-  public static boolean isReserved(String word) {
+  public static List<String> listKeywords() { return Stream.concat(RESERVED.stream(), COLUMN_KEYWORDS.stream()).sorted().toList(); }
+
+public static boolean isReserved(String word) {
     return RESERVED.contains(word);
   }
 

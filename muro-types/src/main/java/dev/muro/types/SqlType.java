@@ -199,7 +199,18 @@ public record SqlType(
     };
   }
 
-  /** Returns the type as it is written in SQL, such as {@code numeric(18,2)}. */
+  /** Returns this type with the modifiers of {@code typeModifier}, a result of {@link #getTypeModifier}. */
+public SqlType withTypeModifier(int typeModifier) {
+if (typeModifier < 0) { return this; }
+return switch (kind) {
+case NUMERIC -> new SqlType(kind, (typeModifier - 4) >> 16, (((typeModifier - 4) & 0x7ff) ^ 0x400) - 0x400);
+case VARCHAR, CHAR -> new SqlType(kind, typeModifier - 4, 0);
+case TIME, TIMESTAMP, TIMESTAMPTZ -> new SqlType(kind, typeModifier, 0);
+default -> kind.isArray() ? getElementType().withTypeModifier(typeModifier).getArrayType() : this;
+};
+}
+
+/** Returns the type as it is written in SQL, such as {@code numeric(18,2)}. */
   @Override
   public String toString() {
     if (enumType != null) {

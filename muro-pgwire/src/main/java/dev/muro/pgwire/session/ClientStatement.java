@@ -79,8 +79,7 @@ final class ClientStatement {
     return parameterTypes;
   }
 
-  Optional<List<ResultColumn>> getResultColumns() {
-    return resultColumns;
+  Optional<List<ResultColumn>> getResultColumns() { return getSyntax() instanceof Statement.CopyTo ? Optional.empty() : resultColumns;
   }
 
   /** Returns the engine's statement, which is prepared again if the schema has changed. */

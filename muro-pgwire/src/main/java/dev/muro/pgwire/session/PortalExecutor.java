@@ -2,6 +2,7 @@ package dev.muro.pgwire.session;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.pgwire.copy.CopyFormatter;
 import dev.muro.pgwire.copy.CopyParser;
 import dev.muro.pgwire.engine.Cancellation;
 import dev.muro.pgwire.engine.CopySink;
@@ -16,6 +17,7 @@ import dev.muro.pgwire.protocol.FrontendMessage;
 import dev.muro.pgwire.protocol.MessageReader;
 import dev.muro.pgwire.protocol.MessageWriter;
 import dev.muro.pgwire.settings.Settings;
+import dev.muro.sql.ast.CopyOptions;
 import dev.muro.sql.ast.Statement;
 import dev.muro.types.EvaluationContext;
 import java.nio.ByteBuffer;
@@ -23,6 +25,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a portal and writes its rows and its command tag. */
@@ -154,7 +157,8 @@ final class PortalExecutor {
       if (describesRows) {
         writer.writeRowDescription(columns, portal.getResultFormats());
       }
-      rowCount = writeRows(result, columns, portal.getResultFormats(), maxRowCount);
+      ZoneId timeZone = transactions.getState().settings().getTimeZone();
+rowCount = writeRows(result, maxRowCount, values -> writer.writeDataRow(values, columns, portal.getResultFormats(), timeZone));
       if (maxRowCount > 0 && rowCount == maxRowCount) {
         return null;
       }
@@ -164,9 +168,7 @@ final class PortalExecutor {
     return commandTag.startsWith("SELECT") ? "SELECT " + rowCount : commandTag;
   }
 
-  private long writeRows(
-      StatementResult result, List<ResultColumn> columns, FormatCodes formats, int maxRowCount) {
-    ZoneId timeZone = transactions.getState().settings().getTimeZone();
+  private long writeRows(StatementResult result, int maxRowCount, Consumer<@Nullable Object[]> rowWriter) {
     long rowCount = 0;
     while (maxRowCount <= 0 || rowCount < maxRowCount) {
       @Nullable Object[] row = result.fetchRow();
@@ -178,7 +180,7 @@ final class PortalExecutor {
       reader
           .getMemory()
           .reserveOutput(writer.getBufferedBytes(), row, cancellation::throwIfCancelled);
-      writer.writeDataRow(row, columns, formats, timeZone);
+      rowWriter.accept(row);
 
       rowCount++;
       cancellation.throwIfCancelled();
@@ -204,8 +206,21 @@ final class PortalExecutor {
       return StatementResult.ofTag(
           "COPY " + receiveCopy(copy, sink, context.getEvaluationContext()));
     }
-    return transaction.execute(prepared, context);
+    if (syntax instanceof Statement.CopyTo copy) {
+try (StatementResult rows = transaction.execute(prepared, context)) {
+return StatementResult.ofTag("COPY " + sendCopy(copy.options(), prepared.getResultColumns().orElseThrow(), rows));
+} }
+return transaction.execute(prepared, context);
   }
+
+private long sendCopy(CopyOptions options, List<ResultColumn> columns, StatementResult rows) {
+CopyFormatter formatter = new CopyFormatter(options, transactions.getState().settings().getTimeZone());
+writer.writeCopyOutResponse(columns.size());
+if (options.header()) { writer.writeCopyData(formatter.formatLine(columns.stream().map(ResultColumn::name).toArray(), columns.size())); }
+long rowCount = writeRows(rows, 0, row -> writer.writeCopyData(formatter.formatLine(row, columns.size())));
+writer.writeEmptyMessage(MessageWriter.EmptyMessage.COPY_DONE);
+return rowCount;
+}
 
   private long receiveCopy(Statement.CopyFrom copy, CopySink sink, EvaluationContext context) {
     batch.prepareForCopy();

@@ -48,6 +48,13 @@ final class SettingDefinitions {
           define("lc_collate", "C", null),
           define(Settings.LOCK_TIMEOUT, "0", SettingValues::normalizeDuration),
           define("max_identifier_length", "63", null),
+define("max_index_keys", "32", null),
+// The output of pg_dump sets these five.
+define("check_function_bodies", "on", SettingValues::normalizeBoolean),
+define("default_table_access_method", "heap", supportOnly("heap")),
+define("default_tablespace", "", supportOnly("")),
+define("row_security", "on", SettingValues::normalizeBoolean),
+define("xmloption", "content", permitOnly("content", "document")),
           define(SessionValues.DATABASE, "", null),
           define(Settings.MAX_STALENESS, "0", SettingValues::normalizeDuration),
           defineChoice(QuerySettings.COPY, "leader", "nearest", "cheapest"),

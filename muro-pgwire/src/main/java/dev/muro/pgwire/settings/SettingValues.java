@@ -101,7 +101,8 @@ final class SettingValues {
   }
 
   static String normalizeSearchPath(String name, String value) {
-    if (Arrays.stream(value.split(",", -1))
+// pg_dump empties the path, and then qualifies every name.
+if (!value.isEmpty() &&Arrays.stream(value.split(",", -1))
         .noneMatch(schema -> schema.trim().matches("\"?public\"?"))) {
       throw createUnsupportedValueError(name, value);
     }

@@ -244,7 +244,6 @@ final class ReadWriteTransaction extends AbstractTransaction {
     if (policy == ReadPolicy.LOCK) {
       updateRegistration(OpenTransactions.Registration::recordLocks);
     }
-    transaction.setLockTimeout(context.getLockTimeout());
     if (needsInitialSavepoint && initialSavepoint == null) {
       initialSavepoint = transaction.createSavepoint();
     }

@@ -1,11 +1,11 @@
 package dev.muro.sql.ast;
 
 /**
- * The options of COPY FROM STDIN, validated, with the format's defaults filled in.
+ * The options of COPY, validated, with the format's defaults filled in.
  *
  * @param csv true for the CSV format, false for the text format
  * @param nullText the unquoted field that means NULL
- * @param header whether the first line is skipped
+ * @param header whether the first line has the column names
  * @param quote the CSV quote character
  * @param escape the CSV escape character
  */

@@ -100,7 +100,10 @@ public sealed interface Expr {
   /** {@code name => value} in a call. */
   record NamedArgument(String name, Expr value) implements Expr {}
 
-  /** One branch of CASE. */
+  /** {@code (row).name}. */
+record Field(Expr row, String name) implements Expr {}
+
+/** One branch of CASE. */
   record When(Expr condition, Expr result) {}
 
   /**

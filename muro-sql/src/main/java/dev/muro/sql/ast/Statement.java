@@ -76,7 +76,10 @@ public sealed interface Statement {
   record CopyFrom(QualifiedName table, List<String> columns, CopyOptions options)
       implements Statement {}
 
-  /** EXPLAIN of a SELECT, INSERT, UPDATE or DELETE. */
+  /** COPY TO STDOUT of the rows of {@code source}. */
+record CopyTo(Statement source, CopyOptions options) implements Statement {}
+
+/** EXPLAIN of a SELECT, INSERT, UPDATE or DELETE. */
   record Explain(boolean analyze, Statement statement) implements Statement {}
 
   /** DO with a {@code body} in PL/pgSQL. */

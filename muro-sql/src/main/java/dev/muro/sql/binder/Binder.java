@@ -3,6 +3,7 @@ package dev.muro.sql.binder;
 import dev.muro.catalog.Catalog;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.ResultColumn;
@@ -95,7 +96,12 @@ public final class Binder {
       case Statement.Select _, Statement.Insert _, Statement.Update _, Statement.Delete _ ->
           new DataStatementBinder(context).bindStatement(statement);
       case Statement.CopyFrom copy -> new ModificationBinder(context).bindCopy(copy);
-      case Statement.Explain explain -> {
+      case Statement.CopyTo copy -> {
+BoundStatement source = bindStatement(copy.source(), context);
+if (!source.returnsRows()) { throw SqlErrors.createUnsupported("COPY of a statement without RETURNING"); }
+yield source;
+}
+case Statement.Explain explain -> {
         BoundStatement target = bindStatement(explain.statement(), context);
         yield new BoundStatement(
             new BoundStatement.Explain(target.action(), explain.analyze()),

@@ -115,6 +115,7 @@ final class ExpressionBinder {
       case Expr.ScalarSubquery(Query query) -> bindScalarSubquery(query);
       case Expr.Row _ -> throw SqlErrors.createUnsupported("row value outside a comparison");
       case Expr.Cast cast -> bindCast(cast);
+case Expr.Field(Expr row, String name) -> SystemCatalogBinder.selectField(bind(row), name);
       case Expr.Array(List<Expr> elements) -> builder.buildArray(bindAll(elements), null);
       case Expr.ArraySubquery(Query query) ->
           new ArraySubqueries(context).collectRows(bindSubquery(query));
@@ -208,8 +209,7 @@ final class ExpressionBinder {
 
   private Expression bindCast(Expr.Cast cast) {
     SqlType type = context.getRelations().resolveType(cast.type());
-    return builder.cast(
-        cast.operand() instanceof Expr.Array(List<Expr> elements) && type.kind().isArray()
+    return new SystemCatalogBinder(context).castValue(cast.operand() instanceof Expr.Array(List<Expr> elements) && type.kind().isArray()
             ? builder.buildArray(bindAll(elements), type.getElementType())
             : bind(cast.operand()),
         type);
@@ -377,7 +377,12 @@ final class ExpressionBinder {
     if (SetFunctions.isSetFunction(call.name())) {
       return bindSetFunction(call);
     }
-    RoutineCallBinder routines = new RoutineCallBinder(context);
+    NamedValue systemCall = new SystemCatalogBinder(context).bindCall(call, this);
+if (systemCall != null) {
+if (windows == null && !context.collectRowSetValues(List.of(systemCall.value())).isEmpty()) { throw SqlErrors.createUnsupported("set-returning function in " + clauseName); }
+return systemCall.value();
+}
+RoutineCallBinder routines = new RoutineCallBinder(context);
     RoutineCallBinder.BoundCall routineCall = routines.bindCall(call, this, false);
     if (routineCall != null) {
       return routines.toValue(routineCall, windows != null);

@@ -107,7 +107,9 @@ final class FromBinder {
       return createSource(
           context.createRelation(new LogicalPlan.SystemViewScan(view)), alias, names);
     }
-    // FOR SHARE needs no flag on the scan: every read of a read-write transaction is share-locked.
+    QueryBlock systemRelation = new SystemCatalogBinder(context).bindRelation(item.name());
+if (systemRelation != null) { return createSource(systemRelation.from(), alias, systemRelation.getOutputNames()); }
+// FOR SHARE needs no flag on the scan: every read of a read-write transaction is share-locked.
     Query.Locking lock = findLocking(alias);
     if (lock != null) {
       context.recordRowLocking();
@@ -171,8 +173,11 @@ final class FromBinder {
     if (routineCall != null) {
       return bindRoutineRows(item, routineCall);
     }
-    List<SetFunctions.Column> outputs;
-    if (SetFunctions.isSetFunction(call.name())) {
+    NamedValue systemCall = new SystemCatalogBinder(context).bindCall(call, binder);
+List<SetFunctions.Column> outputs;
+if (systemCall != null && context.findDeferredValue(systemCall.value()) instanceof DeferredValue.Element(Expression array)) {
+outputs = List.of(new SetFunctions.Column(systemCall.name(), array, systemCall.value().type()));
+} else if (SetFunctions.isSetFunction(call.name())) {
       outputs = SetFunctions.buildColumns(builder, call.name(), binder.bindAll(call.arguments()));
     } else {
       Expression value = binder.bind(call);

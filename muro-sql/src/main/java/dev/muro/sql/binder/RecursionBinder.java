@@ -41,7 +41,7 @@ final class RecursionBinder {
     ColumnReference previousRows = context.createColumn(SqlType.RECORD);
     CommonTable self =
         new CommonTable(
-            readRows(previousRows, types),
+            new RowSetPlanner(context).readRows(previousRows, types),
             FromBinder.applyColumnAliases(table.name(), anchor.getOutputNames(), table.columns()));
     QueryBlock step = queries.bindQuery(union.right(), scope.addCommonTable(table.name(), self));
     if (self.getReferenceCount() == 0) {
@@ -88,16 +88,5 @@ final class RecursionBinder {
         anchor.getOutputNames());
   }
 
-  /** Returns the relation of {@code rows}, a record of records. */
-  private Relation readRows(ColumnReference rows, List<SqlType> types) {
-    ColumnReference row = context.createColumn(SqlType.RECORD);
-    List<Expression> fields =
-        IntStream.range(0, types.size())
-            .mapToObj(
-                index -> PlanFunctions.getField(row, index, types.get(index).withoutModifiers()))
-            .toList();
-    return Relation.SINGLE_ROW
-        .unnest(List.of(rows), List.of(row, context.createColumn(SqlType.INT8)))
-        .project(fields, context.createColumnsFor(fields));
-  }
+  
 }

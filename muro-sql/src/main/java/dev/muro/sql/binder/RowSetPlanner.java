@@ -14,6 +14,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Adds the operators of window functions and of set-returning functions to a relation. */
@@ -90,7 +91,14 @@ final class RowSetPlanner {
                 List.of(position == null ? context.createColumn(SqlType.INT8) : position)));
   }
 
-  private LogicalPlan planSeries(Expression.Call call) {
+  /** Returns the relation of {@code rows}, a record of records. */
+Relation readRows(Expression rows, List<SqlType> types) {
+ColumnReference row = context.createColumn(SqlType.RECORD);
+List<Expression> fields = IntStream.range(0, types.size()).mapToObj(index -> PlanFunctions.getField(row, index, types.get(index).withoutModifiers())).toList();
+return Relation.SINGLE_ROW.unnest(List.of(rows), List.of(row, context.createColumn(SqlType.INT8))).project(fields, context.createColumnsFor(fields));
+}
+
+private LogicalPlan planSeries(Expression.Call call) {
     SqlType type = call.type().getElementType();
     List<Expression> arguments = Relation.SINGLE_ROW.resolveAll(call.arguments());
     ExpressionBuilder builder = context.getBuilder();

@@ -67,7 +67,7 @@ final class ViewBinder {
     return relation;
   }
 
-  private static Query parseQuery(String sql) {
+  static Query parseQuery(String sql) {
     return ((Statement.Select) SqlParser.parse(sql).getFirst()).query();
   }
 }

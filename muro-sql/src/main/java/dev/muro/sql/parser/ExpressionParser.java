@@ -341,7 +341,8 @@ final class ExpressionParser {
       return new Expr.ScalarSubquery(queries.parseParenthesizedQuery());
     }
     List<Expr> fields = tokens.parseParenthesizedList(this::parseExpression);
-    return fields.size() == 1 ? fields.getFirst() : new Expr.Row(fields);
+    Expr value = fields.size() == 1 ? fields.getFirst() : new Expr.Row(fields);
+return tokens.accept(".") ? new Expr.Field(value, tokens.next().text()) : value;
   }
 
   private Expr parseNamed() {

@@ -79,7 +79,7 @@ public final class SqlParser {
       case "truncate" -> new SchemaParser(tokens, queries.getExpressionParser()).parseTruncate();
       case "vacuum" -> new UtilityParser(tokens).parseMaintenance("VACUUM");
       case "analyze", "analyse" -> new UtilityParser(tokens).parseMaintenance("ANALYZE");
-      case "copy" -> new UtilityParser(tokens).parseCopy();
+      case "copy" -> new UtilityParser(tokens).parseCopy(this::parseExplainable);
       case "explain" -> new UtilityParser(tokens).parseExplain(this::parseExplainable);
       case "call" -> parseCall();
       case "begin" -> session.parseBegin();

@@ -4,7 +4,11 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.CopyOptions;
+import dev.muro.sql.ast.Expr;
+import dev.muro.sql.ast.FromItem;
 import dev.muro.sql.ast.QualifiedName;
+import dev.muro.sql.ast.Query;
+import dev.muro.sql.ast.SelectItem;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.parser.Token.Kind;
 import java.util.LinkedHashMap;
@@ -65,20 +69,24 @@ final class UtilityParser {
     return new Statement.Maintenance(commandTag, names);
   }
 
-  Statement parseCopy() {
-    if (tokens.isAt("(")) {
-      throw SqlErrors.createUnsupported("COPY TO");
-    }
-    QualifiedName table = tokens.parseQualifiedName();
-    List<String> columns = tokens.parseOptionalColumnList();
-    if (tokens.isAt("to")) {
-      throw SqlErrors.createUnsupported("COPY TO");
-    }
-    tokens.expect("from");
-    if (tokens.peek().kind() == Kind.STRING || tokens.isAt("program")) {
-      throw SqlErrors.createUnsupported("COPY from a server file or program");
-    }
-    tokens.expect("stdin");
+  Statement parseCopy(Supplier<Statement> sourceParser) {
+if (tokens.accept("(")) {
+Statement source = sourceParser.get();
+tokens.expect(")", "to");
+return new Statement.CopyTo(source, parseCopyOptions("stdout"));
+}
+QualifiedName table = tokens.parseQualifiedName();
+List<String> columns = tokens.parseOptionalColumnList();
+if (tokens.accept("from")) { return new Statement.CopyFrom(table, columns, parseCopyOptions("stdin")); }
+tokens.expect("to");
+List<SelectItem> items = columns.isEmpty() ? List.of(new SelectItem.Star(null)) : columns.stream().<SelectItem>map(name -> new SelectItem.Value(new Expr.Column(null, name), null)).toList();
+Query query = Query.of(new Query.SelectBlock(false, List.of(), items, List.of(new FromItem.Table(table, null)), null, List.of(), null, Map.of()));
+return new Statement.CopyTo(new Statement.Select(query), parseCopyOptions("stdout"));
+}
+
+private CopyOptions parseCopyOptions(String streamName) {
+if (tokens.peek().kind() == Kind.STRING || tokens.isAt("program")) { throw SqlErrors.createUnsupported("COPY with a server file or program"); }
+tokens.expect(streamName);
     tokens.accept("with");
     Map<String, String> options = new LinkedHashMap<>();
     if (tokens.isAt("(")) {
@@ -89,7 +97,7 @@ final class UtilityParser {
     if (tokens.isAt("where")) {
       throw SqlErrors.createUnsupported("COPY ... WHERE");
     }
-    return new Statement.CopyFrom(table, columns, createCopyOptions(options));
+    return createCopyOptions(options);
   }
 
   private void parseOptionList(Map<String, String> options) {

@@ -112,7 +112,7 @@ class BinderTest {
       strings = {
         "SELECT (SELECT max(team_id) FROM pairs) FROM teams",
         "DELETE FROM pairs RETURNING (SELECT 1)",
-        "SELECT * FROM pg_catalog.pg_class"
+        "SELECT * FROM pg_catalog.pg_largeobject"
       })
   void rejectsWhatItCannotPlanCorrectly(String sql) {
     assertThat(captureSqlState(sql)).isEqualTo(SqlState.FEATURE_NOT_SUPPORTED);

@@ -99,7 +99,7 @@ class SqlParserTest {
           CREATE INDEX ON t (a) INCLUDE (b)                       | INCLUDE
           CREATE VIEW v AS SELECT 1 WITH CHECK OPTION             | CREATE VIEW
           LISTEN c                                                | LISTEN
-          COPY t TO STDOUT                                        | COPY TO
+          COPY t TO 'file'                                        | server file
           """)
   void namesUnsupportedFeatures(String sql, String expectedFeature) {
     MuroException failure = captureFailure(sql);

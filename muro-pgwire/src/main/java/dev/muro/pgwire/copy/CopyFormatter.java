@@ -1,0 +1,55 @@
+package dev.muro.pgwire.copy;
+
+import dev.muro.sql.ast.CopyOptions;
+import dev.muro.types.format.TextFormat;
+import java.nio.charset.StandardCharsets;
+import java.time.ZoneId;
+import org.jspecify.annotations.Nullable;
+
+/** Formats the lines of COPY TO. Timestamps are shown in {@code timeZone}. */
+public record CopyFormatter(CopyOptions options, ZoneId timeZone) {
+  private static final String ESCAPED_CHARACTERS = "\b\f\n\r\t\u000b\\";
+  private static final String ESCAPE_LETTERS = "bfnrtv\\";
+
+  /** Returns the line of the first {@code columnCount} elements of {@code row}. */
+  public byte[] formatLine(@Nullable Object[] row, int columnCount) {
+    StringBuilder line = new StringBuilder();
+    for (int index = 0; index < columnCount; index++) {
+      if (index > 0) { line.append(options.delimiter()); }
+      Object value = row[index];
+      if (value == null) {
+        line.append(options.nullText());
+      } else if (options.csv()) {
+        appendCsvField(line, TextFormat.format(value, timeZone), columnCount == 1);
+      } else {
+        appendTextField(line, TextFormat.format(value, timeZone));
+      }
+    }
+    return line.append('\n').toString().getBytes(StandardCharsets.UTF_8);
+  }
+
+  private void appendTextField(StringBuilder line, String text) {
+    for (int offset = 0; offset < text.length(); offset++) {
+      char character = text.charAt(offset);
+      int escapeIndex = ESCAPED_CHARACTERS.indexOf(character);
+      if (escapeIndex >= 0 || character == options.delimiter()) { line.append('\\'); }
+      line.append(escapeIndex >= 0 ? ESCAPE_LETTERS.charAt(escapeIndex) : character);
+    }
+  }
+
+  private void appendCsvField(StringBuilder line, String text, boolean isOnlyField) {
+    boolean needsQuotes = text.equals(options.nullText()) || (isOnlyField && text.equals("\\."))
+        || text.indexOf(options.delimiter()) >= 0 || text.indexOf(options.quote()) >= 0 || text.indexOf('\n') >= 0 || text.indexOf('\r') >= 0;
+    if (!needsQuotes) {
+      line.append(text);
+      return;
+    }
+    line.append(options.quote());
+    for (int offset = 0; offset < text.length(); offset++) {
+      char character = text.charAt(offset);
+      if (character == options.quote() || character == options.escape()) { line.append(options.escape()); }
+      line.append(character);
+    }
+    line.append(options.quote());
+  }
+}

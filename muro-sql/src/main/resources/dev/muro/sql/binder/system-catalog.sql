@@ -1,0 +1,188 @@
+-- PostgreSQL's system catalog, over the tables of BaseTable in the schema muro_catalog.
+-- The binder inlines these views and functions.
+
+CREATE VIEW pg_catalog.pg_namespace (oid, nspname, nspowner, nspacl) AS
+  SELECT column1::oid, column2::name, 10::oid, NULL::text[]
+  FROM (VALUES (11, 'pg_catalog'), (2200, 'public'), (13000, 'information_schema')) v;
+
+CREATE VIEW pg_catalog.pg_class AS
+  SELECT oid, relname, 2200::oid relnamespace, 0::oid reltype, 0::oid reloftype, 10::oid relowner,
+    CASE relkind WHEN 'r' THEN 2 WHEN 'i' THEN 403 ELSE 0 END::oid relam, 0::oid reltablespace, 0 relpages,
+    '-1'::real reltuples, 0::oid reltoastrelid, relhasindex, false relisshared, 'p'::"char" relpersistence, relkind, relnatts,
+    relchecks, false relhasrules, relhastriggers, false relhassubclass, false relrowsecurity, false relforcerowsecurity,
+    'd'::"char" relreplident, false relispartition, NULL::text[] relacl, NULL::text[] reloptions, NULL::text relpartbound
+  FROM muro_catalog.relations;
+
+CREATE VIEW pg_catalog.pg_attribute AS
+  SELECT attrelid, attname, atttypid, -1 attstattarget, attlen, attnum, atttypmod,
+    CASE attlen WHEN -1 THEN 'x' ELSE 'p' END::"char" attstorage, ''::"char" attcompression, attnotnull,
+    default_text IS NOT NULL atthasdef, attidentity, ''::"char" attgenerated, false attisdropped, true attislocal,
+    0 attinhcount, 0::oid attcollation, NULL::text[] attacl, NULL::text[] attoptions
+  FROM muro_catalog.columns;
+
+CREATE VIEW pg_catalog.pg_attrdef (adrelid, adnum, adbin) AS
+  SELECT attrelid, attnum, default_text FROM muro_catalog.columns WHERE default_text IS NOT NULL;
+
+CREATE VIEW pg_catalog.pg_index AS
+  SELECT indexrelid, indrelid, cardinality(keys)::int2 indnatts, cardinality(keys)::int2 indnkeyatts, indisunique,
+    false indnullsnotdistinct, indisprimary, false indisexclusion, true indimmediate, false indisclustered, true indisvalid,
+    true indisready, true indislive, false indisreplident, array_to_string(keys, ' ')::int2vector indkey,
+    array_to_string(options, ' ')::int2vector indoption, indexprs, indpred
+  FROM muro_catalog.indexes;
+
+CREATE VIEW pg_catalog.pg_constraint AS
+  SELECT oid, conname, 2200::oid connamespace, contype, false condeferrable, false condeferred, true convalidated, conrelid,
+    0::oid contypid, conindid, 0::oid conparentid, confrelid, CASE contype WHEN 'f' THEN 'a' ELSE ' ' END::"char" confupdtype,
+    CASE contype WHEN 'f' THEN 'a' ELSE ' ' END::"char" confdeltype,
+    CASE contype WHEN 'f' THEN 's' ELSE ' ' END::"char" confmatchtype, true conislocal, conkey, confkey
+  FROM muro_catalog.constraints;
+
+CREATE VIEW pg_catalog.pg_type AS
+  SELECT oid, typname, CASE WHEN is_user_type THEN 2200 ELSE 11 END::oid typnamespace, 10::oid typowner, typlen,
+    CASE typcategory WHEN 'E' THEN 'e' WHEN 'P' THEN 'p' ELSE 'b' END::"char" typtype, typcategory, true typisdefined,
+    ','::"char" typdelim, 0::oid typrelid, typelem, typarray, CASE left(typname, 1) WHEN '_' THEN 750 ELSE 0 END::regproc typinput,
+    false typnotnull, 0::oid typbasetype, -1 typtypmod, 0 typndims, 0::oid typcollation, NULL::text typdefault, NULL::text[] typacl
+  FROM muro_catalog.types;
+
+CREATE VIEW pg_catalog.pg_enum AS TABLE muro_catalog.enum_labels;
+
+CREATE VIEW pg_catalog.pg_sequence AS
+  SELECT seqrelid, seqtypid, seqstart, seqincrement, seqmax, seqmin, 1::int8 seqcache, seqcycle FROM muro_catalog.sequences;
+
+CREATE VIEW pg_catalog.pg_depend AS
+  SELECT 1259::oid classid, seqrelid objid, 0 objsubid, 1259::oid refclassid, owner_oid refobjid, owner_column refobjsubid,
+    CASE WHEN is_identity THEN 'i' ELSE 'a' END::"char" deptype
+  FROM muro_catalog.sequences WHERE owner_oid IS NOT NULL;
+
+CREATE VIEW pg_catalog.pg_language (oid, lanname) AS VALUES (14::oid, 'sql'::name), (13001::oid, 'plpgsql'::name);
+
+CREATE VIEW pg_catalog.pg_proc AS
+  SELECT r.oid, proname, 2200::oid pronamespace, 10::oid proowner, l.oid prolang, prokind, false prosecdef, proisstrict, proretset,
+    provolatile, 'u'::"char" proparallel, cardinality(input_types)::int2 pronargs, prorettype,
+    array_to_string(input_types, ' ')::oidvector proargtypes, proallargtypes, proargmodes, proargnames, prosrc, NULL::text[] proacl
+  FROM muro_catalog.routines r JOIN pg_catalog.pg_language l USING (lanname);
+
+CREATE VIEW pg_catalog.pg_description AS TABLE muro_catalog.comments;
+
+CREATE VIEW pg_catalog.pg_settings AS TABLE muro_catalog.settings;
+
+CREATE VIEW pg_catalog.pg_am (oid, amname, amtype) AS VALUES (2::oid, 'heap'::name, 't'::"char"), (403::oid, 'btree'::name, 'i'::"char");
+
+CREATE VIEW pg_catalog.pg_database AS
+  SELECT 13002::oid oid, current_database() datname, 10::oid datdba, 6 AS encoding, 'c'::"char" datlocprovider, false datistemplate,
+    true datallowconn, -1 datconnlimit, 'C' datcollate, 'C' datctype, NULL::text daticulocale, NULL::text[] datacl;
+
+CREATE VIEW pg_catalog.pg_roles AS
+  SELECT 10::oid oid, current_user rolname, false rolsuper, true rolinherit, false rolcreaterole, false rolcreatedb, true rolcanlogin,
+    false rolreplication, -1 rolconnlimit, NULL::timestamptz rolvaliduntil, false rolbypassrls;
+
+CREATE VIEW pg_catalog.pg_tables AS
+  SELECT 'public'::name schemaname, relname tablename, current_user tableowner, NULL::name tablespace, relhasindex hasindexes
+  FROM muro_catalog.relations WHERE relkind = 'r';
+
+CREATE VIEW pg_catalog.pg_views AS
+  SELECT 'public'::name schemaname, relname viewname, current_user viewowner, definition FROM muro_catalog.relations WHERE relkind = 'v';
+
+CREATE VIEW pg_catalog.pg_indexes AS
+  SELECT 'public'::name schemaname, t.relname tablename, i.relname indexname, NULL::name tablespace, i.definition indexdef
+  FROM muro_catalog.indexes JOIN muro_catalog.relations t ON t.oid = indrelid JOIN muro_catalog.relations i ON i.oid = indexrelid;
+
+-- The catalogs of features that Muro lacks are empty.
+
+CREATE VIEW pg_catalog.pg_auth_members AS SELECT 0::oid roleid, 0::oid member WHERE false;
+CREATE VIEW pg_catalog.pg_collation AS SELECT 0::oid oid, ''::name collname, 0::oid collnamespace WHERE false;
+CREATE VIEW pg_catalog.pg_extension AS SELECT 0::oid oid, ''::name extname, 0::oid extnamespace, '' extversion WHERE false;
+CREATE VIEW pg_catalog.pg_inherits AS SELECT 0::oid inhrelid, 0::oid inhparent, 0 inhseqno, false inhdetachpending WHERE false;
+CREATE VIEW pg_catalog.pg_partitioned_table AS SELECT 0::oid partrelid, ''::"char" partstrat WHERE false;
+CREATE VIEW pg_catalog.pg_policy AS
+  SELECT ''::name polname, 0::oid polrelid, ''::"char" polcmd, false polpermissive, NULL::oid[] polroles, '' polqual, '' polwithcheck
+  WHERE false;
+CREATE VIEW pg_catalog.pg_publication AS SELECT 0::oid oid, ''::name pubname, false puballtables WHERE false;
+CREATE VIEW pg_catalog.pg_publication_namespace AS SELECT 0::oid pnpubid, 0::oid pnnspid WHERE false;
+CREATE VIEW pg_catalog.pg_publication_rel AS SELECT 0::oid prpubid, 0::oid prrelid, '' prqual, NULL::int2[] prattrs WHERE false;
+CREATE VIEW pg_catalog.pg_statistic_ext AS
+  SELECT 0::oid oid, 0::oid stxrelid, ''::name stxname, 0::oid stxnamespace, 0 stxstattarget, NULL::"char"[] stxkind WHERE false;
+CREATE VIEW pg_catalog.pg_trigger AS
+  SELECT 0::oid oid, 0::oid tgrelid, 0::oid tgparentid, ''::name tgname, ''::"char" tgenabled, false tgisinternal WHERE false;
+
+CREATE VIEW information_schema.schemata AS
+  SELECT current_database() catalog_name, nspname schema_name, current_user schema_owner FROM pg_catalog.pg_namespace;
+
+CREATE VIEW information_schema.tables AS
+  SELECT current_database() table_catalog, 'public'::name table_schema, relname table_name,
+    CASE relkind WHEN 'r' THEN 'BASE TABLE' ELSE 'VIEW' END::varchar table_type
+  FROM muro_catalog.relations WHERE relkind IN ('r', 'v');
+
+CREATE VIEW information_schema.views AS
+  SELECT current_database() table_catalog, schemaname table_schema, viewname table_name, definition::varchar view_definition
+  FROM pg_catalog.pg_views;
+
+CREATE VIEW information_schema.columns AS
+  SELECT current_database() table_catalog, 'public'::name table_schema, relname table_name, attname column_name,
+    attnum::int ordinal_position, default_text::varchar column_default, CASE WHEN attnotnull THEN 'NO' ELSE 'YES' END::varchar(3) is_nullable,
+    CASE typcategory WHEN 'A' THEN 'ARRAY' WHEN 'E' THEN 'USER-DEFINED' ELSE format_type(atttypid, NULL) END::varchar data_type,
+    CASE WHEN typname IN ('varchar', 'bpchar') THEN nullif(atttypmod, -1) - 4 END character_maximum_length,
+    CASE WHEN typname IN ('int2', 'int4', 'int8') THEN 8 * attlen WHEN typname = 'numeric' THEN (nullif(atttypmod, -1) - 4) / 65536
+      WHEN typname = 'float4' THEN 24 WHEN typname = 'float8' THEN 53 END numeric_precision,
+    CASE WHEN typname IN ('int2', 'int4', 'int8') THEN 0 WHEN typname = 'numeric' THEN (nullif(atttypmod, -1) - 4) % 65536 END numeric_scale,
+    CASE WHEN typname = 'date' THEN 0 WHEN typcategory IN ('D', 'T') THEN coalesce(nullif(atttypmod, -1), 6) END datetime_precision,
+    CASE WHEN is_user_type THEN 'public' ELSE 'pg_catalog' END::name udt_schema, typname udt_name,
+    CASE attidentity WHEN '' THEN 'NO' ELSE 'YES' END::varchar(3) is_identity,
+    CASE attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT' END::varchar identity_generation, 'NEVER'::varchar is_generated
+  FROM muro_catalog.columns JOIN muro_catalog.relations r ON r.oid = attrelid JOIN muro_catalog.types t ON t.oid = atttypid
+  WHERE relkind IN ('r', 'v');
+
+CREATE VIEW information_schema.table_constraints AS
+  SELECT current_database() constraint_catalog, 'public'::name constraint_schema, conname constraint_name,
+    current_database() table_catalog, 'public'::name table_schema, relname table_name,
+    CASE contype WHEN 'p' THEN 'PRIMARY KEY' WHEN 'u' THEN 'UNIQUE' WHEN 'f' THEN 'FOREIGN KEY' ELSE 'CHECK' END::varchar constraint_type
+  FROM muro_catalog.constraints JOIN muro_catalog.relations r ON r.oid = conrelid;
+
+CREATE VIEW information_schema.key_column_usage AS
+  SELECT current_database() constraint_catalog, 'public'::name constraint_schema, conname constraint_name,
+    current_database() table_catalog, 'public'::name table_schema, relname table_name, attname column_name,
+    array_position(conkey, attnum) ordinal_position
+  FROM muro_catalog.constraints JOIN muro_catalog.relations r ON r.oid = conrelid JOIN muro_catalog.columns ON attrelid = conrelid
+  WHERE contype <> 'c' AND attnum = ANY (conkey);
+
+CREATE VIEW information_schema.sequences AS
+  SELECT current_database() sequence_catalog, 'public'::name sequence_schema, relname sequence_name,
+    format_type(seqtypid, NULL)::varchar data_type, seqstart::varchar start_value, seqmin::varchar minimum_value,
+    seqmax::varchar maximum_value, seqincrement::varchar increment, CASE WHEN seqcycle THEN 'YES' ELSE 'NO' END::varchar(3) cycle_option
+  FROM muro_catalog.sequences JOIN muro_catalog.relations ON oid = seqrelid WHERE NOT is_identity;
+
+CREATE VIEW information_schema.routines AS
+  SELECT current_database() routine_catalog, 'public'::name routine_schema, proname routine_name,
+    CASE prokind WHEN 'p' THEN 'PROCEDURE' ELSE 'FUNCTION' END::varchar routine_type, prosrc::varchar routine_definition
+  FROM muro_catalog.routines;
+
+CREATE FUNCTION current_schemas(_implicit bool) RETURNS name[]
+  RETURN CASE WHEN _implicit THEN '{pg_catalog,public}'::name[] ELSE '{public}' END;
+CREATE FUNCTION obj_description(_oid oid, _catalog name = NULL) RETURNS text
+  RETURN (SELECT description FROM muro_catalog.comments WHERE objoid = _oid AND objsubid = 0);
+CREATE FUNCTION col_description(_oid oid, _column int) RETURNS text
+  RETURN (SELECT description FROM muro_catalog.comments WHERE objoid = _oid AND objsubid = _column);
+CREATE FUNCTION pg_get_expr(_text text, _oid oid, _pretty bool = false) RETURNS text RETURN _text;
+CREATE FUNCTION pg_get_viewdef(_oid oid, _pretty bool = false) RETURNS text
+  RETURN (SELECT definition FROM muro_catalog.relations WHERE oid = _oid AND relkind = 'v');
+CREATE FUNCTION pg_get_indexdef(_oid oid, _column int = 0, _pretty bool = false) RETURNS text
+  RETURN CASE _column WHEN 0 THEN (SELECT definition FROM muro_catalog.relations WHERE oid = _oid AND relkind = 'i')
+    ELSE (SELECT attname::text FROM muro_catalog.columns WHERE attrelid = _oid AND attnum = _column) END;
+CREATE FUNCTION pg_get_constraintdef(_oid oid, _pretty bool = false) RETURNS text
+  RETURN regexp_replace((SELECT definition FROM muro_catalog.constraints WHERE oid = _oid),
+    '^CHECK \(\((.*)\)\)$', CASE WHEN _pretty THEN 'CHECK (\1)' ELSE 'CHECK ((\1))' END);
+CREATE FUNCTION pg_get_function_arguments(_oid oid) RETURNS text RETURN (SELECT arguments FROM muro_catalog.routines WHERE oid = _oid);
+CREATE FUNCTION pg_get_function_result(_oid oid) RETURNS text RETURN (SELECT result FROM muro_catalog.routines WHERE oid = _oid);
+CREATE FUNCTION pg_get_userbyid(_oid oid) RETURNS name RETURN CASE _oid WHEN 10 THEN current_user END;
+CREATE FUNCTION pg_encoding_to_char(_encoding int) RETURNS name RETURN CASE _encoding WHEN 6 THEN 'UTF8' END;
+CREATE FUNCTION pg_get_keywords(OUT word text) RETURN unnest(ARRAY(TABLE muro_catalog.keywords));
+
+-- With one schema, every object is visible. There are no triggers, statistics objects, publications or partitions.
+
+CREATE FUNCTION pg_table_is_visible(_oid oid) RETURNS bool RETURN true;
+CREATE FUNCTION pg_type_is_visible(_oid oid) RETURNS bool RETURN true;
+CREATE FUNCTION pg_function_is_visible(_oid oid) RETURNS bool RETURN true;
+CREATE FUNCTION pg_get_triggerdef(_oid oid, _pretty bool = false) RETURNS text RETURN NULL;
+CREATE FUNCTION pg_get_statisticsobjdef_columns(_oid oid) RETURNS text RETURN NULL;
+CREATE FUNCTION pg_relation_is_publishable(_oid regclass) RETURNS bool RETURN false;
+CREATE FUNCTION pg_partition_ancestors(_oid regclass, OUT relid regclass) RETURN unnest('{}'::regclass[]);

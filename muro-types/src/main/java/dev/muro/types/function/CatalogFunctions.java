@@ -1,0 +1,59 @@
+package dev.muro.types.function;
+
+import static dev.muro.types.TypeKind.ANY;
+import static dev.muro.types.TypeKind.BOOLEAN;
+import static dev.muro.types.TypeKind.INT4;
+import static dev.muro.types.TypeKind.OID;
+import static dev.muro.types.TypeKind.RECORD;
+import static dev.muro.types.TypeKind.REGCLASS;
+import static dev.muro.types.TypeKind.TEXT;
+
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.types.CatalogAccess;
+import dev.muro.types.EvaluationContext;
+import dev.muro.types.NamedOid;
+import dev.muro.types.SqlArray;
+import dev.muro.types.SqlType;
+import dev.muro.types.TypeKind;
+import dev.muro.types.expr.Expression;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The functions that read a {@link CatalogAccess}. */
+public final class CatalogFunctions {
+  private CatalogFunctions() {}
+
+  static void register(FunctionList functions) {
+    functions.addStable("$catalog_rows", List.of(TEXT), RECORD, (values, context) -> getCatalog(context).readRows((String) values[0]));
+    functions.addUnary("$number_elements", ANY, RECORD, value -> numberElements((SqlArray) value));
+functions.addStable("to_regclass", List.of(TEXT), REGCLASS, (values, context) -> getCatalog(context).findObject(REGCLASS, (String) values[0]));
+    functions.addStable("$catalog_object", List.of(TEXT, TEXT), ANY, (values, context) -> getObject(TypeKind.valueOf((String) values[0]), (String) values[1], context));
+    functions.add(new FunctionDefinition("format_type", List.of(OID, INT4), false, TEXT, Volatility.STABLE,
+        (FunctionBody.NullAware) (values, context) -> values[0] instanceof Long oid ? getCatalog(context).formatType(oid, values[1] instanceof Long modifier ? modifier.intValue() : -1) : null));
+  }
+
+  /** Returns a call of {@link CatalogAccess#readRows}. */
+  public static Expression buildRows(String tableName) { return PlanFunctions.call("catalog_rows", List.of(Expression.Constant.of(tableName, SqlType.TEXT)), SqlType.RECORD); }
+
+  /** Returns the cast of {@code text}, a name or a number, to {@code type}, such as regclass. */
+  public static Expression buildCast(Expression text, SqlType type) { return PlanFunctions.call("catalog_object", List.of(Expression.Constant.of(type.kind().name(), SqlType.TEXT), text), type); }
+
+  private static SqlArray numberElements(SqlArray array) {
+return SqlArray.of(IntStream.range(0, array.size()).mapToObj(index -> SqlArray.of(Arrays.asList(array.get(index), index + 1L))).toList());
+}
+
+private static NamedOid getObject(TypeKind kind, String text, EvaluationContext context) {
+    NamedOid object = getCatalog(context).findObject(kind, text);
+    if (object != null) { return object; }
+    String suffix = " \"" + text + "\" does not exist";
+    throw switch (kind) {
+      case REGCLASS -> new MuroException(SqlState.UNDEFINED_TABLE, "relation" + suffix);
+      case REGPROC -> new MuroException(SqlState.UNDEFINED_FUNCTION, "function" + suffix);
+      default -> new MuroException(SqlState.INVALID_SCHEMA_NAME, "schema" + suffix);
+    };
+  }
+
+  private static CatalogAccess getCatalog(EvaluationContext context) { return context.getAttachment(CatalogAccess.class); }
+}
