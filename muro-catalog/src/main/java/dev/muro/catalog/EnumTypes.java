@@ -9,6 +9,7 @@ import dev.muro.types.expr.Expressions;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Creates, extends and drops the enum types of a catalog. */
@@ -42,9 +43,12 @@ public final class EnumTypes {
     return SchemaObjects.replaceObjects(catalog, _ -> false, List.of(EnumDescriptor.of(type)));
   }
 
-  /** Gives the labels of {@code type} to everything that parses its values. */
+  /** Gives the labels of {@code type} to all its uses. */
   public static Catalog replaceLabels(Catalog catalog, EnumType type) {
-    Catalog result = catalog;
+    UnaryOperator<SqlType> refreshType = old -> old.refreshLabels(type);
+    UnaryOperator<Expression> refreshExpression =
+        expression -> Expressions.mapTypes(expression, refreshType);
+    Catalog result = Views.mapColumnTypes(catalog, refreshType);
     for (TableDescriptor user : listTablesUsing(catalog, type)) {
       TableDescriptor table = catalog.getIdleTable(user.name());
       result =
@@ -61,8 +65,12 @@ public final class EnumTypes {
                                       column.notNull(),
                                       column.defaultValue() == null
                                           ? null
-                                          : refreshCasts(column.defaultValue(), type),
+                                          : refreshExpression.apply(column.defaultValue()),
                                       column.hidden()))
+                          .toList())
+                  .withIndexes(
+                      table.indexes().stream()
+                          .map(index -> index.mapExpressions(refreshExpression))
                           .toList())
                   .withConstraints(
                       table.foreignKeys(),
@@ -70,7 +78,7 @@ public final class EnumTypes {
                           .map(
                               check ->
                                   new CheckConstraint(
-                                      check.name(), refreshCasts(check.condition(), type)))
+                                      check.name(), refreshExpression.apply(check.condition())))
                           .toList()));
     }
     return SchemaObjects.mapObjects(
@@ -78,7 +86,7 @@ public final class EnumTypes {
         object ->
             switch (object) {
               case EnumDescriptor old when old.oid() == type.oid() -> EnumDescriptor.of(type);
-              case RoutineDescriptor routine -> routine.mapTypes(old -> old.refreshLabels(type));
+              case RoutineDescriptor routine -> routine.mapTypes(refreshType);
               default -> object;
             });
   }
@@ -98,8 +106,7 @@ public final class EnumTypes {
                         Stream.concat(
                             routine.parameters().stream().map(RoutineDescriptor.Parameter::type),
                             routine.resultColumns().stream().map(RoutineDescriptor.Column::type))));
-    if (!listTablesUsing(catalog, type).isEmpty()
-        || otherTypes.anyMatch(other -> type.equals(other.enumType()))) {
+    if (!listTablesUsing(catalog, type).isEmpty() || otherTypes.anyMatch(type::isUsedBy)) {
       throw new MuroException(
           SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
           "cannot drop type " + type.name() + " because other objects depend on it");
@@ -109,13 +116,12 @@ public final class EnumTypes {
 
   static List<TableDescriptor> listTablesUsing(Catalog catalog, EnumType type) {
     Predicate<Expression> usesType =
-        expression ->
-            Expressions.containsNode(expression, node -> type.equals(node.type().enumType()));
+        expression -> Expressions.containsNode(expression, node -> type.isUsedBy(node.type()));
     return Stream.concat(
             SchemaObjects.listTablesWithColumn(
                 catalog,
                 column ->
-                    (!column.hidden() && type.equals(column.type().enumType()))
+                    (!column.hidden() && type.isUsedBy(column.type()))
                         || (column.defaultValue() != null && usesType.test(column.defaultValue())))
                 .stream(),
             catalog.tables().values().stream()
@@ -124,14 +130,5 @@ public final class EnumTypes {
                         table.checks().stream().map(CheckConstraint::condition).anyMatch(usesType)))
         .distinct()
         .toList();
-  }
-
-  private static Expression refreshCasts(Expression expression, EnumType type) {
-    return Expressions.rewrite(
-        expression,
-        node ->
-            node instanceof Expression.Cast(var operand, var target, var explicit)
-                ? new Expression.Cast(operand, target.refreshLabels(type), explicit)
-                : node);
   }
 }

@@ -8,6 +8,7 @@ import dev.muro.types.expr.Expressions;
 import dev.muro.types.expr.Implications;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +36,8 @@ public record IndexDescriptor(
     boolean unique,
     boolean constraint,
     @AddedField List<Expression> expressions,
-    @AddedField @Nullable Expression predicate, @AddedField int undeclaredColumnCount) {
+    @AddedField @Nullable Expression predicate,
+    @AddedField int undeclaredColumnCount) {
   /**
    * The entry of {@code columns} for the first expression; further ones descend. Elsewhere, -1
    * means no column.
@@ -128,6 +130,23 @@ public record IndexDescriptor(
         requiredEqualityColumns,
         unique,
         constraint,
-        expressions, predicate, undeclaredColumnCount);
+        expressions,
+        predicate,
+        undeclaredColumnCount);
+  }
+
+  IndexDescriptor mapExpressions(UnaryOperator<Expression> mapper) {
+    return new IndexDescriptor(
+        keySpaceId,
+        name,
+        kind,
+        columns,
+        descending,
+        requiredEqualityColumns,
+        unique,
+        constraint,
+        expressions.stream().map(mapper).toList(),
+        predicate == null ? null : mapper.apply(predicate),
+        undeclaredColumnCount);
   }
 }

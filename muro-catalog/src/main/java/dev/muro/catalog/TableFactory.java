@@ -113,7 +113,9 @@ final class TableFactory {
     IndexDescriptor oldKeyIndex = table.findUniqueIndex(table.primaryKey()).orElseThrow();
     for (IndexDescriptor index : table.indexes().subList(1, table.indexes().size())) {
       List<Integer> declared =
-          index.columns().stream().limit(index.columns().size() - index.undeclaredColumnCount()).filter(column -> column < 0 || !table.columns().get(column).hidden())
+          index.columns().stream()
+              .limit(index.columns().size() - index.undeclaredColumnCount())
+              .filter(column -> column < 0 || !table.columns().get(column).hidden())
               .toList();
       Set<Integer> descending =
           declared.stream()
@@ -184,7 +186,8 @@ final class TableFactory {
             true,
             true,
             List.of(),
-            null, 0);
+            null,
+            0);
     TableDescriptor table =
         new TableDescriptor(
             clustered.keySpaceId(),
@@ -282,7 +285,8 @@ final class TableFactory {
             unique,
             constraint,
             expressions,
-            predicate, columns.size() - leading.size()));
+            predicate,
+            columns.size() - leading.size()));
     return table.withIndexes(indexes);
   }
 

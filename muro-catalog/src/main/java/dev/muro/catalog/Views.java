@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /** Creates and drops the views of a catalog, and keeps them valid when its tables change. */
 public final class Views {
@@ -83,6 +84,19 @@ public final class Views {
         .map(catalog.views()::get)
         .filter(Objects::nonNull)
         .toList();
+  }
+
+  static Catalog mapColumnTypes(Catalog catalog, UnaryOperator<SqlType> mapper) {
+    Map<String, ViewDescriptor> views = new LinkedHashMap<>(catalog.views());
+    views.replaceAll(
+        (name, view) ->
+            new ViewDescriptor(
+                name,
+                view.sql(),
+                view.columnNames(),
+                view.columnTypes().stream().map(mapper).toList(),
+                view.dependencies()));
+    return replaceViews(catalog, views);
   }
 
   private static Set<String> listDependencies(Catalog catalog, ViewDescriptor view) {

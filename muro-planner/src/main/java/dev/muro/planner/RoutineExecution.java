@@ -70,7 +70,10 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
     this.callDepth = parent == null ? 0 : parent.callDepth;
     this.evaluation =
         (parent == null
-                ? engine.attachSequences(callerEvaluation, caller.getCatalog()).attach(new PostgresCatalog(caller.getCatalog(), callerEvaluation.getSettings()))
+                ? engine
+                    .attachSequences(callerEvaluation, caller.getCatalog())
+                    .attach(
+                        new PostgresCatalog(caller.getCatalog(), callerEvaluation.getSettings()))
                 : callerEvaluation)
             .attach(this);
   }

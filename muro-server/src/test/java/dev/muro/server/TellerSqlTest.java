@@ -96,11 +96,12 @@ class TellerSqlTest extends ClusterTestBase {
   @Test
   void aPreparedStatementAcceptsALabelThatWasAddedLater() throws SQLException {
     executeSql("CREATE TYPE grade AS ENUM ('g0')", "CREATE TABLE ratings (grade grade)");
-    try (PreparedStatement insert = connection.prepareStatement("INSERT INTO ratings VALUES (?)")) {
+    try (PreparedStatement insert =
+        connection.prepareStatement("INSERT INTO ratings VALUES (?) RETURNING *")) {
       for (int number = 1; number <= 8; number++) {
         executeSql("ALTER TYPE grade ADD VALUE 'g" + number + "' BEFORE 'g0'");
         insert.setObject(1, "g" + number, Types.OTHER);
-        insert.executeUpdate();
+        insert.execute();
       }
     }
     assertThat(executeSql("SELECT count(*), max(grade) FROM ratings WHERE grade < 'g0'"))

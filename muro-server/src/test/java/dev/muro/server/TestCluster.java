@@ -83,9 +83,11 @@ final class TestCluster implements AutoCloseable {
     return new SqlClient(ports[3 * nodeIndex], "secret");
   }
 
-  int getSqlPort(int nodeIndex) { return ports[3 * nodeIndex]; }
+  int getSqlPort(int nodeIndex) {
+    return ports[3 * nodeIndex];
+  }
 
-int getHttpPort(int nodeIndex) {
+  int getHttpPort(int nodeIndex) {
     return ports[3 * nodeIndex + 1];
   }
 

@@ -4,6 +4,7 @@ CREATE TYPE status AS ENUM ()
 CREATE TABLE loans (id int PRIMARY KEY, state status NOT NULL DEFAULT 'pending', side public.side, history status[], CHECK (state <> 'closed' OR id > 1), UNIQUE (side, state))
 CREATE TABLE terms (state status PRIMARY KEY, days int)
 CREATE INDEX ON loans (state)
+CREATE UNIQUE INDEX ON terms (days) WHERE state <> 'closed'
 INSERT INTO loans VALUES (1, DEFAULT, 'credit', '{active,pending}'), ({{2}}, {{closed}}, {{debit}}, ARRAY['closed']::status[]) RETURNING id, state::text, history::text
 COPY loans (id, state) FROM STDIN <<< 3<TAB>active<LF>
 COPY loans (id, state) FROM STDIN <<< 4<TAB>open<LF>
@@ -16,7 +17,7 @@ INSERT INTO loans VALUES (4, 'active'::text)
 INSERT INTO loans VALUES (4, 'debit'::side)
 INSERT INTO loans VALUES (4, 'pending', 'credit')
 UPDATE loans SET state = 'closed' WHERE id = 1
-UPDATE terms SET days = days + 1 WHERE state = {{active}}
+UPDATE terms SET days = days * 1 WHERE state = {{active}}
 SELECT id FROM loans WHERE state = side
 SELECT id FROM loans WHERE state = 'active'::text
 SELECT state::side::text FROM loans
@@ -28,6 +29,7 @@ ALTER TYPE status ADD VALUE 'x' AFTER 'missing'
 UPDATE loans SET state = CASE WHEN id = 10 THEN 'draft' ELSE 'frozen'::status END WHERE id IN (10, 11)
 SELECT l.state::text, count(*), max(days) FROM loans l LEFT JOIN terms USING (state) GROUP BY l.state ORDER BY l.state DESC /* ordered */
 SELECT state::text FROM loans WHERE state = 'frozen'
+INSERT INTO terms VALUES ('draft', 1) ON CONFLICT (days) WHERE state <> 'closed' DO NOTHING
 SELECT state::text FROM loans ORDER BY loans.state LIMIT 2 /* ordered */
 SELECT count(*) FILTER (WHERE state > 'active'), count(*) FILTER (WHERE state IN ('draft', 'frozen')), min(state)::text, max(side)::text, count(DISTINCT state) FROM loans
 SELECT id, state = ANY (history), greatest(state, 'active')::text, coalesce(side, 'debit') || '!', to_jsonb(state), pg_typeof(history)::text, history[1]::text, nullif(state, 'active')::text FROM loans WHERE id < 4

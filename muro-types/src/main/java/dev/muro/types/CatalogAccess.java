@@ -7,7 +7,10 @@ public interface CatalogAccess {
   /** Returns the rows of the base table {@code tableName}, each as a {@link SqlArray}. */
   SqlArray readRows(String tableName);
 
-  /** Returns the object of {@code kind}, such as regclass, that a name or a number denotes. Returns null for an unknown name. */
+  /**
+   * Returns the object of {@code kind}, such as regclass, that a name or a number denotes. Returns
+   * null for an unknown name.
+   */
   @Nullable NamedOid findObject(TypeKind kind, String text);
 
   /** Returns the result of {@code format_type}. */

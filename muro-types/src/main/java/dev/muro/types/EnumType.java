@@ -5,11 +5,9 @@ import dev.muro.common.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /**
- * A user-defined enum type. A value is a {@link NamedOid} of its sort key and its label. Types are
- * equal by {@code oid}, so adding a label changes no expression and no result type.
+ * A user-defined enum type. A value is a {@link NamedOid} of its sort key and its label.
  *
  * @param oid an even number; the array type has the next one
  * @param labels in ascending order
@@ -70,13 +68,8 @@ public record EnumType(int oid, String name, List<NamedOid> labels) {
     return new EnumType(oid, name, List.copyOf(extended));
   }
 
-  @Override
-  public boolean equals(@Nullable Object other) {
-    return other instanceof EnumType type && type.oid == oid;
-  }
-
-  @Override
-  public int hashCode() {
-    return oid;
+  /** Returns whether {@code type} is this enum or its array, with whichever labels. */
+  public boolean isUsedBy(SqlType type) {
+    return type.enumType() != null && type.enumType().oid == oid;
   }
 }

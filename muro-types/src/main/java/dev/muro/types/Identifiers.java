@@ -36,9 +36,11 @@ public final class Identifiers {
 
   private Identifiers() {}
 
-  public static List<String> listKeywords() { return Stream.concat(RESERVED.stream(), COLUMN_KEYWORDS.stream()).sorted().toList(); }
+  public static List<String> listKeywords() {
+    return Stream.concat(RESERVED.stream(), COLUMN_KEYWORDS.stream()).sorted().toList();
+  }
 
-public static boolean isReserved(String word) {
+  public static boolean isReserved(String word) {
     return RESERVED.contains(word);
   }
 

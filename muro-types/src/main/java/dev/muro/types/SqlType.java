@@ -146,12 +146,12 @@ public record SqlType(
 
   /** Returns this type with the labels of {@code current}, if that is its enum type. */
   public SqlType refreshLabels(EnumType current) {
-    return current.equals(enumType) ? new SqlType(kind, precision, scale, current) : this;
+    return current.isUsedBy(this) ? new SqlType(kind, precision, scale, current) : this;
   }
 
   /** Returns whether both types have enum types, and different ones. No cast exists then. */
   public boolean hasOtherEnumThan(SqlType other) {
-    return enumType != null && other.enumType != null && !enumType.equals(other.enumType);
+    return enumType != null && other.enumType != null && !enumType.isUsedBy(other);
   }
 
   /** Returns the type of the elements of this array type. The modifiers belong to the elements. */
@@ -199,18 +199,26 @@ public record SqlType(
     };
   }
 
-  /** Returns this type with the modifiers of {@code typeModifier}, a result of {@link #getTypeModifier}. */
-public SqlType withTypeModifier(int typeModifier) {
-if (typeModifier < 0) { return this; }
-return switch (kind) {
-case NUMERIC -> new SqlType(kind, (typeModifier - 4) >> 16, (((typeModifier - 4) & 0x7ff) ^ 0x400) - 0x400);
-case VARCHAR, CHAR -> new SqlType(kind, typeModifier - 4, 0);
-case TIME, TIMESTAMP, TIMESTAMPTZ -> new SqlType(kind, typeModifier, 0);
-default -> kind.isArray() ? getElementType().withTypeModifier(typeModifier).getArrayType() : this;
-};
-}
+  /**
+   * Returns this type with the modifiers of {@code typeModifier}, a result of {@link
+   * #getTypeModifier}.
+   */
+  public SqlType withTypeModifier(int typeModifier) {
+    if (typeModifier < 0) {
+      return this;
+    }
+    return switch (kind) {
+      case NUMERIC ->
+          new SqlType(
+              kind, (typeModifier - 4) >> 16, (((typeModifier - 4) & 0x7ff) ^ 0x400) - 0x400);
+      case VARCHAR, CHAR -> new SqlType(kind, typeModifier - 4, 0);
+      case TIME, TIMESTAMP, TIMESTAMPTZ -> new SqlType(kind, typeModifier, 0);
+      default ->
+          kind.isArray() ? getElementType().withTypeModifier(typeModifier).getArrayType() : this;
+    };
+  }
 
-/** Returns the type as it is written in SQL, such as {@code numeric(18,2)}. */
+  /** Returns the type as it is written in SQL, such as {@code numeric(18,2)}. */
   @Override
   public String toString() {
     if (enumType != null) {

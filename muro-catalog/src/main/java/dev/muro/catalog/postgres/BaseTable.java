@@ -5,25 +5,42 @@ import dev.muro.types.SqlType;
 import java.util.Arrays;
 import java.util.List;
 
-/** The tables over which the views of {@code pg_catalog} and {@code information_schema} are defined. */
+/**
+ * The tables over which the views of {@code pg_catalog} and {@code information_schema} are defined.
+ */
 public enum BaseTable {
-  RELATIONS("oid oid, relname name, relkind char, relnatts int2, relchecks int2, relhasindex bool, relhastriggers bool, definition text"),
-  COLUMNS("attrelid oid, attnum int2, attname name, atttypid oid, atttypmod int4, attlen int2, attnotnull bool, attidentity char, default_text text"),
-  INDEXES("indexrelid oid, indrelid oid, indisunique bool, indisprimary bool, keys int2[], options int2[], indexprs text, indpred text"),
-  CONSTRAINTS("oid oid, conname name, contype char, conrelid oid, conkey int2[], definition text, conindid oid, confrelid oid, confkey int2[]"),
-  SEQUENCES("seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8, seqmin int8, seqcycle bool, owner_oid oid, owner_column int4, is_identity bool"),
-  TYPES("oid oid, typname name, typlen int2, typelem oid, typarray oid, typcategory char, is_user_type bool"),
+  RELATIONS(
+      "oid oid, relname name, relkind char, relnatts int2, relchecks int2, relhasindex bool, relhastriggers bool, definition text"),
+  COLUMNS(
+      "attrelid oid, attnum int2, attname name, atttypid oid, atttypmod int4, attlen int2, attnotnull bool, attidentity char, default_text text"),
+  INDEXES(
+      "indexrelid oid, indrelid oid, indisunique bool, indisprimary bool, keys int2[], options int2[], indexprs text, indpred text"),
+  CONSTRAINTS(
+      "oid oid, conname name, contype char, conrelid oid, conkey int2[], definition text, conindid oid, confrelid oid, confkey int2[]"),
+  SEQUENCES(
+      "seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8, seqmin int8, seqcycle bool, owner_oid oid, owner_column int4, is_identity bool"),
+  TYPES(
+      "oid oid, typname name, typlen int2, typelem oid, typarray oid, typcategory char, is_user_type bool"),
   ENUM_LABELS("oid oid, enumtypid oid, enumsortorder float4, enumlabel name"),
-  ROUTINES("oid oid, proname name, prokind char, lanname name, prorettype oid, proretset bool, provolatile char, proisstrict bool, input_types oid[], proallargtypes oid[], proargmodes char[], proargnames text[], prosrc text, arguments text, result text"),
+  ROUTINES(
+      "oid oid, proname name, prokind char, lanname name, prorettype oid, proretset bool, provolatile char, proisstrict bool, input_types oid[], proallargtypes oid[], proargmodes char[], proargnames text[], prosrc text, arguments text, result text"),
   COMMENTS("objoid oid, classoid oid, objsubid int4, description text"),
   SETTINGS("name text, setting text"),
   KEYWORDS("word text");
 
   private final String columns;
 
-  BaseTable(String columns) { this.columns = columns; }
+  BaseTable(String columns) {
+    this.columns = columns;
+  }
 
   public List<ColumnDescriptor> listColumns() {
-    return Arrays.stream(columns.split(", ", -1)).map(column -> column.split(" ", -1)).map(words -> new ColumnDescriptor(words[0], SqlType.resolveName(words[1], List.of()), false, null, false)).toList();
+    return Arrays.stream(columns.split(", ", -1))
+        .map(column -> column.split(" ", -1))
+        .map(
+            words ->
+                new ColumnDescriptor(
+                    words[0], SqlType.resolveName(words[1], List.of()), false, null, false))
+        .toList();
   }
 }

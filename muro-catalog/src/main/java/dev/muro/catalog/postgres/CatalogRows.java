@@ -31,9 +31,24 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of the {@link BaseTable}s that describe one catalog, and the identifiers of its objects. */
+/**
+ * The rows of the {@link BaseTable}s that describe one catalog, and the identifiers of its objects.
+ */
 final class CatalogRows {
-  static final Map<String, Long> SYSTEM_RELATION_OIDS = Map.of("pg_type", 1247L, "pg_attribute", 1249L, "pg_proc", 1255L, "pg_class", 1259L, "pg_constraint", 2606L, "pg_namespace", 2615L);
+  static final Map<String, Long> SYSTEM_RELATION_OIDS =
+      Map.of(
+          "pg_type",
+          1247L,
+          "pg_attribute",
+          1249L,
+          "pg_proc",
+          1255L,
+          "pg_class",
+          1259L,
+          "pg_constraint",
+          2606L,
+          "pg_namespace",
+          2615L);
   static final long PUBLIC_SCHEMA_OID = 2200;
   private static final int FIRST_USER_OID = 16_384;
 
@@ -43,114 +58,281 @@ final class CatalogRows {
   private final Map<String, Long> relationOids = new HashMap<>(SYSTEM_RELATION_OIDS);
   private final Map<String, Long> routineOids = new HashMap<>();
 
-/** By table name and constraint name. */
-private final Map<List<String>, Long> constraintOids = new HashMap<>();
+  /** By table name and constraint name. */
+  private final Map<List<String>, Long> constraintOids = new HashMap<>();
 
   CatalogRows(Catalog catalog, Map<String, String> settings) {
     this.catalog = catalog;
-    Set<Integer> referencedTableIds = catalog.tables().values().stream().flatMap(table -> table.foreignKeys().stream()).map(ForeignKey::referencedTableId).collect(Collectors.toSet());
-    catalog.tables().values().forEach(table -> addTable(table, referencedTableIds.contains(table.id())));
+    Set<Integer> referencedTableIds =
+        catalog.tables().values().stream()
+            .flatMap(table -> table.foreignKeys().stream())
+            .map(ForeignKey::referencedTableId)
+            .collect(Collectors.toSet());
+    catalog
+        .tables()
+        .values()
+        .forEach(table -> addTable(table, referencedTableIds.contains(table.id())));
     catalog.views().values().forEach(this::addView);
     catalog.listObjects(SequenceDescriptor.class).forEach(this::addSequence);
     catalog.listObjects(RoutineDescriptor.class).forEach(this::addRoutine);
     catalog.listObjects(EnumDescriptor.class).forEach(this::addEnum);
     catalog.listObjects(ObjectComment.class).forEach(this::addComment);
-    Arrays.stream(TypeKind.values()).filter(kind -> !kind.hasEnumType()).forEach(kind -> addType(kind.getCatalogName(), SqlType.of(kind)));
+    Arrays.stream(TypeKind.values())
+        .filter(kind -> !kind.hasEnumType())
+        .forEach(kind -> addType(kind.getCatalogName(), SqlType.of(kind)));
     new TreeMap<>(settings).forEach((name, value) -> addRow(BaseTable.SETTINGS, name, value));
     Identifiers.listKeywords().forEach(word -> addRow(BaseTable.KEYWORDS, word));
   }
 
-  List<SqlArray> getRows(BaseTable table) { return rows.getOrDefault(table, List.of()); }
+  List<SqlArray> getRows(BaseTable table) {
+    return rows.getOrDefault(table, List.of());
+  }
 
-  Map<String, Long> getRelationOids() { return relationOids; }
+  Map<String, Long> getRelationOids() {
+    return relationOids;
+  }
 
-  long getRoutineOid(String signature) { return routineOids.computeIfAbsent(signature, this::assignOid); }
+  long getRoutineOid(String signature) {
+    return routineOids.computeIfAbsent(signature, this::assignOid);
+  }
 
-  private long getRelationOid(String name) { return relationOids.computeIfAbsent(name, this::assignOid); }
+  private long getRelationOid(String name) {
+    return relationOids.computeIfAbsent(name, this::assignOid);
+  }
 
   /** Derives the identifier from the name, since a rewrite changes a table's own identifier. */
   private long assignOid(String name) {
     long oid = FIRST_USER_OID + Math.floorMod(name.hashCode(), (long) EnumType.FIRST_OID / 2);
-    while (!usedOids.add(oid)) { oid++; }
+    while (!usedOids.add(oid)) {
+      oid++;
+    }
     return oid;
   }
 
   private void addTable(TableDescriptor table, boolean isReferenced) {
     long oid = getRelationOid(table.name());
-    List<IndexDescriptor> indexes = table.indexes().stream().filter(index -> Definitions.isPrimaryKey(table, index) ? !table.hasGeneratedKey() : index.kind() != IndexDescriptor.Kind.CLUSTERED).toList();
+    List<IndexDescriptor> indexes =
+        table.indexes().stream()
+            .filter(
+                index ->
+                    Definitions.isPrimaryKey(table, index)
+                        ? !table.hasGeneratedKey()
+                        : index.kind() != IndexDescriptor.Kind.CLUSTERED)
+            .toList();
     // psql looks for foreign keys only in a table with triggers.
-    addRow(BaseTable.RELATIONS, oid, table.name(), "r", table.columns().size(), table.checks().size(), !indexes.isEmpty(), isReferenced || !table.foreignKeys().isEmpty(), null);
+    addRow(
+        BaseTable.RELATIONS,
+        oid,
+        table.name(),
+        "r",
+        table.columns().size(),
+        table.checks().size(),
+        !indexes.isEmpty(),
+        isReferenced || !table.foreignKeys().isEmpty(),
+        null);
     for (int index = 0; index < table.columns().size(); index++) {
       ColumnDescriptor column = table.columns().get(index);
-      if (!column.hidden()) { addColumn(oid, index, column, column.defaultValue() == null ? SequenceDescriptor.Identity.NONE : catalog.getIdentity(table.name(), index)); }
+      if (!column.hidden()) {
+        addColumn(
+            oid,
+            index,
+            column,
+            column.defaultValue() == null
+                ? SequenceDescriptor.Identity.NONE
+                : catalog.getIdentity(table.name(), index));
+      }
     }
     indexes.forEach(index -> addIndex(table, index));
     for (CheckConstraint check : table.checks()) {
-      addConstraint(table, check.name(), "c", check.listColumns(), "CHECK (" + Definitions.formatExpression(table, check.condition()) + ")", 0, null);
+      addConstraint(
+          table,
+          check.name(),
+          "c",
+          check.listColumns(),
+          "CHECK (" + Definitions.formatExpression(table, check.condition()) + ")",
+          0,
+          null);
     }
     for (ForeignKey key : table.foreignKeys()) {
       TableDescriptor target = catalog.getTable(key.referencedTableId());
-      addConstraint(table, key.name(), "f", key.columns(),
-          "FOREIGN KEY %s REFERENCES %s%s".formatted(Definitions.formatColumns(table, key.columns()), Identifiers.quoteIfNeeded(target.name()), Definitions.formatColumns(target, key.referencedColumns())),
-          getRelationOid(target.findUniqueIndex(key.referencedColumns()).orElseThrow().name()), key);
+      addConstraint(
+          table,
+          key.name(),
+          "f",
+          key.columns(),
+          "FOREIGN KEY %s REFERENCES %s%s"
+              .formatted(
+                  Definitions.formatColumns(table, key.columns()),
+                  Identifiers.quoteIfNeeded(target.name()),
+                  Definitions.formatColumns(target, key.referencedColumns())),
+          getRelationOid(target.findUniqueIndex(key.referencedColumns()).orElseThrow().name()),
+          key);
     }
   }
 
-  private void addColumn(long relationOid, int index, ColumnDescriptor column, SequenceDescriptor.Identity identity) {
-    String identityCode = switch (identity) { case NONE -> ""; case BY_DEFAULT -> "d"; case ALWAYS -> "a"; };
+  private void addColumn(
+      long relationOid, int index, ColumnDescriptor column, SequenceDescriptor.Identity identity) {
+    String identityCode =
+        switch (identity) {
+          case NONE -> "";
+          case BY_DEFAULT -> "d";
+          case ALWAYS -> "a";
+        };
     SqlType type = column.type();
-    addRow(BaseTable.COLUMNS, relationOid, index + 1, column.name(), type.getOid(), type.getTypeModifier(), type.kind().getLengthBytes(), column.notNull(), identityCode,
-        column.defaultValue() == null || !identityCode.isEmpty() ? null : Definitions.formatDefault(column.defaultValue()));
+    addRow(
+        BaseTable.COLUMNS,
+        relationOid,
+        index + 1,
+        column.name(),
+        type.getOid(),
+        type.getTypeModifier(),
+        type.kind().getLengthBytes(),
+        column.notNull(),
+        identityCode,
+        column.defaultValue() == null || !identityCode.isEmpty()
+            ? null
+            : Definitions.formatDefault(column.defaultValue()));
   }
 
-  private void addPlainColumn(long relationOid, int index, String name, SqlType type) { addColumn(relationOid, index, new ColumnDescriptor(name, type, false, null, false), SequenceDescriptor.Identity.NONE); }
+  private void addPlainColumn(long relationOid, int index, String name, SqlType type) {
+    addColumn(
+        relationOid,
+        index,
+        new ColumnDescriptor(name, type, false, null, false),
+        SequenceDescriptor.Identity.NONE);
+  }
 
   private void addIndex(TableDescriptor table, IndexDescriptor index) {
     long oid = getRelationOid(index.name());
     List<Integer> keys = Definitions.listDeclaredKeys(table, index);
     boolean isPrimaryKey = Definitions.isPrimaryKey(table, index);
-    addRow(BaseTable.RELATIONS, oid, index.name(), "i", keys.size(), 0, false, false, Definitions.formatIndex(table, index));
+    addRow(
+        BaseTable.RELATIONS,
+        oid,
+        index.name(),
+        "i",
+        keys.size(),
+        0,
+        false,
+        false,
+        Definitions.formatIndex(table, index));
     for (int position = 0; position < keys.size(); position++) {
-      ColumnDescriptor key = index.describeKeys(table).get(index.columns().indexOf(keys.get(position)));
+      ColumnDescriptor key =
+          index.describeKeys(table).get(index.columns().indexOf(keys.get(position)));
       addPlainColumn(oid, position, key.name(), key.type());
     }
-    addRow(BaseTable.INDEXES, oid, getRelationOid(table.name()), index.unique(), isPrimaryKey, toColumnNumbers(keys),
+    addRow(
+        BaseTable.INDEXES,
+        oid,
+        getRelationOid(table.name()),
+        index.unique(),
+        isPrimaryKey,
+        toColumnNumbers(keys),
         toArray(keys, column -> Definitions.isDescending(index, column) ? 3L : 0L),
-        index.expressions().isEmpty() ? null : index.expressions().stream().map(key -> Definitions.formatExpression(table, key)).collect(Collectors.joining(", ")),
+        index.expressions().isEmpty()
+            ? null
+            : index.expressions().stream()
+                .map(key -> Definitions.formatExpression(table, key))
+                .collect(Collectors.joining(", ")),
         index.predicate() == null ? null : Definitions.formatExpression(table, index.predicate()));
-    if (index.constraint()) { addConstraint(table, index.name(), isPrimaryKey ? "p" : "u", keys, (isPrimaryKey ? "PRIMARY KEY " : "UNIQUE ") + Definitions.formatColumns(table, keys), oid, null); }
+    if (index.constraint()) {
+      addConstraint(
+          table,
+          index.name(),
+          isPrimaryKey ? "p" : "u",
+          keys,
+          (isPrimaryKey ? "PRIMARY KEY " : "UNIQUE ") + Definitions.formatColumns(table, keys),
+          oid,
+          null);
+    }
   }
 
-  private void addConstraint(TableDescriptor table, String name, String type, List<Integer> columns, String definition, long indexOid, @Nullable ForeignKey key) {
-    addRow(BaseTable.CONSTRAINTS, constraintOids.computeIfAbsent(List.of(table.name(), name), names -> assignOid(names.toString())), name, type, getRelationOid(table.name()), toColumnNumbers(columns), definition, indexOid,
-        key == null ? 0 : getRelationOid(catalog.getTable(key.referencedTableId()).name()), key == null ? null : toColumnNumbers(key.referencedColumns()));
+  private void addConstraint(
+      TableDescriptor table,
+      String name,
+      String type,
+      List<Integer> columns,
+      String definition,
+      long indexOid,
+      @Nullable ForeignKey key) {
+    addRow(
+        BaseTable.CONSTRAINTS,
+        constraintOids.computeIfAbsent(
+            List.of(table.name(), name), names -> assignOid(names.toString())),
+        name,
+        type,
+        getRelationOid(table.name()),
+        toColumnNumbers(columns),
+        definition,
+        indexOid,
+        key == null ? 0 : getRelationOid(catalog.getTable(key.referencedTableId()).name()),
+        key == null ? null : toColumnNumbers(key.referencedColumns()));
   }
 
   private void addView(ViewDescriptor view) {
     long oid = getRelationOid(view.name());
-    addRow(BaseTable.RELATIONS, oid, view.name(), "v", view.columnNames().size(), 0, false, false, " " + view.sql() + ";");
-    for (int index = 0; index < view.columnNames().size(); index++) { addPlainColumn(oid, index, view.columnNames().get(index), view.columnTypes().get(index)); }
+    addRow(
+        BaseTable.RELATIONS,
+        oid,
+        view.name(),
+        "v",
+        view.columnNames().size(),
+        0,
+        false,
+        false,
+        " " + view.sql() + ";");
+    for (int index = 0; index < view.columnNames().size(); index++) {
+      addPlainColumn(oid, index, view.columnNames().get(index), view.columnTypes().get(index));
+    }
   }
 
   private void addSequence(SequenceDescriptor sequence) {
     long oid = getRelationOid(sequence.name());
     SequenceDescriptor.Owner owner = sequence.owner();
     addRow(BaseTable.RELATIONS, oid, sequence.name(), "S", 0, 0, false, false, null);
-    addRow(BaseTable.SEQUENCES, oid, sequence.type().getOid(), sequence.startValue(), sequence.increment(), sequence.maxValue(), sequence.minValue(), sequence.cycles(),
-        owner == null ? null : getRelationOid(owner.tableName()), owner == null ? null : owner.columnIndex() + 1, sequence.getIdentity() != SequenceDescriptor.Identity.NONE);
+    addRow(
+        BaseTable.SEQUENCES,
+        oid,
+        sequence.type().getOid(),
+        sequence.startValue(),
+        sequence.increment(),
+        sequence.maxValue(),
+        sequence.minValue(),
+        sequence.cycles(),
+        owner == null ? null : getRelationOid(owner.tableName()),
+        owner == null ? null : owner.columnIndex() + 1,
+        sequence.getIdentity() != SequenceDescriptor.Identity.NONE);
   }
 
   private void addRoutine(RoutineDescriptor routine) {
     List<RoutineDescriptor.Parameter> parameters = routine.parameters();
-    Function<RoutineDescriptor.Parameter, Object> toTypeOid = parameter -> (long) parameter.type().getOid();
+    Function<RoutineDescriptor.Parameter, Object> toTypeOid =
+        parameter -> (long) parameter.type().getOid();
     String outputMode = routine.returnsSet() ? "t" : "o";
-    addRow(BaseTable.ROUTINES, getRoutineOid(routine.getSignature()), routine.name(), routine.isProcedure() ? "p" : "f", routine.language().name().toLowerCase(Locale.ROOT),
-        Definitions.getResultType(routine).getOid(), routine.returnsSet(), routine.volatility().name().substring(0, 1).toLowerCase(Locale.ROOT), routine.strict(),
-        toArray(parameters.stream().filter(RoutineDescriptor.Parameter::isInput).toList(), toTypeOid),
+    addRow(
+        BaseTable.ROUTINES,
+        getRoutineOid(routine.getSignature()),
+        routine.name(),
+        routine.isProcedure() ? "p" : "f",
+        routine.language().name().toLowerCase(Locale.ROOT),
+        Definitions.getResultType(routine).getOid(),
+        routine.returnsSet(),
+        routine.volatility().name().substring(0, 1).toLowerCase(Locale.ROOT),
+        routine.strict(),
+        toArray(
+            parameters.stream().filter(RoutineDescriptor.Parameter::isInput).toList(), toTypeOid),
         routine.hasOutputParameters() ? toArray(parameters, toTypeOid) : null,
-        routine.hasOutputParameters() ? toArray(parameters, parameter -> !parameter.isOutput() ? "i" : parameter.isInput() ? "b" : outputMode) : null,
-        parameters.stream().allMatch(parameter -> parameter.name().isEmpty()) ? null : toArray(parameters, RoutineDescriptor.Parameter::name),
-        routine.body(), Definitions.formatArguments(routine), routine.isProcedure() ? null : Definitions.formatResult(routine));
+        routine.hasOutputParameters()
+            ? toArray(
+                parameters,
+                parameter -> !parameter.isOutput() ? "i" : parameter.isInput() ? "b" : outputMode)
+            : null,
+        parameters.stream().allMatch(parameter -> parameter.name().isEmpty())
+            ? null
+            : toArray(parameters, RoutineDescriptor.Parameter::name),
+        routine.body(),
+        Definitions.formatArguments(routine),
+        routine.isProcedure() ? null : Definitions.formatResult(routine));
   }
 
   private void addEnum(EnumDescriptor type) {
@@ -158,41 +340,68 @@ private final Map<List<String>, Long> constraintOids = new HashMap<>();
     addType("_" + type.name(), type.toSqlType().getArrayType());
     for (int index = 0; index < type.labels().size(); index++) {
       String label = type.labels().get(index).name();
-      addRow(BaseTable.ENUM_LABELS, assignOid(type.name() + " " + label), type.oid(), index + 1f, label);
+      addRow(
+          BaseTable.ENUM_LABELS,
+          assignOid(type.name() + " " + label),
+          type.oid(),
+          index + 1f,
+          label);
     }
   }
 
   private void addType(String name, SqlType type) {
     TypeKind kind = type.kind();
-    String category = switch (kind) {
-      case BOOLEAN -> "B";
-      case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> "D";
-      case ENUM -> "E";
-      case INTERVAL -> "T";
-      case UNKNOWN -> "X";
-      case RECORD, VOID, ANY, ANY_ELEMENT, ANY_ARRAY -> "P";
-      case UUID, BYTEA, JSON, JSONB -> "U";
-      default -> kind.isArray() ? "A" : kind.isCharacter() ? "S" : "N";
-    };
-    addRow(BaseTable.TYPES, type.getOid(), name, kind.getLengthBytes(), kind.isArray() ? type.getElementType().getOid() : 0, kind.findArrayKind().isPresent() ? type.getArrayType().getOid() : 0, category, kind.hasEnumType());
+    String category =
+        switch (kind) {
+          case BOOLEAN -> "B";
+          case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> "D";
+          case ENUM -> "E";
+          case INTERVAL -> "T";
+          case UNKNOWN -> "X";
+          case RECORD, VOID, ANY, ANY_ELEMENT, ANY_ARRAY -> "P";
+          case UUID, BYTEA, JSON, JSONB -> "U";
+          default -> kind.isArray() ? "A" : kind.isCharacter() ? "S" : "N";
+        };
+    addRow(
+        BaseTable.TYPES,
+        type.getOid(),
+        name,
+        kind.getLengthBytes(),
+        kind.isArray() ? type.getElementType().getOid() : 0,
+        kind.findArrayKind().isPresent() ? type.getArrayType().getOid() : 0,
+        category,
+        kind.hasEnumType());
   }
 
   private void addComment(ObjectComment comment) {
     String name = comment.objectName();
-    Map.Entry<String, Object> target = switch (comment.kind()) {
-      case RELATION, COLUMN -> Map.entry("pg_class", getRelationOid(name));
-      case CONSTRAINT -> Map.entry("pg_constraint", constraintOids.getOrDefault(List.of(name, comment.member()), 0L));
-      case ROUTINE -> Map.entry("pg_proc", getRoutineOid(name));
-      case TYPE -> Map.entry("pg_type", EnumTypes.findEnum(catalog, name).orElseThrow().oid());
-      case SCHEMA -> Map.entry("pg_namespace", PUBLIC_SCHEMA_OID);
-    };
-    addRow(BaseTable.COMMENTS, target.getValue(), getRelationOid(target.getKey()), comment.kind() == ObjectComment.Kind.COLUMN ? Integer.parseInt(comment.member()) + 1 : 0, comment.text());
+    Map.Entry<String, Object> target =
+        switch (comment.kind()) {
+          case RELATION, COLUMN -> Map.entry("pg_class", getRelationOid(name));
+          case CONSTRAINT ->
+              Map.entry(
+                  "pg_constraint",
+                  constraintOids.getOrDefault(List.of(name, comment.member()), 0L));
+          case ROUTINE -> Map.entry("pg_proc", getRoutineOid(name));
+          case TYPE -> Map.entry("pg_type", EnumTypes.findEnum(catalog, name).orElseThrow().oid());
+          case SCHEMA -> Map.entry("pg_namespace", PUBLIC_SCHEMA_OID);
+        };
+    addRow(
+        BaseTable.COMMENTS,
+        target.getValue(),
+        getRelationOid(target.getKey()),
+        comment.kind() == ObjectComment.Kind.COLUMN ? Integer.parseInt(comment.member()) + 1 : 0,
+        comment.text());
   }
 
   /** An expression has the number 0. */
-  private static SqlArray toColumnNumbers(List<Integer> columns) { return toArray(columns, column -> Math.max(0, column + 1L)); }
+  private static SqlArray toColumnNumbers(List<Integer> columns) {
+    return toArray(columns, column -> Math.max(0, column + 1L));
+  }
 
-  private static <T> SqlArray toArray(List<T> elements, Function<T, Object> mapper) { return SqlArray.of(elements.stream().map(mapper).toList()); }
+  private static <T> SqlArray toArray(List<T> elements, Function<T, Object> mapper) {
+    return SqlArray.of(elements.stream().map(mapper).toList());
+  }
 
   private void addRow(BaseTable table, @Nullable Object... values) {
     List<@Nullable Object> row = Arrays.asList(values);

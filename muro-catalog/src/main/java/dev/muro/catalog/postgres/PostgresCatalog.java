@@ -25,7 +25,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The system catalog of one execution of a statement. Its rows are computed at their first use. */
 public final class PostgresCatalog implements CatalogAccess {
-  private static final Map<String, Long> SCHEMA_OIDS = Map.of("pg_catalog", 11L, "public", CatalogRows.PUBLIC_SCHEMA_OID, "information_schema", 13_000L);
+  private static final Map<String, Long> SCHEMA_OIDS =
+      Map.of(
+          "pg_catalog",
+          11L,
+          "public",
+          CatalogRows.PUBLIC_SCHEMA_OID,
+          "information_schema",
+          13_000L);
 
   /** Clients recognize an array type by this input function. */
   private static final long ARRAY_IN_OID = 750;
@@ -41,44 +48,71 @@ public final class PostgresCatalog implements CatalogAccess {
   }
 
   @Override
-  public SqlArray readRows(String tableName) { return SqlArray.of(getRows().getRows(BaseTable.valueOf(tableName))); }
+  public SqlArray readRows(String tableName) {
+    return SqlArray.of(getRows().getRows(BaseTable.valueOf(tableName)));
+  }
 
   @Override
   public @Nullable NamedOid findObject(TypeKind kind, String text) {
     boolean isNumber = text.matches("-|[0-9]+");
-    String key = isNumber ? text : Identifiers.quoteIfNeeded(GatewayFunctions.parseRelationName(text.replaceFirst("^pg_catalog\\.", "")));
+    String key =
+        isNumber
+            ? text
+            : Identifiers.quoteIfNeeded(
+                GatewayFunctions.parseRelationName(text.replaceFirst("^pg_catalog\\.", "")));
     NamedOid object = objects.computeIfAbsent(kind, this::indexObjects).get(key);
-    return object == null && (isNumber || kind == TypeKind.REGTYPE) ? (NamedOid) TextFormat.parse(text, SqlType.of(kind), EvaluationContext.EMPTY) : object;
+    return object == null && (isNumber || kind == TypeKind.REGTYPE)
+        ? (NamedOid) TextFormat.parse(text, SqlType.of(kind), EvaluationContext.EMPTY)
+        : object;
   }
 
   @Override
   public String formatType(long typeOid, int typeModifier) {
-    return Arrays.stream(TypeKind.values()).filter(kind -> kind.getOid() == typeOid).findFirst().map(kind -> SqlType.of(kind).withTypeModifier(typeModifier).toString())
-        .orElseGet(() -> requireNonNull(findObject(TypeKind.REGTYPE, Long.toString(typeOid))).name());
+    return Arrays.stream(TypeKind.values())
+        .filter(kind -> kind.getOid() == typeOid)
+        .findFirst()
+        .map(kind -> SqlType.of(kind).withTypeModifier(typeModifier).toString())
+        .orElseGet(
+            () -> requireNonNull(findObject(TypeKind.REGTYPE, Long.toString(typeOid))).name());
   }
 
-  /** Returns the objects of {@code kind} by number and by quoted name. Built-in types need no entry. */
+  /**
+   * Returns the objects of {@code kind} by number and by quoted name. Built-in types need no entry.
+   */
   private Map<String, NamedOid> indexObjects(TypeKind kind) {
     Map<String, NamedOid> index = new HashMap<>();
-    Consumer<NamedOid> addObject = object -> {
-      index.put(object.name(), object);
-      index.put(Long.toString(object.oid()), object);
-    };
-    BiConsumer<String, Long> addName = (name, oid) -> addObject.accept(new NamedOid(oid, Identifiers.quoteIfNeeded(name)));
+    Consumer<NamedOid> addObject =
+        object -> {
+          index.put(object.name(), object);
+          index.put(Long.toString(object.oid()), object);
+        };
+    BiConsumer<String, Long> addName =
+        (name, oid) -> addObject.accept(new NamedOid(oid, Identifiers.quoteIfNeeded(name)));
     switch (kind) {
       case REGCLASS -> getRows().getRelationOids().forEach(addName);
       case REGNAMESPACE -> SCHEMA_OIDS.forEach(addName);
       case REGPROC -> {
         addName.accept("array_in", ARRAY_IN_OID);
-        catalog.listObjects(RoutineDescriptor.class).forEach(routine -> addName.accept(routine.name(), getRows().getRoutineOid(routine.getSignature())));
+        catalog
+            .listObjects(RoutineDescriptor.class)
+            .forEach(
+                routine ->
+                    addName.accept(
+                        routine.name(), getRows().getRoutineOid(routine.getSignature())));
       }
-      default -> catalog.listObjects(EnumDescriptor.class).stream().map(EnumDescriptor::toSqlType).flatMap(type -> Stream.of(type, type.getArrayType())).forEach(type -> addObject.accept(new NamedOid(type.getOid(), type.toString())));
+      default ->
+          catalog.listObjects(EnumDescriptor.class).stream()
+              .map(EnumDescriptor::toSqlType)
+              .flatMap(type -> Stream.of(type, type.getArrayType()))
+              .forEach(type -> addObject.accept(new NamedOid(type.getOid(), type.toString())));
     }
     return index;
   }
 
   private CatalogRows getRows() {
-    if (rows == null) { rows = new CatalogRows(catalog, settings); }
+    if (rows == null) {
+      rows = new CatalogRows(catalog, settings);
+    }
     return rows;
   }
 }

@@ -15,7 +15,9 @@ public record CopyFormatter(CopyOptions options, ZoneId timeZone) {
   public byte[] formatLine(@Nullable Object[] row, int columnCount) {
     StringBuilder line = new StringBuilder();
     for (int index = 0; index < columnCount; index++) {
-      if (index > 0) { line.append(options.delimiter()); }
+      if (index > 0) {
+        line.append(options.delimiter());
+      }
       Object value = row[index];
       if (value == null) {
         line.append(options.nullText());
@@ -32,14 +34,21 @@ public record CopyFormatter(CopyOptions options, ZoneId timeZone) {
     for (int offset = 0; offset < text.length(); offset++) {
       char character = text.charAt(offset);
       int escapeIndex = ESCAPED_CHARACTERS.indexOf(character);
-      if (escapeIndex >= 0 || character == options.delimiter()) { line.append('\\'); }
+      if (escapeIndex >= 0 || character == options.delimiter()) {
+        line.append('\\');
+      }
       line.append(escapeIndex >= 0 ? ESCAPE_LETTERS.charAt(escapeIndex) : character);
     }
   }
 
   private void appendCsvField(StringBuilder line, String text, boolean isOnlyField) {
-    boolean needsQuotes = text.equals(options.nullText()) || (isOnlyField && text.equals("\\."))
-        || text.indexOf(options.delimiter()) >= 0 || text.indexOf(options.quote()) >= 0 || text.indexOf('\n') >= 0 || text.indexOf('\r') >= 0;
+    boolean needsQuotes =
+        text.equals(options.nullText())
+            || (isOnlyField && text.equals("\\."))
+            || text.indexOf(options.delimiter()) >= 0
+            || text.indexOf(options.quote()) >= 0
+            || text.indexOf('\n') >= 0
+            || text.indexOf('\r') >= 0;
     if (!needsQuotes) {
       line.append(text);
       return;
@@ -47,7 +56,9 @@ public record CopyFormatter(CopyOptions options, ZoneId timeZone) {
     line.append(options.quote());
     for (int offset = 0; offset < text.length(); offset++) {
       char character = text.charAt(offset);
-      if (character == options.quote() || character == options.escape()) { line.append(options.escape()); }
+      if (character == options.quote() || character == options.escape()) {
+        line.append(options.escape());
+      }
       line.append(character);
     }
     line.append(options.quote());

@@ -24,7 +24,7 @@ public final class MessageWriter {
     BIND_COMPLETE('2'),
     CLOSE_COMPLETE('3'),
     NO_DATA('n'),
-COPY_DONE('c'),
+    COPY_DONE('c'),
     EMPTY_QUERY_RESPONSE('I'),
     PORTAL_SUSPENDED('s');
 
@@ -132,17 +132,19 @@ COPY_DONE('c'),
 
   public void writeCopyInResponse(int columnCount) {
     writeCopyResponse('G', columnCount);
-}
+  }
 
-/** Writes CopyOutResponse for {@code columnCount} columns in text format. */
-public void writeCopyOutResponse(int columnCount) { writeCopyResponse('H', columnCount); }
+  /** Writes CopyOutResponse for {@code columnCount} columns in text format. */
+  public void writeCopyOutResponse(int columnCount) {
+    writeCopyResponse('H', columnCount);
+  }
 
-public void writeCopyData(byte[] data) {
-buffer.beginMessage('d').putBytes(data).endMessage();
-}
+  public void writeCopyData(byte[] data) {
+    buffer.beginMessage('d').putBytes(data).endMessage();
+  }
 
-private void writeCopyResponse(char type, int columnCount) {
-buffer.beginMessage(type).putByte(0).putShort(columnCount);
+  private void writeCopyResponse(char type, int columnCount) {
+    buffer.beginMessage(type).putByte(0).putShort(columnCount);
     for (int index = 0; index < columnCount; index++) {
       buffer.putShort(0);
     }

@@ -79,7 +79,8 @@ final class ClientStatement {
     return parameterTypes;
   }
 
-  Optional<List<ResultColumn>> getResultColumns() { return getSyntax() instanceof Statement.CopyTo ? Optional.empty() : resultColumns;
+  Optional<List<ResultColumn>> getResultColumns() {
+    return getSyntax() instanceof Statement.CopyTo ? Optional.empty() : resultColumns;
   }
 
   /** Returns the engine's statement, which is prepared again if the schema has changed. */
@@ -95,7 +96,10 @@ final class ClientStatement {
       }
       current = statement.prepare(parameterTypes);
     }
-    if (!current.getResultColumns().equals(resultColumns)) {
+    if (!current
+        .getResultColumns()
+        .map(ClientStatement::describeColumns)
+        .equals(resultColumns.map(ClientStatement::describeColumns))) {
       throw new ResultTypeChangedException();
     }
     prepared = current;
@@ -104,5 +108,15 @@ final class ClientStatement {
 
   String getText() {
     return parsed == null ? "" : parsed.getSource().text().sql();
+  }
+
+  /** Returns what the client knows of {@code columns}, which excludes the labels of enums. */
+  private static List<List<Object>> describeColumns(List<ResultColumn> columns) {
+    return columns.stream()
+        .map(
+            column ->
+                List.<Object>of(
+                    column.name(), column.type().getOid(), column.type().getTypeModifier()))
+        .toList();
   }
 }

@@ -12,7 +12,6 @@ import dev.muro.pgwire.engine.ResultColumn;
 import dev.muro.pgwire.engine.StatementContext;
 import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.pgwire.protocol.ConnectionClosedException;
-import dev.muro.pgwire.protocol.FormatCodes;
 import dev.muro.pgwire.protocol.FrontendMessage;
 import dev.muro.pgwire.protocol.MessageReader;
 import dev.muro.pgwire.protocol.MessageWriter;
@@ -158,7 +157,11 @@ final class PortalExecutor {
         writer.writeRowDescription(columns, portal.getResultFormats());
       }
       ZoneId timeZone = transactions.getState().settings().getTimeZone();
-rowCount = writeRows(result, maxRowCount, values -> writer.writeDataRow(values, columns, portal.getResultFormats(), timeZone));
+      rowCount =
+          writeRows(
+              result,
+              maxRowCount,
+              values -> writer.writeDataRow(values, columns, portal.getResultFormats(), timeZone));
       if (maxRowCount > 0 && rowCount == maxRowCount) {
         return null;
       }
@@ -168,7 +171,8 @@ rowCount = writeRows(result, maxRowCount, values -> writer.writeDataRow(values, 
     return commandTag.startsWith("SELECT") ? "SELECT " + rowCount : commandTag;
   }
 
-  private long writeRows(StatementResult result, int maxRowCount, Consumer<@Nullable Object[]> rowWriter) {
+  private long writeRows(
+      StatementResult result, int maxRowCount, Consumer<@Nullable Object[]> rowWriter) {
     long rowCount = 0;
     while (maxRowCount <= 0 || rowCount < maxRowCount) {
       @Nullable Object[] row = result.fetchRow();
@@ -207,20 +211,27 @@ rowCount = writeRows(result, maxRowCount, values -> writer.writeDataRow(values, 
           "COPY " + receiveCopy(copy, sink, context.getEvaluationContext()));
     }
     if (syntax instanceof Statement.CopyTo copy) {
-try (StatementResult rows = transaction.execute(prepared, context)) {
-return StatementResult.ofTag("COPY " + sendCopy(copy.options(), prepared.getResultColumns().orElseThrow(), rows));
-} }
-return transaction.execute(prepared, context);
+      try (StatementResult rows = transaction.execute(prepared, context)) {
+        return StatementResult.ofTag(
+            "COPY " + sendCopy(copy.options(), prepared.getResultColumns().orElseThrow(), rows));
+      }
+    }
+    return transaction.execute(prepared, context);
   }
 
-private long sendCopy(CopyOptions options, List<ResultColumn> columns, StatementResult rows) {
-CopyFormatter formatter = new CopyFormatter(options, transactions.getState().settings().getTimeZone());
-writer.writeCopyOutResponse(columns.size());
-if (options.header()) { writer.writeCopyData(formatter.formatLine(columns.stream().map(ResultColumn::name).toArray(), columns.size())); }
-long rowCount = writeRows(rows, 0, row -> writer.writeCopyData(formatter.formatLine(row, columns.size())));
-writer.writeEmptyMessage(MessageWriter.EmptyMessage.COPY_DONE);
-return rowCount;
-}
+  private long sendCopy(CopyOptions options, List<ResultColumn> columns, StatementResult rows) {
+    CopyFormatter formatter =
+        new CopyFormatter(options, transactions.getState().settings().getTimeZone());
+    writer.writeCopyOutResponse(columns.size());
+    if (options.header()) {
+      writer.writeCopyData(
+          formatter.formatLine(columns.stream().map(ResultColumn::name).toArray(), columns.size()));
+    }
+    long rowCount =
+        writeRows(rows, 0, row -> writer.writeCopyData(formatter.formatLine(row, columns.size())));
+    writer.writeEmptyMessage(MessageWriter.EmptyMessage.COPY_DONE);
+    return rowCount;
+  }
 
   private long receiveCopy(Statement.CopyFrom copy, CopySink sink, EvaluationContext context) {
     batch.prepareForCopy();

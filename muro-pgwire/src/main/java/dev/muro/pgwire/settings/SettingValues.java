@@ -101,9 +101,10 @@ final class SettingValues {
   }
 
   static String normalizeSearchPath(String name, String value) {
-// pg_dump empties the path, and then qualifies every name.
-if (!value.isEmpty() &&Arrays.stream(value.split(",", -1))
-        .noneMatch(schema -> schema.trim().matches("\"?public\"?"))) {
+    // pg_dump empties the path, and then qualifies every name.
+    if (!value.isEmpty()
+        && Arrays.stream(value.split(",", -1))
+            .noneMatch(schema -> schema.trim().matches("\"?public\"?"))) {
       throw createUnsupportedValueError(name, value);
     }
     return value;

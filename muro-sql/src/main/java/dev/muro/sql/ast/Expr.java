@@ -101,9 +101,9 @@ public sealed interface Expr {
   record NamedArgument(String name, Expr value) implements Expr {}
 
   /** {@code (row).name}. */
-record Field(Expr row, String name) implements Expr {}
+  record Field(Expr row, String name) implements Expr {}
 
-/** One branch of CASE. */
+  /** One branch of CASE. */
   record When(Expr condition, Expr result) {}
 
   /**

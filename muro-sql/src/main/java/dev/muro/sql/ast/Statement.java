@@ -77,9 +77,9 @@ public sealed interface Statement {
       implements Statement {}
 
   /** COPY TO STDOUT of the rows of {@code source}. */
-record CopyTo(Statement source, CopyOptions options) implements Statement {}
+  record CopyTo(Statement source, CopyOptions options) implements Statement {}
 
-/** EXPLAIN of a SELECT, INSERT, UPDATE or DELETE. */
+  /** EXPLAIN of a SELECT, INSERT, UPDATE or DELETE. */
   record Explain(boolean analyze, Statement statement) implements Statement {}
 
   /** DO with a {@code body} in PL/pgSQL. */

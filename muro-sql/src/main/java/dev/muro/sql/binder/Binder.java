@@ -97,11 +97,13 @@ public final class Binder {
           new DataStatementBinder(context).bindStatement(statement);
       case Statement.CopyFrom copy -> new ModificationBinder(context).bindCopy(copy);
       case Statement.CopyTo copy -> {
-BoundStatement source = bindStatement(copy.source(), context);
-if (!source.returnsRows()) { throw SqlErrors.createUnsupported("COPY of a statement without RETURNING"); }
-yield source;
-}
-case Statement.Explain explain -> {
+        BoundStatement source = bindStatement(copy.source(), context);
+        if (!source.returnsRows()) {
+          throw SqlErrors.createUnsupported("COPY of a statement without RETURNING");
+        }
+        yield source;
+      }
+      case Statement.Explain explain -> {
         BoundStatement target = bindStatement(explain.statement(), context);
         yield new BoundStatement(
             new BoundStatement.Explain(target.action(), explain.analyze()),

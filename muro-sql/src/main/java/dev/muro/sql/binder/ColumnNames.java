@@ -35,7 +35,7 @@ final class ColumnNames {
   private static @Nullable String findOwnName(BindContext context, Expr expr, Expression value) {
     return switch (expr) {
       case Expr.Column column -> column.name();
-case Expr.Field field -> field.name();
+      case Expr.Field field -> field.name();
       case Expr.Call call -> call.name().replaceFirst("^public\\.", "");
       case Expr.Exists _ -> "exists";
       case Expr.Array _, Expr.ArraySubquery _ -> "array";

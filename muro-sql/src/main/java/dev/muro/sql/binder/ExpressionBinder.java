@@ -115,7 +115,7 @@ final class ExpressionBinder {
       case Expr.ScalarSubquery(Query query) -> bindScalarSubquery(query);
       case Expr.Row _ -> throw SqlErrors.createUnsupported("row value outside a comparison");
       case Expr.Cast cast -> bindCast(cast);
-case Expr.Field(Expr row, String name) -> SystemCatalogBinder.selectField(bind(row), name);
+      case Expr.Field(Expr row, String name) -> SystemCatalogBinder.selectField(bind(row), name);
       case Expr.Array(List<Expr> elements) -> builder.buildArray(bindAll(elements), null);
       case Expr.ArraySubquery(Query query) ->
           new ArraySubqueries(context).collectRows(bindSubquery(query));
@@ -209,10 +209,12 @@ case Expr.Field(Expr row, String name) -> SystemCatalogBinder.selectField(bind(r
 
   private Expression bindCast(Expr.Cast cast) {
     SqlType type = context.getRelations().resolveType(cast.type());
-    return new SystemCatalogBinder(context).castValue(cast.operand() instanceof Expr.Array(List<Expr> elements) && type.kind().isArray()
-            ? builder.buildArray(bindAll(elements), type.getElementType())
-            : bind(cast.operand()),
-        type);
+    return new SystemCatalogBinder(context)
+        .castValue(
+            cast.operand() instanceof Expr.Array(List<Expr> elements) && type.kind().isArray()
+                ? builder.buildArray(bindAll(elements), type.getElementType())
+                : bind(cast.operand()),
+            type);
   }
 
   private Expression bindSubscript(Expr.Subscript subscript) {
@@ -378,11 +380,13 @@ case Expr.Field(Expr row, String name) -> SystemCatalogBinder.selectField(bind(r
       return bindSetFunction(call);
     }
     NamedValue systemCall = new SystemCatalogBinder(context).bindCall(call, this);
-if (systemCall != null) {
-if (windows == null && !context.collectRowSetValues(List.of(systemCall.value())).isEmpty()) { throw SqlErrors.createUnsupported("set-returning function in " + clauseName); }
-return systemCall.value();
-}
-RoutineCallBinder routines = new RoutineCallBinder(context);
+    if (systemCall != null) {
+      if (windows == null && !context.collectRowSetValues(List.of(systemCall.value())).isEmpty()) {
+        throw SqlErrors.createUnsupported("set-returning function in " + clauseName);
+      }
+      return systemCall.value();
+    }
+    RoutineCallBinder routines = new RoutineCallBinder(context);
     RoutineCallBinder.BoundCall routineCall = routines.bindCall(call, this, false);
     if (routineCall != null) {
       return routines.toValue(routineCall, windows != null);

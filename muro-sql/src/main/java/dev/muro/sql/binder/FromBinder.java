@@ -108,8 +108,10 @@ final class FromBinder {
           context.createRelation(new LogicalPlan.SystemViewScan(view)), alias, names);
     }
     QueryBlock systemRelation = new SystemCatalogBinder(context).bindRelation(item.name());
-if (systemRelation != null) { return createSource(systemRelation.from(), alias, systemRelation.getOutputNames()); }
-// FOR SHARE needs no flag on the scan: every read of a read-write transaction is share-locked.
+    if (systemRelation != null) {
+      return createSource(systemRelation.from(), alias, systemRelation.getOutputNames());
+    }
+    // FOR SHARE needs no flag on the scan: every read of a read-write transaction is share-locked.
     Query.Locking lock = findLocking(alias);
     if (lock != null) {
       context.recordRowLocking();
@@ -174,10 +176,13 @@ if (systemRelation != null) { return createSource(systemRelation.from(), alias, 
       return bindRoutineRows(item, routineCall);
     }
     NamedValue systemCall = new SystemCatalogBinder(context).bindCall(call, binder);
-List<SetFunctions.Column> outputs;
-if (systemCall != null && context.findDeferredValue(systemCall.value()) instanceof DeferredValue.Element(Expression array)) {
-outputs = List.of(new SetFunctions.Column(systemCall.name(), array, systemCall.value().type()));
-} else if (SetFunctions.isSetFunction(call.name())) {
+    List<SetFunctions.Column> outputs;
+    if (systemCall != null
+        && context.findDeferredValue(systemCall.value())
+            instanceof DeferredValue.Element(Expression array)) {
+      outputs =
+          List.of(new SetFunctions.Column(systemCall.name(), array, systemCall.value().type()));
+    } else if (SetFunctions.isSetFunction(call.name())) {
       outputs = SetFunctions.buildColumns(builder, call.name(), binder.bindAll(call.arguments()));
     } else {
       Expression value = binder.bind(call);

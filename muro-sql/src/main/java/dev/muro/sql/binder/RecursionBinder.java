@@ -6,11 +6,8 @@ import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Query;
 import dev.muro.sql.plan.LogicalPlan;
 import dev.muro.types.SqlType;
-import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expression.ColumnReference;
-import dev.muro.types.function.PlanFunctions;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Binds a query of WITH RECURSIVE that may refer to itself. */
 final class RecursionBinder {
@@ -87,6 +84,4 @@ final class RecursionBinder {
             terms.stream().mapToInt(Relation::operatorCount).sum() + 1),
         anchor.getOutputNames());
   }
-
-  
 }

@@ -50,7 +50,7 @@ record RelationResolver(Catalog catalog, List<SystemView> systemViews) {
         ? type
         : catalog.listObjects(EnumDescriptor.class).stream()
             .map(EnumDescriptor::toEnumType)
-            .filter(type.enumType()::equals)
+            .filter(candidate -> candidate.isUsedBy(type))
             .findFirst()
             .map(type::refreshLabels)
             .orElseThrow(

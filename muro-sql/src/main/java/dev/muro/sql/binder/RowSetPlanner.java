@@ -92,13 +92,19 @@ final class RowSetPlanner {
   }
 
   /** Returns the relation of {@code rows}, a record of records. */
-Relation readRows(Expression rows, List<SqlType> types) {
-ColumnReference row = context.createColumn(SqlType.RECORD);
-List<Expression> fields = IntStream.range(0, types.size()).mapToObj(index -> PlanFunctions.getField(row, index, types.get(index).withoutModifiers())).toList();
-return Relation.SINGLE_ROW.unnest(List.of(rows), List.of(row, context.createColumn(SqlType.INT8))).project(fields, context.createColumnsFor(fields));
-}
+  Relation readRows(Expression rows, List<SqlType> types) {
+    ColumnReference row = context.createColumn(SqlType.RECORD);
+    List<Expression> fields =
+        IntStream.range(0, types.size())
+            .mapToObj(
+                index -> PlanFunctions.getField(row, index, types.get(index).withoutModifiers()))
+            .toList();
+    return Relation.SINGLE_ROW
+        .unnest(List.of(rows), List.of(row, context.createColumn(SqlType.INT8)))
+        .project(fields, context.createColumnsFor(fields));
+  }
 
-private LogicalPlan planSeries(Expression.Call call) {
+  private LogicalPlan planSeries(Expression.Call call) {
     SqlType type = call.type().getElementType();
     List<Expression> arguments = Relation.SINGLE_ROW.resolveAll(call.arguments());
     ExpressionBuilder builder = context.getBuilder();

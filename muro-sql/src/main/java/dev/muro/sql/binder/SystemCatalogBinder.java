@@ -41,13 +41,19 @@ record SystemCatalogBinder(BindContext context) {
 
   /** By qualified name. */
   private static final Map<String, ViewDescriptor> VIEWS = new HashMap<>();
+
   private static final Map<String, RoutineSpecification> FUNCTIONS = new HashMap<>();
 
   static {
-    try (InputStream input = requireNonNull(SystemCatalogBinder.class.getResourceAsStream("system-catalog.sql"))) {
-      for (Statement statement : SqlParser.parse(new String(input.readAllBytes(), StandardCharsets.UTF_8))) {
+    try (InputStream input =
+        requireNonNull(SystemCatalogBinder.class.getResourceAsStream("system-catalog.sql"))) {
+      for (Statement statement :
+          SqlParser.parse(new String(input.readAllBytes(), StandardCharsets.UTF_8))) {
         if (statement instanceof Statement.CreateView view) {
-          VIEWS.put(view.name().toString(), new ViewDescriptor(view.name().name(), view.sql(), view.columns(), List.of(), List.of()));
+          VIEWS.put(
+              view.name().toString(),
+              new ViewDescriptor(
+                  view.name().name(), view.sql(), view.columns(), List.of(), List.of()));
         } else {
           RoutineSpecification function = ((Statement.CreateRoutine) statement).routine();
           FUNCTIONS.put(function.name().name(), function);
@@ -58,54 +64,126 @@ record SystemCatalogBinder(BindContext context) {
     }
   }
 
-  
-
   /** Returns the query of the relation {@code name}, or null if the system catalog has none. */
   @Nullable QueryBlock bindRelation(QualifiedName name) {
     if (BASE_SCHEMA.equals(name.schema())) {
-      return Arrays.stream(BaseTable.values()).filter(table -> table.name().equalsIgnoreCase(name.name())).findFirst().map(this::bindBaseTable).orElse(null);
+      return Arrays.stream(BaseTable.values())
+          .filter(table -> table.name().equalsIgnoreCase(name.name()))
+          .findFirst()
+          .map(this::bindBaseTable)
+          .orElse(null);
     }
-    ViewDescriptor view = VIEWS.get(name.schema() == null ? "pg_catalog." + name.name() : name.toString());
-    if (view == null || (name.schema() == null && context.getRelations().catalog().containsName(name.name()))) { return null; }
+    ViewDescriptor view =
+        VIEWS.get(name.schema() == null ? "pg_catalog." + name.name() : name.toString());
+    if (view == null
+        || (name.schema() == null && context.getRelations().catalog().containsName(name.name()))) {
+      return null;
+    }
     context.countViewReference();
-    QueryBlock block = context.bindViewText(() -> new QueryBinder(context).bindQuery(ViewBinder.parseQuery(view.sql()), Scope.EMPTY));
-    return QueryBinder.selectAll(block.firstColumnId(), new BlockPlanner(context).planBlock(block), FromBinder.applyColumnAliases(view.name(), block.getOutputNames(), view.columnNames()));
+    QueryBlock block =
+        context.bindViewText(
+            () ->
+                new QueryBinder(context).bindQuery(ViewBinder.parseQuery(view.sql()), Scope.EMPTY));
+    return QueryBinder.selectAll(
+        block.firstColumnId(),
+        new BlockPlanner(context).planBlock(block),
+        FromBinder.applyColumnAliases(view.name(), block.getOutputNames(), view.columnNames()));
   }
 
-  /** Returns the value of {@code call} and the name of its column, or null if it calls no function of the system catalog. */
+  /**
+   * Returns the value of {@code call} and the name of its column, or null if it calls no function
+   * of the system catalog.
+   */
   @Nullable NamedValue bindCall(Expr.Call call, ExpressionBinder binder) {
     if (call.name().equals(EXPAND_ARRAY) && call.arguments().size() == 1) {
-      Expression array = context.getBuilder().coerce(binder.bind(call.arguments().getFirst()), SqlType.INT2.getArrayType(), CastContext.IMPLICIT);
-      return new NamedValue(call.name(), context.defer(new DeferredValue.Element(PlanFunctions.call("number_elements", List.of(array), SqlType.RECORD)), SqlType.RECORD));
+      Expression array =
+          context
+              .getBuilder()
+              .coerce(
+                  binder.bind(call.arguments().getFirst()),
+                  SqlType.INT2.getArrayType(),
+                  CastContext.IMPLICIT);
+      return new NamedValue(
+          call.name(),
+          context.defer(
+              new DeferredValue.Element(
+                  PlanFunctions.call("number_elements", List.of(array), SqlType.RECORD)),
+              SqlType.RECORD));
     }
     RoutineSpecification function = FUNCTIONS.get(call.name());
-    if (function == null) { return null; }
+    if (function == null) {
+      return null;
+    }
     VariableTypeResolver types = new VariableTypeResolver(Catalog.EMPTY);
-    List<RoutineSpecification.Parameter> inputs = function.parameters().stream().filter(RoutineSpecification.Parameter::isInput).toList();
+    List<RoutineSpecification.Parameter> inputs =
+        function.parameters().stream().filter(RoutineSpecification.Parameter::isInput).toList();
     List<NamedValue> arguments = new ArrayList<>();
     for (RoutineSpecification.Parameter parameter : inputs) {
-      Expr argument = arguments.size() < call.arguments().size() ? call.arguments().get(arguments.size()) : parameter.defaultValue();
-      if (argument == null || call.arguments().size() > inputs.size()) { return null; }
-      arguments.add(new NamedValue(parameter.name(), context.getBuilder().coerce(binder.bindOnce(argument), types.resolveType(parameter.type()), CastContext.IMPLICIT)));
+      Expr argument =
+          arguments.size() < call.arguments().size()
+              ? call.arguments().get(arguments.size())
+              : parameter.defaultValue();
+      if (argument == null || call.arguments().size() > inputs.size()) {
+        return null;
+      }
+      arguments.add(
+          new NamedValue(
+              parameter.name(),
+              context
+                  .getBuilder()
+                  .coerce(
+                      binder.bindOnce(argument),
+                      types.resolveType(parameter.type()),
+                      CastContext.IMPLICIT)));
     }
-    Expr body = ((SelectItem.Value) ((Query.SelectBlock) ViewBinder.parseQuery(function.body()).body()).items().getFirst()).expression();
-    Expression value = context.bindViewText(() -> new ExpressionBinder(context, Scope.EMPTY.createChild(arguments), call.name(), null, new WindowBinder(context, Map.of())).bind(body));
+    Expr body =
+        ((SelectItem.Value)
+                ((Query.SelectBlock) ViewBinder.parseQuery(function.body()).body())
+                    .items()
+                    .getFirst())
+            .expression();
+    Expression value =
+        context.bindViewText(
+            () ->
+                new ExpressionBinder(
+                        context,
+                        Scope.EMPTY.createChild(arguments),
+                        call.name(),
+                        null,
+                        new WindowBinder(context, Map.of()))
+                    .bind(body));
     VariableType resultType = function.resultType();
-    return resultType == null ? new NamedValue(function.parameters().getLast().name(), value) : new NamedValue(call.name(), context.getBuilder().cast(value, types.resolveType(resultType)));
+    return resultType == null
+        ? new NamedValue(function.parameters().getLast().name(), value)
+        : new NamedValue(
+            call.name(), context.getBuilder().cast(value, types.resolveType(resultType)));
   }
 
-  /** Returns a field of a row of {@code _pg_expandarray}, which is the only source of records in a query. */
+  /**
+   * Returns a field of a row of {@code _pg_expandarray}, which is the only source of records in a
+   * query.
+   */
   static Expression selectField(Expression row, String field) {
-    if (row.type().kind() != TypeKind.RECORD || !List.of("x", "n").contains(field)) { throw SqlErrors.createUnsupported("selection of the field \"" + field + "\""); }
-    return field.equals("x") ? PlanFunctions.getField(row, 0, SqlType.INT2) : PlanFunctions.getField(row, 1, SqlType.INT4);
+    if (row.type().kind() != TypeKind.RECORD || !List.of("x", "n").contains(field)) {
+      throw SqlErrors.createUnsupported("selection of the field \"" + field + "\"");
+    }
+    return field.equals("x")
+        ? PlanFunctions.getField(row, 0, SqlType.INT2)
+        : PlanFunctions.getField(row, 1, SqlType.INT4);
   }
 
   /** Returns the cast of {@code value} to {@code type}, which may need the names of objects. */
   Expression castValue(Expression value, SqlType type) {
     TypeKind source = value.type().kind();
-    boolean needsCatalog = type.kind().isNamedOid() && source != type.kind() && Casts.canCast(source, type.kind(), CastContext.EXPLICIT)
-        && (type.kind() != TypeKind.REGTYPE || !context.getRelations().catalog().listObjects(EnumDescriptor.class).isEmpty());
-    if (!needsCatalog) { return context.getBuilder().cast(value, type); }
+    boolean needsCatalog =
+        type.kind().isNamedOid()
+            && source != type.kind()
+            && Casts.canCast(source, type.kind(), CastContext.EXPLICIT)
+            && (type.kind() != TypeKind.REGTYPE
+                || !context.getRelations().catalog().listObjects(EnumDescriptor.class).isEmpty());
+    if (!needsCatalog) {
+      return context.getBuilder().cast(value, type);
+    }
     context.getRoutineUsage().recordGatewayCall();
     return CatalogFunctions.buildCast(context.getBuilder().cast(value, SqlType.TEXT), type);
   }
@@ -114,6 +192,12 @@ record SystemCatalogBinder(BindContext context) {
     context.getRoutineUsage().recordGatewayCall();
     int firstColumnId = context.getNextColumnId();
     List<ColumnDescriptor> columns = table.listColumns();
-    return QueryBinder.selectAll(firstColumnId, new RowSetPlanner(context).readRows(CatalogFunctions.buildRows(table.name()), columns.stream().map(ColumnDescriptor::type).toList()), columns.stream().map(ColumnDescriptor::name).toList());
+    return QueryBinder.selectAll(
+        firstColumnId,
+        new RowSetPlanner(context)
+            .readRows(
+                CatalogFunctions.buildRows(table.name()),
+                columns.stream().map(ColumnDescriptor::type).toList()),
+        columns.stream().map(ColumnDescriptor::name).toList());
   }
 }

@@ -342,7 +342,7 @@ final class ExpressionParser {
     }
     List<Expr> fields = tokens.parseParenthesizedList(this::parseExpression);
     Expr value = fields.size() == 1 ? fields.getFirst() : new Expr.Row(fields);
-return tokens.accept(".") ? new Expr.Field(value, tokens.next().text()) : value;
+    return tokens.accept(".") ? new Expr.Field(value, tokens.next().text()) : value;
   }
 
   private Expr parseNamed() {

@@ -70,23 +70,42 @@ final class UtilityParser {
   }
 
   Statement parseCopy(Supplier<Statement> sourceParser) {
-if (tokens.accept("(")) {
-Statement source = sourceParser.get();
-tokens.expect(")", "to");
-return new Statement.CopyTo(source, parseCopyOptions("stdout"));
-}
-QualifiedName table = tokens.parseQualifiedName();
-List<String> columns = tokens.parseOptionalColumnList();
-if (tokens.accept("from")) { return new Statement.CopyFrom(table, columns, parseCopyOptions("stdin")); }
-tokens.expect("to");
-List<SelectItem> items = columns.isEmpty() ? List.of(new SelectItem.Star(null)) : columns.stream().<SelectItem>map(name -> new SelectItem.Value(new Expr.Column(null, name), null)).toList();
-Query query = Query.of(new Query.SelectBlock(false, List.of(), items, List.of(new FromItem.Table(table, null)), null, List.of(), null, Map.of()));
-return new Statement.CopyTo(new Statement.Select(query), parseCopyOptions("stdout"));
-}
+    if (tokens.accept("(")) {
+      Statement source = sourceParser.get();
+      tokens.expect(")", "to");
+      return new Statement.CopyTo(source, parseCopyOptions("stdout"));
+    }
+    QualifiedName table = tokens.parseQualifiedName();
+    List<String> columns = tokens.parseOptionalColumnList();
+    if (tokens.accept("from")) {
+      return new Statement.CopyFrom(table, columns, parseCopyOptions("stdin"));
+    }
+    tokens.expect("to");
+    List<SelectItem> items =
+        columns.isEmpty()
+            ? List.of(new SelectItem.Star(null))
+            : columns.stream()
+                .<SelectItem>map(name -> new SelectItem.Value(new Expr.Column(null, name), null))
+                .toList();
+    Query query =
+        Query.of(
+            new Query.SelectBlock(
+                false,
+                List.of(),
+                items,
+                List.of(new FromItem.Table(table, null)),
+                null,
+                List.of(),
+                null,
+                Map.of()));
+    return new Statement.CopyTo(new Statement.Select(query), parseCopyOptions("stdout"));
+  }
 
-private CopyOptions parseCopyOptions(String streamName) {
-if (tokens.peek().kind() == Kind.STRING || tokens.isAt("program")) { throw SqlErrors.createUnsupported("COPY with a server file or program"); }
-tokens.expect(streamName);
+  private CopyOptions parseCopyOptions(String streamName) {
+    if (tokens.peek().kind() == Kind.STRING || tokens.isAt("program")) {
+      throw SqlErrors.createUnsupported("COPY with a server file or program");
+    }
+    tokens.expect(streamName);
     tokens.accept("with");
     Map<String, String> options = new LinkedHashMap<>();
     if (tokens.isAt("(")) {

@@ -2,6 +2,7 @@ package dev.muro.types.expr;
 
 import dev.muro.common.MuroException;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.SqlType;
 import dev.muro.types.Values;
 import dev.muro.types.expr.Expression.And;
 import dev.muro.types.expr.Expression.Call;
@@ -87,6 +88,26 @@ public final class Expressions {
   /** Applies {@code rewriter} to every node, children first. */
   public static Expression rewrite(Expression expression, UnaryOperator<Expression> rewriter) {
     return rewriter.apply(mapChildren(expression, child -> rewrite(child, rewriter)));
+  }
+
+  /** Applies {@code mapper} to the type of every node. */
+  public static Expression mapTypes(Expression expression, UnaryOperator<SqlType> mapper) {
+    return rewrite(
+        expression,
+        node -> {
+          SqlType type = mapper.apply(node.type());
+          return switch (node) {
+            case ColumnReference column -> new ColumnReference(column.index(), type);
+            case Constant constant -> new Constant(constant.encodedValue(), type);
+            case Parameter parameter -> new Parameter(parameter.index(), type);
+            case Call call -> new Call(call.signature(), call.arguments(), type);
+            case Cast cast -> new Cast(cast.operand(), type, cast.explicit());
+            case Case choice ->
+                new Case(choice.conditions(), choice.results(), choice.defaultResult(), type);
+            case Coalesce coalesce -> new Coalesce(coalesce.operands(), type);
+            case Comparison _, And _, Or _, Not _, IsNull _, InList _ -> node;
+          };
+        });
   }
 
   /** Calls {@code visitor} for every node, parents first. */

@@ -1,7 +1,6 @@
 package dev.muro.types.function;
 
 import static dev.muro.types.TypeKind.ANY;
-import static dev.muro.types.TypeKind.BOOLEAN;
 import static dev.muro.types.TypeKind.INT4;
 import static dev.muro.types.TypeKind.OID;
 import static dev.muro.types.TypeKind.RECORD;
@@ -26,27 +25,65 @@ public final class CatalogFunctions {
   private CatalogFunctions() {}
 
   static void register(FunctionList functions) {
-    functions.addStable("$catalog_rows", List.of(TEXT), RECORD, (values, context) -> getCatalog(context).readRows((String) values[0]));
+    functions.addStable(
+        "$catalog_rows",
+        List.of(TEXT),
+        RECORD,
+        (values, context) -> getCatalog(context).readRows((String) values[0]));
     functions.addUnary("$number_elements", ANY, RECORD, value -> numberElements((SqlArray) value));
-functions.addStable("to_regclass", List.of(TEXT), REGCLASS, (values, context) -> getCatalog(context).findObject(REGCLASS, (String) values[0]));
-    functions.addStable("$catalog_object", List.of(TEXT, TEXT), ANY, (values, context) -> getObject(TypeKind.valueOf((String) values[0]), (String) values[1], context));
-    functions.add(new FunctionDefinition("format_type", List.of(OID, INT4), false, TEXT, Volatility.STABLE,
-        (FunctionBody.NullAware) (values, context) -> values[0] instanceof Long oid ? getCatalog(context).formatType(oid, values[1] instanceof Long modifier ? modifier.intValue() : -1) : null));
+    functions.addStable(
+        "to_regclass",
+        List.of(TEXT),
+        REGCLASS,
+        (values, context) -> getCatalog(context).findObject(REGCLASS, (String) values[0]));
+    functions.addStable(
+        "$catalog_object",
+        List.of(TEXT, TEXT),
+        ANY,
+        (values, context) ->
+            getObject(TypeKind.valueOf((String) values[0]), (String) values[1], context));
+    functions.add(
+        new FunctionDefinition(
+            "format_type",
+            List.of(OID, INT4),
+            false,
+            TEXT,
+            Volatility.STABLE,
+            (FunctionBody.NullAware)
+                (values, context) ->
+                    values[0] instanceof Long oid
+                        ? getCatalog(context)
+                            .formatType(
+                                oid, values[1] instanceof Long modifier ? modifier.intValue() : -1)
+                        : null));
   }
 
   /** Returns a call of {@link CatalogAccess#readRows}. */
-  public static Expression buildRows(String tableName) { return PlanFunctions.call("catalog_rows", List.of(Expression.Constant.of(tableName, SqlType.TEXT)), SqlType.RECORD); }
+  public static Expression buildRows(String tableName) {
+    return PlanFunctions.call(
+        "catalog_rows", List.of(Expression.Constant.of(tableName, SqlType.TEXT)), SqlType.RECORD);
+  }
 
   /** Returns the cast of {@code text}, a name or a number, to {@code type}, such as regclass. */
-  public static Expression buildCast(Expression text, SqlType type) { return PlanFunctions.call("catalog_object", List.of(Expression.Constant.of(type.kind().name(), SqlType.TEXT), text), type); }
+  public static Expression buildCast(Expression text, SqlType type) {
+    return PlanFunctions.call(
+        "catalog_object",
+        List.of(Expression.Constant.of(type.kind().name(), SqlType.TEXT), text),
+        type);
+  }
 
   private static SqlArray numberElements(SqlArray array) {
-return SqlArray.of(IntStream.range(0, array.size()).mapToObj(index -> SqlArray.of(Arrays.asList(array.get(index), index + 1L))).toList());
-}
+    return SqlArray.of(
+        IntStream.range(0, array.size())
+            .mapToObj(index -> SqlArray.of(Arrays.asList(array.get(index), index + 1L)))
+            .toList());
+  }
 
-private static NamedOid getObject(TypeKind kind, String text, EvaluationContext context) {
+  private static NamedOid getObject(TypeKind kind, String text, EvaluationContext context) {
     NamedOid object = getCatalog(context).findObject(kind, text);
-    if (object != null) { return object; }
+    if (object != null) {
+      return object;
+    }
     String suffix = " \"" + text + "\" does not exist";
     throw switch (kind) {
       case REGCLASS -> new MuroException(SqlState.UNDEFINED_TABLE, "relation" + suffix);
@@ -55,5 +92,7 @@ private static NamedOid getObject(TypeKind kind, String text, EvaluationContext 
     };
   }
 
-  private static CatalogAccess getCatalog(EvaluationContext context) { return context.getAttachment(CatalogAccess.class); }
+  private static CatalogAccess getCatalog(EvaluationContext context) {
+    return context.getAttachment(CatalogAccess.class);
+  }
 }

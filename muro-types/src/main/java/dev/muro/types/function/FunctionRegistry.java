@@ -195,7 +195,7 @@ public final class FunctionRegistry {
     JsonFunctions.register(functions);
     PlanFunctions.register(functions);
     GatewayFunctions.register(functions);
-CatalogFunctions.register(functions);
+    CatalogFunctions.register(functions);
     CollectedFunctions.register(functions);
     StatisticsFunctions.register(functions);
     SetFunctions.register(functions);

@@ -41,7 +41,9 @@ public final class GatewayFunctions {
           "pg_get_serial_sequence",
           "set_config",
           "pg_cancel_backend",
-          "pg_terminate_backend", "to_regclass", "format_type");
+          "pg_terminate_backend",
+          "to_regclass",
+          "format_type");
   private static final String STABLE_CALL = "routine_stable";
   private static final String VOLATILE_CALL = "routine_volatile";
   private static final String WRITING_CALL = "routine_writing";
