@@ -247,6 +247,7 @@ class RefusalDeadlineTest {
     var commit = writer.commit();
     cluster.runFor(Duration.ofMillis(200));
 
+    cluster.getClient(HOME_NEIGHBOR).startStatement(() -> false);
     var read = fixture.bank.readInRounds(HOME_NEIGHBOR, HOME_ACCOUNT + 1, HOME_ACCOUNT);
     for (int change = 0; change < 8; change++) {
       cluster.await(

@@ -246,7 +246,7 @@ final class LockingSession {
         new Request.LockedRead(
             group,
             owner.getSchemaVersion(),
-            waits ? owner.getContender() : owner.getContender().withoutWaiting(),
+            waits ? owner.getContender() : owner.getTryLockContender(),
             exclusive,
             reads,
             coveringSpans);

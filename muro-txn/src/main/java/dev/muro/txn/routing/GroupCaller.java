@@ -321,8 +321,10 @@ public final class GroupCaller {
     }
 
     private void recordStall() {
-      if (node.getMonotonicNanos() - progressNanos >= Timeouts.HOLD_NANOS) {
-        deadline.recordFailedAttempt(progressNanos, node.getMonotonicNanos());
+      long nowNanos = node.getMonotonicNanos();
+      long startNanos = describeCluster().isDegraded() ? progressNanos : heldNanos;
+      if (nowNanos - startNanos >= Timeouts.HOLD_NANOS) {
+        deadline.recordFailedAttempt(startNanos, nowNanos);
       }
     }
 
@@ -360,10 +362,21 @@ public final class GroupCaller {
           || (request instanceof Request.GetFreshTimestamp && deadline.isCancelled());
     }
 
+    private RetryPolicy.ClusterState describeCluster() {
+      GroupId group = request.group();
+      GroupRoute route = node.getLayout().findGroupOrSuccessor(group);
+      return new RetryPolicy.ClusterState(
+          failureCount > 0 && route != null && !hasReachableMajority(route),
+          outages.wasJustRefused(group),
+          !node.reachesAllNodes(),
+          outages.getOutageNanos(group),
+          outages.findLongestOutageNanos());
+    }
+
     private boolean shouldRetry() {
       long nowNanos = node.getMonotonicNanos();
       GroupId group = request.group();
-      GroupRoute route = node.getLayout().findGroupOrSuccessor(group);
+
       RetryPolicy.Decision decision =
           RetryPolicy.decide(
               new RetryPolicy.CallState(
@@ -372,12 +385,7 @@ public final class GroupCaller {
                   deadlineNanos - nowNanos,
                   RetryPolicy.computeLeaderTimeoutNanos(options.unavailableNanos(), spentNanos)),
               deadline.getState(nowNanos),
-              new RetryPolicy.ClusterState(
-                  failureCount > 0 && route != null && !hasReachableMajority(route),
-                  outages.wasJustRefused(group),
-                  !node.reachesAllNodes(),
-                  outages.getOutageNanos(group),
-                  outages.findLongestOutageNanos()));
+              describeCluster());
       if (decision == RetryPolicy.Decision.MAJORITY_UNREACHABLE) {
         outages.recordRefusal(group, nowNanos);
       }

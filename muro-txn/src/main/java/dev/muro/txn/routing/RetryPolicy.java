@@ -66,7 +66,12 @@ final class RetryPolicy {
       boolean justRefused,
       boolean anyNodeUnreachable,
       long groupOutageNanos,
-      long longestOutageNanos) {}
+      long longestOutageNanos) {
+    /** Otherwise an old prepare waits for a lock or a planned change, which is no stall. */
+    boolean isDegraded() {
+      return anyNodeUnreachable || longestOutageNanos >= FAILOVER_NANOS;
+    }
+  }
 
   private RetryPolicy() {}
 
@@ -78,10 +83,7 @@ final class RetryPolicy {
             || (isDue && statement.ageNanos() < PROMISED_NANOS))) {
       return Decision.MAJORITY_UNREACHABLE;
     }
-    // In a healthy cluster an old prepare waits for a lock or a planned change, which is no
-    // failure.
-    boolean isDegraded =
-        cluster.anyNodeUnreachable() || cluster.longestOutageNanos() >= FAILOVER_NANOS;
+    boolean isDegraded = cluster.isDegraded();
     if (call.remainingNanos() <= 0
         && (isDegraded || call.leaderlessNanos() >= call.leaderTimeoutNanos())) {
       return Decision.CALL_TIMED_OUT;
