@@ -51,6 +51,8 @@ Not tried: ingesting SST files, spreading a load over groups, foreign-key checks
 One node is gateway and leader, with the allocator paused. It loads 3 million history rows with 100-byte documents over eight
 connections, on a virtual machine. One run each: aa2b1cf loaded 56,000 rows/s, and the build with these changes 68,000.
 
+The shares before are from an unpinned node with G1, so they compare only roughly.
+
 | Change | Share of the node before, after |
 |---|---|
 | Large batches pass through the write-behind buffer | RocksDB's write on the loop 5.3%, the copy into the buffer 1.9% |

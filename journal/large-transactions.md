@@ -72,3 +72,7 @@ and the encoder copied that again. All replicas died, and again at each replay.
 
 A resolution that released 4,096 queued deltas of a 64 KiB row had the same cause. The leader now admits 4 MiB of future
 versions per key.
+
+Narrow rows had the opposite problem. An `UPDATE` of 200,000 rows of two integers fitted into one entry, whose apply held
+each loop for 1.5 to 2 s and cost all groups their leases. A commit is now also staged by its number of writes. Lower limits
+would shorten the longest task further, but a staged commit locks whole spans.

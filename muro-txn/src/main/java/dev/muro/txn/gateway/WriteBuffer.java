@@ -49,6 +49,12 @@ final class WriteBuffer {
    */
   private static final int MAX_SMALL_COUNT = 128;
 
+  /** A replica applies an entry in one task of its loop. A commit with more writes is staged. */
+  private static final int MAX_ENTRY_WRITE_COUNT = 32_768;
+
+  /** The same for writes that supersede a stored value, which take four times as long. */
+  private static final int MAX_ENTRY_SUPERSEDING_COUNT = MAX_ENTRY_WRITE_COUNT / 4;
+
   /** The spilled writes that one scan reads at most. */
   private static final int MAX_OVERLAY_COUNT = 4096;
 
@@ -92,6 +98,8 @@ final class WriteBuffer {
 
   /** The estimated size of the stored values that {@link #writes} supersede. */
   private long supersededBytes;
+
+  private int supersedingCount;
 
   /** The older writes, which {@link #writes} override. No key with an operation is among them. */
   private volatile @Nullable SpilledWrites spill;
@@ -165,7 +173,9 @@ final class WriteBuffer {
     }
     subtractSize(replaced);
     if (replaced == null && spill == null) {
-      supersededBytes += valueSizes.estimateValueBytes(write.key());
+      int valueBytes = valueSizes.estimateValueBytes(write.key());
+      supersededBytes += valueBytes;
+      supersedingCount += valueBytes > 0 || write.value() == null ? 1 : 0;
     }
     return replaced;
   }
@@ -344,10 +354,7 @@ final class WriteBuffer {
     // Once the transaction is large, a smaller buffer costs nothing and spares the garbage
     // collector.
     int bufferBytes = spillArea.getLimits().bufferBytes();
-    boolean isFull =
-        spill == null
-            ? Math.max(writeBytes, supersededBytes) > bufferBytes
-            : writeBytes > bufferBytes / (undoLog.hasSavepoint() ? 1 : 8);
+    boolean isFull = writeBytes > bufferBytes / (spill == null || undoLog.hasSavepoint() ? 1 : 8);
     isFull =
         isFull
             || (writeBytes > MIN_SPILL_BYTES
@@ -365,7 +372,10 @@ final class WriteBuffer {
    * and waits for the memory to stage them.
    */
   @Nullable SpilledWrites finishSpilling(Runnable cancellationCheck) {
-    if (spill != null) {
+    if (spill != null
+        || writes.size() > MAX_ENTRY_WRITE_COUNT
+        || supersedingCount > MAX_ENTRY_SUPERSEDING_COUNT
+        || supersededBytes > spillArea.getLimits().bufferBytes()) {
       spillWrites();
       memory.awaitGrowth(
           estimateHeapBytes()
