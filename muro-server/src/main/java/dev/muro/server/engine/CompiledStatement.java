@@ -18,6 +18,7 @@ import dev.muro.sql.parser.SourceStatement;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.SqlType;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -118,6 +119,10 @@ final class CompiledStatement implements PreparedStatement {
         lockedSchema.catalog(),
         services.systemViews(),
         session);
+  }
+
+  Collection<String> getRelationNames() {
+    return bound.relationNames();
   }
 
   StoredCatalog getSchema() {

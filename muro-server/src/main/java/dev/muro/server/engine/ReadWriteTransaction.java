@@ -241,6 +241,7 @@ final class ReadWriteTransaction extends AbstractTransaction {
           services.client().begin(statement.getSchema().catalog().version(), previousAttempt);
     }
     transaction.setReadPolicy(policy);
+    updateRegistration(registration -> registration.recordRelations(statement.getRelationNames()));
     if (policy == ReadPolicy.LOCK) {
       updateRegistration(OpenTransactions.Registration::recordLocks);
     }

@@ -2,6 +2,7 @@ package dev.muro.server.schema;
 
 import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Span;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -15,6 +16,7 @@ public final class OpenTransactions {
   public final class Registration {
     private final boolean readOnly;
     private volatile StoredCatalog schema;
+    private final Set<String> relationNames = ConcurrentHashMap.newKeySet();
     private volatile boolean hasTimestamp;
     private volatile boolean hasLocks;
     private volatile List<Span> usedSpans = List.of(Span.USER);
@@ -44,6 +46,18 @@ public final class OpenTransactions {
       hasLocks = true;
     }
 
+    /** Declares that a statement of a read-write transaction names these tables or views. */
+    public void recordRelations(Collection<String> names) {
+      relationNames.addAll(names);
+    }
+
+    private boolean hasLockedOnlyOutside(List<Span> spans) {
+      return hasLocks
+          && relationNames.stream()
+              .map(name -> schema.catalog().findTable(name))
+              .allMatch(table -> table.isPresent() && !overlapsAny(table.get().listSpans(), spans));
+    }
+
     private boolean mayReadSnapshotOf(List<Span> spans) {
       return !hasLocks
           && overlapsAny(usedSpans, spans)
@@ -61,9 +75,13 @@ public final class OpenTransactions {
     }
   }
 
-  /** The numbers of open transactions. */
-  record Counts(int readWriteCount, int readOnlyCount) {
-    static final Counts NONE = new Counts(0, 0);
+  /**
+   * The numbers of open transactions.
+   *
+   * @param unrelatedCount writers that have so far named only other tables
+   */
+  record Counts(int readWriteCount, int readOnlyCount, int unrelatedCount) {
+    static final Counts NONE = new Counts(0, 0, 0);
   }
 
   private final CatalogCache cache;
@@ -86,6 +104,7 @@ public final class OpenTransactions {
   Counts countTransactions(RewriteProtocol.CountTransactions request) {
     int readWriteCount = 0;
     int readOnlyCount = 0;
+    int unrelatedCount = 0;
     for (Registration registration : registrations) {
       long version = registration.schema.catalog().version();
       if (registration.mayReadSnapshotOf(request.clearedSpans())) {
@@ -94,11 +113,16 @@ public final class OpenTransactions {
           && version < request.endVersion()
           && !registration.hasTimestamp
           && overlapsAny(registration.usedSpans, request.spans())) {
-        readWriteCount += registration.readOnly ? 0 : 1;
-        readOnlyCount += registration.readOnly ? 1 : 0;
+        if (registration.readOnly) {
+          readOnlyCount++;
+        } else if (registration.hasLockedOnlyOutside(request.spans())) {
+          unrelatedCount++;
+        } else {
+          readWriteCount++;
+        }
       }
     }
-    return new Counts(readWriteCount, readOnlyCount);
+    return new Counts(readWriteCount, readOnlyCount, unrelatedCount);
   }
 
   private static boolean overlapsAny(List<Span> first, List<Span> second) {

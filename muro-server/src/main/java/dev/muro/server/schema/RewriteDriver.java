@@ -30,6 +30,9 @@ final class RewriteDriver {
   /** A transaction that is open for longer fails with 40001 at its next access to the tables. */
   private static final Duration READ_WRITE_DRAIN_TIMEOUT = Duration.ofSeconds(10);
 
+  /** Enough for a short transaction that has yet to reach the tables. */
+  private static final Duration UNRELATED_DRAIN_TIMEOUT = Duration.ofMillis(500);
+
   /** Longer, because a snapshot holds no lock and an audit is expensive to repeat. */
   private static final Duration READ_ONLY_DRAIN_TIMEOUT = Duration.ofMinutes(10);
 
@@ -156,7 +159,10 @@ final class RewriteDriver {
       boolean awaitsReaders =
           elapsed.compareTo(READ_ONLY_DRAIN_TIMEOUT) < 0
               && counts.stream().anyMatch(node -> node.readOnlyCount() > 0);
-      if (!awaitsWriters && !awaitsReaders) {
+      boolean awaitsUnrelated =
+          elapsed.compareTo(UNRELATED_DRAIN_TIMEOUT) < 0
+              && counts.stream().anyMatch(node -> node.unrelatedCount() > 0);
+      if (!awaitsWriters && !awaitsReaders && !awaitsUnrelated) {
         return;
       }
       context.sleepFor(
