@@ -18,11 +18,27 @@ started at 300; amounts were 1 to 120, and 0.5% were hopeless. A far transfer al
 | Is declined if hopeless, else waits without a lock for 150 ms | 1,966 | 101 / 2,029 / 2,824 |
 | ... for 300 ms | 1,966 | 81 / 161 / 463 |
 | ... for 300 ms, and first aborts its other prepares | 1,966 | 100 / 266 / 631 |
-| ... for 1 s (chosen) | 1,966 | 80 / 161 / 413 |
+| ... for 1 s | 1,966 | 80 / 161 / 413 |
 | ... for 2 s | 1,966 | 80 / 161 / 412 |
 
 Wrong guess: that the hopeless debits caused this convoy. Near the limit the lock itself does, because it also stops the credits that
 would let the debit pass. The lock remains as the guard against starvation.
+
+A harder case keeps the accounts at their limit: their debits are 30% larger than their credits, and a fifth of the transfers reserve
+before they commit. With a transfer drawn every 4 and every 2 ms:
+
+| Variant | p90 / p99 ms and 40001s, 4 ms | 2 ms |
+|---|---|---|
+| The lock after 1 s | 391 / 1,210, 11 | 869 / 1,563, 86 |
+| Also declined if it fails on a fresh snapshot | 241 / 605, 1 | 734 / 1,491, 46 |
+| The same, but only after the pending credits have committed | 387 / 1,327, 23 | 867 / 1,563, 86 |
+| That with the lock after 5 s | 248 / 1,228, 0 | 737 / 2,724, 0 |
+| Aborts its credit and reserves the debit alone; the lock after 1 s | 433 / 1,141, 0 | 1,283 / 2,714, 22 |
+| That with the lock after 3 s | 356 / 1,004, 0 | 670 / 2,772, 0 |
+
+Only the later lock helps reliably, by removing the aborts, so it comes after 3 s and the other variants were dropped. The snapshot also
+declines debits whose credit is on its way. The tail stays at seconds: such a balance moves at random within the band of its pending
+amounts, and nothing is certain until it leaves the band.
 
 A decline by `WHERE` is a read that the transaction may act on. A shared lock would drain the row, so the transaction reserves an empty
 delta with the negated condition, which the escrow already knows how to protect.

@@ -73,22 +73,14 @@ final class RowEscrow implements Escrow {
   public boolean admitsDelta(Bytes value, Bytes delta) {
     RowOperation added = decoder.apply(delta);
     BitSet pendingColumns = listPendingColumns();
-    if (intervals.size() > MAX_COLUMN_COUNT
-        || dependsOnAssignment(added)
-        || added.delta().listAssignedColumns().stream().anyMatch(inputCounts::containsKey)
-        || added.delta().entries().stream()
-            .anyMatch(entry -> guardCounts.containsKey(entry.columnIndex()))
-        || !satisfiesGuard(value, added)
-        || added.program().getNonConvexColumns().intersects(pendingColumns)) {
+    if (!canOverlap(added) || !satisfiesGuard(value, added)) {
       return false;
     }
     BitSet projection = (BitSet) added.program().getReadColumns().clone();
     projection.or(pendingColumns);
     List<RowOperation> affected = listAffectedFilters(added);
     for (RowOperation pending : affected) {
-      if (pending.program().getNonConvexColumns().intersects(pendingColumns)) {
-        return false;
-      }
+
       projection.or(pending.program().getFilterColumns());
     }
     return holdsAtAllCorners(
@@ -100,6 +92,26 @@ final class RowEscrow implements Escrow {
               && affected.stream()
                   .allMatch(pending -> pending.program().matchesRow(newRow, pending.arguments()));
         });
+  }
+
+  @Override
+  public boolean canOverlap(Bytes delta) {
+    return canOverlap(decoder.apply(delta));
+  }
+
+  private boolean canOverlap(RowOperation added) {
+    BitSet pendingColumns = listPendingColumns();
+    return intervals.size() <= MAX_COLUMN_COUNT
+        && !dependsOnAssignment(added)
+        && added.delta().entries().stream()
+            .noneMatch(
+                entry ->
+                    guardCounts.containsKey(entry.columnIndex())
+                        || (entry.assigns() && inputCounts.containsKey(entry.columnIndex())))
+        && !added.program().getNonConvexColumns().intersects(pendingColumns)
+        && listAffectedFilters(added).stream()
+            .noneMatch(
+                pending -> pending.program().getNonConvexColumns().intersects(pendingColumns));
   }
 
   @Override

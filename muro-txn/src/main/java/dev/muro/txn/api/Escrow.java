@@ -29,4 +29,9 @@ public interface Escrow {
   default Bytes commitDelta(Bytes delta, Bytes serialPosition) {
     return delta;
   }
+
+  /** Returns false if no value would admit {@code delta} beside the pending deltas. */
+  default boolean canOverlap(Bytes delta) {
+    return true;
+  }
 }

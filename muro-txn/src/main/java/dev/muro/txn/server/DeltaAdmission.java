@@ -1,14 +1,18 @@
 package dev.muro.txn.server;
 
 import dev.muro.common.Bytes;
+import dev.muro.txn.lock.Lock;
 import dev.muro.txn.lock.LockHolder;
+import dev.muro.txn.lock.LockMode;
 import dev.muro.txn.lock.LockTable;
 import dev.muro.txn.protocol.CommitPart;
+import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.protocol.Write;
 import dev.muro.txn.state.SortedWrites;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DeltaAdmission {
   /** After this wait a delta asks for a write lock, so that later deltas can't starve it. */
-  private static final long MAX_UNLOCKED_WAIT_NANOS = 1000 * Timeouts.MILLISECOND;
+  private static final long MAX_UNLOCKED_WAIT_NANOS = 3000 * Timeouts.MILLISECOND;
 
   /** Polling bounds the work of a waiting delta, however often its row changes. */
   private static final long POLL_INTERVAL_NANOS = 4 * Timeouts.MILLISECOND;
@@ -28,6 +32,7 @@ final class DeltaAdmission {
   private final GroupContext group;
   private final LeaderGate gate;
   private final LeaderLog log;
+  private final PrepareTracker prepares;
   private final LockTable locks;
   private final DeltaReservations reservations;
 
@@ -35,6 +40,7 @@ final class DeltaAdmission {
     this.group = group;
     this.gate = gate;
     this.log = log;
+    this.prepares = prepares;
     locks = prepares.getLocks();
     reservations = prepares.getReservations();
   }
@@ -79,8 +85,49 @@ final class DeltaAdmission {
     return null;
   }
 
+  /**
+   * Arranges a later attempt if {@code key} of {@code part} may have failed only because of pending
+   * transactions. Returns false if the failure is certain.
+   *
+   * @param escalated the locks of this attempt beyond those of {@code part}
+   * @param retry gets such locks for the next attempt
+   */
+  boolean retryIfUncertain(
+      CommitPart part,
+      Bytes key,
+      List<Lock> escalated,
+      LockHolder holder,
+      boolean multiGroupCommit,
+      Call call,
+      Consumer<List<Lock>> retry) {
+    Write write =
+        SortedWrites.selectRange(part.writes(), KeyRange.ofKey(key)).stream()
+            .findFirst()
+            .orElse(null);
+    // A delta lock admits other pending deltas, and a presence lock a pending insert. The stronger
+    // lock waits for their outcomes, and the lock table keeps later requests from overtaking it.
+    Lock stronger = Lock.ofKey(key, write == null ? LockMode.SHARED : LockMode.WRITE);
+    if (escalated.contains(stronger)
+        || (write != null && (!write.isDelta() || isDeclined(write)))) {
+      return false;
+    }
+    if (write == null
+        || !mayWaitUnlocked(write)
+        || !awaitDecision(write, holder, multiGroupCommit, call, () -> retry.accept(escalated))) {
+      retry.accept(PartLocks.concatenate(escalated, List.of(stronger)));
+    }
+    return true;
+  }
+
+  /** A lock wait reports a stuck prepare, and ends for a delta that can overlap no other. */
+  private boolean mayWaitUnlocked(Write delta) {
+    return reservations.canOverlap(delta)
+        && group.findPrepares(List.of(KeyRange.ofKey(delta.key())), Long.MAX_VALUE).stream()
+            .noneMatch(prepare -> prepares.isStuck(prepare.getCommand().id().transaction()));
+  }
+
   /** Returns whether {@code delta}, which is not admitted, fails whatever the pending deltas do. */
-  boolean isDeclined(Write delta) {
+  private boolean isDeclined(Write delta) {
     Bytes value = log.readLatestValue(delta.key());
     return value == null || reservations.declinesDelta(delta, value);
   }
@@ -89,7 +136,7 @@ final class DeltaAdmission {
    * Runs {@code retry} once {@code delta} can be decided, or answers {@code call}. Returns false,
    * with no effect, if its holder has waited too long.
    */
-  boolean awaitDecision(
+  private boolean awaitDecision(
       Write delta, LockHolder holder, boolean multiGroupCommit, Call call, Runnable retry) {
     if (holder.continueAdmissionWait(group.node().getMonotonicNanos()) >= MAX_UNLOCKED_WAIT_NANOS) {
       return false;

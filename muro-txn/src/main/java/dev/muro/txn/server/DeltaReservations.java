@@ -103,6 +103,12 @@ final class DeltaReservations {
     return new KeyEscrow(escrow);
   }
 
+  /** Returns whether only the key's value can keep {@code delta} from being admitted. */
+  boolean canOverlap(Write delta) {
+    KeyEscrow pending = escrows.get(delta.key());
+    return pending == null || pending.escrow.canOverlap(delta.getDelta());
+  }
+
   boolean isReserved(LockHolder holder, Write delta) {
     return listReserved(holder).contains(delta);
   }

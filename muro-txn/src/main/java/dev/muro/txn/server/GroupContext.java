@@ -1,7 +1,9 @@
 package dev.muro.txn.server;
 
+import dev.muro.common.DiskSpace;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
+import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupRoute;
 import dev.muro.replica.Layout;
 import dev.muro.replica.Replica;
@@ -100,5 +102,11 @@ record GroupContext(
     routes.put(
         getGroupId(), new GroupRoute(replica.getDescriptor(), node.getSelf(), replica.getTerm()));
     return new Response.WrongGroup(List.copyOf(routes.values()));
+  }
+
+  /** The system group may use the reserve, so that an operator can still drop a table. */
+  boolean hasDiskSpace() {
+    boolean system = getGroupId().equals(GroupDescriptor.SYSTEM_GROUP);
+    return replica.getQuorumDiskSpace().isAtLeast(system ? DiskSpace.LOW : DiskSpace.AVAILABLE);
   }
 }

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the newest versions at a leader, unapplied writes included. The caller holds the locks. */
 final class LatestReader {
+  static final Response CHANGED =
+      new Response.Conflict("a row that it read was changed concurrently");
+
   /** The bytes that the scans of one request may read, since they run on the node loop. */
   private static final int MAX_SCAN_BYTES = 256 << 10;
 

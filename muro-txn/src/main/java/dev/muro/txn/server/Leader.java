@@ -25,6 +25,8 @@ final class Leader {
   private final ReadLeaseGranter leases;
   private final LimitAdvancer advancer;
   private final LockingService locking;
+  private final StagingService staging;
+  private final CommitService commits;
   private final LeaderSnapshots snapshots;
 
   /** The index of the last fence or span removal. Read leases start above it. */
@@ -41,7 +43,9 @@ final class Leader {
     prepares = new PrepareTracker(group, gate, log, wakeListener);
     leases = new ReadLeaseGranter(group, wakeListener);
     advancer = new LimitAdvancer(group, log, leases, copy);
-    locking = new LockingService(group, gate, log, prepares, leases, advancer);
+    locking = new LockingService(group, gate, log, prepares, advancer);
+    staging = new StagingService(group, gate, log, prepares);
+    commits = new CommitService(group, gate, log, prepares, leases, advancer, staging);
     snapshots = new LeaderSnapshots(group, gate, log, prepares, advancer);
   }
 
@@ -66,8 +70,8 @@ final class Leader {
     switch (request) {
       case Request.LockedRead read -> locking.readLocked(read, call);
       case Request.LockPart lock -> locking.lockPart(lock, call);
-      case Request.Commit commit -> locking.commit(commit, call);
-      case Request.Stage stage -> locking.stageChunk(stage, call);
+      case Request.Commit commit -> commits.commit(commit, call);
+      case Request.Stage stage -> staging.stageChunk(stage, call);
       case Request.GetFreshTimestamp fresh ->
           snapshots.replyExceptStuckPrepares(fresh.listRanges(), call);
       case Request.CloseTimestamp close -> snapshots.closeTimestamp(close.timestamp(), call);
@@ -78,7 +82,7 @@ final class Leader {
         call.sendReply(new Response.Done());
       }
       case Request.Release release -> {
-        locking.releaseTransaction(release.transaction());
+        commits.releaseTransaction(release.transaction());
         call.sendReply(new Response.Done());
       }
       case Request.AwaitApplied await -> {
@@ -118,7 +122,7 @@ final class Leader {
 
   void runTick() {
     leases.expireLeases();
-    locking.runTick();
+    commits.runTick();
     if (gate.hasLease()) {
       advancer.advanceIfDue();
       prepares.runTick();

@@ -4,10 +4,13 @@ import dev.muro.txn.lock.Lock;
 import dev.muro.txn.lock.LockHolder;
 import dev.muro.txn.lock.LockRequest;
 import dev.muro.txn.lock.LockTable;
+import dev.muro.txn.protocol.Contender;
+import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.routing.NodeServices;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Times a leader's lock waits: the delay before a wound, the hold time and the lock timeout. */
 final class LockWaiter {
@@ -118,5 +121,52 @@ final class LockWaiter {
     holder.setLastActiveNanos(node.getMonotonicNanos());
     call.sendReply(gate.hasLease() ? reply : group.createNotLeader());
     locks.cancelRequest(holder);
+  }
+
+  /**
+   * Runs {@code onAvailable} once nothing conflicts with the locks, or else answers {@code call}.
+   */
+  void acquireLocks(
+      Contender contender,
+      long schemaVersion,
+      List<Lock> requested,
+      Call call,
+      Consumer<LockHolder> beforeRequest,
+      Consumer<LockHolder> onAvailable) {
+    List<KeyRange> ranges = PartLocks.listRanges(requested);
+    Runnable retry =
+        () -> acquireLocks(contender, schemaVersion, requested, call, beforeRequest, onAvailable);
+    if (!gate.admitRead(ranges, schemaVersion, call, retry)) {
+      return;
+    }
+    LockHolder holder = locks.openHolder(contender, node.getMonotonicNanos());
+    if (holder.isPrepared()) {
+      call.sendReply(new Response.Conflict("the request arrived after its transaction's prepare"));
+      return;
+    }
+    beforeRequest.accept(holder);
+    awaitLocks(
+        holder,
+        requested,
+        /* multiGroupCommit= */ false,
+        call,
+        () -> {
+          if (gate.admitRead(ranges, schemaVersion, call, retry)) {
+            onAvailable.accept(holder);
+          }
+        });
+  }
+
+  /** Sends a result that appends nothing, once {@code index} and {@code ceiling} are applied. */
+  void replyWithoutEntry(Response reply, long index, long ceiling, LockHolder holder, Call call) {
+    locks.releaseHolder(holder);
+    group
+        .waitList()
+        .waitUntil(
+            call,
+            () ->
+                group.replica().getAppliedIndex() >= index
+                    && group.getLimits().ceiling() >= ceiling,
+            () -> call.sendReply(reply));
   }
 }

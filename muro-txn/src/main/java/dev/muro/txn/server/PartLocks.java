@@ -14,6 +14,7 @@ import dev.muro.txn.state.Command;
 import dev.muro.txn.state.SortedWrites;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The locks of one group's part of a transaction.
@@ -86,5 +87,9 @@ record PartLocks(
     List<KeyRange> ranges = new ArrayList<>(locks.size());
     locks.forEach(lock -> ranges.add(lock.range()));
     return ranges;
+  }
+
+  static List<Lock> concatenate(List<Lock> first, List<Lock> second) {
+    return second.isEmpty() ? first : Stream.concat(first.stream(), second.stream()).toList();
   }
 }

@@ -1,0 +1,295 @@
+package dev.muro.txn.server;
+
+import dev.muro.common.Bytes;
+import dev.muro.txn.lock.Lock;
+import dev.muro.txn.lock.LockHolder;
+import dev.muro.txn.lock.LockTable;
+import dev.muro.txn.protocol.CommitPart;
+import dev.muro.txn.protocol.Condition;
+import dev.muro.txn.protocol.KeyRange;
+import dev.muro.txn.protocol.PackedWrites;
+import dev.muro.txn.protocol.Request;
+import dev.muro.txn.protocol.Response;
+import dev.muro.txn.protocol.TransactionId;
+import dev.muro.txn.protocol.Write;
+import dev.muro.txn.routing.NodeServices;
+import dev.muro.txn.state.Command;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Serves commits at a leader: it locks and checks a part, and appends its commit or prepare. */
+final class CommitService {
+  private final GroupContext group;
+  private final NodeServices node;
+  private final LeaderGate gate;
+  private final LeaderLog log;
+  private final PrepareTracker prepares;
+  private final ReadLeaseGranter leases;
+  private final LimitAdvancer advancer;
+  private final LockTable locks;
+  private final LatestReader reader;
+  private final LockWaiter waiter;
+  private final DeltaAdmission admission;
+  private final StagingService staging;
+
+  /**
+   * The commits that wait for log capacity, a split or read leases, and so not in the lock table.
+   */
+  private final Map<TransactionId, Call> heldCommits = new HashMap<>();
+
+  CommitService(
+      GroupContext group,
+      LeaderGate gate,
+      LeaderLog log,
+      PrepareTracker prepares,
+      ReadLeaseGranter leases,
+      LimitAdvancer advancer,
+      StagingService staging) {
+    this.group = group;
+    this.node = group.node();
+    this.gate = gate;
+    this.log = log;
+    this.prepares = prepares;
+    this.leases = leases;
+    this.advancer = advancer;
+    this.staging = staging;
+    locks = prepares.getLocks();
+    waiter = new LockWaiter(group, gate, prepares);
+    admission = new DeltaAdmission(group, gate, log, prepares);
+    reader = new LatestReader(group, gate, log, group.replica().getTerm());
+  }
+
+  void commit(Request.Commit request, Call call) {
+    commit(request, List.of(), call);
+  }
+
+  /** Ends the locks and the waiting requests of {@code transaction}, unless it has prepared. */
+  void releaseTransaction(TransactionId transaction) {
+    Call held = heldCommits.remove(transaction);
+    if (held != null) {
+      held.sendReply(new Response.Conflict("the commit was cancelled"));
+    }
+    prepares.releaseUnprepared(transaction);
+  }
+
+  void runTick() {
+    heldCommits.values().removeIf(Call::isAnswered);
+  }
+
+  private void commit(Request.Commit request, List<Lock> escalated, Call call) {
+    PartLocks partLocks = PartLocks.ofPart(request.part());
+    if (escalated.isEmpty() && tryCommitUnderCoveringLocks(request, partLocks, call)) {
+      return;
+    }
+    List<Lock> requested = PartLocks.concatenate(partLocks.listLocks(), escalated);
+    List<KeyRange> ranges = PartLocks.listRanges(requested);
+    if (!admitCommit(request, ranges, call)) {
+      return;
+    }
+    LockHolder holder = locks.openHolder(request.getContender(), node.getMonotonicNanos());
+    waiter.awaitLocks(
+        holder,
+        requested,
+        !request.participants().isEmpty(),
+        call,
+        () -> {
+          if (admitCommit(request, ranges, call)) {
+            commitUnderLocks(request, partLocks, escalated, holder, call);
+          }
+        });
+  }
+
+  /**
+   * Spares a large commit the test of a lock per key if its spans are free. Returns false if they
+   * are not.
+   */
+  private boolean tryCommitUnderCoveringLocks(
+      Request.Commit request, PartLocks partLocks, Call call) {
+    if (!(request.part().writes() instanceof PackedWrites packed)) {
+      return false;
+    }
+    List<Lock> covering = partLocks.listCoveringLocks(packed);
+    List<KeyRange> ranges = PartLocks.listRanges(covering);
+    if (gate.findRejection(ranges, request.schemaVersion()) != null || gate.isDraining()) {
+      return false;
+    }
+    if (!admitCommit(request, ranges, call)) {
+      return true;
+    }
+    LockHolder holder = locks.openHolder(request.getContender(), node.getMonotonicNanos());
+    boolean available = locks.isAvailable(holder, covering);
+    if (available) {
+      commitUnderLocks(request, partLocks, List.of(), holder, call);
+    }
+    return available;
+  }
+
+  /** Returns whether the commit can go on now. Otherwise it was rejected or will be retried. */
+  private boolean admitCommit(Request.Commit request, List<KeyRange> ranges, Call call) {
+    Response rejection = gate.findRejection(ranges, request.schemaVersion());
+    if (rejection == null
+        && request.appendsEntry()
+        && (prepares.isRefused(request.id())
+            || request.id().startTimestamp() < advancer.getOutcomeHorizon())) {
+      rejection = new Response.Refused();
+    }
+    if (rejection == null && request.staged() != null) {
+      rejection = staging.findStagingRejection(request);
+    }
+    if (rejection == null && request.appendsEntry() && !group.hasDiskSpace()) {
+      rejection = new Response.DiskFull();
+    }
+    if (rejection != null) {
+      call.sendReply(rejection);
+      return false;
+    }
+    boolean writes = !request.part().writes().isEmpty() || request.staged() != null;
+    BooleanSupplier admissible =
+        () ->
+            !gate.overlapsDrain(ranges)
+                && log.hasCapacity(request.part().writes())
+                && (!writes || leases.revokeLeases())
+                && (!request.appendsEntry() || gate.coversEarlierReads());
+    if (admissible.getAsBoolean()) {
+      return true;
+    }
+    heldCommits.put(request.id().transaction(), call);
+    group
+        .waitList()
+        .waitUntil(
+            call,
+            admissible,
+            () -> {
+              if (heldCommits.remove(request.id().transaction(), call)) {
+                commit(request, call);
+              }
+            });
+    return false;
+  }
+
+  private void commitUnderLocks(
+      Request.Commit request,
+      PartLocks partLocks,
+      List<Lock> escalated,
+      LockHolder holder,
+      Call call) {
+    CommitPart part = request.part();
+    if (!reader.areUnchanged(part.reads(), holder)) {
+      waiter.replyWithoutEntry(LatestReader.CHANGED, 0, 0, holder, call);
+      return;
+    }
+    Bytes excessKey = admission.findExcessDelta(part);
+    if (excessKey != null) {
+      waiter.replyWithoutEntry(new Response.ConditionFailed(excessKey), 0, 0, holder, call);
+      return;
+    }
+    List<Write> writes =
+        part.writes() instanceof PackedWrites ? part.writes() : new ArrayList<>(part.writes());
+    Condition failed = reader.applyConditions(part, writes);
+    Bytes failedKey = failed == null ? null : failed.key();
+    List<Write> results = null;
+    if (failedKey == null && writes instanceof PackedWrites packed) {
+      InsertCheck check = InsertCheck.checkInserts(group, log, packed);
+      failedKey = check.presentKey();
+      writes = check.writes();
+    } else if (failedKey == null) {
+      results = request.participants().isEmpty() ? new ArrayList<>(writes) : null;
+      failedKey = admission.admitDeltas(part, holder, results);
+    }
+
+    if (failedKey != null) {
+      if (!admission.retryIfUncertain(
+          part,
+          failedKey,
+          escalated,
+          holder,
+          !request.participants().isEmpty(),
+          call,
+          stronger -> commit(request, stronger, call))) {
+        // The caller repeats a declined delta by itself before it reports anything.
+        long index = failed == null && !(writes instanceof PackedWrites) ? 0 : log.getLastIndex();
+        waiter.replyWithoutEntry(new Response.ConditionFailed(failedKey), index, 0, holder, call);
+      }
+    } else if (!request.appendsEntry()) {
+      replyValidated(request, holder, call);
+    } else if (request.participants().isEmpty()) {
+      appendCommit(request, writes, results, holder, call);
+    } else {
+      appendPrepare(request, writes, partLocks, holder, call);
+    }
+  }
+
+  private void replyValidated(Request.Commit request, LockHolder holder, Call call) {
+    CommitPart part = request.part();
+    // Later writers must be ordered after everything that this transaction read in any group.
+    long timestamp = request.readTimestamp();
+    advancer.requestCeiling(timestamp);
+    long dependencyIndex =
+        part.conditions().isEmpty()
+            ? part.reads().stream()
+                .mapToLong(read -> read.stamp().dependencyIndex())
+                .max()
+                .orElse(0)
+            : log.getLastIndex();
+    waiter.replyWithoutEntry(
+        new Response.Committed(timestamp), dependencyIndex, timestamp, holder, call);
+  }
+
+  /** {@code results} has the new values in place of deltas, or is null for packed writes. */
+  private void appendCommit(
+      Request.Commit request,
+      List<Write> writes,
+      @Nullable List<Write> results,
+      LockHolder holder,
+      Call call) {
+    long timestamp = node.getClock().nextTimestamp();
+    if (results != null) {
+      writes.replaceAll(
+          write ->
+              write.isDelta()
+                  ? new Write(
+                      write.key(),
+                      group.transformer().stripConditions(write.getDelta()),
+                      Write.Kind.DELTA)
+                  : write);
+    }
+    if (log.appendCommit(
+        new Command.Commit(request.id(), timestamp, writes),
+        results == null ? writes : results,
+        call)) {
+      prepares.getReservations().commitDeltas(writes, request.id(), timestamp);
+      locks.releaseHolder(holder);
+      return;
+    }
+    call.sendReply(group.createNotLeader());
+  }
+
+  private void appendPrepare(
+      Request.Commit request,
+      List<Write> writes,
+      PartLocks partLocks,
+      LockHolder holder,
+      Call call) {
+    long timestamp = node.getClock().nextTimestamp();
+    Command.Prepare prepare =
+        new Command.Prepare(
+            request.id(),
+            timestamp,
+            request.priority(),
+            request.schemaVersion(),
+            request.participants(),
+            writes,
+            partLocks.readRanges(),
+            partLocks.presentKeys(),
+            request.staged() == null ? List.of() : List.copyOf(holder.getStagedSpans()));
+    if (log.appendPrepare(prepare, call)) {
+      prepares.openPrepare(prepare);
+      return;
+    }
+    call.sendReply(group.createNotLeader());
+  }
+}
