@@ -1,5 +1,9 @@
 package dev.muro.allocator;
 
+import org.jspecify.annotations.Nullable;
+import dev.muro.planner.physical.PlanningEnvironment;
+import dev.muro.cost.NetworkModel;
+import dev.muro.cost.CostModel;
 import dev.muro.allocator.design.DesignSearch;
 import dev.muro.allocator.design.SampledRow;
 import dev.muro.allocator.design.SampledRowReader;
@@ -55,6 +59,7 @@ final class DesignLoop {
   private long readRowsCatalogVersion;
   private double nextRoundSeconds;
   private int quickRoundCount;
+private volatile @Nullable NetworkModel measuredNetwork;
 
   DesignLoop(Environment environment, AllocatorDependencies dependencies) {
     this.environment = environment;
@@ -63,6 +68,18 @@ final class DesignLoop {
 
   void addCounts(SiteId origin, List<StatementCount> counts) {
     statements.addCounts(origin, counts);
+  }
+
+  /** Returns {@code model} with the link capacities that the last round's planner had measured. */
+  CostModel applyCapacities(CostModel model) {
+    NetworkModel measured = measuredNetwork;
+    return measured == null ? model : new CostModel(model.network().withCapacitiesOf(measured), model.units());
+  }
+
+  private PlanningEnvironment createEnvironment(PlannerAccess planner, Catalog catalog) {
+    PlanningEnvironment planning = planner.environments().apply(catalog);
+    measuredNetwork = planning.costModel().network();
+    return planning;
   }
 
   CopyGains getCopyGains() {
@@ -98,7 +115,7 @@ final class DesignLoop {
                     search.decide(
                         new DesignSearch.Input(
                             cluster,
-                            planner.environments().apply(catalog),
+                            createEnvironment(planner, catalog),
                             workload,
                             rates,
                             rows,

@@ -243,9 +243,7 @@ final class GlobalAllocator {
     Map<GroupId, Action> pendingMoves = executor.getPendingActions();
     return Optional.of(
         new ClusterState(
-            topology,
-            costModel,
-            Families.of(dependencies.catalog().get(), policy.constraints()),
+            topology, design.applyCapacities(costModel), Families.of(dependencies.catalog().get(), policy.constraints()),
             listCurrentGroups(suspectNodes, pendingMoves),
             pendingMoves,
             suspectNodes,

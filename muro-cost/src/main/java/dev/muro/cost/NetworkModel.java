@@ -100,4 +100,17 @@ public final class NetworkModel {
       return new NetworkModel(this);
     }
   }
+
+  /** Returns this model with the link capacities of {@code measured}, but not its utilization. */
+  public NetworkModel withCapacitiesOf(NetworkModel measured) {
+    Builder builder = builder(sites).setSiteInboundBytesPerSecond(siteInboundBytesPerSecond);
+    for (SiteId source : sites) {
+      builder.setProcessors(source, getProcessors(source));
+      for (SiteId destination : sites) {
+        Link link = getLink(source, destination);
+        builder.setDirectedLink(source, destination, new Link(link.roundTripSeconds(), measured.getLink(source, destination).bytesPerSecond(), link.utilization()));
+      }
+    }
+    return builder.build();
+  }
 }

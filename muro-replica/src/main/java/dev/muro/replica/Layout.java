@@ -1,5 +1,6 @@
 package dev.muro.replica;
 
+import static java.util.Objects.requireNonNull;
 import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
 import dev.muro.common.Invariants;
@@ -30,20 +31,29 @@ public final class Layout {
 
   /** Creates a layout of {@code routes}, whose spans must be disjoint. */
   public Layout(long version, Collection<GroupRoute> routes) {
+    this(version, routes, routes.stream()
+        .flatMap(route -> route.descriptor().spans().stream().map(span -> new Segment(span, route)))
+        .sorted(Comparator.comparing(segment -> segment.span().start())).toList());
+  }
+
+  private Layout(long version, Collection<GroupRoute> routes, List<Segment> segments) {
     this.version = version;
     this.routes = routes.stream().sorted(Comparator.comparing(GroupRoute::getGroupId)).toList();
-    List<Segment> sorted = new ArrayList<>();
     for (GroupRoute route : this.routes) {
       routesById.put(route.getGroupId(), route);
       route.descriptor().mergedGroups().forEach(merged -> routesByMergedId.put(merged, route));
-      route.descriptor().spans().forEach(span -> sorted.add(new Segment(span, route)));
     }
-    sorted.sort(Comparator.comparing(segment -> segment.span().start()));
-    segments = List.copyOf(sorted);
+    this.segments = segments;
     segmentStarts = segments.stream().map(segment -> segment.span().start()).toArray(Bytes[]::new);
   }
 
-  /** Returns a number that rises with every change on this node, including a leader change. */
+  /** Returns the next version with {@code newRoutes}, which have the same groups and spans. */
+  public Layout withRoutes(Map<GroupId, GroupRoute> newRoutes) {
+    return new Layout(version + 1, newRoutes.values(), segments.stream()
+        .map(segment -> new Segment(segment.span(), requireNonNull(newRoutes.get(segment.route().getGroupId())))).toList());
+  }
+
+/** Returns a number that rises with every change on this node, including a leader change. */
   public long getVersion() {
     return version;
   }

@@ -29,8 +29,8 @@ import java.util.stream.Collectors;
  * so it applies only to families that have had no requests.
  */
 final class BulkLoadPlanner {
-  /** A larger group waits for the evidence of requests. */
-  private static final long MAX_MOVED_BYTES = 256L << 20;
+  /** A larger group moves only once requests have paid for that. */
+  static final long MAX_MOVED_BYTES = 256L << 20;
 
   private static final int MIN_SAMPLES_PER_PART = 4;
 

@@ -87,8 +87,7 @@ final class LoadBalancer {
       return true;
     }
     boolean moved =
-        rebalancing.isPresent()
-            && history.getImbalanceSeconds() >= state.sizeBytes() / MAX_COPY_BYTES_PER_SECOND
+        rebalancing.isPresent() && (relievesLeader || !round.isCopyingToNewLeader()) && history.getImbalanceSeconds() >= state.sizeBytes() / MAX_COPY_BYTES_PER_SECOND
             && moveCopy(state, rebalancing.get());
     if (moved) {
       history.recordRebalancing();

@@ -143,6 +143,8 @@ final class MoveHistory {
     MoveHistory copy = restoreFrom(saveEntry(nowSeconds), nowSeconds);
     copy.provenRequestsPerSecond = 0;
     copy.loaderSite = loaderSite;
+copy.maySpread = maySpread;
+copy.hasSpread = true;
     copy.recordLoadSplit();
     return copy;
   }
@@ -164,7 +166,9 @@ final class MoveHistory {
     hasSpread = false;
   }
 
-  boolean hasSpread() {
+  boolean isPlacedByLoad() { return provenLeader == null && (maySpread || loaderSite != null); }
+
+boolean hasSpread() {
     return hasSpread;
   }
 

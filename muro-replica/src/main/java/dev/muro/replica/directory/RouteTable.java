@@ -44,6 +44,7 @@ final class RouteTable {
   /** Merges {@code routes}, and returns whether any of them was news. */
   boolean merge(List<GroupRoute> routes) {
     boolean changed = false;
+boolean keepsSpans = consistent;
     for (GroupRoute route : routes) {
       if (isMerged(route.getGroupId())) {
         continue;
@@ -57,11 +58,12 @@ final class RouteTable {
           newestRoutes.remove(mergedId);
         }
         changed = true;
+keepsSpans &= known != null && known.descriptor().spans().equals(merged.descriptor().spans());
       }
     }
     if (changed) {
       digest = computeDigest();
-      rebuildLayout();
+ if (keepsSpans && newestRoutes.size() == layout.getRoutes().size()) { layout = layout.withRoutes(newestRoutes); } else { rebuildLayout(); }
     }
     return changed;
   }
