@@ -1,9 +1,5 @@
 package dev.muro.allocator;
 
-import org.jspecify.annotations.Nullable;
-import dev.muro.planner.physical.PlanningEnvironment;
-import dev.muro.cost.NetworkModel;
-import dev.muro.cost.CostModel;
 import dev.muro.allocator.design.DesignSearch;
 import dev.muro.allocator.design.SampledRow;
 import dev.muro.allocator.design.SampledRowReader;
@@ -20,6 +16,9 @@ import dev.muro.common.Futures;
 import dev.muro.common.SiteId;
 import dev.muro.common.Span;
 import dev.muro.common.WorkClass;
+import dev.muro.cost.CostModel;
+import dev.muro.cost.NetworkModel;
+import dev.muro.planner.physical.PlanningEnvironment;
 import dev.muro.planner.workload.StatementCount;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.KvClient;
@@ -30,6 +29,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,7 +59,7 @@ final class DesignLoop {
   private long readRowsCatalogVersion;
   private double nextRoundSeconds;
   private int quickRoundCount;
-private volatile @Nullable NetworkModel measuredNetwork;
+  private volatile @Nullable NetworkModel measuredNetwork;
 
   DesignLoop(Environment environment, AllocatorDependencies dependencies) {
     this.environment = environment;
@@ -73,7 +73,9 @@ private volatile @Nullable NetworkModel measuredNetwork;
   /** Returns {@code model} with the link capacities that the last round's planner had measured. */
   CostModel applyCapacities(CostModel model) {
     NetworkModel measured = measuredNetwork;
-    return measured == null ? model : new CostModel(model.network().withCapacitiesOf(measured), model.units());
+    return measured == null
+        ? model
+        : new CostModel(model.network().withCapacitiesOf(measured), model.units());
   }
 
   private PlanningEnvironment createEnvironment(PlannerAccess planner, Catalog catalog) {

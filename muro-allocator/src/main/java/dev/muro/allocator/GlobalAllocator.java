@@ -243,7 +243,9 @@ final class GlobalAllocator {
     Map<GroupId, Action> pendingMoves = executor.getPendingActions();
     return Optional.of(
         new ClusterState(
-            topology, design.applyCapacities(costModel), Families.of(dependencies.catalog().get(), policy.constraints()),
+            topology,
+            design.applyCapacities(costModel),
+            Families.of(dependencies.catalog().get(), policy.constraints()),
             listCurrentGroups(suspectNodes, pendingMoves),
             pendingMoves,
             suspectNodes,

@@ -108,7 +108,13 @@ public final class NetworkModel {
       builder.setProcessors(source, getProcessors(source));
       for (SiteId destination : sites) {
         Link link = getLink(source, destination);
-        builder.setDirectedLink(source, destination, new Link(link.roundTripSeconds(), measured.getLink(source, destination).bytesPerSecond(), link.utilization()));
+        builder.setDirectedLink(
+            source,
+            destination,
+            new Link(
+                link.roundTripSeconds(),
+                measured.getLink(source, destination).bytesPerSecond(),
+                link.utilization()));
       }
     }
     return builder.build();

@@ -1,6 +1,7 @@
 package dev.muro.replica;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
 import dev.muro.common.Invariants;
@@ -31,9 +32,14 @@ public final class Layout {
 
   /** Creates a layout of {@code routes}, whose spans must be disjoint. */
   public Layout(long version, Collection<GroupRoute> routes) {
-    this(version, routes, routes.stream()
-        .flatMap(route -> route.descriptor().spans().stream().map(span -> new Segment(span, route)))
-        .sorted(Comparator.comparing(segment -> segment.span().start())).toList());
+    this(
+        version,
+        routes,
+        routes.stream()
+            .flatMap(
+                route -> route.descriptor().spans().stream().map(span -> new Segment(span, route)))
+            .sorted(Comparator.comparing(segment -> segment.span().start()))
+            .toList());
   }
 
   private Layout(long version, Collection<GroupRoute> routes, List<Segment> segments) {
@@ -49,11 +55,19 @@ public final class Layout {
 
   /** Returns the next version with {@code newRoutes}, which have the same groups and spans. */
   public Layout withRoutes(Map<GroupId, GroupRoute> newRoutes) {
-    return new Layout(version + 1, newRoutes.values(), segments.stream()
-        .map(segment -> new Segment(segment.span(), requireNonNull(newRoutes.get(segment.route().getGroupId())))).toList());
+    return new Layout(
+        version + 1,
+        newRoutes.values(),
+        segments.stream()
+            .map(
+                segment ->
+                    new Segment(
+                        segment.span(),
+                        requireNonNull(newRoutes.get(segment.route().getGroupId()))))
+            .toList());
   }
 
-/** Returns a number that rises with every change on this node, including a leader change. */
+  /** Returns a number that rises with every change on this node, including a leader change. */
   public long getVersion() {
     return version;
   }

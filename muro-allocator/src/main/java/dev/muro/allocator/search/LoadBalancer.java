@@ -87,7 +87,9 @@ final class LoadBalancer {
       return true;
     }
     boolean moved =
-        rebalancing.isPresent() && (relievesLeader || !round.isCopyingToNewLeader()) && history.getImbalanceSeconds() >= state.sizeBytes() / MAX_COPY_BYTES_PER_SECOND
+        rebalancing.isPresent()
+            && (relievesLeader || !round.isCopyingToNewLeader())
+            && history.getImbalanceSeconds() >= state.sizeBytes() / MAX_COPY_BYTES_PER_SECOND
             && moveCopy(state, rebalancing.get());
     if (moved) {
       history.recordRebalancing();

@@ -143,8 +143,8 @@ final class MoveHistory {
     MoveHistory copy = restoreFrom(saveEntry(nowSeconds), nowSeconds);
     copy.provenRequestsPerSecond = 0;
     copy.loaderSite = loaderSite;
-copy.maySpread = maySpread;
-copy.hasSpread = true;
+    copy.maySpread = maySpread;
+    copy.hasSpread = true;
     copy.recordLoadSplit();
     return copy;
   }
@@ -166,9 +166,11 @@ copy.hasSpread = true;
     hasSpread = false;
   }
 
-  boolean isPlacedByLoad() { return provenLeader == null && (maySpread || loaderSite != null); }
+  boolean isPlacedByLoad() {
+    return provenLeader == null && (maySpread || loaderSite != null);
+  }
 
-boolean hasSpread() {
+  boolean hasSpread() {
     return hasSpread;
   }
 

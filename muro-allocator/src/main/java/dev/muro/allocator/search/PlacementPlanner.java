@@ -282,7 +282,9 @@ final class PlacementPlanner {
    */
   private double computeWaitSeconds(MoveOption option, double gainShare) {
     // Where a load has left a group is arbitrary, so there is no chance that it proves right again.
-    if (history.isPlacedByLoad() && option.movedBytes() <= BulkLoadPlanner.MAX_MOVED_BYTES) { return 0; }
+    if (history.isPlacedByLoad() && option.movedBytes() <= BulkLoadPlanner.MAX_MOVED_BYTES) {
+      return 0;
+    }
     Cost migration = estimateMigration(option);
     // Replacing an unavailable copy is a repair done early, so only the duration counts.
     double price = isEarlyRepair(option.target()) ? 0 : search.computePrice(migration);

@@ -105,7 +105,14 @@ final class RoundContext {
 
   /** Returns whether clients are waiting for a copy, with which less urgent ones would compete. */
   boolean isCopyingToNewLeader() {
-    return cluster.groups().stream().anyMatch(group -> group.sizeBytes() <= BulkLoadPlanner.MAX_MOVED_BYTES && !group.assignment().voters().contains(cluster.getPlannedAssignment(group).leader()));
+    return cluster.groups().stream()
+        .anyMatch(
+            group ->
+                group.sizeBytes() <= BulkLoadPlanner.MAX_MOVED_BYTES
+                    && !group
+                        .assignment()
+                        .voters()
+                        .contains(cluster.getPlannedAssignment(group).leader()));
   }
 
   List<Decision> listDecisions() {

@@ -99,7 +99,7 @@ class BulkLoadPlacementTest extends SyntheticClusterTestBase {
         .allMatch(leaders -> leaders.size() == 1)
         .doesNotHaveDuplicates();
 
-    cluster.run(30, createEvenLoad(34_000));
+    cluster.run(40, createEvenLoad(34_000));
 
     for (int region = 0; region < 41; region++) {
       assertThat(getRegionPlacement(region).leader()).isEqualTo(new SiteId(region));

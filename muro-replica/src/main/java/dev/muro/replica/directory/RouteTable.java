@@ -44,7 +44,7 @@ final class RouteTable {
   /** Merges {@code routes}, and returns whether any of them was news. */
   boolean merge(List<GroupRoute> routes) {
     boolean changed = false;
-boolean keepsSpans = consistent;
+    boolean keepsSpans = consistent;
     for (GroupRoute route : routes) {
       if (isMerged(route.getGroupId())) {
         continue;
@@ -58,12 +58,17 @@ boolean keepsSpans = consistent;
           newestRoutes.remove(mergedId);
         }
         changed = true;
-keepsSpans &= known != null && known.descriptor().spans().equals(merged.descriptor().spans());
+        keepsSpans &=
+            known != null && known.descriptor().spans().equals(merged.descriptor().spans());
       }
     }
     if (changed) {
       digest = computeDigest();
- if (keepsSpans && newestRoutes.size() == layout.getRoutes().size()) { layout = layout.withRoutes(newestRoutes); } else { rebuildLayout(); }
+      if (keepsSpans && newestRoutes.size() == layout.getRoutes().size()) {
+        layout = layout.withRoutes(newestRoutes);
+      } else {
+        rebuildLayout();
+      }
     }
     return changed;
   }

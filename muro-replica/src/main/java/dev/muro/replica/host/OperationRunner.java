@@ -39,9 +39,9 @@ final class OperationRunner {
   private static final long BULK_PAUSE_NANOS = SECONDS.toNanos(8);
 
   /** After a split, they wait this long in both groups for the next split or a move. */
-static final long SPLIT_PAUSE_NANOS = MILLISECONDS.toNanos(1500);
+  static final long SPLIT_PAUSE_NANOS = MILLISECONDS.toNanos(1500);
 
-private final NodeContext context;
+  private final NodeContext context;
   private final Map<GroupId, Execution> executions = new LinkedHashMap<>();
 
   /**
@@ -160,7 +160,7 @@ private final NodeContext context;
     void finish(Outcome outcome) {
       finished = true;
       operation.close();
-      replica.pauseBulkWrites(request instanceof AdminProtocol.Split ? SPLIT_PAUSE_NANOS : 0);
+      replica.pauseBulkWrites(outcome instanceof AdminProtocol.SplitDone ? SPLIT_PAUSE_NANOS : 0);
       executions.remove(request.groupId(), this);
       if (polls.isEmpty() && outcome instanceof Failed failure) {
         undeliveredFailures.put(request, failure);

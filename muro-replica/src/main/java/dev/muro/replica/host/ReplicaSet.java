@@ -119,8 +119,10 @@ final class ReplicaSet implements HostedReplica.Host {
             () -> {
               reservations.remove(groupId);
               HostedReplica replica = openReplica(stored, opener);
-              if (campaign) { replica.pauseBulkWrites(stored.descriptor().generation() > 0 ? OperationRunner.SPLIT_PAUSE_NANOS : 0);
-replica.getRaftGroup().campaign();
+              if (campaign) {
+                replica.pauseBulkWrites(
+                    stored.descriptor().generation() > 0 ? OperationRunner.SPLIT_PAUSE_NANOS : 0);
+                replica.getRaftGroup().campaign();
               }
             });
   }

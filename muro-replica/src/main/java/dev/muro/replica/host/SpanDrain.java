@@ -2,6 +2,7 @@ package dev.muro.replica.host;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.muro.common.Futures;
 import dev.muro.common.Span;
 import dev.muro.raft.Proposal;
 import dev.muro.replica.GroupAdminException.Reason;
@@ -20,6 +21,7 @@ final class SpanDrain {
   private final HostedReplica replica;
   private final long term;
   private @Nullable ReplicaStateMachine drainingMachine;
+  private @Nullable Failed refusal;
   private long startNanos;
   private boolean proposed;
   private boolean closed;
@@ -36,7 +38,18 @@ final class SpanDrain {
     startNanos = context.getNowNanos();
     context
         .loop()
-        .detach(drainingMachine.drainForSplit(spans).thenRun(() -> proposeEntry(propose)));
+        .onComplete(
+            drainingMachine.drainForSplit(spans),
+            (_, failure) -> {
+              if (failure == null) {
+                proposeEntry(propose);
+              } else {
+                // The group is committing a large transaction, or has lost its leader.
+                refusal =
+                    new Failed(
+                        Reason.UNAVAILABLE, String.valueOf(Futures.unwrap(failure).getMessage()));
+              }
+            });
   }
 
   private void proposeEntry(Supplier<Proposal> propose) {
@@ -66,11 +79,11 @@ final class SpanDrain {
     return proposed;
   }
 
-  /** Returns a failure if the running drain has taken too long. */
+  /** Returns a failure if the running drain was refused or has taken too long. */
   @Nullable Failed checkTimeout() {
     return !proposed && context.getNowNanos() - startNanos > TIMEOUT_NANOS
         ? new Failed(Reason.UNAVAILABLE, "the drain of " + replica.getGroupId() + " timed out")
-        : null;
+        : refusal;
   }
 
   void close() {
