@@ -23,6 +23,10 @@ abstract class ServerFixture {
   }
 
   static PgServer startServer(Engine engine, ClientTls tls) {
+    return startServer(engine, tls, ResourceControls.createUnlimited());
+  }
+
+  static PgServer startServer(Engine engine, ClientTls tls, ResourceControls controls) {
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     return PgServer.start(
         new PgServerConfig(
@@ -35,7 +39,7 @@ abstract class ServerFixture {
             InstantSource.system(),
             tls),
         engine,
-        ResourceControls.createUnlimited());
+        controls);
   }
 
   @AfterEach

@@ -21,6 +21,7 @@ public final class SimulatedNode {
   private final SimulatedDisk disk;
   private final SimulatedClock clock;
   private @Nullable SimulatedLoop loop;
+  private ResourceControls controls = ResourceControls.createUnlimited();
   private boolean rebooted = true;
   private LongSupplier preemptionNanos = () -> 0;
   private long maxOffloadNanos = Duration.ofMillis(2).toNanos();
@@ -46,6 +47,11 @@ public final class SimulatedNode {
     return clock;
   }
 
+  /** Returns the controls of the latest process. */
+  public ResourceControls getControls() {
+    return controls;
+  }
+
   public boolean isRunning() {
     return loop != null;
   }
@@ -66,8 +72,9 @@ public final class SimulatedNode {
         new SimulatedLoop(
             scheduler, clock, () -> random.nextLong(maxOffloadNanos / 20, maxOffloadNanos + 1));
     loop.setPreemption(() -> preemptionNanos.getAsLong());
+    controls = ResourceControls.createUnlimited(clock::getMonotonicNanos);
     return boot.apply(
-        new Environment(id, clock, loop, disk, random.split(), ResourceControls.createUnlimited()),
+        new Environment(id, clock, loop, disk, random.split(), controls),
         network.attachNode(id, loop));
   }
 

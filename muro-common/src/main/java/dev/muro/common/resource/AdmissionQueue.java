@@ -60,8 +60,8 @@ public final class AdmissionQueue {
   private final ConcurrencyLimit limit = new ConcurrencyLimit();
   private final Map<AdmissionClass, Deque<Waiter>> queues = new EnumMap<>(AdmissionClass.class);
 
-  /** Each queue as often as its weight. */
-  private final List<Deque<Waiter>> rotation = new ArrayList<>();
+  /** Each class as often as its weight. */
+  private final List<AdmissionClass> rotation = new ArrayList<>();
 
   private final AtomicInteger rotationIndex = new AtomicInteger();
   private final AtomicInteger waitingCount = new AtomicInteger();
@@ -90,7 +90,7 @@ public final class AdmissionQueue {
     for (AdmissionClass type : AdmissionClass.values()) {
       Deque<Waiter> queue = new ConcurrentLinkedDeque<>();
       queues.put(type, queue);
-      rotation.addAll(Collections.nCopies(type.getWeight(), queue));
+      rotation.addAll(Collections.nCopies(type.getWeight(), type));
     }
     lastTickNanos = monotonicNanos.getAsLong();
     windowStartNanos = lastTickNanos;
@@ -113,7 +113,7 @@ public final class AdmissionQueue {
   public CompletableFuture<Admission> enqueueRequest(AdmissionClass type) {
     Waiter waiter = new Waiter(monotonicNanos.getAsLong(), new CompletableFuture<>());
     waitingCount.incrementAndGet();
-    Objects.requireNonNull(queues.get(type)).addLast(waiter);
+    getQueue(type).addLast(waiter);
     admitWaiters();
     return waiter.decision();
   }
@@ -168,11 +168,11 @@ public final class AdmissionQueue {
 
   /** Beyond {@code budget}, only another node must be answered by its timeout. */
   private void refuseOverdue(AdmissionClass type, long budget, long nowNanos) {
-    Deque<Waiter> queue = Objects.requireNonNull(queues.get(type));
+    Deque<Waiter> queue = getQueue(type);
     int count = 0;
     for (Waiter oldest = queue.peekFirst(); oldest != null; oldest = queue.peekFirst()) {
       long timeoutNanos =
-          shedding && count < budget ? SHEDDING_TIMEOUT_NANOS : type.getTimeoutNanos();
+          isShedding(type) && count < budget ? SHEDDING_TIMEOUT_NANOS : type.getTimeoutNanos();
       if (nowNanos - oldest.arrivalNanos() < timeoutNanos
           || (count >= budget && type == AdmissionClass.LOCAL_TRANSACTION)) {
         break;
@@ -218,7 +218,8 @@ public final class AdmissionQueue {
     int index = rotationIndex.get();
     for (int step = 0; step < rotation.size() && waiter == null; step++) {
       index = (index + 1) % rotation.size();
-      waiter = shedding ? rotation.get(index).pollLast() : rotation.get(index).pollFirst();
+      AdmissionClass type = rotation.get(index);
+      waiter = isShedding(type) ? getQueue(type).pollLast() : getQueue(type).pollFirst();
     }
     rotationIndex.set(index);
     return waiter;
@@ -250,5 +251,14 @@ public final class AdmissionQueue {
       runningCount.addAndGet(
           -earlierPermits.remove().permit().holderCount.getAndSet(Permit.EXPIRED));
     }
+  }
+
+  /** A refused prepare wastes the work of the other groups, so prepares keep their order. */
+  private boolean isShedding(AdmissionClass type) {
+    return shedding && type != AdmissionClass.REMOTE_PREPARE;
+  }
+
+  private Deque<Waiter> getQueue(AdmissionClass type) {
+    return Objects.requireNonNull(queues.get(type));
   }
 }

@@ -56,7 +56,7 @@ final class CallConnection {
   private volatile boolean hasDialed;
 
   // Guarded by the monitor.
-  private final SendQueue frames = new SendQueue(Long.MAX_VALUE);
+  private final SendQueue frames = new SendQueue(Long.MAX_VALUE, new SendBudget(Long.MAX_VALUE));
   private final ByteBuffer output = ByteBuffer.allocateDirect(WRITE_BYTES);
   private final ByteBuf outputWriter = Unpooled.wrappedBuffer(output);
   private final FrameDecoder decoder = new FrameDecoder();

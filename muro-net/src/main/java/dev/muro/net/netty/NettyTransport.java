@@ -56,6 +56,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   private static final int SUSPICION_INTERVAL_TICKS = 20;
 
   private final NettyEventLoop loop;
+  private final SendBudget sendBudget = SendBudget.createForHeap();
   private final NodeId localNode;
   private final SslContext serverTls;
   private final SslContext clientTls;
@@ -103,6 +104,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
                 .map(
                     trafficClass ->
                         new PeerLink(
+                            sendBudget,
                             peer,
                             trafficClass,
                             loop,

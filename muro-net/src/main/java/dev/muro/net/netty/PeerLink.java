@@ -57,7 +57,12 @@ final class PeerLink {
   private volatile long rttNanos;
   private volatile boolean reachable;
 
-  PeerLink(NodeId peer, TrafficClass trafficClass, NettyEventLoop loop, int pingIntervalTicks) {
+  PeerLink(
+      SendBudget budget,
+      NodeId peer,
+      TrafficClass trafficClass,
+      NettyEventLoop loop,
+      int pingIntervalTicks) {
     this.pingIntervalTicks = pingIntervalTicks;
     // Spreads the pings of a node over the interval.
     tickCount = (long) peer.value() + trafficClass.ordinal();
@@ -66,7 +71,7 @@ final class PeerLink {
     this.loop = loop;
     queue =
         new SendQueue(
-            trafficClass == TrafficClass.CONTROL ? CONTROL_QUEUE_BYTES : DATA_QUEUE_BYTES);
+            trafficClass == TrafficClass.CONTROL ? CONTROL_QUEUE_BYTES : DATA_QUEUE_BYTES, budget);
   }
 
   void sendFrame(Frame frame) {

@@ -12,6 +12,7 @@ final class SendQueue {
   private static final int FRAME_OVERHEAD_BYTES = 64;
 
   private final long capacityBytes;
+  private final SendBudget budget;
   private final ArrayDeque<Frame> frames = new ArrayDeque<>();
 
   /** The wire bytes of all frames that are not yet written. */
@@ -20,7 +21,8 @@ final class SendQueue {
   /** The wire bytes of the first frame that are already written. */
   private int writtenBytes;
 
-  SendQueue(long capacityBytes) {
+  SendQueue(long capacityBytes, SendBudget budget) {
+    this.budget = budget;
     this.capacityBytes = capacityBytes;
   }
 
@@ -28,11 +30,12 @@ final class SendQueue {
    * Returns false if the queue is full. The last frame can exceed the capacity, so any size passes.
    */
   boolean offerFrame(Frame frame) {
-    if (pendingBytes + (long) frames.size() * FRAME_OVERHEAD_BYTES >= capacityBytes) {
+    if (pendingBytes + (long) frames.size() * FRAME_OVERHEAD_BYTES >= capacityBytes
+        || !budget.allowsGrowth(pendingBytes)) {
       return false;
     }
     frames.add(frame);
-    pendingBytes += frame.getWireBytes();
+    addPendingBytes(frame.getWireBytes());
     return true;
   }
 
@@ -61,12 +64,17 @@ final class SendQueue {
       frames.remove();
       writtenBytes = 0;
     }
-    pendingBytes -= output.writerIndex() - startIndex;
+    addPendingBytes(startIndex - (long) output.writerIndex());
   }
 
   void clear() {
     frames.clear();
-    pendingBytes = 0;
+    addPendingBytes(-pendingBytes);
     writtenBytes = 0;
+  }
+
+  private void addPendingBytes(long byteCount) {
+    pendingBytes += byteCount;
+    budget.addPendingBytes(byteCount);
   }
 }

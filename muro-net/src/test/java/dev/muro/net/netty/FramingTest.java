@@ -21,7 +21,7 @@ class FramingTest {
             new Frame((byte) 3, Bytes.ofUtf8("a longer payload")),
             new Frame((byte) 0, Bytes.EMPTY));
     for (int bufferBytes = Frame.HEADER_BYTES; bufferBytes < 40; bufferBytes++) {
-      SendQueue queue = new SendQueue(1_000);
+      SendQueue queue = new SendQueue(1_000, SendBudget.createForHeap());
       frames.forEach(queue::offerFrame);
       FrameDecoder decoder = new FrameDecoder();
       List<Frame> decoded = new ArrayList<>();
@@ -38,9 +38,23 @@ class FramingTest {
 
   @Test
   void fullQueueRefusesFrames() {
-    SendQueue queue = new SendQueue(1_000);
+    SendQueue queue = new SendQueue(1_000, SendBudget.createForHeap());
     assertThat(queue.offerFrame(new Frame((byte) 0, Bytes.wrap(new byte[5_000])))).isTrue();
     assertThat(queue.offerFrame(new Frame((byte) 0, Bytes.EMPTY))).isFalse();
+  }
+
+  @Test
+  void queuesShareOneBudget() {
+    SendBudget budget = new SendBudget(2 << 20);
+    SendQueue slow = new SendQueue(48 << 20, budget);
+    SendQueue other = new SendQueue(48 << 20, budget);
+    Frame frame = new Frame((byte) 0, Bytes.wrap(new byte[1 << 20]));
+    assertThat(List.of(slow.offerFrame(frame), slow.offerFrame(frame), slow.offerFrame(frame)))
+        .containsExactly(true, true, false);
+    assertThat(List.of(other.offerFrame(frame), other.offerFrame(frame)))
+        .containsExactly(true, false);
+    slow.clear();
+    assertThat(other.offerFrame(frame)).isTrue();
   }
 
   @Test

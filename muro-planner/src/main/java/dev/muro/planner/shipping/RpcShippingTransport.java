@@ -5,6 +5,9 @@ import dev.muro.common.Codec;
 import dev.muro.common.Environment;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
+import dev.muro.common.resource.Admission;
+import dev.muro.common.resource.AdmissionClass;
+import dev.muro.common.resource.AdmissionQueue;
 import dev.muro.cost.CostModel;
 import dev.muro.net.Rpc;
 import dev.muro.net.Service;
@@ -50,7 +53,16 @@ public final class RpcShippingTransport implements ShippingTransport {
 
   @Override
   public void serve(Function<ShippedRead, CompletableFuture<ShippedReadResponse>> handler) {
-    rpc.serve((_, request) -> handler.apply(request));
+    AdmissionQueue admission = environment.controls().admission();
+    rpc.serve(
+        (_, request) -> {
+          Admission.Permit permit = admission.tryAdmit(AdmissionClass.REMOTE_TRANSACTION);
+          // The gateway then runs the query itself, and its first read waits in the admission
+          // queue.
+          return permit == null
+              ? CompletableFuture.completedFuture(new ShippedReadResponse.Declined())
+              : handler.apply(request).whenComplete((_, _) -> admission.releasePermit(permit));
+        });
   }
 
   @Override
