@@ -61,9 +61,7 @@ public record TableLayout(List<List<Integer>> columnGroups, int sliceColumn, Lis
     List<Integer> groupIndexes = new ArrayList<>(columnGroups.size());
     groupIndexes.add(0);
     for (int groupIndex = 1; groupIndex < columnGroups.size(); groupIndex++) {
-      if (columnGroups.get(groupIndex).stream().anyMatch(columns::get)) {
-        groupIndexes.add(groupIndex);
-      }
+      for (int column : columnGroups.get(groupIndex)) { if (columns.get(column)) { groupIndexes.add(groupIndex); break; } }
     }
     return groupIndexes;
   }

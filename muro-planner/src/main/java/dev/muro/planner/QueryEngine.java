@@ -1,5 +1,6 @@
 package dev.muro.planner;
 
+import dev.muro.exec.operator.PointQuery;
 import dev.muro.catalog.Catalog;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
@@ -198,7 +199,10 @@ public final class QueryEngine implements AutoCloseable {
     long schemaVersion = plan.getCatalog().version();
     if (!plan.needsFixedSnapshot() && !plan.isDistributed() && !plan.getReadSpans().isEmpty()) {
       try (KvSnapshot snapshot = node.kvClient().beginAdaptiveSnapshot(schemaVersion)) {
-        ReadShipper.LocalExecution local =
+        PointQuery point = plan.getPointQuery();
+List<@Nullable Object[]> found = point == null ? null : point.readRows(snapshot, node.hints(), evaluation.withCancellation(cancellationCheck::run));
+if (found != null) { return openAccountedCursor(found); }
+ReadShipper.LocalExecution local =
             (source, hints) -> readWithRestarts(plan, source, hints, evaluation, cancellationCheck);
         ShippablePlan shippable = plan.getShippablePlan();
         List<@Nullable Object[]> rows =

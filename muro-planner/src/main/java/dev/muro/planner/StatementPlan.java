@@ -1,5 +1,6 @@
 package dev.muro.planner;
 
+import dev.muro.exec.operator.PointQuery;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.SliceRange;
 import dev.muro.catalog.StorageKeys;
@@ -51,6 +52,7 @@ public final class StatementPlan {
   private final List<Span> readSpans;
   private final Map<Integer, BitSet> readColumns = new TreeMap<>();
   private final @Nullable ShippablePlan shippablePlan;
+private final @Nullable PointQuery pointQuery;
 
   StatementPlan(
       PlanningEnvironment environment,
@@ -90,7 +92,8 @@ public final class StatementPlan {
         keySpaceIds.stream()
             .map(id -> StorageKeys.createSpan(id, StorageKeys.ALL_SUFFIXES))
             .toList();
-    this.shippablePlan =
+    this.pointQuery = output == Output.ROWS && !needsTransaction() && !effects.needsGateway() ? PointQuery.compile(physical.root()) : null;
+this.shippablePlan =
         output == Output.ROWS && modifier == null && !locksRows && !effects.needsGateway()
             ? ShippablePlan.create(physical, catalog)
             : null;
@@ -176,7 +179,9 @@ public final class StatementPlan {
     return shippablePlan;
   }
 
-  CostModel getCostModel() {
+  @Nullable PointQuery getPointQuery() { return pointQuery; }
+
+CostModel getCostModel() {
     return costModel;
   }
 

@@ -363,19 +363,12 @@ public final class TableReader {
         entries.add(new KeyValue(range.span().start(), suffix));
       }
     }
-    BitSet projection = (BitSet) scan.projection().clone();
-    scan.index().listReadColumns().forEach(projection::set);
-    scan.table().primaryKey().forEach(projection::set);
-    TableScan verification =
-        new TableScan(scan.table(), scan.index(), projection, false, scan.forUpdate());
-    List<@Nullable Object @Nullable []> rows = readRows(verification, entries, false);
+    List<@Nullable Object @Nullable []> rows = readRows(scan.withKeyColumns(), entries, false);
     for (int position = 0; position < rows.size(); position++) {
       TableCursor.Pending range = hinted.get(position);
       @Nullable Object[] row = rows.get(position);
       if (row != null
-          && IndexExpressions.hasEntry(scan.index(), row)
-          && IndexKeys.encodeEntry(scan.table(), scan.index(), Bytes.EMPTY, row)
-              .equals(range.span().start())) {
+          && scan.hasGlobalKey(row, range.span().start())) {
         matches.add(new TableCursor.Match(range.rangeIndex(), row));
       } else {
         unresolved.add(range);

@@ -1,5 +1,6 @@
 package dev.muro.table;
 
+import dev.muro.common.Bytes;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.SliceRange;
 import dev.muro.catalog.StorageKeys;
@@ -48,7 +49,20 @@ public record TableScan(
     return new TableScan(table, index, projection, reverse, forUpdate, range);
   }
 
-  /** Returns whether the entries of the clustered index do not suffice, or are the longer way. */
+  /** Returns a scan of all slices that also decodes what {@link #hasGlobalKey} needs. */
+TableScan withKeyColumns() {
+BitSet columns = (BitSet) projection.clone();
+index.listReadColumns().forEach(columns::set);
+table.primaryKey().forEach(columns::set);
+return new TableScan(table, index, columns, false, forUpdate);
+}
+
+/** Verifies a hint: returns whether {@code row} has {@code indexKey} in the global index. */
+boolean hasGlobalKey(@Nullable Object[] row, Bytes indexKey) {
+return IndexExpressions.hasEntry(index, row) && IndexKeys.encodeEntry(table, index, Bytes.EMPTY, row).equals(indexKey);
+}
+
+/** Returns whether the entries of the clustered index do not suffice, or are the longer way. */
   boolean readsParts() {
     TableLayout layout = table.layout();
     if (!layout.isSliced()) {
