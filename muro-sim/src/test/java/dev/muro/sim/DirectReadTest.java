@@ -1,5 +1,6 @@
 package dev.muro.sim;
 
+import dev.muro.storage.memory.MemoryStore;
 import static dev.muro.sim.BankFixture.FAR_ACCOUNT;
 import static dev.muro.sim.BankFixture.FAR_LEADER;
 import static dev.muro.sim.BankFixture.HOME_ACCOUNT;
@@ -141,7 +142,8 @@ class DirectReadTest {
   @Test
   void preemptedReadsAreFreshAndConsistentUnderFaultsAndLayoutChanges() {
     for (NodeId node : cluster.getNodeIds()) {
-      // From 1 microsecond to 4 s, evenly over the orders of magnitude.
+      ((MemoryStore) cluster.getStore(node)).setColdReads(() -> random.nextInt(4) == 0);
+// From 1 microsecond to 4 s, evenly over the orders of magnitude.
       cluster
           .getSimulation()
           .getNode(node)

@@ -1,5 +1,7 @@
 package dev.muro.storage.memory;
 
+import dev.muro.storage.ColdReadException;
+import java.util.function.BooleanSupplier;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
 import dev.muro.common.Disk;
@@ -38,6 +40,7 @@ public final class MemoryStore implements Store {
   private static final String TEMPORARY_FILE_NAME = "store.tmp";
 
   private final Disk disk;
+private BooleanSupplier isColdRead = () -> false;
   private NavigableMap<Bytes, Bytes> entries = new TreeMap<>();
 
   /** The open views of {@code entries}. A write copies the map while there are any. */
@@ -205,4 +208,21 @@ public final class MemoryStore implements Store {
   /** Does not flush, so that a simulated stop loses as much as a crash. */
   @Override
   public void close() {}
+
+/** Makes {@link #getNonBlockingReader} refuse each read for which {@code isColdRead} is true. */
+public void setColdReads(BooleanSupplier isColdRead) { this.isColdRead = isColdRead; }
+
+@Override
+public StoreReader getNonBlockingReader() {
+ return new StoreReader() {
+  @Override public @Nullable Bytes get(Bytes key) { return requireWarm().get(key); }
+
+  @Override public StoreIterator openIterator(Span range, Direction direction) { return requireWarm().openIterator(range, direction); }
+ };
+}
+
+private StoreReader requireWarm() {
+ if (isColdRead.getAsBoolean()) { throw new ColdReadException("the simulated read needs the disk", null); }
+ return this;
+}
 }

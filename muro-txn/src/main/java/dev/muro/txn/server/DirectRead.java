@@ -36,7 +36,8 @@ final class DirectRead {
   /** 0 until it is picked. */
   private long timestamp;
 
-  private @Nullable List<ReadResult> results;
+  private boolean needsDisk;
+private @Nullable List<ReadResult> results;
   private List<KeyValue> prefetchedRows = List.of();
 
   /** {@code timestamp} is 0 to pick one. */
@@ -82,13 +83,17 @@ final class DirectRead {
     VersionReader reader =
         new VersionReader(store, Mvcc.MAX_TIMESTAMP, SnapshotExecutor.MAX_INLINE_SCAN_BYTES);
     List<ReadResult> newest = reader.tryReadAll(reads);
+needsDisk = newest == null && !reader.isTruncated();
     if (reader.getNewestTimestamp() <= timestamp && !reader.isOversized()) {
 
       results = newest;
     }
   }
 
-  /** Also reads the rows that the scanned index entries name, if a direct read can serve them. */
+  /** Returns whether {@link #readStore} must be repeated with a reader that may block. */
+boolean needsDisk() { return needsDisk; }
+
+/** Also reads the rows that the scanned index entries name, if a direct read can serve them. */
   void prefetchRows(StoreReader store) {
     List<ReadRequest> rowReads = new ArrayList<>(0);
     for (int index = 0; results != null && index < reads.size(); index++) {

@@ -1,5 +1,8 @@
 package dev.muro.txn.server;
 
+import dev.muro.txn.protocol.Request;
+import dev.muro.common.WorkClass;
+import dev.muro.storage.Store;
 import dev.muro.common.Bytes;
 import dev.muro.common.EventLoop;
 import dev.muro.common.Span;
@@ -27,7 +30,8 @@ final class DirectReads {
 
   private final ConcurrentSkipListMap<Bytes, PermittedSpan> spansByStart =
       new ConcurrentSkipListMap<>();
-  private final StoreReader store;
+  private final Store blockingStore;
+private final StoreReader store;
   private final EventLoop loop;
 
   private final HybridClock clock;
@@ -35,9 +39,9 @@ final class DirectReads {
   /** The clock was here between two appends, so every write at or below it has been appended. */
   private volatile long reachedTimestamp;
 
-  DirectReads(StoreReader store, EventLoop loop, HybridClock clock) {
+  DirectReads(Store store, EventLoop loop, HybridClock clock) {
     this.clock = clock;
-    this.store = store;
+    this.blockingStore = store; this.store = store.getNonBlockingReader();
     this.loop = loop;
   }
 
@@ -78,17 +82,22 @@ final class DirectReads {
    */
   Response.@Nullable SnapshotRows readOnLoop(
       List<ReadRequest> reads, long schemaVersion, long timestamp) {
-    if (!hasReached(timestamp)) {
-      observeTimestamp(timestamp);
-    }
-    DirectRead read = new DirectRead(this, reads, schemaVersion, timestamp);
-    if (!read.admitReads()) {
-      return null;
-    }
-    read.readStore(store);
-    read.prefetchRows(store);
-    return read.validateResults();
-  }
+    return attemptRead(reads, schemaVersion, timestamp).validateResults(); }
+
+/** Like {@link #readOnLoop}, but waits for the disk on a pool, which also fills the row cache. */
+void serveRequest(Request.SnapshotRead request, Consumer<Response.@Nullable SnapshotRows> callback) {
+ DirectRead read = attemptRead(request.reads(), request.schemaVersion(), request.timestamp());
+ if (!read.needsDisk()) { callback.accept(read.validateResults()); return; }
+ loop.onComplete(loop.offload(WorkClass.READ, () -> { read.readStore(blockingStore); read.prefetchRows(blockingStore); return read; }),
+   (_, failure) -> callback.accept(failure == null ? read.validateResults() : null));
+}
+
+private DirectRead attemptRead(List<ReadRequest> reads, long schemaVersion, long timestamp) {
+ if (!hasReached(timestamp)) { observeTimestamp(timestamp); }
+ DirectRead read = new DirectRead(this, reads, schemaVersion, timestamp);
+ if (read.admitReads()) { read.readStore(store); read.prefetchRows(store); }
+ return read;
+}
 
   void addPermit(DirectReadPermit permit, long epoch, List<Span> spans) {
     spans.forEach(

@@ -62,31 +62,23 @@ final class GroupServer implements ReplicaStateMachine {
   }
 
   void handleRequest(Request.ToGroup request, Call call) {
-    Leader leaseholder = leader != null && leader.hasLease() ? leader : null;
     if (request instanceof Request.SnapshotRead read) {
-      SnapshotMode mode = resolveMode(read);
-      Response rows =
-          mode == SnapshotMode.PICK || read.mode() == SnapshotMode.CHECK
-              ? group.directReads().readOnLoop(read.reads(), read.schemaVersion(), read.timestamp())
-              : null;
-      if (rows != null) {
-        call.sendReply(rows);
-      } else if (leaseholder != null) {
-        leaseholder.readSnapshot(read, mode, call);
-      } else {
-        followerSnapshots.readSnapshot(read, mode, call);
-      }
+if (read.mode() != SnapshotMode.PICK && read.mode() != SnapshotMode.CHECK) { readSnapshot(read, call); return; }
+group.directReads().serveRequest(read, rows -> { if (rows == null) { readSnapshot(read, call); } else { call.sendReply(rows); } });
     } else if (request instanceof Request.GetStaleBounds probe) {
       Response bounds = copy.findStaleBounds(probe.maxStalenessNanos());
       call.sendReply(bounds == null ? new Response.Unavailable() : bounds);
-    } else if (leaseholder != null) {
-      leaseholder.handleRequest(request, call);
+    } else if (leader != null && leader.hasLease()) { leader.handleRequest(request, call);
     } else {
       call.sendReply(group.createNotLeader());
     }
   }
 
-  /** A stale read whose age this copy can't prove is still valid if it meets no newer version. */
+  private void readSnapshot(Request.SnapshotRead read, Call call) {
+ if (leader != null && leader.hasLease()) { leader.readSnapshot(read, resolveMode(read), call); } else { followerSnapshots.readSnapshot(read, resolveMode(read), call); }
+}
+
+/** A stale read whose age this copy can't prove is still valid if it meets no newer version. */
   private SnapshotMode resolveMode(Request.SnapshotRead read) {
     if (read.mode() != SnapshotMode.STALE) {
       return read.mode();

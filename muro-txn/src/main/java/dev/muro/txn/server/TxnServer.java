@@ -52,7 +52,7 @@ public final class TxnServer implements ReplicaStateMachine.Factory {
     retention = new RetentionTracker(node);
 
     directReads =
-        new DirectReads(store.getNonBlockingReader(), environment.loop(), node.getClock());
+        new DirectReads(store, environment.loop(), node.getClock());
     node.setDirectReader(new SiteReads(node, directReads));
     memory = new LeaderMemory(node, this::countKeyLocks);
     freshnessArchive = new FreshnessArchive(node, environment, servers);
