@@ -1,5 +1,6 @@
 package dev.muro.sim;
 
+import dev.muro.txn.protocol.Timeouts;
 import static dev.muro.sim.BankFixture.FAR_ACCOUNT;
 import static dev.muro.sim.BankFixture.FAR_LEADER;
 import static dev.muro.sim.BankFixture.HOME_ACCOUNT;
@@ -294,9 +295,9 @@ class TransactionSemanticsTest {
       cluster.await(snapshot.read(getAccount(HOME_ACCOUNT)));
     }
     cluster.await(fixture.bank.readAccount(HOME_LEADER, FAR_ACCOUNT));
-    cluster.runFor(Duration.ofMillis(1));
+    cluster.runFor(Duration.ofNanos(Timeouts.TICK_NANOS));
 
-    assertThat(samples).extracting(WorkloadSample::readOnly).containsExactly(false, true);
+assertThat(samples).extracting(WorkloadSample::readOnly).containsExactly(false, true);
     assertThat(samples.getFirst().writtenKeys()).hasSize(4);
     assertThat(samples.getLast().readRounds().getFirst().keys())
         .containsExactly(encodeAccountKey(FAR_ACCOUNT));

@@ -22,6 +22,6 @@ public interface WorkloadObserver {
    */
   double drawSampleWeight(boolean analytic);
 
-  /** Called on the node loop when a sampled snapshot closes or a sampled transaction commits. */
+  /** Called on the node loop within a tick after a sampled snapshot closes, and when a sampled transaction commits. */
   void recordSample(WorkloadSample sample);
 }

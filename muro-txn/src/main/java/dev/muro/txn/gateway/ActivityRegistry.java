@@ -32,7 +32,8 @@ final class ActivityRegistry {
   private final AtomicReference<@Nullable Snapshot> newestSnapshot = new AtomicReference<>();
 
   private final Map<GroupId, Long> unavailableUntilNanos = new LinkedHashMap<>();
-  private long lastSequence;
+  private final Queue<SampleRecorder> finishedSamples = new ConcurrentLinkedQueue<>();
+private long lastSequence;
   private long lastPinNanos;
   private long preferFreshUntilNanos;
 
@@ -66,7 +67,10 @@ final class ActivityRegistry {
     }
   }
 
-  void recordAvailability(GroupId group, boolean available) {
+  /** Reports the sample of a snapshot at the next tick, which spares the loop a wake-up. Thread-safe. */
+void addFinishedSample(SampleRecorder sample) { finishedSamples.add(sample); }
+
+void recordAvailability(GroupId group, boolean available) {
     if (available) {
       unavailableUntilNanos.remove(group);
     } else {
@@ -94,7 +98,8 @@ final class ActivityRegistry {
   /** Drops closed snapshots, and tells every node about the oldest long-running one. */
   void runTick() {
     long nowNanos = node.getMonotonicNanos();
-    retainIfOpen(newestSnapshot.getAndSet(null));
+    for (SampleRecorder sample; (sample = finishedSamples.poll()) != null; ) { sample.reportSample(List.of(), true); }
+retainIfOpen(newestSnapshot.getAndSet(null));
     snapshots.removeIf(open -> open.snapshot().isClosed());
     unavailableUntilNanos.values().removeIf(untilNanos -> nowNanos >= untilNanos);
     if (nowNanos - lastPinNanos < Timeouts.PIN_INTERVAL_NANOS) {

@@ -80,7 +80,7 @@ abstract sealed class Snapshot implements KvSnapshot permits AdaptiveSnapshot, F
     SampleRecorder sample = recorder;
     // The registry finds closed snapshots by itself, which saves most reads a hop to the loop.
     if (!closed && sample != null && sample.isSampled()) {
-      gateway.node().execute(() -> sample.reportSample(List.of(), true));
+      gateway.registry().addFinishedSample(sample);
     }
     closed = true;
   }
