@@ -80,8 +80,10 @@ public final class HintDirectory implements KeyHints {
   private final Executor executor;
   private final Supplier<Layout> layouts;
 
-  /** Newer than the segments, so it is consulted first. */
   private final HintTable table;
+
+/** By key hash, whether a learned hint contradicts a segment. Otherwise a segment's hint spares the lookup in {@link #table}. A lost update costs one more miss. */
+private final boolean[] correctedBuckets = new boolean[4096];
 
   private final HintSegmentCache segments;
 
@@ -115,13 +117,20 @@ public final class HintDirectory implements KeyHints {
 
   @Override
   public @Nullable Bytes findSuffix(Bytes indexKey) {
-    Bytes learned = table.findSuffix(indexKey);
-    if (learned != null) {
-      return learned;
-    }
-    HintSegment segment = segments.findSegment(indexKey);
-    return segment == null ? null : segment.findSuffix(indexKey);
-  }
+    Bytes loaded = findLoadedSuffix(indexKey);
+Bytes learned = loaded == null || correctedBuckets[getBucket(indexKey)] ? table.findSuffix(indexKey) : null;
+return learned == null ? loaded : learned; }
+
+private @Nullable Bytes findLoadedSuffix(Bytes indexKey) {
+HintSegment segment = segments.findSegment(indexKey);
+return segment == null ? null : segment.findSuffix(indexKey); }
+
+private void learnSuffix(Bytes indexKey, Bytes suffix) {
+table .putSuffix(indexKey , suffix);
+Bytes loaded = findLoadedSuffix(indexKey);
+if (loaded != null && !loaded.equals(suffix)) { correctedBuckets[getBucket(indexKey)] = true; } }
+
+private int getBucket(Bytes indexKey) { return indexKey.hashCode() & (correctedBuckets.length - 1); }
 
   /** Frees the hints of indexes that {@code catalog} no longer has. */
   public void retainIndexes(Catalog catalog) {
@@ -177,7 +186,7 @@ public final class HintDirectory implements KeyHints {
 
   @Override
   public void recordSuffix(Bytes indexKey, Bytes suffix) {
-    table.putSuffix(indexKey, suffix);
+    learnSuffix(indexKey, suffix);
     int keySpaceId = StorageKeys.getKeySpaceId(indexKey);
     AtomicLong budget = getMissBudget(keySpaceId);
     if (budget.decrementAndGet() == 0) {
@@ -192,7 +201,7 @@ public final class HintDirectory implements KeyHints {
     synchronized (dueNanos) {
       long startNanos = System.nanoTime();
       if (startNanos - dueNanos.get() >= 0) {
-        scanner.accept((indexKey, suffix) -> table.putSuffix(indexKey, suffix));
+        scanner.accept(this::learnSuffix);
         long endNanos = System.nanoTime();
         dueNanos.set(endNanos + ROW_SCAN_PAUSE_FACTOR * (endNanos - startNanos));
       }
