@@ -61,7 +61,12 @@ public record TableLayout(List<List<Integer>> columnGroups, int sliceColumn, Lis
     List<Integer> groupIndexes = new ArrayList<>(columnGroups.size());
     groupIndexes.add(0);
     for (int groupIndex = 1; groupIndex < columnGroups.size(); groupIndex++) {
-      for (int column : columnGroups.get(groupIndex)) { if (columns.get(column)) { groupIndexes.add(groupIndex); break; } }
+      for (int column : columnGroups.get(groupIndex)) {
+        if (columns.get(column)) {
+          groupIndexes.add(groupIndex);
+          break;
+        }
+      }
     }
     return groupIndexes;
   }

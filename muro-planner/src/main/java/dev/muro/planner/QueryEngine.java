@@ -1,6 +1,5 @@
 package dev.muro.planner;
 
-import dev.muro.exec.operator.PointQuery;
 import dev.muro.catalog.Catalog;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
@@ -14,6 +13,7 @@ import dev.muro.exec.distributed.NodeServices;
 import dev.muro.exec.distributed.RpcTaskTransport;
 import dev.muro.exec.distributed.TaskService;
 import dev.muro.exec.operator.MemoryAccount;
+import dev.muro.exec.operator.PointQuery;
 import dev.muro.exec.operator.SystemViewSource;
 import dev.muro.exec.schedule.SpanSampler;
 import dev.muro.net.Transport;
@@ -200,9 +200,15 @@ public final class QueryEngine implements AutoCloseable {
     if (!plan.needsFixedSnapshot() && !plan.isDistributed() && !plan.getReadSpans().isEmpty()) {
       try (KvSnapshot snapshot = node.kvClient().beginAdaptiveSnapshot(schemaVersion)) {
         PointQuery point = plan.getPointQuery();
-List<@Nullable Object[]> found = point == null ? null : point.readRows(snapshot, node.hints(), evaluation.withCancellation(cancellationCheck::run));
-if (found != null) { return openAccountedCursor(found); }
-ReadShipper.LocalExecution local =
+        List<@Nullable Object[]> found =
+            point == null
+                ? null
+                : point.readRows(
+                    snapshot, node.hints(), evaluation.withCancellation(cancellationCheck::run));
+        if (found != null) {
+          return openAccountedCursor(found);
+        }
+        ReadShipper.LocalExecution local =
             (source, hints) -> readWithRestarts(plan, source, hints, evaluation, cancellationCheck);
         ShippablePlan shippable = plan.getShippablePlan();
         List<@Nullable Object[]> rows =

@@ -1,6 +1,5 @@
 package dev.muro.planner;
 
-import dev.muro.exec.operator.PointQuery;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.SliceRange;
 import dev.muro.catalog.StorageKeys;
@@ -10,6 +9,7 @@ import dev.muro.cost.CostModel;
 import dev.muro.exec.RowModifier;
 import dev.muro.exec.operator.OperatorFactory;
 import dev.muro.exec.operator.PlanCompiler;
+import dev.muro.exec.operator.PointQuery;
 import dev.muro.exec.plan.IndexAccess;
 import dev.muro.exec.plan.PlanNode;
 import dev.muro.exec.plan.TableRead;
@@ -52,7 +52,7 @@ public final class StatementPlan {
   private final List<Span> readSpans;
   private final Map<Integer, BitSet> readColumns = new TreeMap<>();
   private final @Nullable ShippablePlan shippablePlan;
-private final @Nullable PointQuery pointQuery;
+  private final @Nullable PointQuery pointQuery;
 
   StatementPlan(
       PlanningEnvironment environment,
@@ -92,8 +92,11 @@ private final @Nullable PointQuery pointQuery;
         keySpaceIds.stream()
             .map(id -> StorageKeys.createSpan(id, StorageKeys.ALL_SUFFIXES))
             .toList();
-    this.pointQuery = output == Output.ROWS && !needsTransaction() && !effects.needsGateway() ? PointQuery.compile(physical.root()) : null;
-this.shippablePlan =
+    this.pointQuery =
+        output == Output.ROWS && !needsTransaction() && !effects.needsGateway()
+            ? PointQuery.compile(physical.root())
+            : null;
+    this.shippablePlan =
         output == Output.ROWS && modifier == null && !locksRows && !effects.needsGateway()
             ? ShippablePlan.create(physical, catalog)
             : null;
@@ -179,9 +182,11 @@ this.shippablePlan =
     return shippablePlan;
   }
 
-  @Nullable PointQuery getPointQuery() { return pointQuery; }
+  @Nullable PointQuery getPointQuery() {
+    return pointQuery;
+  }
 
-CostModel getCostModel() {
+  CostModel getCostModel() {
     return costModel;
   }
 

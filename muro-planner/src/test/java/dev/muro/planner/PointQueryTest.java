@@ -11,7 +11,9 @@ class PointQueryTest {
 
   @Test
   void appliesTheFilterAndTheOrderOfColumns() {
-    StatementPlan plan = planPointQuery("SELECT name, region_id, name FROM regions WHERE region_id = $1 AND name <> $2");
+    StatementPlan plan =
+        planPointQuery(
+            "SELECT name, region_id, name FROM regions WHERE region_id = $1 AND name <> $2");
 
     assertThat(cluster.query(plan, 3L, "x")).isEqualTo(cluster.query("SELECT 'r3', 3, 'r3'"));
     assertThat(cluster.query(plan, 3L, "r3")).isEmpty();
@@ -22,7 +24,8 @@ class PointQueryTest {
   @Test
   void wrongOrMissingHintLeadsToTheIndex() {
     cluster.loadGatewayHints();
-    cluster.execute("""
+    cluster.execute(
+        """
         UPDATE accounts SET iban = 'new' WHERE account_id = 7;
         UPDATE accounts SET iban = 'iban7' WHERE account_id = 8
         """);

@@ -1,6 +1,5 @@
 package dev.muro.sim;
 
-import dev.muro.storage.memory.MemoryStore;
 import static dev.muro.sim.BankFixture.FAR_ACCOUNT;
 import static dev.muro.sim.BankFixture.FAR_LEADER;
 import static dev.muro.sim.BankFixture.HOME_ACCOUNT;
@@ -19,6 +18,7 @@ import dev.muro.common.Span;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.sim.bank.BankKeys;
 import dev.muro.sim.bank.BankWorkload;
+import dev.muro.storage.memory.MemoryStore;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadRequest;
@@ -143,7 +143,7 @@ class DirectReadTest {
   void preemptedReadsAreFreshAndConsistentUnderFaultsAndLayoutChanges() {
     for (NodeId node : cluster.getNodeIds()) {
       ((MemoryStore) cluster.getStore(node)).setColdReads(() -> random.nextInt(4) == 0);
-// From 1 microsecond to 4 s, evenly over the orders of magnitude.
+      // From 1 microsecond to 4 s, evenly over the orders of magnitude.
       cluster
           .getSimulation()
           .getNode(node)

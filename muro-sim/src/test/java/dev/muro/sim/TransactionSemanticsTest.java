@@ -1,6 +1,5 @@
 package dev.muro.sim;
 
-import dev.muro.txn.protocol.Timeouts;
 import static dev.muro.sim.BankFixture.FAR_ACCOUNT;
 import static dev.muro.sim.BankFixture.FAR_LEADER;
 import static dev.muro.sim.BankFixture.HOME_ACCOUNT;
@@ -31,6 +30,7 @@ import dev.muro.txn.api.ReadResult;
 import dev.muro.txn.api.StaleSchemaException;
 import dev.muro.txn.api.WorkloadObserver;
 import dev.muro.txn.api.WorkloadSample;
+import dev.muro.txn.protocol.Timeouts;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -297,7 +297,7 @@ class TransactionSemanticsTest {
     cluster.await(fixture.bank.readAccount(HOME_LEADER, FAR_ACCOUNT));
     cluster.runFor(Duration.ofNanos(Timeouts.TICK_NANOS));
 
-assertThat(samples).extracting(WorkloadSample::readOnly).containsExactly(false, true);
+    assertThat(samples).extracting(WorkloadSample::readOnly).containsExactly(false, true);
     assertThat(samples.getFirst().writtenKeys()).hasSize(4);
     assertThat(samples.getLast().readRounds().getFirst().keys())
         .containsExactly(encodeAccountKey(FAR_ACCOUNT));

@@ -82,8 +82,11 @@ public final class HintDirectory implements KeyHints {
 
   private final HintTable table;
 
-/** By key hash, whether a learned hint contradicts a segment. Otherwise a segment's hint spares the lookup in {@link #table}. A lost update costs one more miss. */
-private final boolean[] correctedBuckets = new boolean[4096];
+  /**
+   * By key hash, whether a learned hint contradicts a segment. Otherwise a segment's hint spares
+   * the lookup in {@link #table}. A lost update costs one more miss.
+   */
+  private final boolean[] correctedBuckets = new boolean[4096];
 
   private final HintSegmentCache segments;
 
@@ -118,19 +121,27 @@ private final boolean[] correctedBuckets = new boolean[4096];
   @Override
   public @Nullable Bytes findSuffix(Bytes indexKey) {
     Bytes loaded = findLoadedSuffix(indexKey);
-Bytes learned = loaded == null || correctedBuckets[getBucket(indexKey)] ? table.findSuffix(indexKey) : null;
-return learned == null ? loaded : learned; }
+    Bytes learned =
+        loaded == null || correctedBuckets[getBucket(indexKey)] ? table.findSuffix(indexKey) : null;
+    return learned == null ? loaded : learned;
+  }
 
-private @Nullable Bytes findLoadedSuffix(Bytes indexKey) {
-HintSegment segment = segments.findSegment(indexKey);
-return segment == null ? null : segment.findSuffix(indexKey); }
+  private @Nullable Bytes findLoadedSuffix(Bytes indexKey) {
+    HintSegment segment = segments.findSegment(indexKey);
+    return segment == null ? null : segment.findSuffix(indexKey);
+  }
 
-private void learnSuffix(Bytes indexKey, Bytes suffix) {
-table .putSuffix(indexKey , suffix);
-Bytes loaded = findLoadedSuffix(indexKey);
-if (loaded != null && !loaded.equals(suffix)) { correctedBuckets[getBucket(indexKey)] = true; } }
+  private void learnSuffix(Bytes indexKey, Bytes suffix) {
+    table.putSuffix(indexKey, suffix);
+    Bytes loaded = findLoadedSuffix(indexKey);
+    if (loaded != null && !loaded.equals(suffix)) {
+      correctedBuckets[getBucket(indexKey)] = true;
+    }
+  }
 
-private int getBucket(Bytes indexKey) { return indexKey.hashCode() & (correctedBuckets.length - 1); }
+  private int getBucket(Bytes indexKey) {
+    return indexKey.hashCode() & (correctedBuckets.length - 1);
+  }
 
   /** Frees the hints of indexes that {@code catalog} no longer has. */
   public void retainIndexes(Catalog catalog) {

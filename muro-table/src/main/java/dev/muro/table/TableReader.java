@@ -367,8 +367,7 @@ public final class TableReader {
     for (int position = 0; position < rows.size(); position++) {
       TableCursor.Pending range = hinted.get(position);
       @Nullable Object[] row = rows.get(position);
-      if (row != null
-          && scan.hasGlobalKey(row, range.span().start())) {
+      if (row != null && scan.hasGlobalKey(row, range.span().start())) {
         matches.add(new TableCursor.Match(range.rangeIndex(), row));
       } else {
         unresolved.add(range);

@@ -1,11 +1,11 @@
 package dev.muro.table;
 
-import dev.muro.common.Bytes;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.SliceRange;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TableLayout;
+import dev.muro.common.Bytes;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.types.KeyCodec;
 import dev.muro.types.RowCodec;
@@ -50,19 +50,20 @@ public record TableScan(
   }
 
   /** Returns a scan of all slices that also decodes what {@link #hasGlobalKey} needs. */
-TableScan withKeyColumns() {
-BitSet columns = (BitSet) projection.clone();
-index.listReadColumns().forEach(columns::set);
-table.primaryKey().forEach(columns::set);
-return new TableScan(table, index, columns, false, forUpdate);
-}
+  TableScan withKeyColumns() {
+    BitSet columns = (BitSet) projection.clone();
+    index.listReadColumns().forEach(columns::set);
+    table.primaryKey().forEach(columns::set);
+    return new TableScan(table, index, columns, false, forUpdate);
+  }
 
-/** Verifies a hint: returns whether {@code row} has {@code indexKey} in the global index. */
-boolean hasGlobalKey(@Nullable Object[] row, Bytes indexKey) {
-return IndexExpressions.hasEntry(index, row) && IndexKeys.encodeEntry(table, index, Bytes.EMPTY, row).equals(indexKey);
-}
+  /** Verifies a hint: returns whether {@code row} has {@code indexKey} in the global index. */
+  boolean hasGlobalKey(@Nullable Object[] row, Bytes indexKey) {
+    return IndexExpressions.hasEntry(index, row)
+        && IndexKeys.encodeEntry(table, index, Bytes.EMPTY, row).equals(indexKey);
+  }
 
-/** Returns whether the entries of the clustered index do not suffice, or are the longer way. */
+  /** Returns whether the entries of the clustered index do not suffice, or are the longer way. */
   boolean readsParts() {
     TableLayout layout = table.layout();
     if (!layout.isSliced()) {

@@ -33,9 +33,11 @@ final class CompiledRead {
     outputsWholeRow = Arrays.equals(outputColumns, IntStream.rangeClosed(0, columnCount).toArray());
   }
 
-  TableScan getUnprunedScan() { return scan; }
+  TableScan getUnprunedScan() {
+    return scan;
+  }
 
-/** Returns the scan, without the slices that the filter excludes under {@code context}. */
+  /** Returns the scan, without the slices that the filter excludes under {@code context}. */
   TableScan getScan(EvaluationContext context) {
     TableLayout layout = scan.table().layout();
     return layout.isSliced()

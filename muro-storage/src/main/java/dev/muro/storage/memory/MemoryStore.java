@@ -1,13 +1,12 @@
 package dev.muro.storage.memory;
 
-import dev.muro.storage.ColdReadException;
-import java.util.function.BooleanSupplier;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
 import dev.muro.common.Disk;
 import dev.muro.common.DiskFile;
 import dev.muro.common.Invariants;
 import dev.muro.common.Span;
+import dev.muro.storage.ColdReadException;
 import dev.muro.storage.Direction;
 import dev.muro.storage.ExportRanges;
 import dev.muro.storage.RangeExport;
@@ -26,6 +25,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +40,7 @@ public final class MemoryStore implements Store {
   private static final String TEMPORARY_FILE_NAME = "store.tmp";
 
   private final Disk disk;
-private BooleanSupplier isColdRead = () -> false;
+  private BooleanSupplier isColdRead = () -> false;
   private NavigableMap<Bytes, Bytes> entries = new TreeMap<>();
 
   /** The open views of {@code entries}. A write copies the map while there are any. */
@@ -209,20 +209,30 @@ private BooleanSupplier isColdRead = () -> false;
   @Override
   public void close() {}
 
-/** Makes {@link #getNonBlockingReader} refuse each read for which {@code isColdRead} is true. */
-public void setColdReads(BooleanSupplier isColdRead) { this.isColdRead = isColdRead; }
+  /** Makes {@link #getNonBlockingReader} refuse each read for which {@code isColdRead} is true. */
+  public void setColdReads(BooleanSupplier isColdRead) {
+    this.isColdRead = isColdRead;
+  }
 
-@Override
-public StoreReader getNonBlockingReader() {
- return new StoreReader() {
-  @Override public @Nullable Bytes get(Bytes key) { return requireWarm().get(key); }
+  @Override
+  public StoreReader getNonBlockingReader() {
+    return new StoreReader() {
+      @Override
+      public @Nullable Bytes get(Bytes key) {
+        return requireWarm().get(key);
+      }
 
-  @Override public StoreIterator openIterator(Span range, Direction direction) { return requireWarm().openIterator(range, direction); }
- };
-}
+      @Override
+      public StoreIterator openIterator(Span range, Direction direction) {
+        return requireWarm().openIterator(range, direction);
+      }
+    };
+  }
 
-private StoreReader requireWarm() {
- if (isColdRead.getAsBoolean()) { throw new ColdReadException("the simulated read needs the disk", null); }
- return this;
-}
+  private StoreReader requireWarm() {
+    if (isColdRead.getAsBoolean()) {
+      throw new ColdReadException("the simulated read needs the disk", null);
+    }
+    return this;
+  }
 }

@@ -1,13 +1,8 @@
 package dev.muro.storage.rocks;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 
 /**
  * Tells from the durations of reads whether they wait for the disk. RocksDB can't tell that from a
@@ -35,7 +30,7 @@ final class DiskWaitMeter {
   private final LongSupplier diskReadBytes;
   private final AtomicLong lastDiskReadBytes;
 
-  /** {@code diskReadBytes} counts what the process has read from the disk itself. */
+  /** {@code diskReadBytes} counts what the measured threads have read from the disk itself. */
   DiskWaitMeter(long nowNanos, LongSupplier diskReadBytes) {
     this.diskReadBytes = diskReadBytes;
     lastDiskReadBytes = new AtomicLong(diskReadBytes.getAsLong());
@@ -66,17 +61,5 @@ final class DiskWaitMeter {
   /** Returns whether a read of a file is expected to wait. */
   boolean isCold(long nowNanos) {
     return nowNanos - coldUntilNanos < 0;
-  }
-
-  /** Returns Linux's count for this process. Elsewhere it is 0, and so no read counts as cold. */
-  static long getProcessDiskReadBytes() {
-    try (Stream<String> lines = Files.lines(Path.of("/proc/self/io"))) {
-      return lines
-          .filter(line -> line.startsWith("read_bytes: "))
-          .mapToLong(line -> Long.parseLong(line.substring(line.indexOf(' ') + 1)))
-          .sum();
-    } catch (IOException | UncheckedIOException _) {
-      return 0;
-    }
   }
 }

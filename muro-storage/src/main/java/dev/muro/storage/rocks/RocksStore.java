@@ -62,7 +62,7 @@ public final class RocksStore implements Store {
   private final WriteBehindBuffer buffer;
   private final RowCache rowCache;
   private final DiskWaitMeter diskWaits =
-      new DiskWaitMeter(System.nanoTime(), DiskWaitMeter::getProcessDiskReadBytes);
+      new DiskWaitMeter(System.nanoTime(), new DiskReadCounter());
   private final StoreReader nonBlockingReader;
   private final Path transferDirectory;
   private final AtomicLong nextTransferId = new AtomicLong();

@@ -22,6 +22,9 @@ public interface WorkloadObserver {
    */
   double drawSampleWeight(boolean analytic);
 
-  /** Called on the node loop within a tick after a sampled snapshot closes, and when a sampled transaction commits. */
+  /**
+   * Called on the node loop within a tick after a sampled snapshot closes, and when a sampled
+   * transaction commits.
+   */
   void recordSample(WorkloadSample sample);
 }

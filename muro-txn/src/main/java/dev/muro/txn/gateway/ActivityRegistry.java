@@ -33,7 +33,7 @@ final class ActivityRegistry {
 
   private final Map<GroupId, Long> unavailableUntilNanos = new LinkedHashMap<>();
   private final Queue<SampleRecorder> finishedSamples = new ConcurrentLinkedQueue<>();
-private long lastSequence;
+  private long lastSequence;
   private long lastPinNanos;
   private long preferFreshUntilNanos;
 
@@ -67,10 +67,15 @@ private long lastSequence;
     }
   }
 
-  /** Reports the sample of a snapshot at the next tick, which spares the loop a wake-up. Thread-safe. */
-void addFinishedSample(SampleRecorder sample) { finishedSamples.add(sample); }
+  /**
+   * Reports the sample of a snapshot at the next tick, which spares the loop a wake-up.
+   * Thread-safe.
+   */
+  void addFinishedSample(SampleRecorder sample) {
+    finishedSamples.add(sample);
+  }
 
-void recordAvailability(GroupId group, boolean available) {
+  void recordAvailability(GroupId group, boolean available) {
     if (available) {
       unavailableUntilNanos.remove(group);
     } else {
@@ -98,8 +103,10 @@ void recordAvailability(GroupId group, boolean available) {
   /** Drops closed snapshots, and tells every node about the oldest long-running one. */
   void runTick() {
     long nowNanos = node.getMonotonicNanos();
-    for (SampleRecorder sample; (sample = finishedSamples.poll()) != null; ) { sample.reportSample(List.of(), true); }
-retainIfOpen(newestSnapshot.getAndSet(null));
+    for (SampleRecorder sample; (sample = finishedSamples.poll()) != null; ) {
+      sample.reportSample(List.of(), true);
+    }
+    retainIfOpen(newestSnapshot.getAndSet(null));
     snapshots.removeIf(open -> open.snapshot().isClosed());
     unavailableUntilNanos.values().removeIf(untilNanos -> nowNanos >= untilNanos);
     if (nowNanos - lastPinNanos < Timeouts.PIN_INTERVAL_NANOS) {

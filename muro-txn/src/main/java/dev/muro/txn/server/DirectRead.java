@@ -37,7 +37,7 @@ final class DirectRead {
   private long timestamp;
 
   private boolean needsDisk;
-private @Nullable List<ReadResult> results;
+  private @Nullable List<ReadResult> results;
   private List<KeyValue> prefetchedRows = List.of();
 
   /** {@code timestamp} is 0 to pick one. */
@@ -83,7 +83,7 @@ private @Nullable List<ReadResult> results;
     VersionReader reader =
         new VersionReader(store, Mvcc.MAX_TIMESTAMP, SnapshotExecutor.MAX_INLINE_SCAN_BYTES);
     List<ReadResult> newest = reader.tryReadAll(reads);
-needsDisk = newest == null && !reader.isTruncated();
+    needsDisk = newest == null && !reader.isTruncated();
     if (reader.getNewestTimestamp() <= timestamp && !reader.isOversized()) {
 
       results = newest;
@@ -91,9 +91,11 @@ needsDisk = newest == null && !reader.isTruncated();
   }
 
   /** Returns whether {@link #readStore} must be repeated with a reader that may block. */
-boolean needsDisk() { return needsDisk; }
+  boolean needsDisk() {
+    return needsDisk;
+  }
 
-/** Also reads the rows that the scanned index entries name, if a direct read can serve them. */
+  /** Also reads the rows that the scanned index entries name, if a direct read can serve them. */
   void prefetchRows(StoreReader store) {
     List<ReadRequest> rowReads = new ArrayList<>(0);
     for (int index = 0; results != null && index < reads.size(); index++) {

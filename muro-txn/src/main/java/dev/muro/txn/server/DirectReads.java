@@ -1,15 +1,15 @@
 package dev.muro.txn.server;
 
-import dev.muro.txn.protocol.Request;
-import dev.muro.common.WorkClass;
-import dev.muro.storage.Store;
 import dev.muro.common.Bytes;
 import dev.muro.common.EventLoop;
 import dev.muro.common.Span;
+import dev.muro.common.WorkClass;
+import dev.muro.storage.Store;
 import dev.muro.storage.StoreReader;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.clock.HybridClock;
 import dev.muro.txn.protocol.KeyRange;
+import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +31,7 @@ final class DirectReads {
   private final ConcurrentSkipListMap<Bytes, PermittedSpan> spansByStart =
       new ConcurrentSkipListMap<>();
   private final Store blockingStore;
-private final StoreReader store;
+  private final StoreReader store;
   private final EventLoop loop;
 
   private final HybridClock clock;
@@ -41,7 +41,8 @@ private final StoreReader store;
 
   DirectReads(Store store, EventLoop loop, HybridClock clock) {
     this.clock = clock;
-    this.blockingStore = store; this.store = store.getNonBlockingReader();
+    this.blockingStore = store;
+    this.store = store.getNonBlockingReader();
     this.loop = loop;
   }
 
@@ -82,22 +83,39 @@ private final StoreReader store;
    */
   Response.@Nullable SnapshotRows readOnLoop(
       List<ReadRequest> reads, long schemaVersion, long timestamp) {
-    return attemptRead(reads, schemaVersion, timestamp).validateResults(); }
+    return attemptRead(reads, schemaVersion, timestamp).validateResults();
+  }
 
-/** Like {@link #readOnLoop}, but waits for the disk on a pool, which also fills the row cache. */
-void serveRequest(Request.SnapshotRead request, Consumer<Response.@Nullable SnapshotRows> callback) {
- DirectRead read = attemptRead(request.reads(), request.schemaVersion(), request.timestamp());
- if (!read.needsDisk()) { callback.accept(read.validateResults()); return; }
- loop.onComplete(loop.offload(WorkClass.READ, () -> { read.readStore(blockingStore); read.prefetchRows(blockingStore); return read; }),
-   (_, failure) -> callback.accept(failure == null ? read.validateResults() : null));
-}
+  /** Like {@link #readOnLoop}, but waits for the disk on a pool, which also fills the row cache. */
+  void serveRequest(
+      Request.SnapshotRead request, Consumer<Response.@Nullable SnapshotRows> callback) {
+    DirectRead read = attemptRead(request.reads(), request.schemaVersion(), request.timestamp());
+    if (!read.needsDisk()) {
+      callback.accept(read.validateResults());
+      return;
+    }
+    loop.onComplete(
+        loop.offload(
+            WorkClass.READ,
+            () -> {
+              read.readStore(blockingStore);
+              read.prefetchRows(blockingStore);
+              return read;
+            }),
+        (_, failure) -> callback.accept(failure == null ? read.validateResults() : null));
+  }
 
-private DirectRead attemptRead(List<ReadRequest> reads, long schemaVersion, long timestamp) {
- if (!hasReached(timestamp)) { observeTimestamp(timestamp); }
- DirectRead read = new DirectRead(this, reads, schemaVersion, timestamp);
- if (read.admitReads()) { read.readStore(store); read.prefetchRows(store); }
- return read;
-}
+  private DirectRead attemptRead(List<ReadRequest> reads, long schemaVersion, long timestamp) {
+    if (!hasReached(timestamp)) {
+      observeTimestamp(timestamp);
+    }
+    DirectRead read = new DirectRead(this, reads, schemaVersion, timestamp);
+    if (read.admitReads()) {
+      read.readStore(store);
+      read.prefetchRows(store);
+    }
+    return read;
+  }
 
   void addPermit(DirectReadPermit permit, long epoch, List<Span> spans) {
     spans.forEach(

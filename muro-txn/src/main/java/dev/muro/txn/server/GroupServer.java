@@ -63,22 +63,40 @@ final class GroupServer implements ReplicaStateMachine {
 
   void handleRequest(Request.ToGroup request, Call call) {
     if (request instanceof Request.SnapshotRead read) {
-if (read.mode() != SnapshotMode.PICK && read.mode() != SnapshotMode.CHECK) { readSnapshot(read, call); return; }
-group.directReads().serveRequest(read, rows -> { if (rows == null) { readSnapshot(read, call); } else { call.sendReply(rows); } });
+      if (read.mode() != SnapshotMode.PICK && read.mode() != SnapshotMode.CHECK) {
+        readSnapshot(read, call);
+        return;
+      }
+      group
+          .directReads()
+          .serveRequest(
+              read,
+              rows -> {
+                if (rows == null) {
+                  readSnapshot(read, call);
+                } else {
+                  call.sendReply(rows);
+                }
+              });
     } else if (request instanceof Request.GetStaleBounds probe) {
       Response bounds = copy.findStaleBounds(probe.maxStalenessNanos());
       call.sendReply(bounds == null ? new Response.Unavailable() : bounds);
-    } else if (leader != null && leader.hasLease()) { leader.handleRequest(request, call);
+    } else if (leader != null && leader.hasLease()) {
+      leader.handleRequest(request, call);
     } else {
       call.sendReply(group.createNotLeader());
     }
   }
 
   private void readSnapshot(Request.SnapshotRead read, Call call) {
- if (leader != null && leader.hasLease()) { leader.readSnapshot(read, resolveMode(read), call); } else { followerSnapshots.readSnapshot(read, resolveMode(read), call); }
-}
+    if (leader != null && leader.hasLease()) {
+      leader.readSnapshot(read, resolveMode(read), call);
+    } else {
+      followerSnapshots.readSnapshot(read, resolveMode(read), call);
+    }
+  }
 
-/** A stale read whose age this copy can't prove is still valid if it meets no newer version. */
+  /** A stale read whose age this copy can't prove is still valid if it meets no newer version. */
   private SnapshotMode resolveMode(Request.SnapshotRead read) {
     if (read.mode() != SnapshotMode.STALE) {
       return read.mode();

@@ -51,8 +51,7 @@ public final class TxnServer implements ReplicaStateMachine.Factory {
     this.resolver = resolver;
     retention = new RetentionTracker(node);
 
-    directReads =
-        new DirectReads(store, environment.loop(), node.getClock());
+    directReads = new DirectReads(store, environment.loop(), node.getClock());
     node.setDirectReader(new SiteReads(node, directReads));
     memory = new LeaderMemory(node, this::countKeyLocks);
     freshnessArchive = new FreshnessArchive(node, environment, servers);
