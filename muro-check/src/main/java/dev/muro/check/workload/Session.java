@@ -30,6 +30,9 @@ final class Session implements AutoCloseable {
   /** Longer than every injected pause, so that a resumed node's answers are seen. */
   static final Duration DEFAULT_SOCKET_TIMEOUT = Duration.ofSeconds(20);
 
+  /** A cancel request that arrives between two statements has no effect, so it is repeated. */
+  private static final Duration CANCEL_INTERVAL = Duration.ofSeconds(1);
+
   private static final String STALE_READ_SQLSTATE = "01M01";
   private static final String STALE_READ_PREFIX = "stale read as of ";
 
@@ -136,7 +139,8 @@ final class Session implements AutoCloseable {
 
   /** Runs {@code body}, gives it up after {@code delay}, and closes the connection. */
   Call runInterruptedCall(long id, Interruption interruption, Duration delay, Body body) {
-    try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+    ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+    try {
       return runCall(
           id,
           0,
@@ -146,29 +150,32 @@ final class Session implements AutoCloseable {
               case STATEMENT_TIMEOUT, LOCK_TIMEOUT ->
                   execute(Request.of("SET " + interruption + " = " + delay.toMillis()));
               case CANCEL, DISCONNECT -> {
-                // It fails only if the connection is already lost, which the call then reports.
                 var _ =
-                    timer.schedule(
+                    timer.scheduleWithFixedDelay(
                         () -> interruptConnection(target, interruption),
                         delay.toNanos(),
+                        CANCEL_INTERVAL.toNanos(),
                         TimeUnit.NANOSECONDS);
               }
             }
             body.run();
           });
     } finally {
+      timer.shutdownNow();
       close();
     }
   }
 
-  private static @Nullable Void interruptConnection(Connection target, Interruption interruption)
-      throws SQLException {
-    if (interruption == Interruption.CANCEL) {
-      target.unwrap(PGConnection.class).cancelQuery();
-    } else {
-      target.abort(Runnable::run);
+  private static void interruptConnection(Connection target, Interruption interruption) {
+    try {
+      if (interruption == Interruption.CANCEL) {
+        target.unwrap(PGConnection.class).cancelQuery();
+      } else {
+        target.abort(Runnable::run);
+      }
+    } catch (SQLException _) {
+      // The connection is already lost, which the call reports.
     }
-    return null;
   }
 
   /** Runs a statement that commits no write. */
