@@ -56,6 +56,12 @@ transfers to a store alone, on a busy machine. µs per transfer:
 A larger memtable returns a third of its gain as cache misses in the skip list, and a split waits for its flush. Universal
 compaction can need twice the disk. Huge pages for `malloc` changed nothing (42.0 and 42.4 µs in the writer).
 
+Compaction runs at idle priority and looks its blocks up in the block cache, so it can be preempted while it holds a shard's
+mutex. The lock-free clock cache costs the same CPU (12.9 µs for the checks with either). In the seconds with a compaction at
+the leader, a balance read's p99 was 130 ms with the LRU cache and 2 ms with the clock cache. That is one run each, with
+five and six such seconds, and other seconds had outliers too, so it supports the argument without proving it. Idle priority for
+`store-writer` gained nothing.
+
 Version collection took 12.6 µs per transfer and copy, and 5.7 µs with a quarter of the passes. Its pause now grows with the
 length of a pass.
 

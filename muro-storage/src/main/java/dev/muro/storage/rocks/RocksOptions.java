@@ -2,14 +2,17 @@ package dev.muro.storage.rocks;
 
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
 import org.rocksdb.CompressionType;
+import org.rocksdb.HyperClockCache;
 import org.rocksdb.InfoLogLevel;
-import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 
 /** The tuning of RocksDB, and the native objects that it needs. */
 final class RocksOptions implements AutoCloseable {
   private static final long MIB = 1 << 20;
+  private static final long AUTOMATIC_ENTRY_CHARGE = 0;
+  private static final int AUTOMATIC_SHARD_BITS = -1;
 
   private static final long MIN_MEMTABLE_BYTES = 16 * MIB;
 
@@ -27,14 +30,19 @@ final class RocksOptions implements AutoCloseable {
   /** RocksDB delays writes when all but one are waiting for a flush. */
   private static final int MAX_MEMTABLES = 5;
 
-  private final LRUCache blockCache;
+  private final Cache blockCache;
   private final BloomFilter bloomFilter = new BloomFilter(10);
   private final Options options;
 
   RocksOptions(long blockCacheBytes) {
-    // Index and filter blocks are charged to the cache, so memory does not grow with the data, and
-    // half of the cache is reserved for them. Few shards leave room for whole filter blocks.
-    blockCache = new LRUCache(blockCacheBytes, 3, false, 0.5);
+    // Index and filter blocks are charged to the cache, so memory does not grow with the data.
+    // Its lookups take no lock, which a preempted compaction could hold while a teller waits.
+    blockCache =
+        new HyperClockCache(
+            blockCacheBytes,
+            AUTOMATIC_ENTRY_CHARGE,
+            AUTOMATIC_SHARD_BITS,
+            /* strictCapacityLimit= */ false);
     BlockBasedTableConfig table =
         new BlockBasedTableConfig()
             .setBlockCache(blockCache)
