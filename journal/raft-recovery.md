@@ -71,7 +71,32 @@ Random faults rarely produce the last three situations, so they rest on the scri
 
 Still open: two former voters that are both rolled back to before a change, with a third that missed it.
 
-## Not built
+## Restarts during an outage
 
-A token that lets a planned restart skip recovery. Without it, restarting one node of three while another is down
-blocks the group until the other returns or an operator forces recovery.
+With one site down, restarting one other node blocked its groups and the catalog until the site returned. The survivor
+cannot tell that from a history in which the other two committed without it and the restarted disk was then rolled back.
+
+| Option | Verdict, by argument |
+|---|---|
+| Log that the silent voter no longer counts | If the other survivor is then destroyed, two intact voters stay blocked for ever. It also changes the stored configuration. |
+| A clean stop writes a token to disk, and any peer redeems it | Two processes can each redeem it at another peer. A process that recovers normally must void it too. |
+| A token in the memory of a bare majority, whose issuer ignores all other voters | Chosen. Ignoring a node is only a partition, so Raft's rules are unchanged. One mechanism serves crashes and clean stops, also with an old disk, and nothing is stored. |
+
+The token's lifetime bounds both how late the crashed node may return, and how long a returning voter is ignored after
+the holder's loss. With three nodes, nobody else can arbitrate. I chose 120 s, to outlast a reboot.
+
+Two other schedules needed less. A leaseholder has every commit, so its reply makes up for voters that are not intact. My
+first version accepted that reply alone, which would have let a process recover without spending its predecessor's token.
+It also had no effect at first, because the acknowledgement of a restarted follower ended the lease early. Witnesses are
+now in distinct sites. Four of five voters after a power loss still wait, since two of their disks may be old.
+
+The first random mix of partitions and restarts rarely produced the dangerous order, so it now moves a partition among the
+peers of one restarting voter. The first mix passes 1,000 seeds, and the second 600.
+
+| Planted bug | Failing seeds of 200, first mix | Of 100, second mix |
+|---|---|---|
+| The issuer does not ignore other voters | 1 | 8 |
+| A token can be used twice | 0 | 7 |
+| A holder keeps a revoked token | 0 | 4 |
+| A holder keeps an expired token | 2 | 5 |
+| Any intact voter counts as a leaseholder | Not run | 0; it rests on a scripted test |

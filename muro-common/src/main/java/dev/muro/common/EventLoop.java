@@ -54,7 +54,8 @@ public interface EventLoop extends Executor {
 
   /**
    * Ends a chain of stages whose result nobody reads. A {@link MuroException} is an operating error
-   * and is dropped. Any other failure stops the node.
+   * and is dropped. Any other failure stops the node, so a future that can fail in another way
+   * needs {@link #onComplete}.
    */
   default void detach(CompletableFuture<?> future) {
     onComplete(

@@ -117,6 +117,23 @@ final class RecoveryTokenTest {
     assertRollbackAfterCommitWaitsForC(stoppedDisk);
   }
 
+  @Test
+  void twoIntactVotersOfFiveDoNotSufficeWithoutALease() {
+    startCluster(5);
+    DiskImage oldDiskOfB = cluster.copyDisk(B);
+    DiskImage oldDiskOfD = cluster.copyDisk(D);
+    isolateNodes(A, E);
+    cluster.runFor(ofSeconds(2));
+    cluster.commitWrite(ROOT, TIMEOUT);
+
+    isolateNodes(C);
+    restartWithDisk(B, oldDiskOfB);
+    restartWithDisk(D, oldDiskOfD);
+    cluster.runFor(ofSeconds(1));
+
+    assertNoLeaderFor(ofSeconds(30));
+  }
+
   /** Commits on B and C alone, then lets B return to A with {@code oldDisk}. */
   private void assertRollbackAfterCommitWaitsForC(DiskImage oldDisk) {
     cluster.commitWrite(ROOT, TIMEOUT);

@@ -178,9 +178,13 @@ final class LockingSession {
       gateway
           .node()
           .getLoop()
-          .detach(
-              result.thenRun(
-                  () -> gateway.node().schedule(idleNanos, () -> handleIdleTimeout(number))));
+          .onComplete(
+              result,
+              (_, failure) -> {
+                if (failure == null) {
+                  gateway.node().schedule(idleNanos, () -> handleIdleTimeout(number));
+                }
+              });
     }
     return result;
   }
