@@ -13,14 +13,14 @@ import org.jspecify.annotations.Nullable;
  * passes on the store's arrays instead of copies. Not thread-safe.
  */
 public final class VersionCursor implements AutoCloseable {
-  private final StoreReader reader;
+  private final HistoryCursor history;
   private final long timestamp;
   private final StoreIterator iterator;
   private Bytes storeKey = Bytes.EMPTY;
   private Bytes newest = Bytes.EMPTY;
 
   public VersionCursor(StoreReader reader, Span span, long timestamp) {
-    this.reader = reader;
+    history = new HistoryCursor(reader, span);
     this.timestamp = timestamp;
     iterator = reader.openIterator(VersionCodec.getNewestRange(span), Direction.FORWARD);
   }
@@ -54,12 +54,13 @@ public final class VersionCursor implements AutoCloseable {
     if (getNewestTimestamp() <= timestamp) {
       return VersionCodec.openValue(newest);
     }
-    Bytes value = Mvcc.resolveValue(reader, copyKey(), newest, timestamp);
+    Bytes value = history.findValue(copyKey(), timestamp);
     return value == null ? null : new BytesReader(value);
   }
 
   @Override
   public void close() {
+    history.close();
     iterator.close();
   }
 }
