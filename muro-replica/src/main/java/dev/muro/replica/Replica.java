@@ -37,8 +37,7 @@ public interface Replica {
   /** Returns the most disk space that a quorum of voters has. Valid while {@link #hasLease()}. */
   DiskSpace getQuorumDiskSpace();
 
-  /** See {@link dev.muro.raft.RaftGroup#hasBulkCapacity}. */
-  boolean hasBulkCapacity();
+  /** Returns whether a large entry of {@code sizeBytes} may be proposed. See {@link dev.muro.raft.RaftGroup#hasBulkCapacity}. */ boolean hasBulkCapacity(long sizeBytes);
 
   long getTerm();
 

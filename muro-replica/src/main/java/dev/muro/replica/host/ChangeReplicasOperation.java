@@ -1,5 +1,7 @@
 package dev.muro.replica.host;
 
+import java.util.Map;
+import java.util.HashMap;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.muro.common.NodeId;
@@ -24,13 +26,17 @@ final class ChangeReplicasOperation implements GroupOperation {
   /** Long enough to wait for the snapshots of other groups, which share the transfer slots. */
   private static final long PROGRESS_TIMEOUT_NANOS = SECONDS.toNanos(300);
 
-  private final NodeContext context;
+  /** Longer than a learner takes for one large entry, and than its promotion. */
+private static final long CATCH_UP_PAUSE_NANOS = SECONDS.toNanos(2);
+
+private final NodeContext context;
   private final HostedReplica replica;
   private final List<NodeId> voters;
   private final long expectedGeneration;
   private final LongSupplier sentBytes;
   private final long initialSentBytes;
-  private long observedCopiedBytes;
+  private final Map<NodeId, Long> learnerMatchIndexes = new HashMap<>();
+private long observedCopiedBytes;
   private long progressNanos;
 
   /**
@@ -110,6 +116,7 @@ final class ChangeReplicasOperation implements GroupOperation {
       boolean promotable = follower.caughtUp() && follower.appliedIndex() >= membershipIndex;
       if (!configuration.isVoter(follower.node()) && !promotable) {
         learnersCaughtUp = false;
+pauseBulkWritesOnProgress(follower);
         if (follower.silenceNanos() > SILENCE_TIMEOUT_NANOS) {
           return new Failed(Reason.UNAVAILABLE, "new member " + follower.node() + " is silent");
         }
@@ -129,8 +136,15 @@ final class ChangeReplicasOperation implements GroupOperation {
         : null;
   }
 
-  @Override
-  public long getCopiedBytes() {
+  /** A learner's log is paced, so it would trail a load until the load's end. */
+  private void pauseBulkWritesOnProgress(FollowerStatus learner) {
+    if (learner.matchIndex() > learnerMatchIndexes.getOrDefault(learner.node(), 0L)) {
+      learnerMatchIndexes.put(learner.node(), learner.matchIndex());
+      replica.pauseBulkWrites(CATCH_UP_PAUSE_NANOS);
+    }
+  }
+
+  @Override public long getCopiedBytes() {
     return sentBytes.getAsLong() - initialSentBytes;
   }
 }

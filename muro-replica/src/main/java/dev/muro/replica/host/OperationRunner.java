@@ -160,8 +160,10 @@ final class OperationRunner {
     void finish(Outcome outcome) {
       finished = true;
       operation.close();
-      replica.pauseBulkWrites(outcome instanceof AdminProtocol.SplitDone ? SPLIT_PAUSE_NANOS : 0);
-      executions.remove(request.groupId(), this);
+      replica.resumeBulkWrites();
+if (outcome instanceof AdminProtocol.SplitDone) { replica.pauseBulkWrites(SPLIT_PAUSE_NANOS); }
+
+executions.remove(request.groupId(), this);
       if (polls.isEmpty() && outcome instanceof Failed failure) {
         undeliveredFailures.put(request, failure);
         context.schedule(ABANDON_TIMEOUT_NANOS, () -> undeliveredFailures.remove(request, failure));

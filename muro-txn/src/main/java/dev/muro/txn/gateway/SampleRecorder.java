@@ -59,8 +59,12 @@ final class SampleRecorder {
     rounds.clear();
   }
 
-  void reportSample(List<Write> writes, boolean readOnly) {
-    if (!isSampled() || (rounds.isEmpty() && writes.isEmpty())) {
+  /** Reports a large transaction also before its commit, since a load may queue for a long time. */
+  void reportIfLarge(List<Write> writes) {
+    if (writes.size() > MAX_KEYS) { reportSample(writes, false); }
+  }
+
+  void reportSample(List<Write> writes, boolean readOnly) { if (!isSampled() || (rounds.isEmpty() && writes.isEmpty())) {
       return;
     }
     List<Bytes> keys = thinEvenly(writes).stream().map(Write::key).toList();

@@ -1,5 +1,7 @@
 package dev.muro.txn.routing;
 
+import dev.muro.raft.RaftGroup;
+import dev.muro.txn.state.SortedWrites;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.replica.GroupDescriptor;
@@ -30,6 +32,12 @@ import org.jspecify.annotations.Nullable;
 public final class GroupCaller {
   private static final long BACKOFF_STEP_NANOS = 4 * Timeouts.MILLISECOND;
   private static final long MAX_BACKOFF_NANOS = 60 * Timeouts.MILLISECOND;
+
+/** A large commit that keeps waiting is sent again at 500 KB/s. */
+private static final long RESEND_NANOS_PER_BYTE = 2_000;
+
+private static final long MAX_RESEND_DELAY_NANOS = 5 * Timeouts.HOLD_NANOS;
+
 
   /** A leader that is still acquiring its lease rejects for about one round trip. */
   private static final int LEADER_RETRY_COUNT = 5;
@@ -145,6 +153,7 @@ public final class GroupCaller {
 
     /** The failed attempts since {@link #knownLeader} changed or the call made progress. */
     private int failureCount;
+private int heldCount;
 
     GroupCall(
         Request.ToGroup request,
@@ -282,10 +291,7 @@ public final class GroupCaller {
           if (waiting.stuck()) {
             recordStall();
           } else {
-            recordOrdinaryWait();
-          }
-          retryNow();
-        }
+            recordOrdinaryWait(); } resendAfterWait(waiting.stuck()); }
         default -> callback.accept(response);
       }
     }
@@ -337,6 +343,20 @@ public final class GroupCaller {
         failureCount++;
         retryAfterBackoff();
       }
+    }
+
+    /** A held commit is sent again whole, so many large ones would saturate their leader. */
+    private void resendAfterWait(boolean isStuck) {
+      long sizeBytes = request instanceof Request.Commit commit ? SortedWrites.computeSizeBytes(commit.part().writes()) : 0;
+      if (isStuck || sizeBytes <= RaftGroup.BULK_COMMAND_BYTES) {
+        retryNow();
+        return;
+      }
+      long maxDelayNanos = Math.min(MAX_RESEND_DELAY_NANOS, sizeBytes * RESEND_NANOS_PER_BYTE);
+      node.schedule(Math.min(maxDelayNanos, heldCount++ * Timeouts.HOLD_NANOS / 2), () -> {
+        recordOrdinaryWait();
+        retryNow();
+      });
     }
 
     private void retryAfterBackoff() {

@@ -1,5 +1,8 @@
 package dev.muro.txn.server;
 
+import java.util.Map;
+import dev.muro.txn.protocol.CommitId;
+import java.util.HashMap;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.txn.api.KvClient;
@@ -33,6 +36,9 @@ final class Leader {
   private long lastSchemaChangeIndex;
 
   private @Nullable CompletableFuture<Void> drainFuture;
+
+/** Whether each prepare overlaps the running drain. A prepare can have thousands of keys. */
+private final Map<CommitId, Boolean> drainOverlaps = new HashMap<>();
 
   /** Starts a term; {@code wakeListener} schedules a call of {@link #advanceWork}. */
   Leader(GroupContext group, LocalCopy copy, long term, Runnable wakeListener) {
@@ -152,6 +158,7 @@ final class Leader {
               "group " + group.getGroupId() + " is committing a large transaction"));
     }
     gate.startDrain(movedSpans);
+drainOverlaps.clear();
     drainFuture = new CompletableFuture<>();
     return drainFuture;
   }
@@ -203,7 +210,7 @@ final class Leader {
   private boolean isDrainComplete() {
     boolean complete = leases.revokeLeases() && gate.coversEarlierReads();
     for (Command.Prepare prepare : prepares.listOpenPrepares()) {
-      if (gate.overlapsDrain(PartLocks.listRanges(PartLocks.ofPrepare(prepare).listLocks()))) {
+      if (drainOverlaps.computeIfAbsent(prepare.id(), _ -> gate.overlapsDrain(PartLocks.listRanges(PartLocks.ofPrepare(prepare).listLocks())))) {
         // Its other participant may be waiting for a split of its own that waits for this one.
         prepares.woundPrepare(prepare.id().transaction());
         complete = false;

@@ -1,5 +1,10 @@
 package dev.muro.txn.server;
 
+import java.util.Map;
+import dev.muro.common.Bytes;
+import dev.muro.common.SpanSets;
+import java.util.TreeMap;
+import java.util.NavigableMap;
 import dev.muro.common.Span;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.protocol.KeyRange;
@@ -24,9 +29,11 @@ final class LeaderGate {
   private boolean closed;
 
   /** The spans that a split is moving, to which nothing may be appended. Empty otherwise. */
-  private List<KeyRange> drainingRanges = List.of();
+  private final NavigableMap<Bytes, Span> drainingSpans = new TreeMap<>();
 
-  /**
+
+
+/**
    * Whether the split may be in the log. Its new group could then commit writes before this leader
    * applies the split, so reads of the moving spans wait too.
    */
@@ -129,7 +136,7 @@ final class LeaderGate {
   }
 
   boolean isDraining() {
-    return !drainingRanges.isEmpty();
+    return !drainingSpans.isEmpty();
   }
 
   boolean isDrained() {
@@ -137,20 +144,19 @@ final class LeaderGate {
   }
 
   boolean overlapsDrain(List<KeyRange> ranges) {
-    for (KeyRange draining : drainingRanges) {
-      if (ranges.stream().anyMatch(draining::overlaps)) {
-        return true;
-      }
+    if (drainingSpans.isEmpty()) { return false; }
+    for (KeyRange range : ranges) {
+      Map.Entry<Bytes, Span> last = range.end() == null ? drainingSpans.floorEntry(range.start()) : drainingSpans.lowerEntry(range.end());
+      if (last != null && last.getValue().end().compareTo(range.start()) > 0) { return true; }
     }
     return false;
   }
 
   void startDrain(List<Span> movedSpans) {
     // An earlier split that timed out may still be in the log, so its spans stay closed.
-    List<KeyRange> ranges = new ArrayList<>(drainingRanges);
-    ranges.addAll(KeyRange.ofSpans(movedSpans));
-    drainingRanges = ranges;
-    reopenIndex = Long.MAX_VALUE;
+    List<Span> spans = SpanSets.union(List.copyOf(drainingSpans.values()), movedSpans);
+    drainingSpans.clear();
+    spans.forEach(span -> drainingSpans.put(span.start(), span));reopenIndex = Long.MAX_VALUE;
   }
 
   void markDrained() {
@@ -166,7 +172,7 @@ final class LeaderGate {
   void reopenIfApplied() {
     if (group.replica().getAppliedIndex() >= reopenIndex) {
       reopenIndex = Long.MAX_VALUE;
-      drainingRanges = List.of();
+      drainingSpans.clear();
       drained = false;
     }
   }
