@@ -37,3 +37,13 @@ insert a child row while a node with the old one deleted its parent, so every ch
 state. Fencing first, while the catalog's lock is held, removes that state. Its own hazard is a fence whose version
 never commits, which would block the group for good. Any gateway that meets such a fence takes the lock and commits the
 version with the old content.
+
+## Thirty million accounts
+
+At 15.8 bytes a hint, two indexes of 30 million entries needed 950 MB. Sharing one directory among a site's nodes would add a hop to half
+the reads. Instead a segment stores only the bits in which its suffixes differ, and omits the key where the suffix ends with it:
+under 7 bytes for the primary key and under 10 for another, so under 510 MB.
+
+One node read every index, one segment per round trip, which for 3 million entries computes to over 30 s. Now each group's leader reads its
+part, four groups load at once, and a fetch carries eight segments. Large tables are loaded before their first miss, because the misses
+of a cold cluster overloaded the indexes' leader. Neither was measured at 30 million entries.

@@ -37,3 +37,17 @@ and from 79 to 102 s at 41 sites.
 
 A restarted node's misses were the only reads of a global index, and pulled it to that site. Ignoring all reads of such
 indexes would be wrong once the hints no longer fit in memory. So they count after a site has made them for 60 s.
+
+## Measured load
+
+On separate two-core machines one node was saturated beside an idle one for ten minutes. The model gave its region 1.5 shares, below the
+threshold of 1.6, and a saturated node completes, and so samples, little.
+
+Measured utilization now lowers the caps of a whole site, by one factor. A factor per node would let a compaction decide between
+two nodes. The factor decays over 30 minutes, so an audit does not split a region that then merges again.
+
+With lower caps, moving followers by the surge load caused a dozen copies of 100 MB during the first requests. Followers now move only
+by the load that a failover would give them, keyed by the leader's site: keyed by the clients' site, that rule had oscillated. They
+wait while any client waits for a copy.
+
+The hot site keeps its follower duty. At 41 sites it computes to 3% of the site's commits, and one of the copies is a neighbor's nearest.

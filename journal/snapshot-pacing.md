@@ -40,3 +40,21 @@ The small window is not committed, because at 80 ms a learner would never catch 
 0.8 MB/s. `CatchUpBudget` instead gives a learner 3 MB/s plus 1.5 times the group's write rate. In the simulator, with a
 backlog of 6 MB, the most bytes sent to the learner in 20 ms fell from 5.0 MB to below 0.13 MB, and a learner of a group
 that writes 10 MB/s still caught up within 2.6 s (`LearnerCatchUpTest`). `MigrationBenchmark` has not been run with it.
+
+## Busy nodes
+
+On separate virtual machines, copies between busy nodes ran at the lowest rate: 100 MB took 25 to 30 s, even within a site. The
+pacer took the nodes' delays for a queue on the link. `SnapshotPacerTest`, as shares of a 400 Mbit/s link:
+
+| Rule | Receiver delay swings by 6 ms | By 20 ms |
+|---|---|---|
+| Tolerate twice the mean delay that remains at the lowest rate | 49% | 6% |
+| Tolerate half its peak, and take the minimum over longer intervals | 6% | 6% |
+| Tolerate its peak | Over 60% | 30% |
+| Also undo a decrease if a chunk sent before it arrives without delay | 79% | 62% |
+
+The last rule is TCP's undo of a spurious timeout. It also helps quiet links: from 72 to 84% of 100 Mbit/s, with a p99 queue of
+2.9 ms instead of 4.7. Within a site the lowest rate is now 30 MB/s.
+
+Only the leader sent, so all regions left one node. With the nearest idle voter as sender, 41 regions of 100 MB converge in 48 s of
+virtual time instead of 105.

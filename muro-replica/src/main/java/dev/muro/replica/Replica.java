@@ -37,7 +37,11 @@ public interface Replica {
   /** Returns the most disk space that a quorum of voters has. Valid while {@link #hasLease()}. */
   DiskSpace getQuorumDiskSpace();
 
-  /** Returns whether a large entry of {@code sizeBytes} may be proposed. See {@link dev.muro.raft.RaftGroup#hasBulkCapacity}. */ boolean hasBulkCapacity(long sizeBytes);
+  /**
+   * Returns whether a large entry of {@code sizeBytes} may be proposed. See {@link
+   * dev.muro.raft.RaftGroup#hasBulkCapacity}.
+   */
+  boolean hasBulkCapacity(long sizeBytes);
 
   long getTerm();
 

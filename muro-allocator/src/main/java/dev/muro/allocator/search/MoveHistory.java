@@ -239,7 +239,9 @@ final class MoveHistory {
   /** Returns whether to act on the imbalance, which is {@code urgent} if clients are waiting. */
   boolean isImbalanceConfirmed(boolean urgent) {
     // The load has spread the group already, and its first requests are few and uneven.
-    if (loaderSite != null && splitForLoad && provenSeconds < RATE_MEMORY_SECONDS) { return false; }
+    if (loaderSite != null && splitForLoad && provenSeconds < RATE_MEMORY_SECONDS) {
+      return false;
+    }
     if (isUnsettled() && !hasProvenLeader()) {
       return true;
     }

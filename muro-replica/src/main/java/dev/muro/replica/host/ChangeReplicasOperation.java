@@ -1,7 +1,5 @@
 package dev.muro.replica.host;
 
-import java.util.Map;
-import java.util.HashMap;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.muro.common.NodeId;
@@ -14,7 +12,9 @@ import dev.muro.replica.SiteRule;
 import dev.muro.replica.host.AdminProtocol.Changed;
 import dev.muro.replica.host.AdminProtocol.Failed;
 import dev.muro.replica.host.AdminProtocol.Outcome;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,16 +27,16 @@ final class ChangeReplicasOperation implements GroupOperation {
   private static final long PROGRESS_TIMEOUT_NANOS = SECONDS.toNanos(300);
 
   /** Longer than a learner takes for one large entry, and than its promotion. */
-private static final long CATCH_UP_PAUSE_NANOS = SECONDS.toNanos(2);
+  private static final long CATCH_UP_PAUSE_NANOS = SECONDS.toNanos(2);
 
-private final NodeContext context;
+  private final NodeContext context;
   private final HostedReplica replica;
   private final List<NodeId> voters;
   private final long expectedGeneration;
   private final LongSupplier sentBytes;
   private final long initialSentBytes;
   private final Map<NodeId, Long> learnerMatchIndexes = new HashMap<>();
-private long observedCopiedBytes;
+  private long observedCopiedBytes;
   private long progressNanos;
 
   /**
@@ -116,7 +116,7 @@ private long observedCopiedBytes;
       boolean promotable = follower.caughtUp() && follower.appliedIndex() >= membershipIndex;
       if (!configuration.isVoter(follower.node()) && !promotable) {
         learnersCaughtUp = false;
-pauseBulkWritesOnProgress(follower);
+        pauseBulkWritesOnProgress(follower);
         if (follower.silenceNanos() > SILENCE_TIMEOUT_NANOS) {
           return new Failed(Reason.UNAVAILABLE, "new member " + follower.node() + " is silent");
         }
@@ -144,7 +144,8 @@ pauseBulkWritesOnProgress(follower);
     }
   }
 
-  @Override public long getCopiedBytes() {
+  @Override
+  public long getCopiedBytes() {
     return sentBytes.getAsLong() - initialSentBytes;
   }
 }

@@ -62,9 +62,9 @@ final class HostedReplica implements Replica, StateMachine {
   private static final Codec<Command> COMMAND_CODEC = Codec.ofStored(Command.class);
 
   /** A smaller entry may be that of a client who is waiting, and so is never paused. */
-private static final long MIN_PAUSED_BYTES = 128 << 10;
+  private static final long MIN_PAUSED_BYTES = 128 << 10;
 
-private final NodeContext context;
+  private final NodeContext context;
   private long bulkPauseEndNanos = Long.MIN_VALUE;
   private final Host host;
   private final BufferedEncoder<Command> encoder = new BufferedEncoder<>(COMMAND_CODEC);
@@ -465,15 +465,21 @@ private final NodeContext context;
   }
 
   @Override
-  public boolean hasBulkCapacity(long sizeBytes) { return (sizeBytes < MIN_PAUSED_BYTES || context.getNowNanos() >= bulkPauseEndNanos) && getRaftGroup().hasBulkCapacity();
+  public boolean hasBulkCapacity(long sizeBytes) {
+    return (sizeBytes < MIN_PAUSED_BYTES || context.getNowNanos() >= bulkPauseEndNanos)
+        && getRaftGroup().hasBulkCapacity();
   }
 
   /** Makes large entries wait for at least {@code durationNanos} from now. */
-  void pauseBulkWrites(long durationNanos) { bulkPauseEndNanos = Math.max(bulkPauseEndNanos, context.getNowNanos() + durationNanos); }
+  void pauseBulkWrites(long durationNanos) {
+    bulkPauseEndNanos = Math.max(bulkPauseEndNanos, context.getNowNanos() + durationNanos);
+  }
 
-  void resumeBulkWrites() { bulkPauseEndNanos = Long.MIN_VALUE; }
+  void resumeBulkWrites() {
+    bulkPauseEndNanos = Long.MIN_VALUE;
+  }
 
-@Override
+  @Override
   public long getTerm() {
     return getRaftGroup().getTerm();
   }

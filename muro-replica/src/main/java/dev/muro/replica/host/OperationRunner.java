@@ -161,9 +161,11 @@ final class OperationRunner {
       finished = true;
       operation.close();
       replica.resumeBulkWrites();
-if (outcome instanceof AdminProtocol.SplitDone) { replica.pauseBulkWrites(SPLIT_PAUSE_NANOS); }
+      if (outcome instanceof AdminProtocol.SplitDone) {
+        replica.pauseBulkWrites(SPLIT_PAUSE_NANOS);
+      }
 
-executions.remove(request.groupId(), this);
+      executions.remove(request.groupId(), this);
       if (polls.isEmpty() && outcome instanceof Failed failure) {
         undeliveredFailures.put(request, failure);
         context.schedule(ABANDON_TIMEOUT_NANOS, () -> undeliveredFailures.remove(request, failure));

@@ -128,8 +128,8 @@ final class LockingSession {
 
   CompletableFuture<Long> commit(
       List<Write> writes, List<Condition> conditions, @Nullable SpilledWrites spill) {
-  getRecorder().reportIfLarge(writes);
-  return afterLastRead(
+    getRecorder().reportIfLarge(writes);
+    return afterLastRead(
             () -> startCommit(new CommitPart(writes, conditions, readSet.listReads()), spill))
         .thenApply(
             timestamp -> {

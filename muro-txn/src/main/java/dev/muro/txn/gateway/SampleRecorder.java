@@ -61,10 +61,13 @@ final class SampleRecorder {
 
   /** Reports a large transaction also before its commit, since a load may queue for a long time. */
   void reportIfLarge(List<Write> writes) {
-    if (writes.size() > MAX_KEYS) { reportSample(writes, false); }
+    if (writes.size() > MAX_KEYS) {
+      reportSample(writes, false);
+    }
   }
 
-  void reportSample(List<Write> writes, boolean readOnly) { if (!isSampled() || (rounds.isEmpty() && writes.isEmpty())) {
+  void reportSample(List<Write> writes, boolean readOnly) {
+    if (!isSampled() || (rounds.isEmpty() && writes.isEmpty())) {
       return;
     }
     List<Bytes> keys = thinEvenly(writes).stream().map(Write::key).toList();

@@ -1,15 +1,15 @@
 package dev.muro.txn.routing;
 
-import dev.muro.raft.RaftGroup;
-import dev.muro.txn.state.SortedWrites;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
+import dev.muro.raft.RaftGroup;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupRoute;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.Timeouts;
+import dev.muro.txn.state.SortedWrites;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,11 +33,10 @@ public final class GroupCaller {
   private static final long BACKOFF_STEP_NANOS = 4 * Timeouts.MILLISECOND;
   private static final long MAX_BACKOFF_NANOS = 60 * Timeouts.MILLISECOND;
 
-/** A large commit that keeps waiting is sent again at 500 KB/s. */
-private static final long RESEND_NANOS_PER_BYTE = 2_000;
+  /** A large commit that keeps waiting is sent again at 500 KB/s. */
+  private static final long RESEND_NANOS_PER_BYTE = 2_000;
 
-private static final long MAX_RESEND_DELAY_NANOS = 5 * Timeouts.HOLD_NANOS;
-
+  private static final long MAX_RESEND_DELAY_NANOS = 5 * Timeouts.HOLD_NANOS;
 
   /** A leader that is still acquiring its lease rejects for about one round trip. */
   private static final int LEADER_RETRY_COUNT = 5;
@@ -153,7 +152,8 @@ private static final long MAX_RESEND_DELAY_NANOS = 5 * Timeouts.HOLD_NANOS;
 
     /** The failed attempts since {@link #knownLeader} changed or the call made progress. */
     private int failureCount;
-private int heldCount;
+
+    private int heldCount;
 
     GroupCall(
         Request.ToGroup request,
@@ -291,7 +291,10 @@ private int heldCount;
           if (waiting.stuck()) {
             recordStall();
           } else {
-            recordOrdinaryWait(); } resendAfterWait(waiting.stuck()); }
+            recordOrdinaryWait();
+          }
+          resendAfterWait(waiting.stuck());
+        }
         default -> callback.accept(response);
       }
     }
@@ -347,16 +350,21 @@ private int heldCount;
 
     /** A held commit is sent again whole, so many large ones would saturate their leader. */
     private void resendAfterWait(boolean isStuck) {
-      long sizeBytes = request instanceof Request.Commit commit ? SortedWrites.computeSizeBytes(commit.part().writes()) : 0;
+      long sizeBytes =
+          request instanceof Request.Commit commit
+              ? SortedWrites.computeSizeBytes(commit.part().writes())
+              : 0;
       if (isStuck || sizeBytes <= RaftGroup.BULK_COMMAND_BYTES) {
         retryNow();
         return;
       }
       long maxDelayNanos = Math.min(MAX_RESEND_DELAY_NANOS, sizeBytes * RESEND_NANOS_PER_BYTE);
-      node.schedule(Math.min(maxDelayNanos, heldCount++ * Timeouts.HOLD_NANOS / 2), () -> {
-        recordOrdinaryWait();
-        retryNow();
-      });
+      node.schedule(
+          Math.min(maxDelayNanos, heldCount++ * Timeouts.HOLD_NANOS / 2),
+          () -> {
+            recordOrdinaryWait();
+            retryNow();
+          });
     }
 
     private void retryAfterBackoff() {

@@ -150,7 +150,8 @@ final class CommitService {
     boolean writes = !request.part().writes().isEmpty() || request.staged() != null;
     BooleanSupplier admissible =
         () ->
-            log.hasCapacity(request.part().writes()) && !gate.overlapsDrain(ranges)
+            log.hasCapacity(request.part().writes())
+                && !gate.overlapsDrain(ranges)
                 && (!writes || leases.revokeLeases())
                 && (!request.appendsEntry() || gate.coversEarlierReads());
     if (admissible.getAsBoolean()) {

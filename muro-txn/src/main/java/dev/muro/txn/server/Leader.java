@@ -1,19 +1,19 @@
 package dev.muro.txn.server;
 
-import java.util.Map;
-import dev.muro.txn.protocol.CommitId;
-import java.util.HashMap;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.ReadResult;
+import dev.muro.txn.protocol.CommitId;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.SnapshotMode;
 import dev.muro.txn.protocol.TransactionId;
 import dev.muro.txn.state.Command;
 import dev.muro.txn.state.SchemaFences;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -37,8 +37,8 @@ final class Leader {
 
   private @Nullable CompletableFuture<Void> drainFuture;
 
-/** Whether each prepare overlaps the running drain. A prepare can have thousands of keys. */
-private final Map<CommitId, Boolean> drainOverlaps = new HashMap<>();
+  /** Whether each prepare overlaps the running drain. A prepare can have thousands of keys. */
+  private final Map<CommitId, Boolean> drainOverlaps = new HashMap<>();
 
   /** Starts a term; {@code wakeListener} schedules a call of {@link #advanceWork}. */
   Leader(GroupContext group, LocalCopy copy, long term, Runnable wakeListener) {
@@ -158,7 +158,7 @@ private final Map<CommitId, Boolean> drainOverlaps = new HashMap<>();
               "group " + group.getGroupId() + " is committing a large transaction"));
     }
     gate.startDrain(movedSpans);
-drainOverlaps.clear();
+    drainOverlaps.clear();
     drainFuture = new CompletableFuture<>();
     return drainFuture;
   }
@@ -210,7 +210,10 @@ drainOverlaps.clear();
   private boolean isDrainComplete() {
     boolean complete = leases.revokeLeases() && gate.coversEarlierReads();
     for (Command.Prepare prepare : prepares.listOpenPrepares()) {
-      if (drainOverlaps.computeIfAbsent(prepare.id(), _ -> gate.overlapsDrain(PartLocks.listRanges(PartLocks.ofPrepare(prepare).listLocks())))) {
+      if (drainOverlaps.computeIfAbsent(
+          prepare.id(),
+          _ ->
+              gate.overlapsDrain(PartLocks.listRanges(PartLocks.ofPrepare(prepare).listLocks())))) {
         // Its other participant may be waiting for a split of its own that waits for this one.
         prepares.woundPrepare(prepare.id().transaction());
         complete = false;

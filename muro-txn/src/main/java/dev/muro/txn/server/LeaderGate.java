@@ -1,11 +1,8 @@
 package dev.muro.txn.server;
 
-import java.util.Map;
 import dev.muro.common.Bytes;
-import dev.muro.common.SpanSets;
-import java.util.TreeMap;
-import java.util.NavigableMap;
 import dev.muro.common.Span;
+import dev.muro.common.SpanSets;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.Request;
@@ -13,8 +10,10 @@ import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.SnapshotMode;
 import dev.muro.txn.routing.KeyOwnership;
 import dev.muro.txn.state.SchemaFences;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,9 +30,7 @@ final class LeaderGate {
   /** The spans that a split is moving, to which nothing may be appended. Empty otherwise. */
   private final NavigableMap<Bytes, Span> drainingSpans = new TreeMap<>();
 
-
-
-/**
+  /**
    * Whether the split may be in the log. Its new group could then commit writes before this leader
    * applies the split, so reads of the moving spans wait too.
    */
@@ -144,10 +141,17 @@ final class LeaderGate {
   }
 
   boolean overlapsDrain(List<KeyRange> ranges) {
-    if (drainingSpans.isEmpty()) { return false; }
+    if (drainingSpans.isEmpty()) {
+      return false;
+    }
     for (KeyRange range : ranges) {
-      Map.Entry<Bytes, Span> last = range.end() == null ? drainingSpans.floorEntry(range.start()) : drainingSpans.lowerEntry(range.end());
-      if (last != null && last.getValue().end().compareTo(range.start()) > 0) { return true; }
+      Map.Entry<Bytes, Span> last =
+          range.end() == null
+              ? drainingSpans.floorEntry(range.start())
+              : drainingSpans.lowerEntry(range.end());
+      if (last != null && last.getValue().end().compareTo(range.start()) > 0) {
+        return true;
+      }
     }
     return false;
   }
@@ -156,7 +160,8 @@ final class LeaderGate {
     // An earlier split that timed out may still be in the log, so its spans stay closed.
     List<Span> spans = SpanSets.union(List.copyOf(drainingSpans.values()), movedSpans);
     drainingSpans.clear();
-    spans.forEach(span -> drainingSpans.put(span.start(), span));reopenIndex = Long.MAX_VALUE;
+    spans.forEach(span -> drainingSpans.put(span.start(), span));
+    reopenIndex = Long.MAX_VALUE;
   }
 
   void markDrained() {

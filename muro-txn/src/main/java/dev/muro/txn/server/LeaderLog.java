@@ -34,8 +34,8 @@ final class LeaderLog {
   /** Further commits wait while this much is unapplied, which bounds memory if followers stall. */
   private static final long MAX_UNAPPLIED_BYTES = 32 << 20;
 
-/** The same for large commits. It fills any link, and a split or a teller queues behind it. */
-private static final long MAX_UNAPPLIED_BULK_BYTES = 8 << 20;
+  /** The same for large commits. It fills any link, and a split or a teller queues behind it. */
+  private static final long MAX_UNAPPLIED_BULK_BYTES = 8 << 20;
 
   /** A read of a wide span searches the unapplied entries, so their number is bounded too. */
   private static final int MAX_UNAPPLIED_ENTRIES = 4096;
@@ -249,7 +249,9 @@ private static final long MAX_UNAPPLIED_BULK_BYTES = 8 << 20;
   /** As above, and a large entry with {@code writes} also waits for a slow voter. */
   boolean hasCapacity(List<Write> writes) {
     long sizeBytes = SortedWrites.computeSizeBytes(writes);
-    if (sizeBytes <= RaftGroup.BULK_COMMAND_BYTES || (unappliedBytes < MAX_UNAPPLIED_BULK_BYTES && group.replica().hasBulkCapacity(sizeBytes))) {
+    if (sizeBytes <= RaftGroup.BULK_COMMAND_BYTES
+        || (unappliedBytes < MAX_UNAPPLIED_BULK_BYTES
+            && group.replica().hasBulkCapacity(sizeBytes))) {
       return hasCapacity();
     }
     if (!capacityPollScheduled) {
