@@ -10,11 +10,14 @@ final class ConcurrencyLimit {
   /** A lower target wastes capacity on small batches; a transfer meets this delay several times. */
   private static final long TARGET_DELAY_NANOS = Duration.ofMillis(10).toNanos();
 
-  /** A delay of this much above the target would take the whole limit. */
-  private static final double DECREASE_NANOS = Duration.ofMillis(400).toNanos();
+  /** A mean delay of this much above the target would take the whole limit. */
+  private static final double DECREASE_NANOS = Duration.ofMillis(200).toNanos();
 
   /** One pause, however long, is no proof of overload. */
-  private static final double MAX_DECREASE = 0.3;
+  private static final long MAX_SAMPLE_NANOS = Duration.ofMillis(80).toNanos();
+
+  /** The limit falls only with the moving mean of about this many samples. */
+  private static final int MEAN_SAMPLE_COUNT = 10;
 
   /**
    * Follows requests that pile up behind a failover, once the delay has been low for a while. The
@@ -30,15 +33,17 @@ final class ConcurrencyLimit {
   private static final int MIN_LOW_SAMPLE_COUNT = 20;
 
   /** Keeps the node working when the delay has another cause, such as a busy machine. */
-  private static final int MIN_LIMIT = 48;
+  private static final int MIN_LIMIT = 128;
 
   /** The burst that an idle node admits. Its work must take far less than a lease period. */
-  private static final int IDLE_LIMIT = 512;
+  private static final int IDLE_LIMIT = 1024;
 
   private volatile int limit = IDLE_LIMIT;
 
   /** The consecutive samples at or below the target. */
   private long lowSampleCount;
+
+  private long meanDelayNanos;
 
   /** Thread-safe. */
   int getLimit() {
@@ -47,10 +52,11 @@ final class ConcurrencyLimit {
 
   /** Adapts to one sample of the delay, taken while {@code runningCount} requests ran. */
   void recordDelay(long delayNanos, int runningCount) {
+    meanDelayNanos += (Math.min(delayNanos, MAX_SAMPLE_NANOS) - meanDelayNanos) / MEAN_SAMPLE_COUNT;
     double next = limit;
     if (delayNanos > TARGET_DELAY_NANOS) {
       lowSampleCount = 0;
-      next *= 1 - Math.min(MAX_DECREASE, (delayNanos - TARGET_DELAY_NANOS) / DECREASE_NANOS);
+      next *= 1 - Math.max(0, meanDelayNanos - TARGET_DELAY_NANOS) / DECREASE_NANOS;
     } else {
       double slack = 1 - (double) Math.max(0, delayNanos) / TARGET_DELAY_NANOS;
       double increase = ++lowSampleCount > MIN_LOW_SAMPLE_COUNT ? FAST_INCREASE : SLOW_INCREASE;

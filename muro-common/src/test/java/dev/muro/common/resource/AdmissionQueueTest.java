@@ -32,6 +32,7 @@ class AdmissionQueueTest {
   private boolean paused;
   private long maxLoopDelayMillis;
   private int timelyCount;
+  private int queuedCount;
   private int refusedCount;
 
   @ParameterizedTest
@@ -40,7 +41,7 @@ class AdmissionQueueTest {
     type = overloadingType;
     offerLoad(6 * CAPACITY_PER_MILLISECOND, 30_000);
     assertThat(timelyCount).isGreaterThan(30_000 * CAPACITY_PER_MILLISECOND * 95 / 100);
-    assertThat(maxLoopDelayMillis).isLessThan(200);
+    assertThat(maxLoopDelayMillis).as("half of a lease").isLessThan(400);
     assertThat(queue.getDemandFactor()).isBetween(3.0, 8.0);
 
     offerLoad(CAPACITY_PER_MILLISECOND - 1, 3000);
@@ -63,6 +64,17 @@ class AdmissionQueueTest {
     assertThat(refusedCount).isZero();
     assertThat(queue.getWaitingCount()).isZero();
     assertThat(timelyCount).isEqualTo(3 * 4600);
+  }
+
+  @Test
+  void schedulingDelaysBelowCapacityQueueNothing() {
+    for (int round = 0; round < 50; round++) {
+      paused = true;
+      offerLoad(3, 50);
+      paused = false;
+      offerLoad(3, 350);
+    }
+    assertThat(queuedCount).isZero();
   }
 
   @Test
@@ -104,6 +116,7 @@ class AdmissionQueueTest {
   private void submitRequest(long arrivalMillis) {
     Admission.Permit permit = queue.tryAdmit(type);
     if (permit == null) {
+      queuedCount++;
       var _ =
           queue.enqueueRequest(type).thenAccept(decision -> applyDecision(decision, arrivalMillis));
     } else {
