@@ -33,11 +33,19 @@ Whether a call needs a read-write transaction must be known before it runs. Decl
 functions keep the default. Binding the whole body fails for `record` variables. A search of the body's words is conservative and was
 chosen.
 
+Operators evaluate batches, so `SELECT * FROM (SELECT f() FROM generate_series(1, 50)) s LIMIT 2` called a writing `f` 50 times, and PostgreSQL twice. Such
+plans are rejected. Batches of one row would not suffice, since PostgreSQL also postpones volatile outputs until after a sort.
+
 ## Sequences
 
 One counter in the system group costs a wide-area commit per value. Per-node prefixes in the value cost nothing, but do not fit an
 `integer` and ignore `setval`. Blocks keep PostgreSQL's values on a single node. Fetching the first block when the sequence is created
 would make the first key differ from 1 on all nodes but one, so that block is fetched on first use.
+
+With blocks of at most a million values, the nodes' keys interleave in a global primary key index. On three local sites the allocator
+cut it into many small ranges, each obsolete soon after its move. With blocks of 2^30 for a `bigint` column, each site kept one range.
+An insert with such a key then took 44.1 and 53.5 ms at the two regions, and a plain update of a home row 44.5 and 52.5 ms
+(`pgbench -t 60`, one run on a loaded machine). The first two blocks stay small, so a small table has small keys.
 
 ## Result
 

@@ -126,6 +126,9 @@ class TellerSqlTest extends ClusterTestBase {
       }
     }
     assertThat(executeSql("SELECT count(DISTINCT id) FROM receipts")).containsExactly("16000");
+    assertThat(executeSql("SELECT count(DISTINCT id / (1 << 30)) FROM receipts"))
+        .as("one key range per node")
+        .containsExactly("4");
     executeSql("SELECT setval('receipts_id_seq', 9000000000)");
     for (int node = 0; node < 4; node++) {
       assertThat(executeOnNode(node, "SELECT nextval('receipts_id_seq') > 9000000000"))
@@ -156,6 +159,13 @@ class TellerSqlTest extends ClusterTestBase {
     assertSqlState(
         "0A000",
         "SELECT (SELECT id FROM queue WHERE id > n ORDER BY id DESC LIMIT 1) FROM enqueue(1) n");
+    assertSqlState("0A000", "SELECT * FROM (SELECT enqueue(id) FROM queue) q LIMIT 2");
+    assertSqlState("0A000", "SELECT id FROM queue WHERE enqueue(id) > 0 LIMIT 1");
+    assertSqlState("0A000", "SELECT 1 FROM queue, LATERAL (SELECT enqueue(id)) s LIMIT 1");
+    assertSqlState("0A000", "SELECT 1 WHERE EXISTS (SELECT FROM queue WHERE enqueue(id) > 0)");
+    assertSqlState("0A000", "SELECT EXISTS (SELECT FROM queue WHERE enqueue(id) > 0)");
+    assertThat(executeSql("SELECT * FROM enqueue(2) LIMIT 1")).containsExactly("2");
+    assertThat(executeSql("SELECT enqueue(id) FROM queue ORDER BY id DESC LIMIT 2")).hasSize(2);
     assertThat(executeSql("SELECT enqueue(id) FROM queue")).hasSize(2500);
     assertThat(executeSql("SELECT count(*) FROM queue")).containsExactly("2505");
   }

@@ -19,6 +19,7 @@ import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.types.SequenceAccess;
+import dev.muro.types.SqlType;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +49,15 @@ public final class SequenceAllocator {
   private static final long TARGET_HALF_LIFE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private static final int GROWTH_FACTOR = 8;
+
+  /**
+   * The third and later blocks of a bigint column's own sequence. A node's keys then stay in one
+   * range of the column's index, which the allocator can lead in the node's site.
+   */
+  private static final long KEY_RANGE_SIZE = 1L << 30;
+
+  private static final int BLOCKS_BEFORE_KEY_RANGE = 2;
+
   private static final long INVALIDATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final Codec<Counter> COUNTER_CODEC = Codec.ofStored(Counter.class);
 
@@ -106,7 +116,7 @@ public final class SequenceAllocator {
                       current != null
                               && current.sequence.withOwner(sequence.owner()).equals(sequence)
                           ? current
-                          : new BlockCache(sequence));
+                          : new BlockCache(sequence, catalog));
         }
         return cache.takeValue();
       }
@@ -205,6 +215,15 @@ public final class SequenceAllocator {
     return getFirstBound(sequence);
   }
 
+  private static boolean isOwnedByBigint(SequenceDescriptor sequence, Catalog catalog) {
+    SequenceDescriptor.Owner owner = sequence.owner();
+    return owner != null
+        && catalog
+            .findTable(owner.tableName())
+            .filter(table -> table.columns().get(owner.columnIndex()).type().equals(SqlType.INT8))
+            .isPresent();
+  }
+
   private static long getFirstBound(SequenceDescriptor sequence) {
     return sequence.increment() > 0 ? sequence.minValue() : sequence.maxValue();
   }
@@ -223,18 +242,18 @@ public final class SequenceAllocator {
   private final class BlockCache {
     private final SequenceDescriptor sequence;
     private final long maxBlockSize;
+    private final boolean usesKeyRanges;
+    private long blockCount;
     private Block current = new Block(0, 0);
     private long usedCount;
     private long startedAtNanos;
     private @Nullable CompletableFuture<Block> next;
 
-    BlockCache(SequenceDescriptor sequence) {
+    BlockCache(SequenceDescriptor sequence, Catalog catalog) {
       this.sequence = sequence;
-      this.maxBlockSize =
-          Math.clamp(
-              countSteps(sequence, getFirstBound(sequence)) / MIN_BLOCKS_PER_RANGE,
-              1,
-              MAX_BLOCK_SIZE);
+      long rangeFraction = countSteps(sequence, getFirstBound(sequence)) / MIN_BLOCKS_PER_RANGE;
+      this.maxBlockSize = Math.clamp(rangeFraction, 1, MAX_BLOCK_SIZE);
+      this.usesKeyRanges = rangeFraction >= KEY_RANGE_SIZE && isOwnedByBigint(sequence, catalog);
     }
 
     long takeValue() {
@@ -246,6 +265,7 @@ public final class SequenceAllocator {
             if (!next.isCompletedExceptionally()) {
               current = next.join();
               usedCount = 0;
+              blockCount++;
               startedAtNanos = clock.getMonotonicNanos();
             }
             next = null;
@@ -269,10 +289,13 @@ public final class SequenceAllocator {
     private CompletableFuture<Block> startReservation() {
       boolean isShortLived = clock.getMonotonicNanos() - startedAtNanos < TARGET_HALF_LIFE_NANOS;
       long size =
-          Math.min(
-              maxBlockSize,
-              Math.max(
-                  MIN_BLOCK_SIZE, isShortLived ? current.size() * GROWTH_FACTOR : current.size()));
+          usesKeyRanges && blockCount >= BLOCKS_BEFORE_KEY_RANGE
+              ? KEY_RANGE_SIZE
+              : Math.min(
+                  maxBlockSize,
+                  Math.max(
+                      MIN_BLOCK_SIZE,
+                      isShortLived ? current.size() * GROWTH_FACTOR : current.size()));
       return CompletableFuture.supplyAsync(() -> reserveBlock(sequence, size), executor);
     }
   }

@@ -35,6 +35,9 @@ final class DataStatementBinder {
       throw SqlErrors.createUnsupported(
           "a function that writes rows inside UPDATE, DELETE, ON CONFLICT or a data-modifying WITH");
     }
+    if (context.getRoutineUsage().writesRows()) {
+      WritingCallValidator.validateAction(main.action());
+    }
     return items.isEmpty()
         ? main
         : new BoundStatement(

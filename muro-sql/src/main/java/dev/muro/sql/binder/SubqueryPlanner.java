@@ -176,7 +176,8 @@ final class SubqueryPlanner {
           throw new IllegalStateException("RowSetPlanner did not plan " + deferred);
       case DeferredValue.Scalar(QueryBlock query) when needsRunPerRow(deferred) ->
           applySubquery(planner.planBlock(query));
-      case DeferredValue.Exists(QueryBlock query) when needsRunPerRow(deferred) ->
+      case DeferredValue.Exists(QueryBlock query)
+          when needsRunPerRow(deferred) || context.hasStatePerEvaluation(query) ->
           applyExists(query);
       case DeferredValue.In in when in.operands().size() > 1 || needsRunPerRow(in) ->
           applyMembershipValue(in);

@@ -27,6 +27,7 @@ public final class FunctionRegistry {
       Set.of(
           ("@@ @? array_dims array_fill array_positions bit_and bit_or bit_xor convert_from"
                   + " convert_to current_time json_populate_record json_to_record"
+                  + " enum_first enum_last enum_range"
                   + " json_to_recordset jsonb_insert jsonb_path_exists jsonb_path_query"
                   + " jsonb_populate_record jsonb_pretty jsonb_to_record jsonb_to_recordset"
                   + " normalize pg_sleep regexp_instr row_to_json setseed"
