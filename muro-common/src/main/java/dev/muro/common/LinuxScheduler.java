@@ -1,5 +1,7 @@
 package dev.muro.common;
 
+import java.util.BitSet;
+import java.util.List;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -11,18 +13,18 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The system calls that set a thread's scheduling policy. They need {@link #isSupported}. */
+/** The system calls that set a thread's scheduling policy and CPUs. They need {@link #isSupported}. */
 final class LinuxScheduler {
   static final int NORMAL_POLICY = 0;
   static final int IDLE_POLICY = 5;
 
   /** glibc does not wrap sched_setattr before 2.41. */
-  private record CallNumbers(long getThreadId, long getPriority, long setAttributes) {}
+  private record CallNumbers(long getThreadId, long getPriority, long setAttributes, long setAffinity, long getAffinity) {}
 
   private static final @Nullable CallNumbers CALL_NUMBERS =
       Map.of(
-              "Linux amd64", new CallNumbers(186, 140, 314),
-              "Linux aarch64", new CallNumbers(178, 141, 274))
+              "Linux amd64", new CallNumbers(186, 140, 314, 203, 204),
+              "Linux aarch64", new CallNumbers(178, 141, 274, 122, 123))
           .get(System.getProperty("os.name") + " " + System.getProperty("os.arch"));
 
   // The first version of struct sched_attr.
@@ -32,6 +34,8 @@ final class LinuxScheduler {
   private static final int NICE_OFFSET = 16;
   private static final int SLICE_OFFSET = 24;
   private static final long RESET_ON_FORK = 1;
+
+private static final int MASK_BYTES = 512;
 
   /** The system call getpriority returns this minus the niceness. */
   private static final int PRIORITY_BIAS = 20;
@@ -43,7 +47,7 @@ final class LinuxScheduler {
   }
 
   static long getThreadId() {
-    return callKernel(Objects.requireNonNull(CALL_NUMBERS).getThreadId(), 0, 0);
+    return callKernel(Objects.requireNonNull(CALL_NUMBERS).getThreadId(), 0, 0, 0);
   }
 
   /**
@@ -54,7 +58,7 @@ final class LinuxScheduler {
    */
   static boolean setPolicy(long threadId, int policy, int addedNiceness, long sliceNanos) {
     CallNumbers numbers = Objects.requireNonNull(CALL_NUMBERS);
-    long priority = callKernel(numbers.getPriority(), 0, ProcessHandle.current().pid());
+    long priority = callKernel(numbers.getPriority(), 0, ProcessHandle.current().pid(), 0);
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
       attributes.set(JAVA_INT, 0, ATTRIBUTES_BYTES);
@@ -62,12 +66,30 @@ final class LinuxScheduler {
       attributes.set(JAVA_LONG, FLAGS_OFFSET, RESET_ON_FORK);
       attributes.set(JAVA_INT, NICE_OFFSET, PRIORITY_BIAS - (int) priority + addedNiceness);
       attributes.set(JAVA_LONG, SLICE_OFFSET, sliceNanos);
-      return callKernel(numbers.setAttributes(), threadId, attributes.address()) == 0;
+      return callKernel(numbers.setAttributes(), threadId, attributes.address(), 0) == 0;
     }
   }
 
-  @SuppressWarnings("restricted") // The launchers pass --enable-native-access.
-  private static long callKernel(long number, long firstArgument, long secondArgument) {
+  /** Returns the CPUs on which the calling thread may run, in ascending order. */
+static List<Integer> listAllowedCpus() {
+ try (Arena arena = Arena.ofConfined()) {
+  MemorySegment mask = arena.allocate(MASK_BYTES, Long.BYTES);
+  callKernel(Objects.requireNonNull(CALL_NUMBERS).getAffinity(), 0, MASK_BYTES, mask.address());
+  return BitSet.valueOf(mask.toArray(JAVA_LONG)).stream().boxed().toList();
+ }
+}
+
+static void setAllowedCpus(long threadId, List<Integer> cpus) {
+ BitSet bits = new BitSet();
+ cpus.forEach(bits::set);
+ try (Arena arena = Arena.ofConfined()) {
+  MemorySegment mask = arena.allocateFrom(JAVA_LONG, bits.toLongArray());
+  callKernel(Objects.requireNonNull(CALL_NUMBERS).setAffinity(), threadId, mask.byteSize(), mask.address());
+ }
+}
+
+@SuppressWarnings("restricted") // The launchers pass --enable-native-access.
+  private static long callKernel(long number, long firstArgument, long secondArgument, long thirdArgument) {
     Linker linker = Linker.nativeLinker();
     try {
       return (long)
@@ -76,7 +98,7 @@ final class LinuxScheduler {
                   linker.defaultLookup().findOrThrow("syscall"),
                   FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
                   Linker.Option.firstVariadicArg(1))
-              .invokeExact(number, firstArgument, secondArgument, 0L);
+              .invokeExact(number, firstArgument, secondArgument, thirdArgument);
     } catch (Throwable e) {
       throw new IllegalStateException("cannot make system call " + number, e);
     }

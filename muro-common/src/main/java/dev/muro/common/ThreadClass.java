@@ -1,5 +1,6 @@
 package dev.muro.common;
 
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadFactory;
@@ -15,7 +16,13 @@ public enum ThreadClass {
    */
   FOREGROUND(0, 300_000),
 
-  /** The defaults of the process. */
+  /** Like {@link #FOREGROUND}. A {@link PriorityGovernor} keeps it on the first half of the CPUs. */
+NODE_LOOP(0, 300_000),
+
+/** Like {@link #NODE_LOOP}, on the second half. */
+SESSION_LOOP(0, 300_000),
+
+/** The defaults of the process. */
   ORDINARY(0, 0),
 
   /**
@@ -56,7 +63,16 @@ public enum ThreadClass {
     return LinuxScheduler.setPolicy(threadId, policy, addedNiceness, sliceNanos);
   }
 
-  private void runBody(Runnable body) {
+  /** Linux would often queue one loop behind the other, while another CPU is idle. */
+List<Integer> selectCpus(List<Integer> cpus) {
+ return switch (this) {
+  case NODE_LOOP -> cpus.subList(0, Math.ceilDiv(cpus.size(), 2));
+  case SESSION_LOOP -> cpus.subList(cpus.size() / 2, cpus.size());
+  case FOREGROUND, ORDINARY, BACKGROUND -> cpus;
+ };
+}
+
+private void runBody(Runnable body) {
     long threadId = LinuxScheduler.getThreadId();
     CLASSES_BY_THREAD_ID.put(threadId, this);
     try {

@@ -71,7 +71,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     nettyLoop =
         new SingleThreadIoEventLoop(
             null,
-            ThreadClass.FOREGROUND.wrapFactory(new DefaultThreadFactory(name + "-loop")),
+            ThreadClass.NODE_LOOP.wrapFactory(new DefaultThreadFactory(name + "-loop")),
             ioHandlers,
             Integer.MAX_VALUE,
             RejectedExecutionHandlers.reject(),

@@ -37,7 +37,7 @@ final class SessionLoop implements SocketPoller, AutoCloseable {
   private static final int IDLE_INTERVAL_COUNT = 100;
 
   private final Selector selector;
-  private final ThreadFactory threads = ThreadClass.FOREGROUND.createFactory("sql-loop-");
+  private final ThreadFactory threads = ThreadClass.SESSION_LOOP.createFactory("sql-loop-");
   private final Executor wakeUpRelay = Executors.newWorkStealingPool(1);
 
   /** Holds a few tasks per session at most. */
