@@ -44,17 +44,6 @@ public final class DiskFullException extends IOException {
 
   @SuppressWarnings("restricted") // The launchers pass --enable-native-access.
   private static String describeError(int errorNumber) {
-    Linker linker = Linker.nativeLinker();
-    MethodHandle strerror =
-        linker.downcallHandle(
-            linker.defaultLookup().findOrThrow("strerror"),
-            FunctionDescriptor.of(ADDRESS, JAVA_INT));
-    try {
-      return ((MemorySegment) strerror.invokeExact(errorNumber))
-          .reinterpret(Long.MAX_VALUE)
-          .getString(0, Charset.forName(System.getProperty("native.encoding")));
-    } catch (Throwable failure) {
-      throw new IllegalStateException("strerror failed for error number " + errorNumber, failure);
-    }
+    return MemorySegment.ofAddress(CLibrary.callFunction("strerror", errorNumber)).reinterpret(Long.MAX_VALUE).getString(0, Charset.forName(System.getProperty("native.encoding")));
   }
 }

@@ -47,7 +47,7 @@ private static final int MASK_BYTES = 512;
   }
 
   static long getThreadId() {
-    return callKernel(Objects.requireNonNull(CALL_NUMBERS).getThreadId(), 0, 0, 0);
+    return CLibrary.callFunction("syscall", Objects.requireNonNull(CALL_NUMBERS).getThreadId());
   }
 
   /**
@@ -58,7 +58,7 @@ private static final int MASK_BYTES = 512;
    */
   static boolean setPolicy(long threadId, int policy, int addedNiceness, long sliceNanos) {
     CallNumbers numbers = Objects.requireNonNull(CALL_NUMBERS);
-    long priority = callKernel(numbers.getPriority(), 0, ProcessHandle.current().pid(), 0);
+    long priority = CLibrary.callFunction("syscall", numbers.getPriority(), 0, ProcessHandle.current().pid());
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
       attributes.set(JAVA_INT, 0, ATTRIBUTES_BYTES);
@@ -66,7 +66,7 @@ private static final int MASK_BYTES = 512;
       attributes.set(JAVA_LONG, FLAGS_OFFSET, RESET_ON_FORK);
       attributes.set(JAVA_INT, NICE_OFFSET, PRIORITY_BIAS - (int) priority + addedNiceness);
       attributes.set(JAVA_LONG, SLICE_OFFSET, sliceNanos);
-      return callKernel(numbers.setAttributes(), threadId, attributes.address(), 0) == 0;
+      return CLibrary.callFunction("syscall", numbers.setAttributes(), threadId, attributes.address(), 0) == 0;
     }
   }
 
@@ -74,7 +74,7 @@ private static final int MASK_BYTES = 512;
 static List<Integer> listAllowedCpus() {
  try (Arena arena = Arena.ofConfined()) {
   MemorySegment mask = arena.allocate(MASK_BYTES, Long.BYTES);
-  callKernel(Objects.requireNonNull(CALL_NUMBERS).getAffinity(), 0, MASK_BYTES, mask.address());
+  CLibrary.callFunction("syscall", Objects.requireNonNull(CALL_NUMBERS).getAffinity(), 0, MASK_BYTES, mask.address());
   return BitSet.valueOf(mask.toArray(JAVA_LONG)).stream().boxed().toList();
  }
 }
@@ -84,23 +84,9 @@ static void setAllowedCpus(long threadId, List<Integer> cpus) {
  cpus.forEach(bits::set);
  try (Arena arena = Arena.ofConfined()) {
   MemorySegment mask = arena.allocateFrom(JAVA_LONG, bits.toLongArray());
-  callKernel(Objects.requireNonNull(CALL_NUMBERS).setAffinity(), threadId, mask.byteSize(), mask.address());
+  CLibrary.callFunction("syscall", Objects.requireNonNull(CALL_NUMBERS).setAffinity(), threadId, mask.byteSize(), mask.address());
  }
 }
 
-@SuppressWarnings("restricted") // The launchers pass --enable-native-access.
-  private static long callKernel(long number, long firstArgument, long secondArgument, long thirdArgument) {
-    Linker linker = Linker.nativeLinker();
-    try {
-      return (long)
-          linker
-              .downcallHandle(
-                  linker.defaultLookup().findOrThrow("syscall"),
-                  FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
-                  Linker.Option.firstVariadicArg(1))
-              .invokeExact(number, firstArgument, secondArgument, thirdArgument);
-    } catch (Throwable e) {
-      throw new IllegalStateException("cannot make system call " + number, e);
-    }
-  }
+
 }

@@ -1,5 +1,6 @@
 package dev.muro.server;
 
+import dev.muro.common.CLibrary;
 import dev.muro.common.DiskSpace;
 import dev.muro.net.netty.FileDisk;
 import java.io.IOException;
@@ -89,18 +90,7 @@ public record DataDirectory(Path root) {
   }
 
   /** RocksDB's Java interface has no option for the mode of its files. */
-  @SuppressWarnings("restricted") // The launchers pass --enable-native-access.
-  private static void setOwnerOnlyUmask() {
-    Linker linker = Linker.nativeLinker();
-    try {
-      linker
-          .downcallHandle(
-              linker.defaultLookup().findOrThrow("umask"),
-              FunctionDescriptor.ofVoid(ValueLayout.JAVA_INT))
-          .invokeExact(0077);
-    } catch (Throwable e) {
-      throw new IllegalStateException("cannot call umask", e);
-    }
+  private static void setOwnerOnlyUmask() { CLibrary.callFunction("umask", 0077);
   }
 
   /** Returns once the disk has the space to open the store and the log. */

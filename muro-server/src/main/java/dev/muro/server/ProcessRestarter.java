@@ -1,5 +1,6 @@
 package dev.muro.server;
 
+import dev.muro.common.CLibrary;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -52,17 +53,14 @@ public final class ProcessRestarter {
       // An inherited socket or lock would keep the new process from its ports and files.
       int status =
           (int)
-              findFunction(
-                      "close_range", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT))
-                  .invokeExact(FIRST_NONSTANDARD_DESCRIPTOR, -1, CLOSE_RANGE_CLOEXEC);
+              CLibrary.callFunction("close_range", FIRST_NONSTANDARD_DESCRIPTOR, Integer.MAX_VALUE, CLOSE_RANGE_CLOEXEC);
       if (status == 0) {
         MemorySegment executable =
             arena.allocateFrom(Files.readSymbolicLink(Path.of("/proc/self/exe")).toString());
         byte[] commandLine = Files.readAllBytes(Path.of("/proc/self/cmdline"));
         status =
             (int)
-                findFunction("execv", FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS))
-                    .invokeExact(executable, createArgumentVector(arena, commandLine));
+                CLibrary.callFunction("execv", executable.address(), createArgumentVector(arena, commandLine).address());
       }
       LOG.error("cannot restart the process: a system call returned {}", status);
     } catch (Throwable e) {
@@ -84,9 +82,5 @@ public final class ProcessRestarter {
     return vector;
   }
 
-  @SuppressWarnings("restricted") // The launchers pass --enable-native-access.
-  private static MethodHandle findFunction(String name, FunctionDescriptor signature) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
-  }
+  
 }

@@ -1,5 +1,6 @@
 package dev.muro.storage.cache;
 
+import dev.muro.common.CLibrary;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import dev.muro.common.ThreadClass;
@@ -23,16 +24,16 @@ final class CacheMemory {
   /** Returns {@code sizeBytes} that are freed with {@code arena}. */
   @SuppressWarnings("restricted") // The launchers pass --enable-native-access.
   static MemorySegment allocateMemory(Arena arena, long sizeBytes) {
-    long address = callLibrary("calloc", 1, sizeBytes + HUGE_PAGE_BYTES, 0);
+    long address = CLibrary.callFunction("calloc", 1, sizeBytes + HUGE_PAGE_BYTES);
     if (address == 0) {
       throw new OutOfMemoryError("cannot allocate " + sizeBytes + " bytes for the row cache");
     }
     long aligned = Math.ceilDiv(address, HUGE_PAGE_BYTES) * HUGE_PAGE_BYTES;
     if (IS_LINUX) {
-      callLibrary("madvise", aligned, sizeBytes, ADVISE_HUGE_PAGES);
+      CLibrary.callFunction("madvise", aligned, sizeBytes, ADVISE_HUGE_PAGES);
     }
     return MemorySegment.ofAddress(aligned)
-        .reinterpret(sizeBytes, arena, _ -> callLibrary("free", address, 0, 0));
+        .reinterpret(sizeBytes, arena, _ -> CLibrary.callFunction("free", address));
   }
 
   /**
@@ -44,24 +45,10 @@ final class CacheMemory {
           .createFactory("cache-pages-")
           .newThread(
               () ->
-                  callLibrary("madvise", pages.address(), pages.byteSize(), ADVISE_POPULATE_WRITE))
+                  CLibrary.callFunction("madvise", pages.address(), pages.byteSize(), ADVISE_POPULATE_WRITE))
           .start();
     }
   }
 
-  /** Calls a C function of up to three word-sized parameters, which ignores the other registers. */
-  @SuppressWarnings("restricted") // The launchers pass --enable-native-access.
-  private static long callLibrary(String name, long first, long second, long third) {
-    Linker linker = Linker.nativeLinker();
-    try {
-      return (long)
-          linker
-              .downcallHandle(
-                  linker.defaultLookup().findOrThrow(name),
-                  FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG))
-              .invokeExact(first, second, third);
-    } catch (Throwable e) {
-      throw new IllegalStateException("cannot call " + name, e);
-    }
-  }
+  
 }
