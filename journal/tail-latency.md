@@ -27,6 +27,26 @@ code therefore exiled a connection for up to 125 requests. The pool's threads pr
 payday 70% of session time was on the pool, and reads queued for 2.5 s. Now elapsed time only arouses suspicion, which
 CPU time must confirm. With that, and ordinary priority for starved threads, one core answered 22,000 to 45,000 reads/s.
 
+## A CPU for each loop
+
+A scheduler trace of the 41-site run showed one loop queued behind the other while the second core was idle. Each loop now
+has its half of the CPUs, and the other threads may use all. Balance p99 on two machines, run in opposite orders:
+
+| Load | Any CPU | Own CPU |
+|---|---|---|
+| Only balances at the leaseholder, 10,000/s | 2.1, 1.8 ms | 0.32, 0.20 ms |
+| Only balances at the neighbor, 10,000/s | 2.7, 2.5 ms | 1.0, 0.74 ms |
+| Mixed, 5,100/s at each of two nodes | 8.3, 3.5 ms | 3.3, 2.7 ms |
+| Mixed, 7,500/s each, two windows | 115 and 28, 10 and 22 ms | 8.1 and 40, 4.4 and 4.5 ms |
+| Mixed, 10,200/s each | 310, 59 ms | 40, 17 ms |
+
+The second machine's host stole three to nine times as much CPU time in its "any CPU" run; the first machine's did not.
+
+**The target of 4 ms at 10,200/s is missed.** An operation of the mix takes 137 to 152 µs of the node there, so each loop
+is 60% to 65% busy, and the log and store threads preempt them. The median is 0.3 to 0.4 ms. The hosts stole 0.6 s from the
+eight cores in each 12 s window, and I have not separated that from the node's own stalls. Half of these reads hop, and so
+wait behind the transfers on the neighbor's node loop. A thread of their own at the neighbor is the next thing to try.
+
 ## Compilation
 
 | Options | C2's time until a mixed load is compiled | CPU per operation after 48 s |

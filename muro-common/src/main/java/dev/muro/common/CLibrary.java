@@ -16,7 +16,8 @@ public final class CLibrary {
   @SuppressWarnings("restricted") // The launchers pass --enable-native-access.
   private static final MethodHandle CALL =
       Linker.nativeLinker()
-          .downcallHandle(FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG));
+          .downcallHandle(
+              FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG));
 
   private CLibrary() {}
 

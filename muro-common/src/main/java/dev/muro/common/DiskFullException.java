@@ -1,13 +1,7 @@
 package dev.muro.common;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-
 import java.io.IOException;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
 import java.nio.charset.Charset;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +38,8 @@ public final class DiskFullException extends IOException {
 
   @SuppressWarnings("restricted") // The launchers pass --enable-native-access.
   private static String describeError(int errorNumber) {
-    return MemorySegment.ofAddress(CLibrary.callFunction("strerror", errorNumber)).reinterpret(Long.MAX_VALUE).getString(0, Charset.forName(System.getProperty("native.encoding")));
+    return MemorySegment.ofAddress(CLibrary.callFunction("strerror", errorNumber))
+        .reinterpret(Long.MAX_VALUE)
+        .getString(0, Charset.forName(System.getProperty("native.encoding")));
   }
 }

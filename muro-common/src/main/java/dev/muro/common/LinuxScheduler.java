@@ -1,25 +1,26 @@
 package dev.muro.common;
 
-import java.util.BitSet;
-import java.util.List;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The system calls that set a thread's scheduling policy and CPUs. They need {@link #isSupported}. */
+/**
+ * The system calls that set a thread's scheduling policy and CPUs. They need {@link #isSupported}.
+ */
 final class LinuxScheduler {
   static final int NORMAL_POLICY = 0;
   static final int IDLE_POLICY = 5;
 
   /** glibc does not wrap sched_setattr before 2.41. */
-  private record CallNumbers(long getThreadId, long getPriority, long setAttributes, long setAffinity, long getAffinity) {}
+  private record CallNumbers(
+      long getThreadId, long getPriority, long setAttributes, long setAffinity, long getAffinity) {}
 
   private static final @Nullable CallNumbers CALL_NUMBERS =
       Map.of(
@@ -35,7 +36,7 @@ final class LinuxScheduler {
   private static final int SLICE_OFFSET = 24;
   private static final long RESET_ON_FORK = 1;
 
-private static final int MASK_BYTES = 512;
+  private static final int MASK_BYTES = 512;
 
   /** The system call getpriority returns this minus the niceness. */
   private static final int PRIORITY_BIAS = 20;
@@ -58,7 +59,8 @@ private static final int MASK_BYTES = 512;
    */
   static boolean setPolicy(long threadId, int policy, int addedNiceness, long sliceNanos) {
     CallNumbers numbers = Objects.requireNonNull(CALL_NUMBERS);
-    long priority = CLibrary.callFunction("syscall", numbers.getPriority(), 0, ProcessHandle.current().pid());
+    long priority =
+        CLibrary.callFunction("syscall", numbers.getPriority(), 0, ProcessHandle.current().pid());
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
       attributes.set(JAVA_INT, 0, ATTRIBUTES_BYTES);
@@ -66,27 +68,37 @@ private static final int MASK_BYTES = 512;
       attributes.set(JAVA_LONG, FLAGS_OFFSET, RESET_ON_FORK);
       attributes.set(JAVA_INT, NICE_OFFSET, PRIORITY_BIAS - (int) priority + addedNiceness);
       attributes.set(JAVA_LONG, SLICE_OFFSET, sliceNanos);
-      return CLibrary.callFunction("syscall", numbers.setAttributes(), threadId, attributes.address(), 0) == 0;
+      return CLibrary.callFunction(
+              "syscall", numbers.setAttributes(), threadId, attributes.address(), 0)
+          == 0;
     }
   }
 
   /** Returns the CPUs on which the calling thread may run, in ascending order. */
-static List<Integer> listAllowedCpus() {
- try (Arena arena = Arena.ofConfined()) {
-  MemorySegment mask = arena.allocate(MASK_BYTES, Long.BYTES);
-  CLibrary.callFunction("syscall", Objects.requireNonNull(CALL_NUMBERS).getAffinity(), 0, MASK_BYTES, mask.address());
-  return BitSet.valueOf(mask.toArray(JAVA_LONG)).stream().boxed().toList();
- }
-}
+  static List<Integer> listAllowedCpus() {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment mask = arena.allocate(MASK_BYTES, Long.BYTES);
+      CLibrary.callFunction(
+          "syscall",
+          Objects.requireNonNull(CALL_NUMBERS).getAffinity(),
+          0,
+          MASK_BYTES,
+          mask.address());
+      return BitSet.valueOf(mask.toArray(JAVA_LONG)).stream().boxed().toList();
+    }
+  }
 
-static void setAllowedCpus(long threadId, List<Integer> cpus) {
- BitSet bits = new BitSet();
- cpus.forEach(bits::set);
- try (Arena arena = Arena.ofConfined()) {
-  MemorySegment mask = arena.allocateFrom(JAVA_LONG, bits.toLongArray());
-  CLibrary.callFunction("syscall", Objects.requireNonNull(CALL_NUMBERS).setAffinity(), threadId, mask.byteSize(), mask.address());
- }
-}
-
-
+  static void setAllowedCpus(long threadId, List<Integer> cpus) {
+    BitSet bits = new BitSet();
+    cpus.forEach(bits::set);
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment mask = arena.allocateFrom(JAVA_LONG, bits.toLongArray());
+      CLibrary.callFunction(
+          "syscall",
+          Objects.requireNonNull(CALL_NUMBERS).setAffinity(),
+          threadId,
+          mask.byteSize(),
+          mask.address());
+    }
+  }
 }

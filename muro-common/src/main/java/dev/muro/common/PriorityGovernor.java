@@ -1,11 +1,11 @@
 package dev.muro.common;
 
-import java.util.List;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -16,7 +16,8 @@ import java.util.regex.Pattern;
 /**
  * Runs the process's background threads at idle priority, so that Linux treats their cores as free
  * when a teller's thread wakes. Whenever they get too little CPU time, it returns them to ordinary
- * scheduling for a second. It also keeps the node loop and the session loops on different CPUs. See journal/tail-latency.md.
+ * scheduling for a second. It also keeps the node loop and the session loops on different CPUs. See
+ * journal/tail-latency.md.
  */
 public final class PriorityGovernor {
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -96,19 +97,29 @@ public final class PriorityGovernor {
   private Map<Long, ThreadClass> knownClasses = Map.of();
 
   private final List<Integer> cpus = LinuxScheduler.listAllowedCpus();
-private final boolean mayIdle;
+  private final boolean mayIdle;
 
-private PriorityGovernor(boolean mayIdle) { this.mayIdle = mayIdle; }
+  private PriorityGovernor(boolean mayIdle) {
+    this.mayIdle = mayIdle;
+  }
 
   /**
    * Governs this process until it ends. Returns false, and leaves the background threads at their
    * niceness, if the kernel would not let them leave idle priority again.
    */
   public static boolean start() {
-    if (!LinuxScheduler.isSupported()) { return false; }
-boolean mayIdle = CompletableFuture.supplyAsync(PriorityGovernor::canLeaveIdlePolicy, Thread.ofPlatform()::start).join();
-ThreadClass.ORDINARY.createFactory("priorities-").newThread(new PriorityGovernor(mayIdle)::governThreads).start();
-return mayIdle;
+    if (!LinuxScheduler.isSupported()) {
+      return false;
+    }
+    boolean mayIdle =
+        CompletableFuture.supplyAsync(
+                PriorityGovernor::canLeaveIdlePolicy, Thread.ofPlatform()::start)
+            .join();
+    ThreadClass.ORDINARY
+        .createFactory("priorities-")
+        .newThread(new PriorityGovernor(mayIdle)::governThreads)
+        .start();
+    return mayIdle;
   }
 
   /** Leaving takes CAP_SYS_NICE or an RLIMIT_NICE of 20. The calling thread may stay idle. */
@@ -174,8 +185,10 @@ return mayIdle;
   /** A new thread has the policy and the CPUs of its creator, which may be of another class. */
   private void adoptThread(long threadId, ThreadClass threadClass) {
     LinuxScheduler.setAllowedCpus(threadId, threadClass.selectCpus(cpus));
-if (!mayIdle) { return; }
-String name = readTaskFile(threadId, "comm");
+    if (!mayIdle) {
+      return;
+    }
+    String name = readTaskFile(threadId, "comm");
     if (COMPILER_NAME.matcher(name).lookingAt()) {
       compilers.addThread(threadId);
     } else if (threadClass == ThreadClass.BACKGROUND

@@ -16,13 +16,15 @@ public enum ThreadClass {
    */
   FOREGROUND(0, 300_000),
 
-  /** Like {@link #FOREGROUND}. A {@link PriorityGovernor} keeps it on the first half of the CPUs. */
-NODE_LOOP(0, 300_000),
+  /**
+   * Like {@link #FOREGROUND}. A {@link PriorityGovernor} keeps it on the first half of the CPUs.
+   */
+  NODE_LOOP(0, 300_000),
 
-/** Like {@link #NODE_LOOP}, on the second half. */
-SESSION_LOOP(0, 300_000),
+  /** Like {@link #NODE_LOOP}, on the second half. */
+  SESSION_LOOP(0, 300_000),
 
-/** The defaults of the process. */
+  /** The defaults of the process. */
   ORDINARY(0, 0),
 
   /**
@@ -64,15 +66,15 @@ SESSION_LOOP(0, 300_000),
   }
 
   /** Linux would often queue one loop behind the other, while another CPU is idle. */
-List<Integer> selectCpus(List<Integer> cpus) {
- return switch (this) {
-  case NODE_LOOP -> cpus.subList(0, Math.ceilDiv(cpus.size(), 2));
-  case SESSION_LOOP -> cpus.subList(cpus.size() / 2, cpus.size());
-  case FOREGROUND, ORDINARY, BACKGROUND -> cpus;
- };
-}
+  List<Integer> selectCpus(List<Integer> cpus) {
+    return switch (this) {
+      case NODE_LOOP -> cpus.subList(0, Math.ceilDiv(cpus.size(), 2));
+      case SESSION_LOOP -> cpus.subList(cpus.size() / 2, cpus.size());
+      case FOREGROUND, ORDINARY, BACKGROUND -> cpus;
+    };
+  }
 
-private void runBody(Runnable body) {
+  private void runBody(Runnable body) {
     long threadId = LinuxScheduler.getThreadId();
     CLASSES_BY_THREAD_ID.put(threadId, this);
     try {

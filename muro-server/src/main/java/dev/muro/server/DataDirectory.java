@@ -5,9 +5,6 @@ import dev.muro.common.DiskSpace;
 import dev.muro.net.netty.FileDisk;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.ValueLayout;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -90,7 +87,8 @@ public record DataDirectory(Path root) {
   }
 
   /** RocksDB's Java interface has no option for the mode of its files. */
-  private static void setOwnerOnlyUmask() { CLibrary.callFunction("umask", 0077);
+  private static void setOwnerOnlyUmask() {
+    CLibrary.callFunction("umask", 0077);
   }
 
   /** Returns once the disk has the space to open the store and the log. */

@@ -1,15 +1,11 @@
 package dev.muro.server;
 
-import dev.muro.common.CLibrary;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import dev.muro.common.CLibrary;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -53,14 +49,21 @@ public final class ProcessRestarter {
       // An inherited socket or lock would keep the new process from its ports and files.
       int status =
           (int)
-              CLibrary.callFunction("close_range", FIRST_NONSTANDARD_DESCRIPTOR, Integer.MAX_VALUE, CLOSE_RANGE_CLOEXEC);
+              CLibrary.callFunction(
+                  "close_range",
+                  FIRST_NONSTANDARD_DESCRIPTOR,
+                  Integer.MAX_VALUE,
+                  CLOSE_RANGE_CLOEXEC);
       if (status == 0) {
         MemorySegment executable =
             arena.allocateFrom(Files.readSymbolicLink(Path.of("/proc/self/exe")).toString());
         byte[] commandLine = Files.readAllBytes(Path.of("/proc/self/cmdline"));
         status =
             (int)
-                CLibrary.callFunction("execv", executable.address(), createArgumentVector(arena, commandLine).address());
+                CLibrary.callFunction(
+                    "execv",
+                    executable.address(),
+                    createArgumentVector(arena, commandLine).address());
       }
       LOG.error("cannot restart the process: a system call returned {}", status);
     } catch (Throwable e) {
@@ -81,6 +84,4 @@ public final class ProcessRestarter {
     }
     return vector;
   }
-
-  
 }

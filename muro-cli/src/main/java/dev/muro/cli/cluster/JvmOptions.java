@@ -68,8 +68,9 @@ public final class JvmOptions {
   /** Prints the options of {@code muro node}, which has the machine to itself, for bin/muro. */
   public static void main(String[] overrides) {
     // The JVM would otherwise count the CPUs of whichever thread asks.
-System.out.print("-XX:ActiveProcessorCount=" + Runtime.getRuntime().availableProcessors() + ' ');
-System.out.println(String.join(" ", createSized(getMachineMib(), List.of(overrides))));
+    System.out.print(
+        "-XX:ActiveProcessorCount=" + Runtime.getRuntime().availableProcessors() + ' ');
+    System.out.println(String.join(" ", createSized(getMachineMib(), List.of(overrides))));
   }
 
   /**

@@ -1,12 +1,8 @@
 package dev.muro.storage.cache;
 
 import dev.muro.common.CLibrary;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-
 import dev.muro.common.ThreadClass;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 
 /**
@@ -45,10 +41,9 @@ final class CacheMemory {
           .createFactory("cache-pages-")
           .newThread(
               () ->
-                  CLibrary.callFunction("madvise", pages.address(), pages.byteSize(), ADVISE_POPULATE_WRITE))
+                  CLibrary.callFunction(
+                      "madvise", pages.address(), pages.byteSize(), ADVISE_POPULATE_WRITE))
           .start();
     }
   }
-
-  
 }
