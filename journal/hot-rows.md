@@ -58,6 +58,13 @@ its deltas. Such a query now reads without a lock and adds the values to the row
 leaves before the commit, so it is limited to transactions that arrived whole. A row that is only read gets an empty delta, and so a new
 version. A replay, as after a declined debit, still takes the lock.
 
+## Payroll batches
+
+A transaction deferred at most 64 updates, and only if its commit had arrived. JDBC's `executeBatch` sends no commit and splits a batch
+every 255 statements, so 200 updates from another site took 8.7 s. The limit for deltas is now 4,096 and 8 MiB of rows. In an open
+transaction, consecutive writes are deferred to the end of their batch and verified by one round of `LockPart`; a failure undoes them with
+a savepoint and repeats only that batch. Updates that are not deltas are excluded there, since a later savepoint could not restore them.
+
 ## Exact values
 
 The lock of a hot row passed on when a commit was appended, but the successor could not send its row until that commit was replicated. So

@@ -55,6 +55,17 @@ public interface EngineTransaction {
     return EngineSavepoint.NONE;
   }
 
+  /** Lets the following writes leave their checks to {@link #verifyDeferredWrites}. */
+  default void beginDeferredWrites() {}
+
+  /** Runs those checks in one round. A failed one throws {@link RetryTransactionException}. */
+  default void verifyDeferredWrites() {}
+
+  /** Undoes the unverified writes. Returns false if the whole transaction must be rolled back. */
+  default boolean undoDeferredWrites() {
+    return false;
+  }
+
   /** Commits. The transaction is finished even if this throws: no rollback follows. */
   void commit();
 

@@ -115,6 +115,9 @@ final class PortalExecutor {
       return;
     }
     transactions.checkNotFailed(syntax);
+    if (!TransactionLookahead.isRowChange(syntax)) {
+      transactions.verifyDeferredWrites();
+    }
     tracker.recordStatement(
         transactions.getState(),
         transactions.getStartTime(),

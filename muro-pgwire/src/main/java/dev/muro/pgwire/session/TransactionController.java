@@ -35,6 +35,9 @@ final class TransactionController {
   /** Lock waits order most replays, so the first ones need no backoff. */
   private static final int IMMEDIATE_REPLAY_COUNT = 3;
 
+  /** This many consecutive writes in one batch of an open transaction are checked together. */
+  private static final int MIN_DEFERRED_WRITE_COUNT = 3;
+
   private final SessionServices services;
   private final Batch batch;
   private final SessionObjects objects;
@@ -56,6 +59,10 @@ final class TransactionController {
   private @Nullable Integer confirmedOutputBytes;
 
   private @Nullable Checkpoint checkpoint;
+
+  /** The start of the writes that are not verified yet, if any. */
+  private @Nullable Checkpoint deferralStart;
+
   private @Nullable EngineTransaction lastAttempt;
   private int replayCount;
   private boolean hasReturnedRows;
@@ -157,7 +164,49 @@ final class TransactionController {
       options = predicted;
       initialSavepoint = state.savepoint() == null ? null : current.createSavepoint();
     }
+    if (canDeferWrites()
+        && lookahead.countConsecutiveWrites(statement) >= MIN_DEFERRED_WRITE_COUNT) {
+      deferralStart = new Checkpoint(batch.getPosition(), writer.getBufferedBytes(), state);
+      confirmedOutputBytes = writer.getBufferedBytes();
+      objects.setRecording(true);
+      current.beginDeferredWrites();
+    }
     return current;
+  }
+
+  /** A rewind undoes all recorded changes of {@code objects}, and would restart other portals. */
+  private boolean canDeferWrites() {
+    return options != null
+        && !options.readOnly()
+        && !options.mayDeferChecks()
+        && replayCount == 0
+        && state.savepoint() == null
+        && confirmedOutputBytes == null
+        && (checkpoint == null || checkpoint.stepPosition() == batch.getPosition())
+        && objects.listPortals().size() == 1;
+  }
+
+  /** Verifies the deferred writes, if any. Call it before any statement of another kind. */
+  void verifyDeferredWrites() {
+    if (deferralStart != null && transaction != null) {
+      transaction.verifyDeferredWrites();
+    }
+    deferralStart = null;
+  }
+
+  /** Returns whether the batch was rewound to repeat the deferred writes one at a time. */
+  private boolean replayDeferredWrites(MuroException error) {
+    Checkpoint start = deferralStart;
+    deferralStart = null;
+    if (start == null
+        || transaction == null
+        || (isOperationalError(error) && !(error instanceof RetryTransactionException))
+        || !transaction.undoDeferredWrites()) {
+      return false;
+    }
+    objects.removeAllPortals();
+    rewind(start);
+    return true;
   }
 
   void createSavepoint(String name) {
@@ -214,12 +263,14 @@ final class TransactionController {
     if (checkpoint != null && options != null && options.mayDeferChecks()) {
       throw new RetryTransactionException("the output is too large to defer constraint checks");
     }
+    verifyDeferredWrites();
     confirmRows();
     discardCheckpoint();
   }
 
   /** Commits. The block ends even if that fails. */
   void commit() {
+    verifyDeferredWrites();
     objects.removeAllPortals();
     if (options != null && !options.readOnly()) {
       // The batch may have waited in the socket for longer than its client did.
@@ -263,6 +314,9 @@ final class TransactionController {
    * batch was rewound to replay the transaction.
    */
   @Nullable MuroException handleFailure(MuroException error) {
+    if (replayDeferredWrites(error)) {
+      return null;
+    }
     MuroException cause = confirmError(error);
     boolean mayBeMasking =
         transaction != null && !isOperationalError(cause) && transaction.hasDeferredChecks();

@@ -35,6 +35,11 @@ final class TransactionLookahead {
   private boolean changesTimeout;
 
   private int statementCount;
+
+  /** The INSERT, UPDATE and DELETE statements that directly follow the running step. */
+  private int followingWriteCount;
+
+  private boolean hasOtherStatement;
   private Ending ending = Ending.UNKNOWN;
 
   /** How the transaction ends. */
@@ -82,7 +87,25 @@ final class TransactionLookahead {
         previousAttempt);
   }
 
+  /** Returns how many consecutive INSERT, UPDATE and DELETE statements begin with {@code first}. */
+  int countConsecutiveWrites(ClientStatement first) {
+    if (!isRowChange(first.getSyntax())) {
+      return 0;
+    }
+    isReadOnly = false;
+    scanSteps();
+    return 1 + followingWriteCount;
+  }
+
+  static boolean isRowChange(@Nullable Statement syntax) {
+    return syntax instanceof Statement.Insert
+        || syntax instanceof Statement.Update
+        || syntax instanceof Statement.Delete;
+  }
+
   private void scanSteps() {
+    followingWriteCount = 0;
+    hasOtherStatement = false;
     ending = Ending.UNKNOWN;
     try {
       for (int index = batch.getPosition() + 1;
@@ -126,6 +149,8 @@ final class TransactionLookahead {
   }
 
   private void scanStatement(Prediction statement) {
+    hasOtherStatement |= !isRowChange(statement.syntax());
+    followingWriteCount += hasOtherStatement ? 0 : 1;
     switch (statement.syntax()) {
       case Statement.Begin _ -> isInBlock = true;
       case Statement.Commit _ -> ending = Ending.COMMIT;

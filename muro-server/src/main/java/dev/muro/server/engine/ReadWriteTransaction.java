@@ -29,6 +29,7 @@ import dev.muro.sql.plan.BoundStatement;
 import dev.muro.table.DeferredChecks;
 import dev.muro.table.TableWriter;
 import dev.muro.txn.api.ConditionFailedException;
+import dev.muro.txn.api.DeferredWrites;
 import dev.muro.txn.api.KvSavepoint;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadPolicy;
@@ -57,6 +58,11 @@ final class ReadWriteTransaction extends AbstractTransaction {
   private @Nullable Cancellation cancellation;
 
   private boolean hasDeferredChecks;
+
+  /** Whether the next statement should begin {@link #deferredWrites}. */
+  private boolean beginsDeferredWrites;
+
+  private @Nullable DeferredWrites deferredWrites;
 
   /**
    * Whether a savepoint precedes the first statement, which then creates {@link #initialSavepoint}.
@@ -107,6 +113,10 @@ final class ReadWriteTransaction extends AbstractTransaction {
         services.catalogStore().readVersion(current);
         statement.checkViewsAreCurrent();
       }
+      if (beginsDeferredWrites && schemaChanges == null) {
+        deferredWrites = current.beginDeferredWrites();
+      }
+      beginsDeferredWrites = false;
       ResultCursor cursor =
           policy == ReadPolicy.SNAPSHOT && plan.isAnalyticQuery()
               ? executeOnSnapshot(statement, current, context)
@@ -115,7 +125,7 @@ final class ReadWriteTransaction extends AbstractTransaction {
                   .executeInTransaction(
                       plan,
                       current,
-                      deferChecks,
+                      deferChecks || deferredWrites != null,
                       context.getEvaluationContext(),
                       context.getCancellation()::throwIfCancelled);
       readPolicies.endQuery();
@@ -307,6 +317,27 @@ final class ReadWriteTransaction extends AbstractTransaction {
         }
       }
     };
+  }
+
+  @Override
+  public void beginDeferredWrites() {
+    beginsDeferredWrites = true;
+  }
+
+  @Override
+  public void verifyDeferredWrites() {
+    DeferredWrites writes = deferredWrites;
+    if (writes != null) {
+      awaitConfirmation(_ -> writes.verifyWrites());
+      deferredWrites = null;
+    }
+  }
+
+  @Override
+  public boolean undoDeferredWrites() {
+    DeferredWrites writes = deferredWrites;
+    deferredWrites = null;
+    return writes != null && writes.undoWrites();
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.muro.common.Span;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A serializable read-write transaction. Reads take shared locks and see the transaction's own
@@ -175,5 +176,14 @@ public interface KvTransaction extends KvReader {
    */
   default boolean addGuardAtCommit(Bytes key, Bytes guard) {
     return false;
+  }
+
+  /**
+   * Starts to collect deferred writes, or returns null if the transaction is too large or has a
+   * savepoint. Until they end, {@link #transformAtCommit} returns false, and a write that would
+   * spill throws {@link ConditionFailedException}.
+   */
+  default @Nullable DeferredWrites beginDeferredWrites() {
+    return null;
   }
 }

@@ -4,6 +4,8 @@ import dev.muro.common.Bytes;
 import dev.muro.common.Invariants;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
+import dev.muro.txn.api.ConditionFailedException;
+import dev.muro.txn.api.DeferredWrites;
 import dev.muro.txn.api.KvSavepoint;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
@@ -107,6 +109,32 @@ final class Transaction implements KvTransaction {
       buffer.discardSpill();
     }
     return savepoint;
+  }
+
+  @Override
+  public @Nullable DeferredWrites beginDeferredWrites() {
+    if (!buffer.beginDeferral()) {
+      return null;
+    }
+    return new DeferredWrites() {
+      @Override
+      public CompletableFuture<Void> verifyWrites() {
+        CommitPart part = buffer.toDeferredPart();
+        return reservePart(part, () -> buffer.endDeferral(false))
+            .thenAccept(
+                isReserved -> {
+                  if (!isReserved) {
+                    throw new ConditionFailedException(part.listRanges().getFirst().start());
+                  }
+                });
+      }
+
+      @Override
+      public boolean undoWrites() {
+        buffer.endDeferral(true);
+        return !ended.get();
+      }
+    };
   }
 
   @Override

@@ -27,6 +27,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,6 +80,12 @@ final class WriteBuffer {
 
   /** The keys of {@link #operations} whose delta changes nothing. */
   private final Set<Bytes> guardedKeys = new HashSet<>(0);
+
+  /** The state before the open {@code DeferredWrites}, and the keys that those insert. */
+  private record Deferral(
+      KvSavepoint savepoint, Set<Bytes> earlierConditionKeys, Set<Bytes> insertedKeys) {}
+
+  private @Nullable Deferral deferral;
 
   private final SpillArea spillArea;
   private final UndoLog undoLog = new UndoLog(this::restoreWrite);
@@ -145,6 +152,9 @@ final class WriteBuffer {
 
   /** Writes {@code key} on the condition that it is absent. */
   void addInsert(Bytes key, Bytes value) {
+    if (deferral != null && findPresence(key) == null) {
+      deferral.insertedKeys().add(key);
+    }
     if ((spill == null && conditions.size() < MAX_SMALL_COUNT) || findPresence(key) != null) {
       addCondition(key, false);
       addWrite(key, value);
@@ -291,7 +301,7 @@ final class WriteBuffer {
   }
 
   boolean addTransform(Bytes key, Bytes operation) {
-    if (!acceptsOperation(key)) {
+    if (!acceptsOperation(key) || deferral != null) {
       return false;
     }
     chargeBytes(key.length() + operation.length());
@@ -360,6 +370,9 @@ final class WriteBuffer {
             || (writeBytes > MIN_SPILL_BYTES
                 && !undoLog.hasSavepoint()
                 && !memory.tryGrowTo(estimateHeapBytes()));
+    if (isFull && deferral != null) {
+      throw new ConditionFailedException(writes.firstKey());
+    }
     if (isFull) {
       spillWrites();
     }
@@ -422,6 +435,45 @@ final class WriteBuffer {
     writeBytes -= movedBytes;
     sizeBytes -= movedBytes;
     memory.shrinkTo(estimateHeapBytes());
+  }
+
+  /** Returns false, with no effect, if later writes could not be undone cheaply. */
+  boolean beginDeferral() {
+    if (spill != null
+        || undoLog.hasSavepoint()
+        || hasUndoneOperation
+        || hasManyConditions()
+        || Math.max(writeBytes, supersededBytes) > spillArea.getLimits().bufferBytes() / 2) {
+      return false;
+    }
+    deferral =
+        new Deferral(
+            undoLog.createSavepoint(), new HashSet<>(conditions.keySet()), new TreeSet<>());
+    return true;
+  }
+
+  /** Returns the deferral's inserts and conditions with all deltas, whose total size is limited. */
+  CommitPart toDeferredPart() {
+    Deferral current = requireNonNull(deferral);
+    NavigableMap<Bytes, Write> locked = new TreeMap<>();
+    Map<Bytes, Condition> checked = new LinkedHashMap<>(conditions);
+    checked.keySet().removeAll(current.earlierConditionKeys());
+    for (Bytes key : current.insertedKeys()) {
+      locked.put(key, new Write(key, Bytes.EMPTY));
+      checked.put(key, new Condition(key, false, null));
+    }
+    operations.keySet().forEach(key -> locked.put(key, requireNonNull(writes.get(key))));
+    return new CommitPart(List.copyOf(locked.values()), List.copyOf(checked.values()), List.of());
+  }
+
+  void endDeferral(boolean undoesWrites) {
+    Deferral ended = requireNonNull(deferral);
+    deferral = null;
+    if (undoesWrites) {
+      ended.savepoint().undoWrites();
+      conditions.keySet().retainAll(ended.earlierConditionKeys());
+    }
+    ended.savepoint().release();
   }
 
   /** Returns a copy of all writes and conditions, without reads. */

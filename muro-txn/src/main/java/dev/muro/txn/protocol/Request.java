@@ -169,8 +169,8 @@ public sealed interface Request {
   record HandOverClock(GroupId group, long term) implements Request {}
 
   /**
-   * Locks {@code part}, validates its reads, checks the keys that must be present and reserves its
-   * deltas, without committing. The locks stay with {@code contender}, and later writes to the
+   * Locks {@code part}, validates its reads, checks the presence or absence of keys and reserves
+   * its deltas, without committing. The locks stay with {@code contender}, and later writes to the
    * ranges that were read are above {@code readTimestamp}. {@code ConditionFailed} takes no locks,
    * and may depend on an unreplicated write.
    */

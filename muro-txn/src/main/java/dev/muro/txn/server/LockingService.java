@@ -87,7 +87,12 @@ final class LockingService {
             waiter.replyWithoutEntry(LatestReader.CHANGED, 0, 0, holder, call);
             return;
           }
-          Bytes failedKey = findAbsentKey(part);
+          Bytes excessKey = admission.findExcessDelta(part);
+          if (excessKey != null) {
+            call.sendReply(new Response.ConditionFailed(excessKey));
+            return;
+          }
+          Bytes failedKey = findFailedKey(part);
           failedKey = failedKey == null ? admission.admitDeltas(part, holder, null) : failedKey;
           if (failedKey != null) {
             if (!admission.retryIfUncertain(
@@ -131,9 +136,9 @@ final class LockingService {
             () -> call.sendReply(new Response.Declined(key, value)));
   }
 
-  private @Nullable Bytes findAbsentKey(CommitPart part) {
+  private @Nullable Bytes findFailedKey(CommitPart part) {
     for (Condition condition : part.conditions()) {
-      if (condition.present() && log.readLatestValue(condition.key()) == null) {
+      if (condition.present() == (log.readLatestValue(condition.key()) == null)) {
         return condition.key();
       }
     }
