@@ -38,12 +38,13 @@ public interface Replica {
   DiskSpace getQuorumDiskSpace();
 
   /**
-   * Returns whether a large entry of {@code sizeBytes} may be proposed. See {@link
-   * dev.muro.raft.RaftGroup#hasBulkCapacity}.
-   */
-  boolean hasBulkCapacity(long sizeBytes);
+   * See {@link dev.muro.raft.RaftGroup#hasBulkCapacity}. */
+boolean hasBulkCapacity();
 
-  long getTerm();
+/** Returns whether large commits should wait, because this node is splitting or moving a group. */
+boolean areLoadsPaused();
+
+long getTerm();
 
   @Nullable NodeId getLeaderHint();
 

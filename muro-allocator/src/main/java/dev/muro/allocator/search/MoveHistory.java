@@ -170,7 +170,9 @@ final class MoveHistory {
     return provenLeader == null && (maySpread || loaderSite != null);
   }
 
-  boolean hasSpread() {
+  boolean hasRecentOutage() { return !outageSeconds.isEmpty(); }
+
+boolean hasSpread() {
     return hasSpread;
   }
 

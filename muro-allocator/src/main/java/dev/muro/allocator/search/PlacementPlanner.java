@@ -177,9 +177,9 @@ final class PlacementPlanner {
 
   /** Returns whether parts of the group are used from different sites. */
   private boolean considerSplit(MoveOption best) {
-    // During an outage, displaced clients look like a part of their own.
+    // During and after an outage, displaced clients look like a part of their own.
     List<Fragmenter.Part> parts =
-        hasUnavailableCopy(current) || !options.getGroup().traffic().isSignificant()
+        hasUnavailableCopy(current) || (history.hasProvenLeader() && history.hasRecentOutage()) || !options.getGroup().traffic().isSignificant()
             ? List.of()
             : new Fragmenter(round.cluster, search)
                 .findParts(state, options.getGroup().observations(), best.target());

@@ -140,7 +140,7 @@ final class ChangeReplicasOperation implements GroupOperation {
   private void pauseBulkWritesOnProgress(FollowerStatus learner) {
     if (learner.matchIndex() > learnerMatchIndexes.getOrDefault(learner.node(), 0L)) {
       learnerMatchIndexes.put(learner.node(), learner.matchIndex());
-      replica.pauseBulkWrites(CATCH_UP_PAUSE_NANOS);
+      context.loadPause().extendPause(replica.getGroupId(), CATCH_UP_PAUSE_NANOS);
     }
   }
 

@@ -61,11 +61,10 @@ final class HostedReplica implements Replica, StateMachine {
 
   private static final Codec<Command> COMMAND_CODEC = Codec.ofStored(Command.class);
 
-  /** A smaller entry may be that of a client who is waiting, and so is never paused. */
-  private static final long MIN_PAUSED_BYTES = 128 << 10;
+  
 
-  private final NodeContext context;
-  private long bulkPauseEndNanos = Long.MIN_VALUE;
+private final NodeContext context;
+  
   private final Host host;
   private final BufferedEncoder<Command> encoder = new BufferedEncoder<>(COMMAND_CODEC);
   private final Bytes positionKey;
@@ -465,21 +464,12 @@ final class HostedReplica implements Replica, StateMachine {
   }
 
   @Override
-  public boolean hasBulkCapacity(long sizeBytes) {
-    return (sizeBytes < MIN_PAUSED_BYTES || context.getNowNanos() >= bulkPauseEndNanos)
-        && getRaftGroup().hasBulkCapacity();
-  }
+  public boolean hasBulkCapacity() { return getRaftGroup().hasBulkCapacity(); }
 
-  /** Makes large entries wait for at least {@code durationNanos} from now. */
-  void pauseBulkWrites(long durationNanos) {
-    bulkPauseEndNanos = Math.max(bulkPauseEndNanos, context.getNowNanos() + durationNanos);
-  }
+@Override
+public boolean areLoadsPaused() { return context.loadPause().isPaused(); }
 
-  void resumeBulkWrites() {
-    bulkPauseEndNanos = Long.MIN_VALUE;
-  }
-
-  @Override
+@Override
   public long getTerm() {
     return getRaftGroup().getTerm();
   }

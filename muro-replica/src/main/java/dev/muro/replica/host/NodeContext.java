@@ -16,7 +16,7 @@ record NodeContext(
     Store store,
     GossipDirectory directory,
     StoreFlusher flusher,
-    BackgroundWork background,
+    BackgroundWork background, LoadPause loadPause,
     Supplier<DiskSpace> diskSpace) {
 
   NodeId self() {

@@ -33,15 +33,12 @@ final class OperationRunner {
   private static final long LEARNER_GRACE_NANOS = SECONDS.toNanos(10);
 
   /**
-   * A load keeps seconds of entries in flight, behind which no follower catches up. So large
-   * entries wait for an operation, for at most the time that the move of a small group takes.
-   */
-  private static final long BULK_PAUSE_NANOS = SECONDS.toNanos(8);
+   * The longest {@link LoadPause} of one operation: the time that the move of a small group takes.
+*/private static final long BULK_PAUSE_NANOS = SECONDS.toNanos(8);
 
-  /** After a split, they wait this long in both groups for the next split or a move. */
-  static final long SPLIT_PAUSE_NANOS = MILLISECONDS.toNanos(1500);
+  
 
-  private final NodeContext context;
+private final NodeContext context;
   private final Map<GroupId, Execution> executions = new LinkedHashMap<>();
 
   /**
@@ -80,7 +77,7 @@ final class OperationRunner {
     Execution started = new Execution(replica, request, createOperation.get());
     executions.put(request.groupId(), started);
     CompletableFuture<Outcome> outcome = started.awaitOutcome();
-    replica.pauseBulkWrites(BULK_PAUSE_NANOS);
+    context.loadPause().extendPause(request.groupId(), BULK_PAUSE_NANOS);
     started.step();
     return outcome;
   }
@@ -160,12 +157,9 @@ final class OperationRunner {
     void finish(Outcome outcome) {
       finished = true;
       operation.close();
-      replica.resumeBulkWrites();
-      if (outcome instanceof AdminProtocol.SplitDone) {
-        replica.pauseBulkWrites(SPLIT_PAUSE_NANOS);
-      }
+      context.loadPause().awaitNextStep(request.groupId());
 
-      executions.remove(request.groupId(), this);
+executions.remove(request.groupId(), this);
       if (polls.isEmpty() && outcome instanceof Failed failure) {
         undeliveredFailures.put(request, failure);
         context.schedule(ABANDON_TIMEOUT_NANOS, () -> undeliveredFailures.remove(request, failure));

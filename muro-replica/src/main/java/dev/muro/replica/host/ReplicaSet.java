@@ -101,7 +101,8 @@ final class ReplicaSet implements HostedReplica.Host {
     GroupId childId = child.descriptor().groupId();
     Invariants.check(!isPresent(childId), "split creates the existing group %s", childId);
     LOG.info("{} splits {} from {}", context.self(), childId, parent.getGroupId());
-    RaftGroup parentGroup = parent.getRaftGroup();
+    context.loadPause().awaitNextStep(childId);
+RaftGroup parentGroup = parent.getRaftGroup();
     openAfterFlush(
         child,
         parent.isLeaderRole(),
@@ -120,9 +121,9 @@ final class ReplicaSet implements HostedReplica.Host {
               reservations.remove(groupId);
               HostedReplica replica = openReplica(stored, opener);
               if (campaign) {
-                replica.pauseBulkWrites(
-                    stored.descriptor().generation() > 0 ? OperationRunner.SPLIT_PAUSE_NANOS : 0);
-                replica.getRaftGroup().campaign();
+                
+
+replica.getRaftGroup().campaign();
               }
             });
   }

@@ -58,6 +58,7 @@ public final class NodeServices {
   /** Link statistics cost time proportional to the cluster's size, so they are cached. */
   private static final long LINK_CACHE_NANOS = 100 * Timeouts.MILLISECOND;
 
+  private final LoadThrottle loadThrottle = new LoadThrottle();
   private final Environment environment;
   private final ClusterTopology topology;
   private final Transport transport;
@@ -275,4 +276,6 @@ public final class NodeServices {
     }
     return links.get(node);
   }
+
+public LoadThrottle getLoadThrottle() { return loadThrottle; }
 }

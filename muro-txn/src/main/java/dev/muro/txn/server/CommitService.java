@@ -1,5 +1,6 @@
 package dev.muro.txn.server;
 
+import dev.muro.txn.routing.LoadThrottle;
 import dev.muro.common.Bytes;
 import dev.muro.txn.lock.Lock;
 import dev.muro.txn.lock.LockHolder;
@@ -64,7 +65,24 @@ final class CommitService {
   }
 
   void commit(Request.Commit request, Call call) {
-    commit(request, List.of(), call);
+    List<Write> writes = request.part().writes();
+    if (writes.size() <= LoadThrottle.MAX_SMALL_WRITE_COUNT) {
+      commit(request, List.of(), call);
+    } else if (mayStartLoad(writes) || prepares.isRefused(request.id())) {
+      long startNanos = node.getMonotonicNanos();
+      commit(request, List.of(), call);
+      node.getLoadThrottle().recordCommit(startNanos, node.getMonotonicNanos());
+    } else {
+      holdCommit(request, call, () -> mayStartLoad(writes));
+    }
+  }
+
+  private boolean mayStartLoad(List<Write> writes) {
+    if (group.replica().areLoadsPaused() || !node.getLoadThrottle().mayStart(node.getMonotonicNanos())) {
+      log.scheduleCapacityPoll();
+      return false;
+    }
+    return log.hasCapacity(writes);
   }
 
   /** Ends the locks and the waiting requests of {@code transaction}, unless it has prepared. */
@@ -157,7 +175,11 @@ final class CommitService {
     if (admissible.getAsBoolean()) {
       return true;
     }
-    heldCommits.put(request.id().transaction(), call);
+    holdCommit(request, call, admissible);
+return false; }
+
+private void holdCommit(Request.Commit request, Call call, BooleanSupplier admissible) {
+heldCommits.put(request.id().transaction(), call);
     group
         .waitList()
         .waitUntil(
@@ -165,11 +187,7 @@ final class CommitService {
             admissible,
             () -> {
               if (heldCommits.remove(request.id().transaction(), call)) {
-                commit(request, call);
-              }
-            });
-    return false;
-  }
+                commit(request, call); } }); }
 
   private void commitUnderLocks(
       Request.Commit request,

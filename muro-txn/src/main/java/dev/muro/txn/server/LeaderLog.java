@@ -251,10 +251,12 @@ final class LeaderLog {
     long sizeBytes = SortedWrites.computeSizeBytes(writes);
     if (sizeBytes <= RaftGroup.BULK_COMMAND_BYTES
         || (unappliedBytes < MAX_UNAPPLIED_BULK_BYTES
-            && group.replica().hasBulkCapacity(sizeBytes))) {
-      return hasCapacity();
-    }
-    if (!capacityPollScheduled) {
+            && group.replica().hasBulkCapacity())) {
+      return hasCapacity(); }
+ scheduleCapacityPoll(); return false; }
+
+/** Wakes the waiters soon, since no event reports the end of a pause or a voter's progress. */
+void scheduleCapacityPoll() { if (!capacityPollScheduled) {
       capacityPollScheduled = true;
       group
           .node()
@@ -262,11 +264,7 @@ final class LeaderLog {
               CAPACITY_POLL_NANOS,
               () -> {
                 capacityPollScheduled = false;
-                group.waitList().wakeWaiters();
-              });
-    }
-    return false;
-  }
+                group.waitList().wakeWaiters(); }); } }
 
   /** Drops the applied entries and answers their calls. */
   void completeAppliedEntries() {
