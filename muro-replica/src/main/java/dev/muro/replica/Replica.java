@@ -37,14 +37,15 @@ public interface Replica {
   /** Returns the most disk space that a quorum of voters has. Valid while {@link #hasLease()}. */
   DiskSpace getQuorumDiskSpace();
 
+  /** See {@link dev.muro.raft.RaftGroup#hasBulkCapacity}. */
+  boolean hasBulkCapacity();
+
   /**
-   * See {@link dev.muro.raft.RaftGroup#hasBulkCapacity}. */
-boolean hasBulkCapacity();
+   * Returns whether large commits should wait, because this node is splitting or moving a group.
+   */
+  boolean areLoadsPaused();
 
-/** Returns whether large commits should wait, because this node is splitting or moving a group. */
-boolean areLoadsPaused();
-
-long getTerm();
+  long getTerm();
 
   @Nullable NodeId getLeaderHint();
 

@@ -23,6 +23,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Places a key range at the site that bulk-loads it, while the range is small. It is a first guess,
@@ -34,8 +35,8 @@ final class BulkLoadPlanner {
 
   private static final int MIN_SAMPLES_PER_PART = 4;
 
-  /** One node loads a smaller family within seconds. */
-  private static final long MIN_SCATTERED_BYTES = 1L << 20;
+  /** One node keeps up with a load whose recent samples have fewer bytes. */
+  private static final long MIN_SCATTERED_BYTES = 4L << 20;
 
   private final RoundContext round;
   private final List<Span> loadedFamilySpans;
@@ -73,7 +74,10 @@ final class BulkLoadPlanner {
                 .flatMap(family -> Families.toSpans(family, Bytes.EMPTY, null).stream())
                 .toList());
     LoadedRanges loaded = new LoadedRanges(workload.bulkBatches(), round.cluster.families());
-    scatteredCuts = loaded.findScatteredCuts();
+    scatteredCuts =
+        writes.stream().mapToLong(KeyAccess::byteCount).sum() >= MIN_SCATTERED_BYTES
+            ? loaded.findScatteredCuts()
+            : Map.of();
     for (LoadedRanges.Range range : loaded.findRanges()) {
       Map<GroupId, GroupState> owners = new TreeMap<>();
       range.keys().stream()
@@ -99,9 +103,7 @@ final class BulkLoadPlanner {
     // The owner of the last keys receives all new tables, whatever its other tables need.
     if (!hasClients || group.spans().getLast().end().equals(Span.USER.end())) {
       followLoaders(group);
-      if (round.isIdle(group)) {
-        cutScatteredFamilies(group);
-      }
+
       if (hasClients && round.isIdle(group)) {
         separateLoadedFamilies(group);
       }
@@ -116,21 +118,17 @@ final class BulkLoadPlanner {
     }
   }
 
-  private void cutScatteredFamilies(GroupState group) {
+  private List<List<Span>> findScatteredParts(GroupState group) {
     List<List<Span>> parts = new ArrayList<>();
     scatteredCuts.forEach(
         (family, cuts) -> {
           List<Span> spans = SpanSets.normalize(Families.toSpans(family, Bytes.EMPTY, null));
           if (SpanSets.subtract(spans, SpanSets.intersect(loadedFamilySpans, group.spans()))
-                  .isEmpty()
-              && sumKeySpaceBytes(group, spans) >= MIN_SCATTERED_BYTES) {
+              .isEmpty()) {
             parts.addAll(cuts.listParts(family, group));
           }
         });
-    if (parts.size() > 1) {
-      parts.forEach(part -> round.histories.createPartHistory(part).allowSpreading());
-      round.splitGroup(group, parts, "spread the keys that all sites load", 0);
-    }
+    return parts.size() > 1 ? parts : List.of();
   }
 
   private long sumKeySpaceBytes(GroupState group, List<Span> spans) {
@@ -149,13 +147,17 @@ final class BulkLoadPlanner {
       history.recordFirstLoader(parts.pollLastEntry().getKey());
     }
     SiteId loader = history.getLoaderSite();
-    if (!parts.isEmpty()) {
+    List<List<Span>> scatteredParts = findScatteredParts(group);
+    if (!parts.isEmpty() || !scatteredParts.isEmpty()) {
+      scatteredParts.forEach(part -> round.histories.createPartHistory(part).allowSpreading());
       parts.forEach(
           (site, spans) -> round.histories.createPartHistory(spans).recordFirstLoader(site));
       round.splitGroup(
           group,
-          List.copyOf(parts.values()),
-          "separate the rows that are loaded from "
+          Stream.concat(parts.values().stream(), scatteredParts.stream()).toList(),
+          "separate "
+              + scatteredParts.size()
+              + " ranges that all sites load, and the rows that are loaded from "
               + parts.keySet().stream().map(round.topology::getSiteName).toList(),
           0);
     } else if (round.topology.getSiteOf(group.assignment().leader()).equals(loader)) {

@@ -170,9 +170,11 @@ final class MoveHistory {
     return provenLeader == null && (maySpread || loaderSite != null);
   }
 
-  boolean hasRecentOutage() { return !outageSeconds.isEmpty(); }
+  boolean hasRecentOutage() {
+    return !outageSeconds.isEmpty();
+  }
 
-boolean hasSpread() {
+  boolean hasSpread() {
     return hasSpread;
   }
 

@@ -179,7 +179,9 @@ final class PlacementPlanner {
   private boolean considerSplit(MoveOption best) {
     // During and after an outage, displaced clients look like a part of their own.
     List<Fragmenter.Part> parts =
-        hasUnavailableCopy(current) || (history.hasProvenLeader() && history.hasRecentOutage()) || !options.getGroup().traffic().isSignificant()
+        hasUnavailableCopy(current)
+                || (history.hasProvenLeader() && history.hasRecentOutage())
+                || !options.getGroup().traffic().isSignificant()
             ? List.of()
             : new Fragmenter(round.cluster, search)
                 .findParts(state, options.getGroup().observations(), best.target());

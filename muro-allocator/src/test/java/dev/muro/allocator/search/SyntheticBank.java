@@ -73,7 +73,7 @@ final class SyntheticBank {
           List.of(
               createKey(ACCOUNTS, (long) region, drawCustomer(1)),
               createKey(ACCOUNT_INDEX, random.nextLong(1_000_003)))) {
-        accesses.add(new KeyAccess(key, Kind.BULK_WRITE, COMMIT_ROUND, 100));
+        accesses.add(new KeyAccess(key, Kind.BULK_WRITE, COMMIT_ROUND, 30_000));
       }
     }
     return new OperationSample(1, accesses);

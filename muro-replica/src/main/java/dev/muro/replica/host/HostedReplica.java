@@ -61,10 +61,8 @@ final class HostedReplica implements Replica, StateMachine {
 
   private static final Codec<Command> COMMAND_CODEC = Codec.ofStored(Command.class);
 
-  
+  private final NodeContext context;
 
-private final NodeContext context;
-  
   private final Host host;
   private final BufferedEncoder<Command> encoder = new BufferedEncoder<>(COMMAND_CODEC);
   private final Bytes positionKey;
@@ -464,12 +462,16 @@ private final NodeContext context;
   }
 
   @Override
-  public boolean hasBulkCapacity() { return getRaftGroup().hasBulkCapacity(); }
+  public boolean hasBulkCapacity() {
+    return getRaftGroup().hasBulkCapacity();
+  }
 
-@Override
-public boolean areLoadsPaused() { return context.loadPause().isPaused(); }
+  @Override
+  public boolean areLoadsPaused() {
+    return context.loadPause().isPaused();
+  }
 
-@Override
+  @Override
   public long getTerm() {
     return getRaftGroup().getTerm();
   }

@@ -1,11 +1,15 @@
 package dev.muro.replica.host;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.concurrent.TimeUnit;
 import dev.muro.common.GroupId;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
-/** Whether the large commits of all groups wait, because this node is splitting or moving one. They would fill the log and the node loop for seconds, and the change would time out behind them. */
+
+/**
+ * Whether the large commits of all groups wait, because this node is splitting or moving one. They
+ * would fill the log and the node loop for seconds, and the change would time out behind them.
+ */
 final class LoadPause {
   /** The next step of a move, or the next move, usually follows within this time. */
   private static final long STEP_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
@@ -18,7 +22,8 @@ final class LoadPause {
   }
 
   boolean isPaused() {
-removeExpired(); return !endNanosByGroup.isEmpty();
+    removeExpired();
+    return !endNanosByGroup.isEmpty();
   }
 
   /** Pauses for a change of {@code groupId}, for at least {@code durationNanos} from now. */
@@ -32,5 +37,7 @@ removeExpired(); return !endNanosByGroup.isEmpty();
     endNanosByGroup.put(groupId, nowNanos.getAsLong() + STEP_GAP_NANOS);
   }
 
-private void removeExpired() { endNanosByGroup.values().removeIf(endNanos -> endNanos <= nowNanos.getAsLong()); }
+  private void removeExpired() {
+    endNanosByGroup.values().removeIf(endNanos -> endNanos <= nowNanos.getAsLong());
+  }
 }

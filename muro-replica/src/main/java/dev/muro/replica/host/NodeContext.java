@@ -16,7 +16,8 @@ record NodeContext(
     Store store,
     GossipDirectory directory,
     StoreFlusher flusher,
-    BackgroundWork background, LoadPause loadPause,
+    BackgroundWork background,
+    LoadPause loadPause,
     Supplier<DiskSpace> diskSpace) {
 
   NodeId self() {

@@ -34,11 +34,10 @@ final class OperationRunner {
 
   /**
    * The longest {@link LoadPause} of one operation: the time that the move of a small group takes.
-*/private static final long BULK_PAUSE_NANOS = SECONDS.toNanos(8);
+   */
+  private static final long BULK_PAUSE_NANOS = SECONDS.toNanos(8);
 
-  
-
-private final NodeContext context;
+  private final NodeContext context;
   private final Map<GroupId, Execution> executions = new LinkedHashMap<>();
 
   /**
@@ -159,7 +158,7 @@ private final NodeContext context;
       operation.close();
       context.loadPause().awaitNextStep(request.groupId());
 
-executions.remove(request.groupId(), this);
+      executions.remove(request.groupId(), this);
       if (polls.isEmpty() && outcome instanceof Failed failure) {
         undeliveredFailures.put(request, failure);
         context.schedule(ABANDON_TIMEOUT_NANOS, () -> undeliveredFailures.remove(request, failure));

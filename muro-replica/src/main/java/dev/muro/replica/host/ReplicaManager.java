@@ -82,7 +82,8 @@ public final class ReplicaManager {
             new GossipDirectory(
                 environment, transport, store, peers, InitialLayout.createRoutes(topology)),
             new StoreFlusher(environment.loop(), background, store, raft::getDiskSpace),
-            background, new LoadPause(environment.clock()::getMonotonicNanos),
+            background,
+            new LoadPause(environment.clock()::getMonotonicNanos),
             raft::getDiskSpace);
 
     adminRpc =

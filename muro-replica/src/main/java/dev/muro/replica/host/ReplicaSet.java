@@ -102,7 +102,7 @@ final class ReplicaSet implements HostedReplica.Host {
     Invariants.check(!isPresent(childId), "split creates the existing group %s", childId);
     LOG.info("{} splits {} from {}", context.self(), childId, parent.getGroupId());
     context.loadPause().awaitNextStep(childId);
-RaftGroup parentGroup = parent.getRaftGroup();
+    RaftGroup parentGroup = parent.getRaftGroup();
     openAfterFlush(
         child,
         parent.isLeaderRole(),
@@ -121,9 +121,8 @@ RaftGroup parentGroup = parent.getRaftGroup();
               reservations.remove(groupId);
               HostedReplica replica = openReplica(stored, opener);
               if (campaign) {
-                
 
-replica.getRaftGroup().campaign();
+                replica.getRaftGroup().campaign();
               }
             });
   }

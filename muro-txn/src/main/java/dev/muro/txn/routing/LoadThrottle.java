@@ -1,8 +1,11 @@
 package dev.muro.txn.routing;
 
 import dev.muro.txn.protocol.Timeouts;
+
 /**
- * Spaces the large commits of all groups of a node. Each takes the node loop for tens of milliseconds, so a queue of them would delay heartbeats and resolutions past their timeouts. Confined to the loop.
+ * Spaces the large commits of all groups of a node. Each takes the node loop for tens of
+ * milliseconds, so a queue of them would delay heartbeats and resolutions past their timeouts.
+ * Confined to the loop.
  */
 public final class LoadThrottle {
   /** A commit with more writes is part of a load. */

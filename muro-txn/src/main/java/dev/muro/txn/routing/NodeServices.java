@@ -277,5 +277,7 @@ public final class NodeServices {
     return links.get(node);
   }
 
-public LoadThrottle getLoadThrottle() { return loadThrottle; }
+  public LoadThrottle getLoadThrottle() {
+    return loadThrottle;
+  }
 }

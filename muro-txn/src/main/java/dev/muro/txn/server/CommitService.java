@@ -1,6 +1,5 @@
 package dev.muro.txn.server;
 
-import dev.muro.txn.routing.LoadThrottle;
 import dev.muro.common.Bytes;
 import dev.muro.txn.lock.Lock;
 import dev.muro.txn.lock.LockHolder;
@@ -13,6 +12,7 @@ import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.TransactionId;
 import dev.muro.txn.protocol.Write;
+import dev.muro.txn.routing.LoadThrottle;
 import dev.muro.txn.routing.NodeServices;
 import dev.muro.txn.state.Command;
 import java.util.ArrayList;
@@ -78,7 +78,8 @@ final class CommitService {
   }
 
   private boolean mayStartLoad(List<Write> writes) {
-    if (group.replica().areLoadsPaused() || !node.getLoadThrottle().mayStart(node.getMonotonicNanos())) {
+    if (group.replica().areLoadsPaused()
+        || !node.getLoadThrottle().mayStart(node.getMonotonicNanos())) {
       log.scheduleCapacityPoll();
       return false;
     }
@@ -176,10 +177,11 @@ final class CommitService {
       return true;
     }
     holdCommit(request, call, admissible);
-return false; }
+    return false;
+  }
 
-private void holdCommit(Request.Commit request, Call call, BooleanSupplier admissible) {
-heldCommits.put(request.id().transaction(), call);
+  private void holdCommit(Request.Commit request, Call call, BooleanSupplier admissible) {
+    heldCommits.put(request.id().transaction(), call);
     group
         .waitList()
         .waitUntil(
@@ -187,7 +189,10 @@ heldCommits.put(request.id().transaction(), call);
             admissible,
             () -> {
               if (heldCommits.remove(request.id().transaction(), call)) {
-                commit(request, call); } }); }
+                commit(request, call);
+              }
+            });
+  }
 
   private void commitUnderLocks(
       Request.Commit request,

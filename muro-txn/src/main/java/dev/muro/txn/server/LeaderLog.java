@@ -250,13 +250,16 @@ final class LeaderLog {
   boolean hasCapacity(List<Write> writes) {
     long sizeBytes = SortedWrites.computeSizeBytes(writes);
     if (sizeBytes <= RaftGroup.BULK_COMMAND_BYTES
-        || (unappliedBytes < MAX_UNAPPLIED_BULK_BYTES
-            && group.replica().hasBulkCapacity())) {
-      return hasCapacity(); }
- scheduleCapacityPoll(); return false; }
+        || (unappliedBytes < MAX_UNAPPLIED_BULK_BYTES && group.replica().hasBulkCapacity())) {
+      return hasCapacity();
+    }
+    scheduleCapacityPoll();
+    return false;
+  }
 
-/** Wakes the waiters soon, since no event reports the end of a pause or a voter's progress. */
-void scheduleCapacityPoll() { if (!capacityPollScheduled) {
+  /** Wakes the waiters soon, since no event reports the end of a pause or a voter's progress. */
+  void scheduleCapacityPoll() {
+    if (!capacityPollScheduled) {
       capacityPollScheduled = true;
       group
           .node()
@@ -264,7 +267,10 @@ void scheduleCapacityPoll() { if (!capacityPollScheduled) {
               CAPACITY_POLL_NANOS,
               () -> {
                 capacityPollScheduled = false;
-                group.waitList().wakeWaiters(); }); } }
+                group.waitList().wakeWaiters();
+              });
+    }
+  }
 
   /** Drops the applied entries and answers their calls. */
   void completeAppliedEntries() {
