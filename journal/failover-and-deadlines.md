@@ -29,6 +29,22 @@ Under the same load, a five-site `payday` changed no leader in its last 8 minute
 
 Not changed: the new leader of a group with read leases holds writes for 1.1 s after its election.
 
+### A lease of 500 ms
+
+To reach 1 s, I tried a lease of 500 ms, a promise of 556, an election timeout of 570, campaigns of 275 to 495, a ceiling
+lead of 500 to 750, a lock probe of 200 + 250, and 500 for a silent peer. The versions alternated on two 8-core virtual
+machines, each with a whole 3 × 1 cluster: `muro bench outage --rate 4000 --no-audits --seconds 36 --outage-seconds 14`.
+
+| Served again after, in s | Lease of 800 ms | 500 ms |
+|---|---|---|
+| Pause: other sites | 1.53, 1.33 | 1.17, 1.27 |
+| Pause: the site's own clients | 7.23, 1.54 | 1.92, 1.99 |
+| Kill: other sites | 1.38, 1.17 | 1.06, 1.11 |
+| Kill: the site's own clients | 1.82, 1.38 | 1.43, 1.36 |
+
+In the run of 7.23 s, a node refused transactions as overloaded. The shorter lease gains 0.2 s and still misses 1 s. It
+would double the ceiling entries of idle groups, and turn a stall of 0.5 s into an election, so I kept 800 ms.
+
 ## The deadline
 
 Timeouts belonged to a transaction or a snapshot, so each retry, catalog fetch or shipped read could start another. The
