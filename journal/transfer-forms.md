@@ -54,3 +54,7 @@ less than 6 ms (`TellerRoundTripTest`), including the calls that began a new blo
 
 The first differential run showed that a replay takes new sequence values, so a failed `INSERT` leaves a gap of two. That is allowed, and
 documented.
+
+One manual fault run used three local sites with one node each. For 110 s, 18 `pgbench` clients mixed a function with a handler, savepoints
+and a data-modifying `WITH`, while two nodes were killed in turn and one site was cut off. None of 4,000 idempotency keys was applied twice, the
+5,277 generated keys were distinct, and each balance equalled its postings.

@@ -39,3 +39,8 @@ DROP INDEX logins_person_expr_expr1_idx
 ALTER TABLE logins DROP COLUMN closed
 DROP INDEX logins_lower_idx
 DROP TABLE logins, people
+ALTER TABLE IF EXISTS people DROP CONSTRAINT IF EXISTS people_parent
+CREATE TABLE people (id int PRIMARY KEY, parent int)
+ALTER TABLE IF EXISTS ONLY people ADD CONSTRAINT people_parent FOREIGN KEY (parent) REFERENCES people
+INSERT INTO people VALUES (1, 2)
+DROP TABLE people

@@ -161,9 +161,7 @@ final class ReadWriteTransaction extends AbstractTransaction {
         services
             .schemaChanger()
             .changeOnline(
-                stored ->
-                    (BoundStatement.TableRewrite)
-                        statement.bindChange(stored, context.getEvaluationContext()),
+                stored -> statement.bindChange(stored, context.getEvaluationContext()),
                 change.getCommandTag(),
                 context);
       } else {

@@ -54,7 +54,7 @@ public final class SchemaChanger {
    * @param binder binds the statement to a catalog; it may be called several times
    */
   public void changeOnline(
-      Function<StoredCatalog, BoundStatement.TableRewrite> binder,
+      Function<StoredCatalog, BoundStatement.SchemaChange> binder,
       String commandTag,
       StatementContext context) {
     List<Notice> notices = new ArrayList<>();

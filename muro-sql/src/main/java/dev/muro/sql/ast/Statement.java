@@ -164,6 +164,10 @@ public sealed interface Statement {
   /** ALTER TABLE. */
   record AlterTable(QualifiedName table, List<TableAction> actions) implements SchemaStatement {}
 
+  /** ALTER TABLE IF EXISTS. */
+  record IfTableExists(QualifiedName table, SchemaStatement alteration)
+      implements SchemaStatement {}
+
   /** {@code ALTER TABLE ... SET (name = value, ...)}. */
   record SetTableParameters(QualifiedName table, Map<String, String> parameters)
       implements SchemaStatement {}

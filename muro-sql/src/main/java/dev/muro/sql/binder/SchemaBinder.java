@@ -87,6 +87,10 @@ final class SchemaBinder {
                   context.getRelations().catalog(),
                   context.getRelations().resolveTable(alter.table()))
               .bindActions(alter.actions());
+      case Statement.IfTableExists(var table, var alteration) ->
+          context.getRelations().catalog().containsName(RelationResolver.getUserObjectName(table))
+              ? bindChange(alteration)
+              : skipAlteration(table);
       case Statement.SetTableParameters set ->
           new BoundStatement.SetLayout(
               new LayoutBinder(context.getRelations().resolveTable(set.table()), set.parameters())
@@ -381,5 +385,17 @@ final class SchemaBinder {
       name = base + number;
     }
     return name;
+  }
+
+  private static BoundStatement.SchemaChange skipAlteration(QualifiedName table) {
+    CatalogEdit reportAbsence =
+        (catalog, notices) -> {
+          notices.accept(
+              new BoundStatement.Notice(
+                  SqlState.SUCCESSFUL_COMPLETION,
+                  "relation \"" + table.name() + "\" does not exist, skipping"));
+          return catalog;
+        };
+    return new BoundStatement.ObjectChange("ALTER TABLE", List.of(reportAbsence));
   }
 }

@@ -18,7 +18,7 @@ import java.util.Map;
 record AlterTableParser(
     TokenStream tokens, ExpressionParser expressions, SchemaParser definitions) {
 
-  Statement parseAlteration(QualifiedName table) {
+  Statement.SchemaStatement parseAlteration(QualifiedName table) {
     if (tokens.accept("set", "(")) {
       Map<String, String> parameters = new LinkedHashMap<>();
       do {

@@ -67,10 +67,11 @@ final class SchemaParser {
     if (!tokens.accept("table")) {
       throw SqlErrors.createUnsupported("ALTER " + tokens.parseLabel().toUpperCase(Locale.ROOT));
     }
-    if (tokens.isAt("if", "exists")) {
-      throw SqlErrors.createUnsupported("ALTER TABLE IF EXISTS");
-    }
-    return new AlterTableParser(tokens, expressions, this).parseAlteration(parseTableName());
+    boolean ifExists = tokens.accept("if", "exists");
+    QualifiedName table = parseTableName();
+    Statement.SchemaStatement alteration =
+        new AlterTableParser(tokens, expressions, this).parseAlteration(table);
+    return ifExists ? new Statement.IfTableExists(table, alteration) : alteration;
   }
 
   boolean isAtTableConstraint() {
