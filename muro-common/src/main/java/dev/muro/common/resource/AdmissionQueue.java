@@ -98,16 +98,12 @@ public final class AdmissionQueue {
 
   /** Returns a permit, or null if the request must {@link #enqueueRequest wait}. */
   public @Nullable Permit tryAdmit(AdmissionClass type) {
-    // A remote read ends before the next is decoded, so only the tick shows a backlog of them.
-    if (started
-        && (waitingCount.get() > 0
-            || !hasFreePermit()
-            || (type != AdmissionClass.LOCAL_TRANSACTION
-                && monotonicNanos.getAsLong() - lastTickNanos > OVERDUE_TICK_NANOS))) {
-      return null;
-    }
-    return issuePermit();
-  }
+// A remote read ends before the next is decoded, so only the tick shows a backlog of them.
+boolean isLoopBehind = type != AdmissionClass.LOCAL_TRANSACTION && monotonicNanos.getAsLong() - lastTickNanos > OVERDUE_TICK_NANOS;
+boolean isPrepare = type == AdmissionClass.REMOTE_PREPARE;
+boolean isFirst = isPrepare ? getQueue(type).isEmpty() : waitingCount.get() == 0;
+return !started || (isFirst && !isLoopBehind && hasFreePermit(isPrepare)) ? issuePermit() : null;
+}
 
   /** Returns the decision, which completes on any thread. The caller may complete it to cancel. */
   public CompletableFuture<Admission> enqueueRequest(AdmissionClass type) {
@@ -198,7 +194,7 @@ public final class AdmissionQueue {
 
   /** Concurrent calls may exceed the limit by one each, which is harmless. */
   private void admitWaiters() {
-    while (waitingCount.get() > 0 && hasFreePermit()) {
+    while (waitingCount.get() > 0 && hasFreePermit(!getQueue(AdmissionClass.REMOTE_PREPARE).isEmpty())) {
       Waiter waiter = pollWaiter();
       if (waiter == null) {
         return;
@@ -234,8 +230,11 @@ public final class AdmissionQueue {
     return permit;
   }
 
-  private boolean hasFreePermit() {
-    return runningCount.get() < limit.getLimit();
+  /**
+ * Prepares may use twice the limit. Two nodes could otherwise give all permits to their own
+ * transactions, whose prepares then wait at the other node.
+ */
+private boolean hasFreePermit(boolean hasPrepare) { return runningCount.get() < limit.getLimit() * (hasPrepare ? 2 : 1);
   }
 
   private void returnPermit(Permit permit) {
