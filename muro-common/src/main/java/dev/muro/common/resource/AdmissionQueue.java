@@ -98,12 +98,16 @@ public final class AdmissionQueue {
 
   /** Returns a permit, or null if the request must {@link #enqueueRequest wait}. */
   public @Nullable Permit tryAdmit(AdmissionClass type) {
-// A remote read ends before the next is decoded, so only the tick shows a backlog of them.
-boolean isLoopBehind = type != AdmissionClass.LOCAL_TRANSACTION && monotonicNanos.getAsLong() - lastTickNanos > OVERDUE_TICK_NANOS;
-boolean isPrepare = type == AdmissionClass.REMOTE_PREPARE;
-boolean isFirst = isPrepare ? getQueue(type).isEmpty() : waitingCount.get() == 0;
-return !started || (isFirst && !isLoopBehind && hasFreePermit(isPrepare)) ? issuePermit() : null;
-}
+    // A remote read ends before the next is decoded, so only the tick shows a backlog of them.
+    boolean isLoopBehind =
+        type != AdmissionClass.LOCAL_TRANSACTION
+            && monotonicNanos.getAsLong() - lastTickNanos > OVERDUE_TICK_NANOS;
+    boolean isPrepare = type == AdmissionClass.REMOTE_PREPARE;
+    boolean isFirst = isPrepare ? getQueue(type).isEmpty() : waitingCount.get() == 0;
+    return !started || (isFirst && !isLoopBehind && hasFreePermit(isPrepare))
+        ? issuePermit()
+        : null;
+  }
 
   /** Returns the decision, which completes on any thread. The caller may complete it to cancel. */
   public CompletableFuture<Admission> enqueueRequest(AdmissionClass type) {
@@ -194,7 +198,8 @@ return !started || (isFirst && !isLoopBehind && hasFreePermit(isPrepare)) ? issu
 
   /** Concurrent calls may exceed the limit by one each, which is harmless. */
   private void admitWaiters() {
-    while (waitingCount.get() > 0 && hasFreePermit(!getQueue(AdmissionClass.REMOTE_PREPARE).isEmpty())) {
+    while (waitingCount.get() > 0
+        && hasFreePermit(!getQueue(AdmissionClass.REMOTE_PREPARE).isEmpty())) {
       Waiter waiter = pollWaiter();
       if (waiter == null) {
         return;
@@ -231,10 +236,11 @@ return !started || (isFirst && !isLoopBehind && hasFreePermit(isPrepare)) ? issu
   }
 
   /**
- * Prepares may use twice the limit. Two nodes could otherwise give all permits to their own
- * transactions, whose prepares then wait at the other node.
- */
-private boolean hasFreePermit(boolean hasPrepare) { return runningCount.get() < limit.getLimit() * (hasPrepare ? 2 : 1);
+   * Prepares may use twice the limit. Two nodes could otherwise give all permits to their own
+   * transactions, whose prepares then wait at the other node.
+   */
+  private boolean hasFreePermit(boolean hasPrepare) {
+    return runningCount.get() < limit.getLimit() * (hasPrepare ? 2 : 1);
   }
 
   private void returnPermit(Permit permit) {

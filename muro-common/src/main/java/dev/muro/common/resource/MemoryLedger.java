@@ -105,7 +105,9 @@ public final class MemoryLedger {
     if (!tryAdd(reservedBytes, bytes, limitBytes)) {
       return false;
     }
-    if (tryAdd(totalBytes, bytes, computeTotalLimit(limitBytes))) {
+    // A use that holds little may pass the soft total, or idle transactions would stop all scans.
+    boolean isSmallUse = reservedBytes.get() <= useLimitBytes / 4;
+    if (tryAdd(totalBytes, bytes, computeTotalLimit(isSmallUse ? useLimitBytes : limitBytes))) {
       if (use == MemoryUse.LEADERS || HeapGuard.PROCESS.tryAddReservation(bytes)) {
         return true;
       }

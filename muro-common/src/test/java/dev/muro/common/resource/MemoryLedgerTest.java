@@ -35,6 +35,14 @@ class MemoryLedgerTest {
   }
 
   @Test
+  void unusedKindMayGrowBeyondTheSoftTotal() {
+    new LedgerAccount(ledger, MemoryUse.TRANSACTIONS).growTo(8 * MIB);
+    new LedgerAccount(ledger, MemoryUse.LEADERS).growTo(MIB);
+    assertThat(first.tryGrowTo(2 * MIB)).isTrue();
+    assertThat(second.tryGrowTo(MIB)).isFalse();
+  }
+
+  @Test
   void closedAccountReservesNothing() {
     first.growTo(MIB);
     first.close();
