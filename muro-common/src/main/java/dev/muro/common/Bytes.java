@@ -1,5 +1,6 @@
 package dev.muro.common;
 
+import java.util.zip.CRC32C;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -134,7 +135,10 @@ public final class Bytes implements Comparable<Bytes> {
 
   @Override
   public int hashCode() {
-    return Arrays.hashCode(data);
+    // Arrays.hashCode gives three million consecutive integer keys only about 50,000 values.
+ CRC32C checksum = new CRC32C();
+ checksum.update(data, 0, data.length);
+ return (int) checksum.getValue();
   }
 
   @Override
