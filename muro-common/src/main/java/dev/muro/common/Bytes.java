@@ -1,6 +1,5 @@
 package dev.muro.common;
 
-import java.util.zip.CRC32C;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -8,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Objects;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable byte string in unsigned lexicographic order. */
@@ -136,9 +136,9 @@ public final class Bytes implements Comparable<Bytes> {
   @Override
   public int hashCode() {
     // Arrays.hashCode gives three million consecutive integer keys only about 50,000 values.
- CRC32C checksum = new CRC32C();
- checksum.update(data, 0, data.length);
- return (int) checksum.getValue();
+    CRC32C checksum = new CRC32C();
+    checksum.update(data, 0, data.length);
+    return (int) checksum.getValue();
   }
 
   @Override

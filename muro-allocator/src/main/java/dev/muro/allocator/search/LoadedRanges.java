@@ -8,11 +8,13 @@ import dev.muro.common.Bytes;
 import dev.muro.common.SiteId;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
+import dev.muro.types.KeyCodec;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Finds the key ranges that sites bulk-load side by side, each its own. */
 final class LoadedRanges {
@@ -107,7 +109,7 @@ final class LoadedRanges {
           last.equals(next) || (i > 0 && first.equals(runs.get(i - 1).getLast().firstValue()));
       if (run.size() >= MIN_RUN_LENGTH && !sharesValue && !first.isEmpty()) {
         // A loader of one value, such as a branch, stays within it; any other ascends to the next.
-        Bytes end = first.equals(last) ? first.prefixEnd() : next;
+        Bytes end = first.equals(last) ? findNextValue(first).orElse(next) : next;
         ranges.add(
             new Range(
                 run.getFirst().origin(),
@@ -118,5 +120,20 @@ final class LoadedRanges {
     return runs.size() > 1 && ranges.size() >= MIN_LONG_RUN_SHARE * runs.size()
         ? ranges
         : List.of();
+  }
+
+  /** Returns the value after {@code encoded}. A group's bounds must consist of whole values. */
+  private static Optional<Bytes> findNextValue(Bytes encoded) {
+    Optional<Bytes> next =
+        switch (KeyCodec.decode(encoded).getFirst()) {
+          case Long number -> Optional.of(KeyCodec.encode(number + 1));
+          case String text -> Optional.of(KeyCodec.encode(text + "\1"));
+          case null, default -> Optional.empty();
+        };
+    // The largest integer has no successor, and a descending column has another encoding.
+    return next.filter(
+        end ->
+            end.compareTo(encoded) > 0
+                && KeyCodec.encode(KeyCodec.decode(encoded).toArray()).equals(encoded));
   }
 }

@@ -2,7 +2,9 @@ package dev.muro.allocator.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.muro.catalog.StorageKeys;
 import dev.muro.common.SiteId;
+import dev.muro.types.KeyCodec;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -28,6 +30,12 @@ class BulkLoadPlacementTest extends SyntheticClusterTestBase {
     for (int region = 0; region < 41; region++) {
       assertThat(getRegionPlacement(region).leader()).isEqualTo(new SiteId(region));
     }
+    cluster.getGroups().stream()
+        .flatMap(group -> group.spans().stream())
+        .forEach(
+            span ->
+                assertThat(KeyCodec.decode(StorageKeys.getSuffix(span.start())))
+                    .hasSizeLessThan(2));
     // The index has six groups, and the initial group remains.
     assertThat(cluster.getGroups()).hasSize(41 + 6 + 1);
     assertThat(cluster.moves)
