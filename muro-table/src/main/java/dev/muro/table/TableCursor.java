@@ -140,6 +140,11 @@ public final class TableCursor {
     return matches;
   }
 
+  /** Returns whether {@link #readNext} would return null. */
+  public boolean isFinished() {
+    return pending.isEmpty() && readyMatches.isEmpty();
+  }
+
   /** Reads the cursor to its end. */
   List<@Nullable Object[]> readAllRows() {
     List<@Nullable Object[]> rows = new ArrayList<>();

@@ -1,5 +1,6 @@
 package dev.muro.exec.operator;
 
+import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TableLayout;
 import dev.muro.common.Bytes;
@@ -13,6 +14,7 @@ import dev.muro.table.TableScan;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,8 @@ final class RangeScanOperator implements ColumnOperator, TaskResource {
 
   private final ColumnOperator rows = new RowConverter(this::readRows);
   private @Nullable TableCursor cursor;
+  private Bytes cursorEnd = Bytes.EMPTY;
+  private int roundCount;
 
   /** The part of the current range that has one source, and what follows it in that range. */
   private ColumnOperator segment = rows;
@@ -89,13 +93,12 @@ final class RangeScanOperator implements ColumnOperator, TaskResource {
       // Rows are slower, but need no buffers for each slice.
       close();
     }
-    Bytes end = slices.isEmpty() || range.isEmpty() ? null : range.end();
-    for (int index = 0; index < slices.size() && end != null; index++) {
-      end = slices.get(index).findLocalEnd(new Span(range.start(), end));
-    }
+    Bytes end = findLocalEnd(range);
     remainder = new Span(end == null ? range.end() : end, range.end());
     if (end == null) {
       cursor = context.tableReader().scanSuffixes(scan, range);
+      cursorEnd = range.end();
+      roundCount = 0;
       return rows;
     }
     Span suffixes = new Span(range.start(), end);
@@ -106,12 +109,33 @@ final class RangeScanOperator implements ColumnOperator, TaskResource {
         : new ConcatenationOperator(inputs.size(), inputs::get);
   }
 
+  private @Nullable Bytes findLocalEnd(Span range) {
+    Bytes end = slices.isEmpty() || range.isEmpty() ? null : range.end();
+    for (int index = 0; index < slices.size() && end != null; index++) {
+      end = slices.get(index).findLocalEnd(new Span(range.start(), end));
+    }
+    return end;
+  }
+
   private @Nullable RowBatch readRows() {
     context.checkpoint();
     List<TableCursor.Match> matches = cursor == null ? null : cursor.readNext(REQUEST_ROWS);
     if (matches == null) {
       cursor = null;
       return null;
+    }
+    // A copy that lagged or waited for a prepare at the start can usually serve blocks soon after.
+    if (Integer.bitCount(++roundCount) == 1
+        && !matches.isEmpty()
+        && cursor != null
+        && !cursor.isFinished()) {
+      @Nullable Object[] lastRow = matches.getLast().getRow();
+      Bytes lastKey = (Bytes) Objects.requireNonNull(lastRow[lastRow.length - 1]);
+      Span unread = new Span(StorageKeys.getSuffix(lastKey).successor(), cursorEnd);
+      if (findLocalEnd(unread) != null) {
+        remainder = unread;
+        cursor = null;
+      }
     }
     return read.toOutputBatch(matches, context.evaluation());
   }
