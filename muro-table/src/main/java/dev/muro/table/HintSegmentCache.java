@@ -24,9 +24,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -64,8 +64,13 @@ final class HintSegmentCache {
   private final Rpc<Fetch, Fetched> rpc;
   private final long maxBytes;
 
-  /** By start key. Segments of different loads may overlap; the later start then decides. */
-  private final NavigableMap<Bytes, HintSegment> segments = new ConcurrentSkipListMap<>();
+  /**
+   * By start key. Segments of different loads may overlap; the later start then decides. Guarded by
+   * this.
+   */
+  private final NavigableMap<Bytes, HintSegment> segments = new TreeMap<>();
+
+  private volatile HintSegmentIndex segmentIndex = new HintSegmentIndex(List.of());
 
   /** Several children tend to ask for one segment at once. */
   private final Map<Fetch, CompletableFuture<List<HintSegment>>> runningFetches =
@@ -94,8 +99,7 @@ final class HintSegmentCache {
   }
 
   @Nullable HintSegment findSegment(Bytes key) {
-    Map.Entry<Bytes, HintSegment> floor = segments.floorEntry(key);
-    return floor != null && floor.getValue().span().contains(key) ? floor.getValue() : null;
+    return segmentIndex.findSegment(key);
   }
 
   /** Returns consecutive segments, at least one, and keeps them if there is memory. Blocking. */
@@ -123,7 +127,7 @@ final class HintSegmentCache {
           fetchFromParent(fetch)
               .orElseGet(
                   () -> collectSegments(fetch.span(), key -> readIndex(key, fetch.span().end())));
-      fetched.forEach(this::storeSegment);
+      storeSegments(fetched);
       result.complete(fetched);
     } catch (RuntimeException e) {
       result.completeExceptionally(e);
@@ -141,6 +145,7 @@ final class HintSegmentCache {
         sizeBytes -= segment.getSizeBytes();
       }
     }
+    segmentIndex = new HintSegmentIndex(segments.values());
   }
 
   private static List<HintSegment> collectSegments(
@@ -197,7 +202,12 @@ final class HintSegmentCache {
     return sizeBytes + segment.getSizeBytes() <= maxBytes;
   }
 
-  private synchronized void storeSegment(HintSegment segment) {
+  private synchronized void storeSegments(List<HintSegment> fetched) {
+    fetched.forEach(this::storeSegment);
+    segmentIndex = new HintSegmentIndex(segments.values());
+  }
+
+  private void storeSegment(HintSegment segment) {
     Collection<HintSegment> previous =
         segments.subMap(segment.span().start(), segment.span().end()).values();
     long newSizeBytes =
@@ -205,9 +215,8 @@ final class HintSegmentCache {
             + segment.getSizeBytes()
             - previous.stream().mapToLong(HintSegment::getSizeBytes).sum();
     if (newSizeBytes <= maxBytes) {
-      // The new segment comes first, so that its keys are never without hints.
+      previous.clear();
       segments.put(segment.span().start(), segment);
-      segments.subMap(segment.span().start(), false, segment.span().end(), false).clear();
       sizeBytes = newSizeBytes;
     }
   }

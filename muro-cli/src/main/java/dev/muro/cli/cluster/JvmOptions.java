@@ -31,6 +31,9 @@ public final class JvmOptions {
           "--enable-native-access=ALL-UNNAMED",
           "--sun-misc-unsafe-memory-access=allow",
           "-XX:+ExitOnOutOfMemoryError",
+          // The detector records stack traces on the network threads.
+          "-Dio.netty.leakDetection.level=disabled",
+
           // The performance counters are a mapped file, whose writeback can stall a safepoint.
           "-XX:+PerfDisableSharedMem");
 
@@ -143,7 +146,6 @@ public final class JvmOptions {
             "-XX:+AlwaysPreTouch",
             "-Xmx768m",
             "-XX:MaxTenuringThreshold=1",
-            "-Dio.netty.leakDetection.level=disabled",
             "-XX:MaxDirectMemorySize=1g"));
     return options;
   }
