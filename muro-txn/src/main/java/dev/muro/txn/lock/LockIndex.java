@@ -214,4 +214,6 @@ final class LockIndex {
       }
     }
   }
+
+int getLockedKeyCount() { return lockedKeys.size(); }
 }

@@ -273,4 +273,6 @@ public final class LockTable {
         ? null
         : oldest;
   }
+
+public int getLockedKeyCount() { return heldLocks.getLockedKeyCount(); }
 }
