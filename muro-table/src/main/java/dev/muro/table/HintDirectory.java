@@ -5,6 +5,7 @@ import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
+import dev.muro.common.Clock;
 import dev.muro.common.Environment;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
@@ -21,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -72,13 +74,22 @@ public final class HintDirectory implements KeyHints {
    */
   private static final int MIN_STABLE_CALL_COUNT = 2;
 
+  /** A load takes cached segments of up to twice this age. Older ones may lack many rows. */
+  private static final long MAX_AGE_STEP_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+  /** A load that finds this multiple of the previous one's entries may have missed later rows. */
+  private static final double UNSETTLED_GROWTH_FACTOR = 1.005;
+
+  private record LoadResult(long entryCount, long missBudget, boolean hasGrown) {}
+
   private record Growth(double preloadedRowCount, double lastRowCount, int stableCallCount) {}
 
   private final long maxPreloadedEntryCount;
-  private final Map<Integer, Long> loadedEntryCounts = new ConcurrentHashMap<>();
+  private final Map<Integer, LoadResult> lastLoads = new ConcurrentHashMap<>();
   private Map<Integer, Growth> growths = Map.of();
   private final Executor executor;
   private final Supplier<Layout> layouts;
+  private final Clock clock;
 
   private final HintTable table;
 
@@ -111,6 +122,7 @@ public final class HintDirectory implements KeyHints {
       Executor executor,
       long maxBytes) {
     this.layouts = layouts;
+    this.clock = environment.clock();
     this.maxPreloadedEntryCount = maxBytes / BYTES_PER_PRELOADED_ENTRY;
     this.executor = executor;
     this.table = new HintTable(maxBytes / LEARNED_MEMORY_DIVISOR);
@@ -155,7 +167,8 @@ public final class HintDirectory implements KeyHints {
 
   /**
    * Loads the indexes of large tables before their first miss: after a start, and once a table has
-   * grown by a quarter and then stopped. Call it every few seconds, from one thread.
+   * grown by a quarter and then stopped. A load during that growth is repeated after a few misses.
+   * Call it every few seconds, from one thread.
    */
   public void preloadIndexes(Catalog catalog, ToDoubleFunction<TableDescriptor> rowCounts) {
     Map<Integer, Growth> current = new HashMap<>();
@@ -179,12 +192,15 @@ public final class HintDirectory implements KeyHints {
     Growth growth = growths.getOrDefault(keySpaceId, new Growth(0, 0, 0));
     int stableCallCount =
         rowCount > STABLE_GROWTH_FACTOR * growth.lastRowCount() ? 0 : growth.stableCallCount() + 1;
-    double loadedCount =
-        Math.max(
-            growth.preloadedRowCount(), (double) loadedEntryCounts.getOrDefault(keySpaceId, 0L));
-    boolean isDue =
-        stableCallCount >= MIN_STABLE_CALL_COUNT && rowCount > RELOAD_GROWTH_FACTOR * loadedCount;
+    LoadResult last = lastLoads.getOrDefault(keySpaceId, new LoadResult(0, 0, false));
+    double loadedCount = Math.max(growth.preloadedRowCount(), (double) last.entryCount());
     AtomicLong budget = getMissBudget(keySpaceId);
+    boolean isIncomplete =
+        last.hasGrown() && last.missBudget() - budget.get() >= FIRST_LOAD_MISS_COUNT;
+    boolean isDue =
+        stableCallCount >= MIN_STABLE_CALL_COUNT
+            && (isIncomplete || rowCount > RELOAD_GROWTH_FACTOR * loadedCount);
+
     if (isDue && budget.getAndUpdate(missCount -> Math.min(missCount, 0)) > 0) {
       executor.execute(() -> budget.set(loadIndex(keySpaceId)));
     }
@@ -229,7 +245,7 @@ public final class HintDirectory implements KeyHints {
                   .limit(MAX_PARALLEL_LOADS)
                   .toList()));
     } catch (MuroException e) {
-      // The next load keeps the segments that this one has stored.
+
       LOG.info("loading the hints of key space {} failed: {}", keySpaceId, e.getMessage());
       return FIRST_LOAD_MISS_COUNT;
     }
@@ -237,10 +253,18 @@ public final class HintDirectory implements KeyHints {
       LOG.info("key space {} has more than the {} hints that fit", keySpaceId, load.entryCount);
       return Long.MAX_VALUE;
     }
-    loadedEntryCounts.put(keySpaceId, load.entryCount.get());
+    long entryCount = load.entryCount.get();
+    long missBudget = FIRST_LOAD_MISS_COUNT + entryCount / ENTRIES_PER_MISS;
+    lastLoads.compute(
+        keySpaceId,
+        (_, previous) ->
+            new LoadResult(
+                entryCount,
+                missBudget,
+                previous == null || entryCount > UNSETTLED_GROWTH_FACTOR * previous.entryCount()));
     loadTimestamps.put(keySpaceId, load.maxTimestamp.get());
     LOG.info("loaded {} hints of key space {}", load.entryCount, keySpaceId);
-    return FIRST_LOAD_MISS_COUNT + load.entryCount.get() / ENTRIES_PER_MISS;
+    return missBudget;
   }
 
   /** One load of an index, which several threads share. */
@@ -257,7 +281,9 @@ public final class HintDirectory implements KeyHints {
               layouts
                   .get()
                   .partitionSpan(StorageKeys.createSpan(keySpaceId, StorageKeys.ALL_SUFFIXES)));
-      minimumTimestamp = loadTimestamps.getOrDefault(keySpaceId, 0L) + 1;
+      // Rounded, so that the nodes that load at about the same time share their fetches.
+      long recentNanos = (clock.getWallNanos() / MAX_AGE_STEP_NANOS - 1) * MAX_AGE_STEP_NANOS;
+      minimumTimestamp = Math.max(recentNanos, loadTimestamps.getOrDefault(keySpaceId, 0L) + 1);
     }
 
     /** Loads ranges until none is left, and returns how many. */

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * the number of bytes, and the minimum and bit width of each byte.
  *
  * @param span the index keys that it covers
- * @param timestamp when the index was read
+ * @param timestamp the wall time at which the index was read
  * @param table the bit offset of each bucket and of their end, the byte offset of each template,
  *     the templates, and the buckets' entries
  */

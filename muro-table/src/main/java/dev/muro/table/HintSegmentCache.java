@@ -2,6 +2,7 @@ package dev.muro.table;
 
 import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
+import dev.muro.common.Clock;
 import dev.muro.common.Codec;
 import dev.muro.common.Environment;
 import dev.muro.common.Futures;
@@ -59,6 +60,7 @@ final class HintSegmentCache {
   record Fetched(List<HintSegment.Encoded> segments) {}
 
   private final NodeId self;
+  private final Clock clock;
   private final Transport transport;
   private final KvClient client;
   private final Rpc<Fetch, Fetched> rpc;
@@ -86,6 +88,7 @@ final class HintSegmentCache {
       long maxBytes) {
     this.self = environment.nodeId();
     this.transport = transport;
+    this.clock = environment.clock();
     this.client = client;
     this.maxBytes = maxBytes;
     rpc =
@@ -188,13 +191,12 @@ final class HintSegmentCache {
     ReadRequest scan =
         new ReadRequest.Scan(
             new Span(startKey, endKey), false, SEGMENT_ENTRY_COUNT, MAX_SCAN_BYTES);
+    long startWallNanos = clock.getWallNanos();
     try (KvSnapshot snapshot = client.beginAdaptiveSnapshot(KvClient.ANY_SCHEMA_VERSION)) {
       ReadResult result = Futures.await(snapshot.read(List.of(scan))).getFirst();
       Span rest = result.resumeSpan();
       return HintSegment.build(
-          new Span(startKey, rest == null ? endKey : rest.start()),
-          snapshot.getTimestamp(),
-          result.rows());
+          new Span(startKey, rest == null ? endKey : rest.start()), startWallNanos, result.rows());
     }
   }
 

@@ -215,5 +215,7 @@ final class LockIndex {
     }
   }
 
-int getLockedKeyCount() { return lockedKeys.size(); }
+  int getLockedKeyCount() {
+    return lockedKeys.size();
+  }
 }

@@ -274,5 +274,7 @@ public final class LockTable {
         : oldest;
   }
 
-public int getLockedKeyCount() { return heldLocks.getLockedKeyCount(); }
+  public int getLockedKeyCount() {
+    return heldLocks.getLockedKeyCount();
+  }
 }

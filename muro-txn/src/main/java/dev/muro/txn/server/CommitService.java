@@ -129,7 +129,8 @@ final class CommitService {
   private boolean tryCommitUnderCoveringLocks(
       Request.Commit request, PartLocks partLocks, Call call) {
     // A covering lock is compared with all key locks, for which those must be kept sorted.
-if (!(request.part().writes() instanceof PackedWrites packed) || locks.getLockedKeyCount() > 2 * packed.size()) {
+    if (!(request.part().writes() instanceof PackedWrites packed)
+        || locks.getLockedKeyCount() > 2 * packed.size()) {
       return false;
     }
     List<Lock> covering = partLocks.listCoveringLocks(packed);
