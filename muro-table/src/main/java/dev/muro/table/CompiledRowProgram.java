@@ -23,6 +23,10 @@ final class CompiledRowProgram {
   private final Evaluator[] values;
   private final Evaluator[] checks;
   private final BitSet filterColumns;
+
+  /** Whether a CHECK relates a row-independent new value to a column that has none. */
+  private final boolean checksAssignedValue;
+
   private final int columnCount;
   private final BitSet readColumns = new BitSet();
   private final BitSet nonConvexColumns = new BitSet();
@@ -81,6 +85,17 @@ final class CompiledRowProgram {
     columnCount = readColumns.length();
     filterConjuncts = compileConjuncts(List.of(program.filter()));
     checkConjuncts = compileConjuncts(program.checks());
+    checksAssignedValue = program.checks().stream().anyMatch(this::relatesAssignedValue);
+  }
+
+  private boolean relatesAssignedValue(Expression check) {
+    BitSet columns = Expressions.getReferencedColumns(check);
+    long assignedCount =
+        assignments.stream()
+            .filter(assignment -> columns.get(assignment.columnIndex()))
+            .filter(assignment -> Expressions.isRowIndependent(assignment.value()))
+            .count();
+    return assignedCount > 0 && assignedCount < columns.cardinality();
   }
 
   private static List<Conjunct> compileConjuncts(List<Expression> conditions) {
@@ -122,8 +137,17 @@ final class CompiledRowProgram {
     return row.length >= columnCount ? row : Arrays.copyOf(row, columnCount);
   }
 
-  BitSet getFilterColumns() {
-    return filterColumns;
+  /** Returns the columns that {@link #meetsPrecondition} needs. */
+  BitSet getPreconditionColumns() {
+    return checksAssignedValue ? readColumns : filterColumns;
+  }
+
+  /**
+   * Tests the conditions that another delta's own constraints don't imply: the filter, and a CHECK
+   * on a value that this program assigns.
+   */
+  boolean meetsPrecondition(@Nullable Object[] oldRow, EvaluationContext arguments) {
+    return checksAssignedValue ? updateRow(oldRow, arguments) != null : matchesRow(oldRow, arguments);
   }
 
   /** Returns the columns that the program reads or assigns. */
@@ -136,7 +160,7 @@ final class CompiledRowProgram {
     return nonConvexColumns;
   }
 
-  boolean matchesRow(@Nullable Object[] row, EvaluationContext arguments) {
+  private boolean matchesRow(@Nullable Object[] row, EvaluationContext arguments) {
     try {
       return filter.isTrue(row, arguments);
     } catch (MuroException _) {

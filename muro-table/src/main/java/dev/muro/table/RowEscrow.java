@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * commit before it.
  *
  * <p>Deltas may also assign columns. The last in the serial order wins, so no overlapping delta may
- * depend on the old value of such a column.
+ * depend on the old value of such a column. A constraint on an assigned value counts as part of its
+ * delta's filter, since other deltas test it with their own values.
  */
 final class RowEscrow implements Escrow {
   /** A box has two to the power of this many corners. */
@@ -81,7 +82,7 @@ final class RowEscrow implements Escrow {
     List<RowOperation> affected = listAffectedFilters(added);
     for (RowOperation pending : affected) {
 
-      projection.or(pending.program().getFilterColumns());
+      projection.or(pending.program().getPreconditionColumns());
     }
     return holdsAtAllCorners(
         value,
@@ -90,7 +91,7 @@ final class RowEscrow implements Escrow {
           @Nullable Object[] newRow = added.program().updateRow(oldRow, added.arguments());
           return newRow != null
               && affected.stream()
-                  .allMatch(pending -> pending.program().matchesRow(newRow, pending.arguments()));
+                  .allMatch(pending -> pending.program().meetsPrecondition(newRow, pending.arguments()));
         });
   }
 
@@ -210,7 +211,7 @@ final class RowEscrow implements Escrow {
             return changed.deltaCount() == 0 ? null : changed;
           });
     }
-    if (!operation.program().getFilterColumns().isEmpty()) {
+    if (!operation.program().getPreconditionColumns().isEmpty()) {
       filteredDeltas.compute(
           delta,
           (_, previous) -> {
@@ -229,7 +230,7 @@ final class RowEscrow implements Escrow {
     List<RowOperation> affected = new ArrayList<>(0);
     for (FilteredDelta pending : filteredDeltas.values()) {
       for (RowDelta.Entry entry : added.delta().entries()) {
-        if (pending.operation().program().getFilterColumns().get(entry.columnIndex())) {
+        if (pending.operation().program().getPreconditionColumns().get(entry.columnIndex())) {
           affected.add(pending.operation());
           break;
         }

@@ -178,6 +178,22 @@ class RowEscrowTest {
   }
 
   @Test
+  void laterDeltaKeepsTheCheckOfAPendingAssignment() {
+    Expression debit = buildOperator("-", createColumn(COUNT), createNumber("10"));
+    Bytes strict =
+        encodeDelta(Expression.Constant.TRUE, Map.of(COUNT, debit, MONEY, createNumber("-50.0")));
+    Bytes lenient =
+        encodeDelta(Expression.Constant.TRUE, Map.of(COUNT, debit, MONEY, createNumber("0.0")));
+    Bytes row = encodeRow(60, "0.00");
+    assertThat(escrow.admitsDelta(row, strict)).isTrue();
+    escrow.addDelta(strict);
+    assertThat(transformer.transformValue(transformer.applyDelta(row, lenient), strict)).isNull();
+    assertThat(escrow.admitsDelta(row, lenient)).isFalse();
+    assertThat(escrow.declinesDelta(row, lenient)).isFalse();
+    assertThat(escrow.admitsDelta(encodeRow(90, "0.00"), lenient)).isTrue();
+  }
+
+  @Test
   void guardOverlapsOnlyDeltasOnOtherColumns() {
     Bytes row = encodeRow(1, "30.00");
     BitSet guardedColumns = new BitSet();
