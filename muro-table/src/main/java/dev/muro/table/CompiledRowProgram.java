@@ -147,7 +147,9 @@ final class CompiledRowProgram {
    * on a value that this program assigns.
    */
   boolean meetsPrecondition(@Nullable Object[] oldRow, EvaluationContext arguments) {
-    return checksAssignedValue ? updateRow(oldRow, arguments) != null : matchesRow(oldRow, arguments);
+    return checksAssignedValue
+        ? updateRow(oldRow, arguments) != null
+        : matchesRow(oldRow, arguments);
   }
 
   /** Returns the columns that the program reads or assigns. */

@@ -91,7 +91,8 @@ final class RowEscrow implements Escrow {
           @Nullable Object[] newRow = added.program().updateRow(oldRow, added.arguments());
           return newRow != null
               && affected.stream()
-                  .allMatch(pending -> pending.program().meetsPrecondition(newRow, pending.arguments()));
+                  .allMatch(
+                      pending -> pending.program().meetsPrecondition(newRow, pending.arguments()));
         });
   }
 

@@ -90,7 +90,8 @@ public interface KvTransaction extends KvReader {
    * or a later read can then decline it only if the reservation was lost or that read had to wait.
    *
    * @return false, with no effect, also if {@code key} is absent. Fails with {@link
-   *     DeltaDeclinedException} if the delta is declined
+   *     DeltaDeclinedException} if the delta is declined; with an open savepoint, the result is
+   *     false instead
    */
   CompletableFuture<Boolean> reserveDelta(Bytes key, Bytes delta);
 

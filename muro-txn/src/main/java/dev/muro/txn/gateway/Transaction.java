@@ -1,11 +1,13 @@
 package dev.muro.txn.gateway;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.Futures;
 import dev.muro.common.Invariants;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.txn.api.ConditionFailedException;
 import dev.muro.txn.api.DeferredWrites;
+import dev.muro.txn.api.DeltaDeclinedException;
 import dev.muro.txn.api.KvSavepoint;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
@@ -21,8 +23,10 @@ import dev.muro.txn.routing.StatementDeadline;
 import dev.muro.txn.state.SortedWrites;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -182,9 +186,18 @@ final class Transaction implements KvTransaction {
     if (!buffer.acceptsOperation(key)) {
       return CompletableFuture.completedFuture(false);
     }
-    return reservePart(
-        new CommitPart(List.of(new Write(key, delta, Write.Kind.DELTA)), List.of(), List.of()),
-        () -> buffer.addDelta(key, delta));
+    CompletableFuture<Boolean> reserved =
+        reservePart(
+            new CommitPart(List.of(new Write(key, delta, Write.Kind.DELTA)), List.of(), List.of()),
+            () -> buffer.addDelta(key, delta));
+    // With a savepoint the transaction can commit after the decline, so it must read under a lock.
+    return buffer.hasSavepoint()
+        ? reserved.exceptionallyCompose(
+            failure ->
+                Futures.unwrap(failure) instanceof DeltaDeclinedException
+                    ? CompletableFuture.completedFuture(false)
+                    : CompletableFuture.failedFuture(failure))
+        : reserved;
   }
 
   @Override
@@ -270,6 +283,7 @@ final class Transaction implements KvTransaction {
   public CompletableFuture<Long> commit() {
     SpilledWrites spill;
     try {
+      validateUndoneDeltas();
       spill = buffer.finishSpilling(this::checkNotEnded);
     } catch (MuroException refusal) {
       rollback();
@@ -283,6 +297,25 @@ final class Transaction implements KvTransaction {
         () -> {
           CompletableFuture<Long> result = session.commit(part.writes(), part.conditions(), spill);
           return result.whenComplete((_, _) -> buffer.close());
+        });
+  }
+
+  /** The admission of a delta is a read of its key, which an undo does not take back. */
+  private void validateUndoneDeltas() {
+    Map<Bytes, Bytes> deltas = buffer.getUndoneDeltas();
+    if (deltas.isEmpty()) {
+      return;
+    }
+    List<ReadRequest> reads =
+        deltas.keySet().stream().<ReadRequest>map(ReadRequest.Get::new).toList();
+    Iterator<ReadResult> results =
+        Futures.await(gateway.submit(() -> session.read(reads, false))).iterator();
+    deltas.forEach(
+        (key, delta) -> {
+          Bytes value = results.next().getValue();
+          if (value == null || transformer.transformValue(value, delta) == null) {
+            throw new ConditionFailedException(key);
+          }
         });
   }
 

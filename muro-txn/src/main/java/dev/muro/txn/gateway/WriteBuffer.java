@@ -93,6 +93,9 @@ final class WriteBuffer {
   /** Whether a savepoint has undone an operation, whose reservation stays at its leader. */
   private boolean hasUndoneOperation;
 
+  /** The undone deltas whose admission was reported to the caller, by key. */
+  private final Map<Bytes, Bytes> undoneDeltas = new LinkedHashMap<>(0);
+
   private final LedgerAccount memory;
   private int readCount;
   private final ValueSizes valueSizes = new ValueSizes();
@@ -200,8 +203,20 @@ final class WriteBuffer {
     return undoLog.createSavepoint();
   }
 
+  boolean hasSavepoint() {
+    return undoLog.hasSavepoint();
+  }
+
+  Map<Bytes, Bytes> getUndoneDeltas() {
+    return undoneDeltas;
+  }
+
   private void restoreWrite(Bytes key, Optional<Write> earlier) {
-    hasUndoneOperation |= operations.remove(key) != null;
+    Bytes operation = operations.remove(key);
+    hasUndoneOperation |= operation != null;
+    if (operation != null && deferral == null) {
+      undoneDeltas.put(key, operation);
+    }
     absentKeys.remove(key);
     subtractSize(writes.remove(key));
     earlier.ifPresent(
@@ -468,11 +483,11 @@ final class WriteBuffer {
 
   void endDeferral(boolean undoesWrites) {
     Deferral ended = requireNonNull(deferral);
-    deferral = null;
     if (undoesWrites) {
       ended.savepoint().undoWrites();
       conditions.keySet().retainAll(ended.earlierConditionKeys());
     }
+    deferral = null;
     ended.savepoint().release();
   }
 
