@@ -42,8 +42,8 @@ class ViewTest {
   void viewCannotNameAColumnThatIsBeingRenamed() throws Exception {
     try (ExecutorService executor = Executors.newCachedThreadPool();
         Connection reader = cluster.connect(GATEWAY)) {
-      // The open transaction keeps the rewrite before its switch.
-      executeSql(reader, "BEGIN READ ONLY", "SELECT * FROM rates");
+      // The locking transaction keeps the rewrite before its switch.
+      executeSql(reader, "BEGIN", "SELECT * FROM rates FOR SHARE");
       Future<?> rename = executor.submit(() -> runSql(0, "ALTER TABLE rates RENAME id TO code"));
       while (cluster.getNode(0).getCatalog().getTable("rates").shadow() == null) {
         Thread.sleep(10);
