@@ -14,6 +14,12 @@ final class LoopMonitor {
   private static final long IDLE_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
   private static final long BACKLOG_INTERVAL_NANOS = Duration.ofMillis(5).toNanos();
 
+  /**
+   * A late session loop endangers no lease, and a wait for admission makes a point read a quarter
+   * more expensive. So its delay counts less.
+   */
+  private static final int SESSION_DELAY_DIVISOR = 4;
+
   private final Environment environment;
   private final AdmissionQueue admission;
   private final LongSupplier sessionDelayNanos;
@@ -34,7 +40,7 @@ final class LoopMonitor {
   private void runProbe(long dueNanos) {
     long delayNanos = environment.clock().getMonotonicNanos() - dueNanos;
     environment.controls().metrics().recordDuration(Timing.NODE_LOOP_DELAY, delayNanos);
-    admission.runTick(Math.max(delayNanos, sessionDelayNanos.getAsLong()));
+    admission.runTick(Math.max(delayNanos, sessionDelayNanos.getAsLong() / SESSION_DELAY_DIVISOR));
     scheduleProbe();
   }
 }

@@ -38,7 +38,7 @@ public final class AdmissionQueue {
    * Refusals of sessions are this far apart on average. A refusal costs most of a point read, so
    * clients that retry at once could otherwise keep the node busy with refusals alone.
    */
-  private static final long REFUSAL_INTERVAL_NANOS = 250_000;
+  private static final long REFUSAL_INTERVAL_NANOS = 333_333;
 
   /** A burst of refusals after a late tick would delay the sessions that run. */
   private static final long MAX_REFUSAL_CREDIT_NANOS = Duration.ofMillis(25).toNanos();
