@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class LinuxScheduler {
   static final int NORMAL_POLICY = 0;
+
+/** Like the normal policy, but a waking thread never preempts the running one. */
+static final int BATCH_POLICY = 3;
+
   static final int IDLE_POLICY = 5;
 
   /** glibc does not wrap sched_setattr before 2.41. */

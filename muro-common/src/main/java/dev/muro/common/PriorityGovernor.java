@@ -15,8 +15,8 @@ import java.util.regex.Pattern;
 
 /**
  * Runs the process's background threads at idle priority, so that Linux treats their cores as free
- * when a teller's thread wakes. Whenever they get too little CPU time, it returns them to ordinary
- * scheduling for a second. It also keeps the node loop and the session loops on different CPUs. See
+ * when a teller's thread wakes. Whenever they get too little CPU time, it raises their
+ * priority. It also keeps the node loop and the session loops on different CPUs. See
  * journal/tail-latency.md.
  */
 public final class PriorityGovernor {
@@ -32,7 +32,7 @@ public final class PriorityGovernor {
   private static final double MIN_SATURATED_CORE_SHARE = 0.3;
 
   private static final double SATURATED_UTILIZATION = 0.8;
-  private static final int RAISED_INTERVAL_COUNT = 5;
+  
 
   /** Until a queue of methods is compiled, everything else is several times slower. */
   private static final double MIN_COMPILER_CORE_SHARE = 0.6;
@@ -45,7 +45,10 @@ public final class PriorityGovernor {
   private static final Pattern NATIVE_WORKER_NAME =
       Pattern.compile("ZWorker|Shenandoah GC|G1 Conc|rocksdb:(low|bottom)");
 
-  private static final Path TASK_DIRECTORY = Path.of("/proc/self/task");
+  /** Threads that work for milliseconds at a time, and that a transaction may have to wait for. */
+private static final Pattern BATCH_WORKER_NAME = Pattern.compile("store-writer|rocksdb:high|ForkJoinPool");
+
+private static final Path TASK_DIRECTORY = Path.of("/proc/self/task");
 
   /** The state of a background thread. */
   record Sample(long cpuNanos, boolean isRunnable) {}
@@ -53,7 +56,7 @@ public final class PriorityGovernor {
   /** Background threads that change their priority together. */
   private static final class ThreadSet {
     private Map<Long, Sample> samples = new HashMap<>();
-    private int raisedCount;
+    private final PriorityEscalation escalation = new PriorityEscalation();
 
     void addThread(long threadId) {
       samples.put(threadId, new Sample(0, false));
@@ -68,25 +71,23 @@ public final class PriorityGovernor {
           current.put(threadId, parseStatus(status));
         }
       }
-      boolean wasRaised = raisedCount > 0;
-      raisedCount =
-          isStarved(samples, current, minCoreShare)
-              ? RAISED_INTERVAL_COUNT
-              : Math.max(0, raisedCount - 1);
-      samples = current;
-      if (wasRaised != (raisedCount > 0)) {
+      PriorityEscalation.Level previous = escalation.getLevel();
+escalation.recordInterval(isStarved(samples, current, minCoreShare));
+samples = current;
+if (escalation.getLevel() != previous) {
         samples.keySet().forEach(this::applyPolicy);
       }
     }
 
     private void applyPolicy(long threadId) {
-      if (raisedCount > 0) {
-        ThreadClass.ORDINARY.applyPolicy(threadId, LinuxScheduler.NORMAL_POLICY);
-      } else {
-        // Only the normal policy sets the time slice.
-        ThreadClass.BACKGROUND.applyPolicy(threadId, LinuxScheduler.NORMAL_POLICY);
-        ThreadClass.BACKGROUND.applyPolicy(threadId, LinuxScheduler.IDLE_POLICY);
-      }
+      switch (escalation.getLevel()) {
+case ORDINARY -> ThreadClass.ORDINARY.applyPolicy(threadId, LinuxScheduler.NORMAL_POLICY);
+case BATCH -> ThreadClass.BACKGROUND.applyPolicy(threadId, LinuxScheduler.BATCH_POLICY);
+case IDLE -> {
+// The idle policy does not set the time slice.
+ThreadClass.BACKGROUND.applyPolicy(threadId, LinuxScheduler.NORMAL_POLICY);
+ThreadClass.BACKGROUND.applyPolicy(threadId, LinuxScheduler.IDLE_POLICY);
+}}
     }
   }
 
@@ -194,7 +195,8 @@ public final class PriorityGovernor {
     } else if (threadClass == ThreadClass.BACKGROUND
         || NATIVE_WORKER_NAME.matcher(name).lookingAt()) {
       workers.addThread(threadId);
-    } else {
+    } else if (BATCH_WORKER_NAME.matcher(name).lookingAt()) {
+ThreadClass.BACKGROUND.applyPolicy(threadId, LinuxScheduler.BATCH_POLICY); } else {
       threadClass.applyPolicy(threadId, LinuxScheduler.NORMAL_POLICY);
     }
   }

@@ -1,0 +1,39 @@
+package dev.muro.common;
+
+/** Chooses the priority of a set of background threads from the intervals in which it starved. */
+final class PriorityEscalation {
+  enum Level {
+    IDLE,
+
+    /** A quarter of a contended core, which a loop below 75% utilization can spare. */
+    BATCH,
+
+    /** Half of a contended core, which saturates a loop above 50% utilization. */
+    ORDINARY
+  }
+
+  /** The set becomes idle after this many consecutive intervals without starvation. */
+  static final int HOLD_INTERVAL_COUNT = 5;
+
+  /** The set becomes ordinary once it has starved in this many intervals since it was idle. */
+  static final int ORDINARY_INTERVAL_COUNT = 25;
+
+  private int starvedCount;
+  private int remainingHoldCount;
+
+  void recordInterval(boolean isStarved) {
+    if (isStarved) {
+      starvedCount = Math.min(starvedCount + 1, ORDINARY_INTERVAL_COUNT);
+      remainingHoldCount = HOLD_INTERVAL_COUNT;
+    } else if (remainingHoldCount > 0 && --remainingHoldCount == 0) {
+      starvedCount = 0;
+    }
+  }
+
+  Level getLevel() {
+    if (starvedCount == 0) {
+      return Level.IDLE;
+    }
+    return starvedCount < ORDINARY_INTERVAL_COUNT ? Level.BATCH : Level.ORDINARY;
+  }
+}

@@ -1,0 +1,33 @@
+package dev.muro.common;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.muro.common.PriorityEscalation.Level;
+import org.junit.jupiter.api.Test;
+
+class PriorityEscalationTest {
+  private final PriorityEscalation escalation = new PriorityEscalation();
+
+  @Test
+  void onlyProlongedStarvationGivesOrdinaryPriority() {
+    assertThat(recordIntervals(true, 1)).isEqualTo(Level.BATCH);
+    assertThat(recordIntervals(true, PriorityEscalation.ORDINARY_INTERVAL_COUNT - 2)).isEqualTo(Level.BATCH);
+    assertThat(recordIntervals(false, 1)).isEqualTo(Level.BATCH);
+    assertThat(recordIntervals(true, 1)).isEqualTo(Level.ORDINARY);
+  }
+
+  @Test
+  void escalationRestartsAfterTheHoldPeriod() {
+    recordIntervals(true, PriorityEscalation.ORDINARY_INTERVAL_COUNT);
+    assertThat(recordIntervals(false, PriorityEscalation.HOLD_INTERVAL_COUNT - 1)).isEqualTo(Level.ORDINARY);
+    assertThat(recordIntervals(false, 1)).isEqualTo(Level.IDLE);
+    assertThat(recordIntervals(true, 1)).isEqualTo(Level.BATCH);
+  }
+
+  private Level recordIntervals(boolean isStarved, int intervalCount) {
+    for (int i = 0; i < intervalCount; i++) {
+      escalation.recordInterval(isStarved);
+    }
+    return escalation.getLevel();
+  }
+}
