@@ -29,7 +29,8 @@ Three races were found on paper:
 - A read admitted under an expired read lease could validate under the next one. A gap between leases now ends the epoch.
 
 `DirectReadTest` preempts the caller between the steps for up to 4 s. Removing the lease check, the pending check, the
-version check or the epoch each failed it. Renewing the permit during a split did not, so that got a scenario of its own.
+version check or the epoch each failed it. Renewing the permit during a split did not, so that got a scenario of its own,
+which fails without the check.
 
 ## Each change
 
@@ -45,6 +46,26 @@ version check or the epoch each failed it. Renewing the permit during a split di
 | Samples reported at the tick | Their wake-ups in a read-only profile | 4% of the session loop, and about half of the node loop | Not timed alone |
 | Hint segments before learned hints | The learned table in that profile | 2.9% | Not timed alone |
 | Row comparisons as bounds | Rows read for a page of two | Every earlier row with the first column's value | 2 |
+
+## Result
+
+A balance read at its leaseholder, at 10,000/s and with no other load, takes 34 and 38 µs of the whole node on two machines.
+The target was 40 µs; the goal of 30 is missed. At the neighbor it takes 94 and 101 µs of both nodes.
+[tail-latency.md](tail-latency.md) has the mixed load.
+
+Point reads per second on one pinned core, in three alternating runs:
+
+| | Clients tried | Best of each run | Median |
+|---|---|---|---|
+| Muro, after 50 s of warm-up | 8, 32, 64 | 46,766; 53,337; 51,065 | 51,065 |
+| PostgreSQL 18.6, serializable, `shared_buffers=1GB` | 4, 8, 16 | 22,852; 17,413; 22,798 | 22,798 |
+
+```sh
+pgbench -i -s 10
+taskset -c 4-7 pgbench -n -S -M prepared -c CLIENTS -j 4 -T 5    # the server is on core 0
+```
+
+That is 2.2 times PostgreSQL. The target was 2; the goal of 3 is missed. The minimal server answered 110,000/s to the C client.
 
 ## The hop
 
