@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class LinuxScheduler {
   static final int NORMAL_POLICY = 0;
 
-/** Like the normal policy, but a waking thread never preempts the running one. */
-static final int BATCH_POLICY = 3;
+  /** Like the normal policy, but a waking thread never preempts the running one. */
+  static final int BATCH_POLICY = 3;
 
   static final int IDLE_POLICY = 5;
 

@@ -15,9 +15,8 @@ import java.util.regex.Pattern;
 
 /**
  * Runs the process's background threads at idle priority, so that Linux treats their cores as free
- * when a teller's thread wakes. Whenever they get too little CPU time, it raises their
- * priority. It also keeps the node loop and the session loops on different CPUs. See
- * journal/tail-latency.md.
+ * when a teller's thread wakes. Whenever they get too little CPU time, it raises their priority. It
+ * also keeps the node loop and the session loops on different CPUs. See journal/tail-latency.md.
  */
 public final class PriorityGovernor {
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -32,7 +31,6 @@ public final class PriorityGovernor {
   private static final double MIN_SATURATED_CORE_SHARE = 0.3;
 
   private static final double SATURATED_UTILIZATION = 0.8;
-  
 
   /** Until a queue of methods is compiled, everything else is several times slower. */
   private static final double MIN_COMPILER_CORE_SHARE = 0.6;
@@ -46,9 +44,10 @@ public final class PriorityGovernor {
       Pattern.compile("ZWorker|Shenandoah GC|G1 Conc|rocksdb:(low|bottom)");
 
   /** Threads that work for milliseconds at a time, and that a transaction may have to wait for. */
-private static final Pattern BATCH_WORKER_NAME = Pattern.compile("store-writer|rocksdb:high|ForkJoinPool");
+  private static final Pattern BATCH_WORKER_NAME =
+      Pattern.compile("store-writer|rocksdb:high|ForkJoinPool");
 
-private static final Path TASK_DIRECTORY = Path.of("/proc/self/task");
+  private static final Path TASK_DIRECTORY = Path.of("/proc/self/task");
 
   /** The state of a background thread. */
   record Sample(long cpuNanos, boolean isRunnable) {}
@@ -72,22 +71,23 @@ private static final Path TASK_DIRECTORY = Path.of("/proc/self/task");
         }
       }
       PriorityEscalation.Level previous = escalation.getLevel();
-escalation.recordInterval(isStarved(samples, current, minCoreShare));
-samples = current;
-if (escalation.getLevel() != previous) {
+      escalation.recordInterval(isStarved(samples, current, minCoreShare));
+      samples = current;
+      if (escalation.getLevel() != previous) {
         samples.keySet().forEach(this::applyPolicy);
       }
     }
 
     private void applyPolicy(long threadId) {
       switch (escalation.getLevel()) {
-case ORDINARY -> ThreadClass.ORDINARY.applyPolicy(threadId, LinuxScheduler.NORMAL_POLICY);
-case BATCH -> ThreadClass.BACKGROUND.applyPolicy(threadId, LinuxScheduler.BATCH_POLICY);
-case IDLE -> {
-// The idle policy does not set the time slice.
-ThreadClass.BACKGROUND.applyPolicy(threadId, LinuxScheduler.NORMAL_POLICY);
-ThreadClass.BACKGROUND.applyPolicy(threadId, LinuxScheduler.IDLE_POLICY);
-}}
+        case ORDINARY -> ThreadClass.ORDINARY.applyPolicy(threadId, LinuxScheduler.NORMAL_POLICY);
+        case BATCH -> ThreadClass.BACKGROUND.applyPolicy(threadId, LinuxScheduler.BATCH_POLICY);
+        case IDLE -> {
+          // The idle policy does not set the time slice.
+          ThreadClass.BACKGROUND.applyPolicy(threadId, LinuxScheduler.NORMAL_POLICY);
+          ThreadClass.BACKGROUND.applyPolicy(threadId, LinuxScheduler.IDLE_POLICY);
+        }
+      }
     }
   }
 
@@ -196,7 +196,8 @@ ThreadClass.BACKGROUND.applyPolicy(threadId, LinuxScheduler.IDLE_POLICY);
         || NATIVE_WORKER_NAME.matcher(name).lookingAt()) {
       workers.addThread(threadId);
     } else if (BATCH_WORKER_NAME.matcher(name).lookingAt()) {
-ThreadClass.BACKGROUND.applyPolicy(threadId, LinuxScheduler.BATCH_POLICY); } else {
+      ThreadClass.BACKGROUND.applyPolicy(threadId, LinuxScheduler.BATCH_POLICY);
+    } else {
       threadClass.applyPolicy(threadId, LinuxScheduler.NORMAL_POLICY);
     }
   }

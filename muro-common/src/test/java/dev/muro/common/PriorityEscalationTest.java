@@ -11,7 +11,8 @@ class PriorityEscalationTest {
   @Test
   void onlyProlongedStarvationGivesOrdinaryPriority() {
     assertThat(recordIntervals(true, 1)).isEqualTo(Level.BATCH);
-    assertThat(recordIntervals(true, PriorityEscalation.ORDINARY_INTERVAL_COUNT - 2)).isEqualTo(Level.BATCH);
+    assertThat(recordIntervals(true, PriorityEscalation.ORDINARY_INTERVAL_COUNT - 2))
+        .isEqualTo(Level.BATCH);
     assertThat(recordIntervals(false, 1)).isEqualTo(Level.BATCH);
     assertThat(recordIntervals(true, 1)).isEqualTo(Level.ORDINARY);
   }
@@ -19,7 +20,8 @@ class PriorityEscalationTest {
   @Test
   void escalationRestartsAfterTheHoldPeriod() {
     recordIntervals(true, PriorityEscalation.ORDINARY_INTERVAL_COUNT);
-    assertThat(recordIntervals(false, PriorityEscalation.HOLD_INTERVAL_COUNT - 1)).isEqualTo(Level.ORDINARY);
+    assertThat(recordIntervals(false, PriorityEscalation.HOLD_INTERVAL_COUNT - 1))
+        .isEqualTo(Level.ORDINARY);
     assertThat(recordIntervals(false, 1)).isEqualTo(Level.IDLE);
     assertThat(recordIntervals(true, 1)).isEqualTo(Level.BATCH);
   }
