@@ -24,7 +24,9 @@ final class DeltaAdmission {
   private static final long MAX_UNLOCKED_WAIT_NANOS = 3000 * Timeouts.MILLISECOND;
 
   /** Polling bounds the work of a waiting delta, however often its row changes. */
-  private static final long POLL_INTERVAL_NANOS = 4 * Timeouts.MILLISECOND;
+  private static final long MIN_POLL_INTERVAL_NANOS = 4 * Timeouts.MILLISECOND;
+
+  private static final long MAX_POLL_INTERVAL_NANOS = 64 * Timeouts.MILLISECOND;
 
   /** Every replica rewrites all rows of a commit in one step. */
   private static final int MAX_COMMIT_VALUE_BYTES = 8 << 20;
@@ -138,13 +140,14 @@ final class DeltaAdmission {
    */
   private boolean awaitDecision(
       Write delta, LockHolder holder, boolean multiGroupCommit, Call call, Runnable retry) {
-    if (holder.continueAdmissionWait(group.node().getMonotonicNanos()) >= MAX_UNLOCKED_WAIT_NANOS) {
+    long waitedNanos = holder.continueAdmissionWait(group.node().getMonotonicNanos());
+    if (waitedNanos >= MAX_UNLOCKED_WAIT_NANOS) {
       return false;
     }
     group
         .node()
         .schedule(
-            POLL_INTERVAL_NANOS,
+            Math.clamp(waitedNanos / 16, MIN_POLL_INTERVAL_NANOS, MAX_POLL_INTERVAL_NANOS),
             () -> {
               Response reply = findEndOfWait(holder, multiGroupCommit, call);
               if (reply != null) {
