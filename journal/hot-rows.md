@@ -74,3 +74,41 @@ does.
 Not built: passing the lock on at a prepare, for payees in other regions. It needs replicated dependencies between prepares, cascading
 aborts, and votes whose timestamp rises after they are logged. A client that updates the hot account first would still hold it during its
 trip to the payee, which limits it to about 20 a second.
+
+## Measurements
+
+Clusters of 3 x 1 nodes, each with its generator on 8 cores of an idle 32-core machine; 6d899963 and 96bf2120 alternately, three runs of
+24 s each, on JVMs that had run for 12 s. The command was `muro bench ... --history-rows 20000 --no-audits`. No run of 6d899963 finished
+within its limit of 52 s. Nor did the third run of 96bf2120 in the first two rows.
+
+| Scenario | 96bf2120 |
+|---|---|
+| `hot-keys --rate 10200 --connections 2000` | Not sustained: 9,794 and 9,567 answered a second; home read p50 over 2 s |
+| `employer --update-rate 4000 --transfer-form stamped --overdraft-percent 5` | Sustained without aborts; p99 456 and 500 ms above the baseline |
+| `employer --update-rate 2000 --transfer-form procedure --home-payees` | Sustained without aborts; p50 102 to 106 ms above the baseline, since it reads `products` and writes a global index |
+| `employer --update-rate 1000 --transfer-form returning --home-payees` | Not sustained: 11 to 17% missed. The row is locked during the client's round trip. |
+
+Single runs on a loaded machine:
+
+| Case | Result |
+|---|---|
+| `stamped`, home payees, 2,000/s, without and with 5% hopeless debits | p99 93 and 200 ms |
+| `statement`, all regions, 2,000/s | Sustained; p99 268 ms |
+| 100 pgbench clients that read and then update one row, for 8 s | 157/s with 99 retries; every client committed at least 12 times. With `FOR UPDATE`: 285/s. |
+| 20, 100 and 1,000 updates in one batch of an open transaction, 47 ms from their leader | 65, 52 and 297 to 377 ms, and 100 ms for the commit |
+
+## Why `hot-keys` still falls behind
+
+The node loop of the hottest account's leader is 97% busy. About a quarter of its samples are reads of hot rows, each of which waits for
+and applies all pending prepares. Those accounts also reach their limit, and 4% of all transfers are refused. Credits are always pending,
+so hardly any debit is certain to fail, and the debits queue until they take the lock.
+
+| Tried | Result |
+|---|---|
+| The lock after 100, 300 or 500 ms | Transfer p50 rose from 0.17 s to 2.8, 0.3 and 2.4 s; the first two also had the next change |
+| An undecided commit drops its other prepares at once | Answered 8,966 against 8,263 a second on 2,000 connections, but 8,177 against 8,950 on 6,000 |
+| New deltas wait while a row's old debits are decided (simulator) | With a start after 100 ms, p99 fell from 2.7-3.2 s to 0.6-2.7 s, but p50 rose from 102 to 161 ms in two of three cases, with more aborts |
+| Reads of one row within 10 ms share an execution, and long waits poll less often | 9,750 against 8,950 a second together. Only the polling was kept, since the other delays every read of a hot row. |
+
+Next to try: a debit that prepares on the condition that specific prepared credits commit. That needs the dependencies between prepares
+that exact values need too.
