@@ -4,9 +4,38 @@
 
 A home transfer took 830 µs over its three copies and a cross-region one 1,380 µs. The targets were 400 and 700 µs.
 
+## Result
+
+**Both targets were missed.** An otherwise idle 32-core machine ran two clusters side by side, as described below. Three
+alternating runs of 40 s (split: 8 s). CPU time is that of all threads of four nodes but the compilers, per transfer.
+
+| | aa2b1cf, µs | Now, µs | aa2b1cf, p99 above the baseline in ms | Now |
+|---|---|---|---|---|
+| Home | 842, 770, 728 | 574, 549, 545 | 8.2, 7.1, 6.7 | 6.4, 6.2, 7.0 |
+| Cross | 1,511, 1,459, 1,388 | 1,217, 1,109, 1,122 | 30.8, 12.7, 11.7 | 9.0, 9.4, 9.2 |
+| Split | 1,907, 1,549, 1,593 | 1,169, 1,046, 1,088 | 10.6, 11.0, 26.5 | 8.4, 7.6, 6.8 |
+
+"Now" includes the changes to the collector and the read path. A home transfer takes 4.3 wake-ups instead of 8.
+
+Each home run was followed by 8 s of 10,200 mixed operations/s at one node. There a transfer's p99 was 26 to 28 ms above its
+baseline, against 12 to 29 ms for aa2b1cf. The followers' CPU time suggests a compaction in each of the new build's runs:
+compactions are now rarer and longer. A run of 20 s without one, on another machine, gave 6.4 ms.
+
+What remains of a home transfer, in a run of 90 s on a slower machine that took 704 µs:
+
+| Part | µs | Cause |
+|---|---|---|
+| Three stores: memtable, flush, compaction, collection | 230 | Nine keys per copy, eight of them at scattered positions, and two later deletions |
+| The leader's loop and log | 183 | One wake-up, two absence checks in RocksDB, and cache misses throughout a flat profile |
+| The followers' loops and logs | 151 | A message and a sync per batch, and applying |
+| The session | 98 | Six statements and one wake-up |
+
+The target needs fewer stored keys. Old versions take about half of the stores' time; they could live in memory or in
+files that expire whole. That changes the stored format and the snapshots, and was not tried.
+
 ## Method
 
-An 8-core virtual machine runs three sites, 20 and 24 ms from the first, with each node pinned to two cores. The bank has
+Each change was timed on an 8-core virtual machine. A cluster has three sites, 20 and 24 ms from the first, with each node pinned to two cores. The bank has
 215,000 accounts and 860,000 history rows with 200-byte documents. An open-loop client sends pipelined transfers between
 uniformly drawn accounts: 2,400/s in one group (*home*), or 2,000/s to a group that is led by another site (*cross*) or by
 the site's other node (*split*). CPU time comes from each thread's `schedstat`.
