@@ -1,9 +1,11 @@
 package dev.muro.planner;
 
+import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
+import dev.muro.common.Span;
 import dev.muro.cost.Cost;
 import dev.muro.cost.CostModel;
 import dev.muro.cost.Objective;
@@ -15,9 +17,11 @@ import dev.muro.replica.Layout;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 
@@ -28,6 +32,9 @@ final class CopyChooser implements CopySource {
    * concentrate it on the few copies near the gateway.
    */
   private static final double LARGE_SCAN_CPU_SECONDS = 0.05;
+
+  /** So that even a standby copy with all parts is chosen first. */
+  private static final double INCOMPLETE_COPY_COST = 10 * Copy.STANDBY_COST;
 
   private final Supplier<PlanningEnvironment> environments;
 
@@ -88,6 +95,31 @@ final class CopyChooser implements CopySource {
     voters.stream()
         .filter(node -> !nodes.contains(node))
         .forEach(node -> copies.add(new Copy(node, Copy.STANDBY_COST)));
-    return copies;
+    return preferCompleteCopies(copies, placement, route, environment.layout());
+  }
+
+  /**
+   * A node that lacks one of the scanned parts can use no column block, and reads over the network.
+   */
+  private static List<Copy> preferCompleteCopies(
+      List<Copy> copies, StagePlacement.AtData placement, GroupRoute route, Layout layout) {
+    Set<NodeId> completeNodes = new HashSet<>(route.descriptor().voters());
+    for (Span span : route.descriptor().spans()) {
+      Span scanned = span.intersect(StorageKeys.createSpan(placement.keySpaceId()));
+      if (scanned != null) {
+        for (int part : placement.partKeySpaceIds()) {
+          layout
+              .partitionSpan(StorageKeys.translateSpan(scanned, part))
+              .forEach(segment -> completeNodes.retainAll(segment.route().descriptor().voters()));
+        }
+      }
+    }
+    return copies.stream()
+        .map(
+            copy ->
+                completeNodes.isEmpty() || completeNodes.contains(copy.node())
+                    ? copy
+                    : new Copy(copy.node(), INCOMPLETE_COPY_COST))
+        .toList();
   }
 }

@@ -88,6 +88,31 @@ class TableLayoutTest extends ClusterTestBase {
   }
 
   @Test
+  void scanRunsAtTheCopiesThatHaveAllItsColumnGroups() throws SQLException {
+    executeSql(
+        "CALL muro.pause_allocator()",
+        "CREATE TABLE deeds (id int PRIMARY KEY, terms text)",
+        "ALTER TABLE deeds SET (column_groups = 'terms')",
+        "INSERT INTO deeds SELECT n, repeat('x', 200) FROM generate_series(1, 10000) n");
+    String narrowPart = " FROM muro.fragments WHERE table_name = 'deeds' AND column_names = 'id'";
+    executeSql("CALL muro.place_rows('deeds', NULL, NULL, 's0', 's0,s1,s2')");
+    executeSql(
+        "CALL muro.split_fragment('"
+            + executeSql("SELECT fragment_id" + narrowPart).getFirst()
+            + "')");
+    executeSql(
+        "CALL muro.move_group("
+            + executeSql("SELECT group_id" + narrowPart).getFirst()
+            + ", 's3', 's1,s2,s3')");
+
+    try (Connection auditor = cluster.connect(3)) {
+      TestCluster.executeSql(auditor, "ANALYZE deeds");
+      assertThat(TestCluster.executeSql(auditor, "EXPLAIN SELECT count(terms) FROM deeds"))
+          .anyMatch(line -> line.matches(".*Gather from s[12]-1  .*"));
+    }
+  }
+
+  @Test
   void rewriteDoesNotWaitForAQueryOfAnotherTable() throws SQLException {
     executeSql(
         "CREATE TABLE scanned (id int PRIMARY KEY)",

@@ -2,6 +2,7 @@ package dev.muro.exec.plan;
 
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.SiteId;
+import java.util.List;
 
 /** The nodes that run a stage. They are resolved at each execution, so a plan outlives a layout. */
 public sealed interface StagePlacement {
@@ -16,6 +17,8 @@ public sealed interface StagePlacement {
    * @param cutDepth ranges are cut only between different values of this many leading suffix values
    * @param scannedRowCount estimated rows that the stage reads
    * @param outputBytes estimated bytes that the stage sends
+   * @param partKeySpaceIds the parts of {@code table} that the stage may scan; empty until it is
+   *     scheduled
    */
   record AtData(
       TableDescriptor table,
@@ -23,7 +26,8 @@ public sealed interface StagePlacement {
       int cutDepth,
       long scannedRowCount,
       long outputBytes,
-      CopyPreference copies)
+      CopyPreference copies,
+      List<Integer> partKeySpaceIds)
       implements StagePlacement {}
 
   /** The nodes of the stages that repartition their rows to this one. */

@@ -1,10 +1,13 @@
 package dev.muro.exec.schedule;
 
+import dev.muro.catalog.SliceRange;
 import dev.muro.exec.plan.PlanNode;
 import dev.muro.exec.plan.Routing;
 import dev.muro.exec.plan.StagePlacement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * The part of a plan below an exchange and above the next ones.
@@ -22,15 +25,23 @@ public record Stage(int id, PlanNode.Exchange exchange, int consumerStageId) {
   /** Returns the placement of a stage at the data. Only gathered output counts as the gateway's. */
   public StagePlacement.AtData getScanPlacement() {
     StagePlacement.AtData data = (StagePlacement.AtData) exchange.placement();
-    return exchange.routing() instanceof Routing.Gather
-        ? data
-        : new StagePlacement.AtData(
-            data.table(),
-            data.keySpaceId(),
-            data.cutDepth(),
-            data.scannedRowCount(),
-            0,
-            data.copies());
+    Set<Integer> parts = new TreeSet<>();
+    for (Member member : listMembers(exchange.input())) {
+      if (member.stageId() == ROOT_ID
+          && member.node() instanceof PlanNode.RangeScan scan
+          && scan.read().table().id() == data.table().id()) {
+        parts.addAll(
+            data.table().layout().listKeySpaces(scan.read().listReadColumns(), SliceRange.ALL));
+      }
+    }
+    return new StagePlacement.AtData(
+        data.table(),
+        data.keySpaceId(),
+        data.cutDepth(),
+        data.scannedRowCount(),
+        exchange.routing() instanceof Routing.Gather ? data.outputBytes() : 0,
+        data.copies(),
+        List.copyOf(parts));
   }
 
   /** Returns the stages of {@code plan}, each after the stages that it reads. */

@@ -82,7 +82,8 @@ record Distribution(
           ranges.cutDepth(),
           ranges.rowCount(),
           (long) outputBytes,
-          copies);
+          copies,
+          List.of());
     }
     return switch (kind) {
       case HASHED -> new StagePlacement.AtInputs();

@@ -55,9 +55,12 @@ final class ReadOnlyTransaction extends AbstractTransaction {
     if (!hasUnfencedViews
         && (plan.getReadSpans().isEmpty()
             || (options.singleStatement() && options.maxStaleness().isZero()))) {
-      return services
-          .queries()
-          .executeAlone(plan, context.getEvaluationContext(), cancellationCheck);
+      ResultCursor cursor =
+          services.queries().executeAlone(plan, context.getEvaluationContext(), cancellationCheck);
+      if (options.singleStatement()) {
+        updateRegistration(OpenTransactions.Registration::recordTimestamp);
+      }
+      return cursor;
     }
     if (snapshot == null) {
       snapshot =
