@@ -62,3 +62,6 @@ The shares before are from an unpinned node with G1, so they compare only roughl
 
 The profile is now flat: the gateway takes 24%, the loop 22%, the collector 16% and RocksDB's threads 22%. Only ingesting
 files would change the rate by a multiple.
+
+With the allocator running on seven sites, the `small` profile loads through one site in 122 s, against 127 s for aa2b1cf in the
+same minutes. Accounts load at about half the rate, since their parents and indexes have then been spread to other sites.

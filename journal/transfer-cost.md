@@ -16,6 +16,8 @@ alternating runs of 40 s (split: 8 s). CPU time is that of all threads of four n
 | Split | 1,907, 1,549, 1,593 | 1,169, 1,046, 1,088 | 10.6, 11.0, 26.5 | 8.4, 7.6, 6.8 |
 
 "Now" includes the changes to the collector and the read path. A home transfer takes 4.3 wake-ups instead of 8.
+On an overloaded host, with up to 12% steal time, the old build batches by itself and most of the gain disappears: three runs
+gave 888–1,043 against 1,055–1,141 µs at home, and 1,562–1,693 against 1,697–1,737 µs across regions.
 
 Each home run was followed by 8 s of 10,200 mixed operations/s at one node. There a transfer's p99 was 26 to 28 ms above its
 baseline, against 12 to 29 ms for aa2b1cf. The followers' CPU time suggests a compaction in each of the new build's runs:
