@@ -17,8 +17,8 @@ Linux counts a core with only idle threads as free when it places a waking threa
   compete: a safepoint would then wait about 200 ms per competitor, by the weights. So unpinned local nodes don't use it.
 - **Starvation.** My first governor gave all background threads together 0.15 cores. A loaded node was then still running
   profiling code after a minute, and that code left no idle time: one core answered 15,000 reads/s. Compilers are now a
-  set of their own, and get ordinary priority for a second whenever they stay runnable with less than 0.6 cores.
-  The others get it below 0.3 cores on a saturated node.
+  set of their own, and are raised for a second whenever they stay runnable with less than 0.6 cores.
+  The others are raised below 0.3 cores on a saturated node.
 
 ## Sessions on the pool
 
@@ -42,10 +42,34 @@ has its half of the CPUs, and the other threads may use all. Balance p99 on two 
 
 The second machine's host stole three to nine times as much CPU time in its "any CPU" run; the first machine's did not.
 
-**The target of 4 ms at 10,200/s is missed.** An operation of the mix takes 137 to 152 µs of the node there, so each loop
-is 60% to 65% busy, and the log and store threads preempt them. The median is 0.3 to 0.4 ms. The hosts stole 0.6 s from the
-eight cores in each 12 s window, and I have not separated that from the node's own stalls. Half of these reads hop, and so
-wait behind the transfers on the neighbor's node loop. A thread of their own at the neighbor is the next thing to try.
+## Batch priority
+
+A trace at 9,000/s then showed who delayed a runnable loop by more than 1 ms. In quiet windows it was mostly the store writer.
+In the worst window it was a starved compiler at ordinary priority, which takes half of a core from a loop that needs 65%.
+
+The store writer, flushes and the virtual threads' pool now run in `SCHED_BATCH` at niceness 5: they don't preempt when they
+wake, and can't starve. A starved set gets the same, and ordinary priority only after 5 s. I timed the two changes together.
+Balance p99 in windows of 12 to 15 s, with the builds in opposite orders:
+
+| Mixed load per node | Machine | Before | After |
+|---|---|---|---|
+| 7,500/s | 1 | 42, 17 ms | 17, 17 ms |
+| | 2 | 14, 16 ms | 2.7, 3.0 ms |
+| 9,000/s | 1 | 204 ms | 32 ms |
+| | 2 | 11 ms | 4.3 ms |
+| 10,200/s | 1 | 160, 25, 554 ms | 19, 26, 30 ms |
+| | 2 | 180, 6.2, 54 ms | 29, 4.9, 4.4 ms |
+
+The second machine's host again stole more CPU time in the "before" run.
+
+## Missed
+
+**The target of 4 ms at 10,200/s is missed.** The median is 0.16 to 0.3 ms. An operation of the mix takes 137 to 152 µs of
+the node, so each loop is 60% to 65% busy and recovers slowly from any stall. I have not traced the last build. Next:
+
+- Half of these reads hop, and wait behind transfers on the neighbor's node loop. They could have their own thread there.
+- In the 41-site run the loops are 85% busy, so even a batch thread's quarter of a core saturates them.
+- There, 5% of the session loop is the slow path for resuming a virtual thread whose stack needs ZGC's barriers.
 
 ## Compilation
 
