@@ -67,6 +67,9 @@ taskset -c 4-7 pgbench -n -S -M prepared -c CLIENTS -j 4 -T 5    # the server is
 
 That is 2.2 times PostgreSQL. The target was 2; the goal of 3 is missed. The minimal server answered 110,000/s to the C client.
 
+A repeat with batch priority gave medians of 48,643 and 18,517. An 8 s window at 10,000/s followed each series: 35 µs per read
+with a p99 of 1.4 ms, then 40 µs with 219 ms. That stall is unexplained. Its window had an old collection and 260 ms of stolen time.
+
 ## The hop
 
 Options for the gateway's side:
