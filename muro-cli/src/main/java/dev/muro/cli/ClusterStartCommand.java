@@ -52,7 +52,7 @@ final class ClusterStartCommand implements Callable<Integer> {
     } else {
       Topology topology = options.generateTopology();
       if (pinnedCoreCount != null) {
-        CorePinning.requireCores(topology.countNodes(), pinnedCoreCount);
+        CorePinning.requireCores(topology.countNodes(), pinnedCoreCount, /* hasEmulator= */ true);
       }
       ClusterInitializer.initializeDirectory(
           directory, topology, PortLayout.choose(options.basePort, topology));

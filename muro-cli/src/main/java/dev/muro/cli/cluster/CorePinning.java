@@ -15,13 +15,16 @@ public final class CorePinning {
 
   private CorePinning() {}
 
-  /** Returns the cores that this process may use, and fails unless one is left after the nodes. */
-  public static List<Integer> requireCores(int nodeCount, int coresPerNode) throws IOException {
+  /**
+   * Returns the cores that this process may use. They must suffice for the nodes and the emulator.
+   */
+  public static List<Integer> requireCores(int nodeCount, int coresPerNode, boolean hasEmulator)
+      throws IOException {
     if (coresPerNode < 1) {
       throw new IllegalArgumentException(
           "--cores-per-node is %d but must be at least 1".formatted(coresPerNode));
     }
-    long pinnedCount = (long) nodeCount * coresPerNode;
+    long requiredCount = (long) nodeCount * coresPerNode + (hasEmulator ? 1 : 0);
     List<Integer> cores =
         Files.readAllLines(Path.of("/proc/self/status")).stream()
             .filter(line -> line.startsWith(ALLOWED_CORES_FIELD))
@@ -29,10 +32,10 @@ public final class CorePinning {
                 line ->
                     parseCoreList(line.substring(ALLOWED_CORES_FIELD.length()).strip()).stream())
             .toList();
-    if (cores.size() <= pinnedCount) {
+    if (cores.size() < requiredCount) {
       throw new IllegalArgumentException(
           "pinning %d nodes needs %d cores, but only %d are available"
-              .formatted(nodeCount, pinnedCount + 1, cores.size()));
+              .formatted(nodeCount, requiredCount, cores.size()));
     }
     return cores;
   }
@@ -40,13 +43,14 @@ public final class CorePinning {
   /** Records each process's cores, for this and every later start. */
   public static void assignCores(ClusterDirectory directory, int coresPerNode) throws IOException {
     List<ClusterDescription.Node> nodes = directory.readDescription().listLocalNodes();
-    List<Integer> cores = requireCores(nodes.size(), coresPerNode);
+    List<ManagedProcess> emulators = directory.listEmulatorProcesses();
+    List<Integer> cores = requireCores(nodes.size(), coresPerNode, !emulators.isEmpty());
     for (int index = 0; index < nodes.size(); index++) {
       writeCores(
           directory.getNodeProcess(nodes.get(index).name()),
           cores.subList(index * coresPerNode, (index + 1) * coresPerNode));
     }
-    for (ManagedProcess emulator : directory.listEmulatorProcesses()) {
+    for (ManagedProcess emulator : emulators) {
       writeCores(emulator, cores.subList(nodes.size() * coresPerNode, cores.size()));
     }
   }
