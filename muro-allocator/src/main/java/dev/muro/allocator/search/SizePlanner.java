@@ -32,12 +32,19 @@ final class SizePlanner {
   private final long shareBytes;
 
   private final boolean isLoading;
+
+  /** Remote leaders halve the rate of a single loader, so its first rows stay at one site. */
+  private final boolean maySpreadAcrossSites;
+
   private final Map<NodeId, Integer> ledGroupCounts = new HashMap<>();
 
   SizePlanner(RoundContext round, Workload workload) {
     this.round = round;
     this.isLoading = !workload.bulkBatches().isEmpty();
     long totalBytes = round.cluster.groups().stream().mapToLong(GroupState::sizeBytes).sum();
+    this.maySpreadAcrossSites =
+        totalBytes > MAX_GROUP_BYTES
+            || workload.bulkBatches().stream().map(Workload.Batch::origin).distinct().count() > 1;
     this.shareBytes =
         Math.clamp(
             totalBytes / round.topology.getNodeIds().size(),
@@ -132,6 +139,7 @@ final class SizePlanner {
     PlacementSearch search = round.getSearch(group);
     NodeId target =
         Stream.concat(Stream.of(leaderSite), search.listByDistance(leaderSite).stream())
+            .filter(site -> maySpreadAcrossSites || site.equals(leaderSite))
             .flatMap(site -> round.cluster.listResponsiveNodes(site).stream())
             .filter(node -> round.loads.hasDiskSpace(node, group.sizeBytes()))
             .min(Comparator.comparingInt(this::getLedGroupCount))
@@ -148,7 +156,9 @@ final class SizePlanner {
     String reason = "spread loaded rows to " + round.topology.getNode(target).name();
     if (assignment != null
         && round.reassignGroup(group, assignment, Decision.Kind.REBALANCE, reason, 0)) {
-      round.histories.getHistory(group).recordSpreading();
+      if (maySpreadAcrossSites) {
+        round.histories.getHistory(group).recordSpreading();
+      }
       ledGroupCounts.merge(leader, -1, Integer::sum);
       ledGroupCounts.merge(target, 1, Integer::sum);
     }

@@ -115,6 +115,19 @@ class BulkLoadPlacementTest extends SyntheticClusterTestBase {
   }
 
   @Test
+  void smallLoadThroughOneSiteIsSpreadOnlyOverThatSitesNodes() {
+    createBank(SITE_COUNT, 0);
+    for (int step = 1; step <= 20; step++) {
+      cluster.setRegionBytes(step * 10_000_000L);
+      cluster.run(6, List.of(createLoader(0, step % SITE_COUNT)));
+    }
+
+    assertThat(cluster.getGroups().stream().map(group -> group.assignment().leader()).distinct())
+        .hasSize(2)
+        .allMatch(leader -> cluster.topology.getSiteOf(leader).equals(new SiteId(0)));
+  }
+
+  @Test
   void bulkWritesDoNotMoveRowsThatHaveClients() {
     convergeUnderEvenLoad();
 
