@@ -8,7 +8,7 @@ clients, at a load average of 10 to 15. The first guess was that scans of two co
 
 ## Causes
 
-A log line for each rewrite phase, and thread dumps of the query tasks, showed seven.
+A log line for each rewrite phase, and thread dumps of the query tasks, showed these.
 
 | Evidence | Cause | Change |
 |---|---|---|
@@ -18,7 +18,8 @@ A log line for each rewrite phase, and thread dumps of the query tasks, showed s
 | The task with the permit was paused in 15 of 22 samples. | The throttle took the compilers' and the collector's CPU time for tellers'. | It counts Java threads only. |
 | Joins of 20,000 rows took up to 16 s. | Permits were first come, first served, and a small query needs many turns. | A task queues behind those that have done less work, for at most 1 s. |
 | All five auditors were slow at once, during a backfill or trim; the next audit took 1.7 s. | A scan just below a bulk write opened an iterator for each row's old version. This is inferred from the code and the times. | `HistoryCursor` steps one iterator. |
-| After a restart of all nodes, over half of the sampled tasks read rows, most on one node. | Probably a copy that could not open a view within 0.4 s, after which its whole chunk was read as rows. | The scan tries the blocks again after 1, 2, 4, ... rounds. |
+| After a restart of all nodes, over half of the sampled tasks read rows, most on one node. | Probably a copy that could not open a view within 0.4 s, after which its whole chunk was read as rows. | The scan tries the blocks again after 1, 2, 4, ... rounds. That was a wrong guess, or a small part: the samples did not change. |
+| The same samples, and merges that failed because a table's parts had different voters | The task ran at a copy of column group 0 that lacked another part, and read that in rounds of 128 to 256 KiB. | Copies with all parts are preferred. Without one, up to four parts each get a whole round's bytes. |
 
 ## Rejected
 

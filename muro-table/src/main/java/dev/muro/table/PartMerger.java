@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class PartMerger implements PartReader {
   private static final int MIN_PART_BYTES = 4096;
 
+  /** Narrow parts end at the row limit, so equal shares would leave most of a round unused. */
+  private static final int MAX_FULL_BUDGET_PARTS = 4;
+
   private static final class Part {
     /** Entries by suffix, in scan order. */
     final Deque<KeyValue> buffer = new ArrayDeque<>();
@@ -77,7 +80,10 @@ final class PartMerger implements PartReader {
       }
     }
     for (Part part : requestedParts) {
-      int partBytes = Math.max(MIN_PART_BYTES, maxBytes / requestedParts.size());
+      int partBytes =
+          Math.max(
+              MIN_PART_BYTES,
+              maxBytes / Math.ceilDiv(requestedParts.size(), MAX_FULL_BUDGET_PARTS));
       requests.add(
           new ReadRequest.Scan(requireNonNull(part.unreadKeys), reverse, maxRows, partBytes));
     }
