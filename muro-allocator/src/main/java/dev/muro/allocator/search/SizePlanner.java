@@ -42,14 +42,12 @@ final class SizePlanner {
     this.round = round;
     this.isLoading = !workload.bulkBatches().isEmpty();
     long totalBytes = round.cluster.groups().stream().mapToLong(GroupState::sizeBytes).sum();
+    int nodeCount = round.topology.getNodeIds().size();
     this.maySpreadAcrossSites =
-        totalBytes > MAX_GROUP_BYTES
+        totalBytes > Math.min(MAX_GROUP_BYTES, nodeCount * GroupState.MIN_SPLIT_BYTES)
             || workload.bulkBatches().stream().map(Workload.Batch::origin).distinct().count() > 1;
     this.shareBytes =
-        Math.clamp(
-            totalBytes / round.topology.getNodeIds().size(),
-            GroupState.MIN_SPLIT_BYTES,
-            MAX_GROUP_BYTES);
+        Math.clamp(totalBytes / nodeCount, GroupState.MIN_SPLIT_BYTES, MAX_GROUP_BYTES);
     round.cluster.groups().stream()
         .filter(
             group ->

@@ -118,7 +118,7 @@ class BulkLoadPlacementTest extends SyntheticClusterTestBase {
   void smallLoadThroughOneSiteIsSpreadOnlyOverThatSitesNodes() {
     createBank(SITE_COUNT, 0);
     for (int step = 1; step <= 20; step++) {
-      cluster.setRegionBytes(step * 10_000_000L);
+      cluster.setRegionBytes(step * 2_000_000L);
       cluster.run(6, List.of(createLoader(0, step % SITE_COUNT)));
     }
 
