@@ -94,7 +94,7 @@ Single runs on a loaded machine:
 |---|---|
 | `stamped`, home payees, 2,000/s, without and with 5% hopeless debits | p99 93 and 200 ms |
 | `statement`, all regions, 2,000/s | Sustained; p99 268 ms |
-| 100 pgbench clients that read and then update one row, for 8 s | 157/s with 99 retries; every client committed at least 12 times. With `FOR UPDATE`: 285/s. |
+| 100 pgbench clients that read and then update one row, for 8 s | 157/s with 99 retries; every client committed at least 12 times. With `FOR UPDATE`: 285/s. Measured before plain queries [waited for replication](plain-begin.md). |
 | 20, 100 and 1,000 updates in one batch of an open transaction, 47 ms from their leader | 65, 52 and 297 to 377 ms, and 100 ms for the commit |
 
 ## Why `hot-keys` still falls behind

@@ -34,6 +34,10 @@ read-only transaction with several queries turns this off for the next 256 write
 The first version kept those locks when the transaction began to write, and one seed of a simulation sweep deadlocked on them. They are now
 released at the first write, which leaves the reads to the commit's validation, and after 1 s in any case.
 
+Brief readers with several queries first took the locks too, and could then fail in a leader change although they behaved as always. They
+now get the snapshot, at the price of its round. Plain queries under an exclusive lock also wait until what they read is replicated, so
+read-then-update on one row runs at one commit per round trip; `FOR UPDATE` does not wait.
+
 What remains: a mispredicted transaction that loses a lock, on a row that then changes, gets 40001 at its next query.
 
 A validation that scans more than 8 MiB fails, which would have made `SELECT sum(...)` followed by an `INSERT` fail on an idle cluster.

@@ -23,7 +23,10 @@ public final class TransactionProfile {
 
   /** Returns the policy for a transaction that begins with this query. */
   public synchronized ReadPolicy choosePolicy() {
-    if (lockingScore > 0 && exclusionCount == 0) {
+    if (exclusionCount > 0) {
+      return ReadPolicy.SNAPSHOT;
+    }
+    if (lockingScore > 0) {
       return ReadPolicy.LOCK_UNTIL_IDLE;
     }
     return briefCount == BRIEF_STREAK_LENGTH ? ReadPolicy.TRY_LOCK : ReadPolicy.SNAPSHOT;

@@ -276,7 +276,9 @@ final class ReadWriteTransaction extends AbstractTransaction {
 
   @Override
   public void confirmSharedReads() {
-    awaitConfirmation(KvTransaction::confirmSharedReads);
+    // A plain query never shows an unreplicated write, even if the node chose to lock its rows.
+    awaitConfirmation(
+        readPolicies.isLocking() ? KvTransaction::confirmSharedReads : KvTransaction::confirmReads);
   }
 
   private void awaitConfirmation(Function<KvTransaction, CompletableFuture<Void>> confirmation) {
