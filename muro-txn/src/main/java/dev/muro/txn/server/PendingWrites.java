@@ -1,6 +1,5 @@
 package dev.muro.txn.server;
 
-import dev.muro.common.Bytes;
 import dev.muro.txn.protocol.CommitId;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.StagedSpan;
@@ -11,7 +10,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
@@ -27,7 +25,7 @@ final class PendingWrites {
   /** {@code footprint} ends when the entry at {@code index} is applied. */
   private record Release(long index, Footprint footprint) {}
 
-  private final ConcurrentSkipListMap<Bytes, Integer> countsByKey = new ConcurrentSkipListMap<>();
+  private final KeyMultiset keys = new KeyMultiset();
   private final List<KeyRange> spans = new CopyOnWriteArrayList<>();
   private final Map<CommitId, Footprint> unresolved = new HashMap<>();
   private final ArrayDeque<Release> releases = new ArrayDeque<>();
@@ -65,23 +63,22 @@ final class PendingWrites {
     while (!releases.isEmpty() && releases.getFirst().index() <= appliedIndex) {
       Footprint footprint = releases.removeFirst().footprint();
       for (Write write : footprint.writes()) {
-        countsByKey.computeIfPresent(write.key(), (_, count) -> count == 1 ? null : count - 1);
+        keys.removeKey(write.key());
       }
       footprint.spans().forEach(spans::remove);
     }
   }
 
-  /** Thread-safe. */
+  /** Thread-safe. Off the node loop, a concurrent change can cause a false positive. */
   boolean overlapsRange(KeyRange range) {
-    Bytes key = countsByKey.ceilingKey(range.start());
-    return (key != null && range.containsKey(key))
+    return keys.mayOverlapRange(range)
         || (!spans.isEmpty() && spans.stream().anyMatch(range::overlaps));
   }
 
   private Footprint addFootprint(List<Write> writes, List<StagedSpan> stagedSpans) {
     if (writes.size() <= MAX_TRACKED_KEY_COUNT && stagedSpans.isEmpty()) {
       for (Write write : writes) {
-        countsByKey.merge(write.key(), 1, Integer::sum);
+        keys.addKey(write.key());
       }
       return new Footprint(writes, List.of());
     }

@@ -1,0 +1,151 @@
+package dev.muro.txn.server;
+
+import dev.muro.common.Bytes;
+import dev.muro.txn.protocol.KeyRange;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.locks.StampedLock;
+
+/**
+ * An ordered multiset of keys for one writer and any number of readers, none of which blocks.
+ *
+ * <p>Short keys are stored inline in one sorted array, since a skip list follows four pointers per
+ * comparison. A slot holds the key, zero padding, and the key's length in its last byte, so slots
+ * have the order of their keys.
+ */
+final class KeyMultiset {
+  private static final int SLOT_WORD_COUNT = 8;
+  private static final int SLOT_BYTES = SLOT_WORD_COUNT * Long.BYTES;
+
+  /** Bounds the bytes that an insertion or a removal moves. */
+  private static final int MAX_SLOT_COUNT = 512;
+
+  private static final int MAX_READ_ATTEMPT_COUNT = 1024;
+  private static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+  /** Guards {@link #slots} and {@link #slotCount}. Readers only validate its stamp. */
+  private final StampedLock lock = new StampedLock();
+
+  private long[] slots = new long[SLOT_WORD_COUNT];
+  private int slotCount;
+
+  /** The keys that are too long for a slot, or that were added while all slots were in use. */
+  private final ConcurrentSkipListMap<Bytes, Integer> overflowCounts =
+      new ConcurrentSkipListMap<>();
+
+  void addKey(Bytes key) {
+    if (key.length() >= SLOT_BYTES || slotCount == MAX_SLOT_COUNT) {
+      overflowCounts.merge(key, 1, Integer::sum);
+      return;
+    }
+    int offset = findCeilingIndex(slots, slotCount, key) * SLOT_WORD_COUNT;
+    int end = slotCount * SLOT_WORD_COUNT;
+    long[] words = end == slots.length ? Arrays.copyOf(slots, 2 * end) : slots;
+    long stamp = lock.writeLock();
+    System.arraycopy(words, offset, words, offset + SLOT_WORD_COUNT, end - offset);
+    for (int wordIndex = 0; wordIndex < SLOT_WORD_COUNT; wordIndex++) {
+      words[offset + wordIndex] = encodeWord(key.unwrap(), wordIndex);
+    }
+    slots = words;
+    slotCount++;
+    lock.unlockWrite(stamp);
+  }
+
+  /**
+   * Removes one occurrence of {@code key}. Slots are emptied first and also read first, so a reader
+   * cannot miss a key that has occurrences in both the slots and the overflow.
+   */
+  void removeKey(Bytes key) {
+    int index = findCeilingIndex(slots, slotCount, key);
+    if (index == slotCount || compareSlot(slots, index, key) != 0) {
+      overflowCounts.computeIfPresent(key, (_, count) -> count == 1 ? null : count - 1);
+      return;
+    }
+    int offset = index * SLOT_WORD_COUNT;
+    long stamp = lock.writeLock();
+    slotCount--;
+    System.arraycopy(
+        slots, offset + SLOT_WORD_COUNT, slots, offset, slotCount * SLOT_WORD_COUNT - offset);
+    lock.unlockWrite(stamp);
+  }
+
+  /**
+   * Returns whether {@code range} contains a key. Also returns true if every attempt to read
+   * overlaps a change, as when the writer is preempted during one. Thread-safe.
+   */
+  boolean mayOverlapRange(KeyRange range) {
+    for (int attempt = 0; attempt < MAX_READ_ATTEMPT_COUNT; attempt++) {
+      long stamp = lock.tryOptimisticRead();
+      boolean overlaps = stamp != 0 && overlapsSlots(range);
+      if (lock.validate(stamp)) {
+        return overlaps || overlapsOverflow(range);
+      }
+      Thread.onSpinWait();
+    }
+    return true;
+  }
+
+  private boolean overlapsSlots(KeyRange range) {
+    long[] words = slots;
+    // Before validation, the count may belong to a newer and longer array.
+    int count = Math.min(slotCount, words.length / SLOT_WORD_COUNT);
+    int index = findCeilingIndex(words, count, range.start());
+    if (index == count) {
+      return false;
+    }
+    Bytes end = range.end();
+    return end == null
+        ? compareSlot(words, index, range.start()) == 0
+        : compareSlot(words, index, end) < 0;
+  }
+
+  private boolean overlapsOverflow(KeyRange range) {
+    Bytes key = overflowCounts.ceilingKey(range.start());
+    return key != null && range.containsKey(key);
+  }
+
+  private static int findCeilingIndex(long[] words, int count, Bytes key) {
+    int low = 0;
+    int high = count;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (compareSlot(words, middle, key) < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private static int compareSlot(long[] words, int index, Bytes key) {
+    for (int wordIndex = 0; wordIndex < SLOT_WORD_COUNT; wordIndex++) {
+      long slotWord = words[index * SLOT_WORD_COUNT + wordIndex];
+      long keyWord = encodeWord(key.unwrap(), wordIndex);
+      if (slotWord != keyWord) {
+        return Long.compareUnsigned(slotWord, keyWord);
+      }
+    }
+    return 0;
+  }
+
+  /** A key that is too long for a slot is truncated, and gets a length above that of any slot. */
+  private static long encodeWord(byte[] key, int wordIndex) {
+    int offset = wordIndex * Long.BYTES;
+    long word = 0;
+    if (offset + Long.BYTES <= key.length) {
+      word = (long) WORD.get(key, offset);
+    } else {
+      for (int index = offset; index < key.length; index++) {
+        word |= (key[index] & 0xFFL) << ((offset + Long.BYTES - 1 - index) * Byte.SIZE);
+      }
+    }
+    return wordIndex == SLOT_WORD_COUNT - 1
+        ? (word & ~0xFFL) | Math.min(key.length, SLOT_BYTES)
+        : word;
+  }
+}

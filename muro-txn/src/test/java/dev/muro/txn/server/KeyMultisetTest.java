@@ -1,0 +1,79 @@
+package dev.muro.txn.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.muro.common.Bytes;
+import dev.muro.txn.protocol.KeyRange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class KeyMultisetTest {
+  @Test
+  void matchesListForAllKeyLengthsAndSizes() {
+    Random random = new Random(1);
+    KeyMultiset multiset = new KeyMultiset();
+    List<Bytes> expected = new ArrayList<>();
+    for (int targetSize : new int[] {20, 0, 200, 5, 1500, 300, 900, 0}) {
+      while (expected.size() != targetSize) {
+        Bytes key;
+        if (expected.isEmpty() || (expected.size() < targetSize) == (random.nextInt(4) > 0)) {
+          key = createKey(random);
+          expected.add(key);
+          multiset.addKey(key);
+        } else {
+          key = expected.remove(random.nextInt(expected.size()));
+          multiset.removeKey(key);
+        }
+        Bytes other = createKey(random);
+        for (KeyRange range :
+            List.of(
+                KeyRange.ofKey(key),
+                KeyRange.ofKey(other),
+                new KeyRange(other, other.successor()),
+                new KeyRange(key.successor(), key.successor().concat(other)),
+                new KeyRange(Bytes.min(key, other), Bytes.max(key, other)))) {
+          assertThat(multiset.mayOverlapRange(range))
+              .as("%s", range)
+              .isEqualTo(expected.stream().anyMatch(range::containsKey));
+        }
+      }
+    }
+  }
+
+  @Test
+  void findsKeyWhileWriterMovesItsSlot() {
+    Random random = new Random(2);
+    KeyMultiset multiset = new KeyMultiset();
+    Bytes key = Bytes.of(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 7);
+    multiset.addKey(key);
+    List<Bytes> others = Stream.generate(() -> createKey(random)).limit(700).toList();
+    CompletableFuture<Void> writer =
+        CompletableFuture.runAsync(
+            () -> {
+              for (int round = 0; round < 300; round++) {
+                others.forEach(multiset::addKey);
+                others.forEach(multiset::removeKey);
+              }
+            });
+    int missCount = 0;
+    do {
+      missCount += multiset.mayOverlapRange(KeyRange.ofKey(key)) ? 0 : 1;
+    } while (!writer.isDone());
+    writer.join();
+    assertThat(missCount).isZero();
+  }
+
+  /** Keys are mostly zeros, so that many differ only in their length or in one late byte. */
+  private static Bytes createKey(Random random) {
+    byte[] key = new byte[random.nextInt(72)];
+    if (key.length > 0 && random.nextInt(4) > 0) {
+      int index = random.nextBoolean() ? key.length - 1 : random.nextInt(key.length);
+      key[index] = (byte) (random.nextBoolean() ? 1 : 0xFF);
+    }
+    return Bytes.wrap(key);
+  }
+}
