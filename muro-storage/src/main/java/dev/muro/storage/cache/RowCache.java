@@ -201,9 +201,10 @@ public final class RowCache implements StoreReader, AutoCloseable {
       CacheKey scanKey = CacheKey.of(getKind(direction), key, length);
       table.touch(scanKey);
       byte[] encoded = table.get(scanKey, table.getVersion(scanKey));
-      CachedScan scan = encoded == null ? null : CachedScan.decode(encoded, key.unwrap(), length);
-      if (scan != null && scan.applyWrite(direction, key, value)) {
-        table.put(scanKey, scan.encode(length));
+      byte[] updated =
+          encoded == null ? null : CachedScan.applyWrite(encoded, length, direction, key, value);
+      if (updated != null) {
+        table.put(scanKey, updated);
       }
     }
   }
