@@ -102,8 +102,29 @@ I expected compiled statements to be the second largest gain. The operators were
 are half of it. So only point queries are compiled. Index ranges and lookup joins spend their time in the store: a first
 read of ten transactions takes about 200 µs, a third in the reverse seek and a third in ten gets.
 
+## Pending keys and cached scans
+
+In a hot node's profile at payday's peak, the skip list of pending keys took 3.8% of all CPU time, over half of it in key
+comparisons. Updates of cached scans took 0.9%.
+
+Pending keys are now stored inline in one sorted array. A skip list remains for keys over 63 bytes, and for those beyond 512
+per group. I didn't build a hash of key prefixes, because no prefix length suits every schema. A write now changes a cached
+scan without decoding it; a million random writes gave the same bytes as the old code.
+
+The table gives thread CPU time in throwaway single-threaded microbenchmarks, three alternating runs on a loaded machine.
+A step on pending keys is one insertion, one removal and two lookups. Many sets exceed the CPU's caches.
+
+| Case | Before, µs | After, µs |
+|---|---|---|
+| One set of 100 pending keys | 2.1, 1.6, 1.9 | 0.8, 0.5, 0.9 |
+| One set of 2,000 | 4.6, 4.3, 4.1 | 4.1, 4.1, 3.9 |
+| 1,000 sets of 100 | 24, 23, 22 | 5.7, 5.0, 4.5 |
+| An insertion into a cached scan of 24 entries | 4.0, 4.2, 3.9 | 0.5, 0.7, 0.7 |
+
+That insertion allocates 2.8 KB instead of 12.3 KB. Neither change was timed on a cluster or with a reader on another core,
+so the effect on p99 is unknown. I also didn't measure how many keys are pending in a group at the peak.
+
 ## Left
 
-- The skip list of pending keys takes 5% of the node loop under transfers. A hash of key prefixes could halve that.
 - A hit copies the whole row twice, documents included.
 - A customer with accounts makes one call per join level to a neighbor.
