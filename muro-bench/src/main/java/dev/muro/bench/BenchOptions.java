@@ -111,7 +111,7 @@ public final class BenchOptions implements Cloneable {
 
   @Option(
       names = "--load-connections",
-      description = "Parallel COPY connections. Default: 8, or 2 for one region.")
+      description = "Parallel COPY connections. Default: 8, or 1 for one region.")
   public @Nullable Integer loadConnectionCount;
 
   @Option(
@@ -210,7 +210,7 @@ public final class BenchOptions implements Cloneable {
 
   int getLoadConnectionCount() {
     return Objects.requireNonNullElse(
-        loadConnectionCount, siteName == null || loadsAtHeadOffice ? 8 : 2);
+        loadConnectionCount, siteName == null || loadsAtHeadOffice ? 8 : 1);
   }
 
   String describeFault() {
@@ -242,6 +242,7 @@ public final class BenchOptions implements Cloneable {
         getOperationsPerSecond(),
         peakUpdateRate,
         guestSites,
+        cluster.findNearestSite(schedule.hotSiteIndex()),
         transferKeys,
         transferForm,
         new TrafficPlan.Payroll(paysHomeRegion, overdraftPercent / 100.0),

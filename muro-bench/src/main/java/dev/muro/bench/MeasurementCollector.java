@@ -54,8 +54,7 @@ final class MeasurementCollector {
       List<BenchReport.AuditTimes> audits,
       BenchReport.Resources resources) {
     BenchReport.Tellers latencies = statistics.summarize();
-    String substituteSite =
-        setup.getSiteName(setup.context().cluster().findNearestSite(schedule.hotSiteIndex()));
+    String substituteSite = setup.getSiteName(setup.plan().substituteSite());
     return new Measurement(
         warmUp,
         latencies,

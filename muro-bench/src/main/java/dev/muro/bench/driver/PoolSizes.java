@@ -54,7 +54,9 @@ final class PoolSizes {
                 new Size(
                     (int) Math.max(1, Math.round(countConnections(demand) * scale)),
                     demand.rate())));
-    sizes.keySet().removeIf(key -> !plan.hasClientsAt(key.site()));
+    sizes
+        .keySet()
+        .removeIf(key -> !plan.hasClientsAt(key.site()) && !plan.hasStandbyClientsOf(key.site()));
     return sizes;
   }
 

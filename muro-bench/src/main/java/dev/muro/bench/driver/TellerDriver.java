@@ -161,6 +161,7 @@ public final class TellerDriver implements AutoCloseable {
 
   /** Returns one queue for each node of the site, so that the nodes get equal shares. */
   private List<RequestQueue<Request>> startPool(int site, PoolSizes.Size size) {
+    boolean isStandby = plan.hasStandbyClientsOf(site);
     int queueCount =
         Math.min(size.connectionCount(), context.cluster().sites().get(site).nodes().size());
     int capacity =
@@ -172,12 +173,18 @@ public final class TellerDriver implements AutoCloseable {
     for (int index = 0; index < size.connectionCount(); index++) {
       RequestQueue<Request> queue = pool.get(index % queueCount);
       FailoverConnection connection =
-          context.routing().createConnection(context.cluster(), site, index, SOCKET_TIMEOUT);
+          context
+              .routing()
+              .createConnection(
+                  context.cluster(),
+                  isStandby ? plan.substituteSite() : site,
+                  index,
+                  SOCKET_TIMEOUT);
       if (plan.hasClientFaults()) {
         connection.setStatementTimeout(ClientFaults.STATEMENT_TIMEOUT);
       }
       ClientLoop loop = loops.get(tellerThreads.size() % loops.size());
-      tellerThreads.add(loop.startClient(() -> runTeller(connection, queue)));
+      tellerThreads.add(loop.startClient(() -> runTeller(connection, queue, isStandby)));
     }
     return pool;
   }
@@ -221,9 +228,15 @@ public final class TellerDriver implements AutoCloseable {
     }
   }
 
-  private void runTeller(FailoverConnection connection, RequestQueue<Request> queue) {
+  private void runTeller(
+      FailoverConnection connection, RequestQueue<Request> queue, boolean isStandby) {
     try (connection) {
-      connectTeller(connection);
+      if (isStandby) {
+        // It connects at its first request, as a displaced client does.
+        connectedTellers.release();
+      } else {
+        connectTeller(connection);
+      }
       Teller teller = new Teller(context, plan.transferKeys(), connection, this::allocateUpdateId);
       long nextFailbackNanos = System.nanoTime();
       Request request = null;

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param tellerRate the teller mix's operations per second, over all sites
  * @param peakUpdateRate the updates per second that {@code reference} and {@code employer} add
  * @param guestSites where the hot region is served in {@code shift} (the first) and {@code spikes}
+ * @param substituteSite where the hot site's clients go in {@code outage}; its generator then runs
+ *     them
  * @param connectionCount the total over all pools, or null to size each pool by its peak rate
  * @param generatorSite the only site whose clients this process runs, or null for all sites
  */
@@ -23,6 +25,7 @@ public record TrafficPlan(
     double tellerRate,
     double peakUpdateRate,
     List<Integer> guestSites,
+    int substituteSite,
     TransferKeys transferKeys,
     TransferForm transferForm,
     Payroll payroll,
@@ -35,6 +38,14 @@ public record TrafficPlan(
 
   public boolean hasClientsAt(int site) {
     return generatorSite == null || generatorSite == site;
+  }
+
+  /** Returns whether this process runs the clients of {@code site} only while that site is lost. */
+  boolean hasStandbyClientsOf(int site) {
+    return scenario == Scenario.OUTAGE
+        && site == schedule.hotSiteIndex()
+        && !hasClientsAt(site)
+        && hasClientsAt(substituteSite);
   }
 
   public List<Integer> listClientSites() {
