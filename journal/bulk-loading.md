@@ -64,4 +64,6 @@ The profile is now flat: the gateway takes 24%, the loop 22%, the collector 16% 
 files would change the rate by a multiple.
 
 With the allocator running on seven sites, the `small` profile loads through one site in 122 s, against 127 s for aa2b1cf in the
-same minutes. Accounts load at about half the rate, since their parents and indexes have then been spread to other sites.
+same minutes. Accounts load at about half the rate. Blaming the spreading of groups to other sites was a wrong guess:
+without it, on a busier machine, the load took 164 s against 158 s, with 7,300 accounts/s against 12,200. The remaining suspects
+are the prepares that splits make necessary, and the spacing of large commits. Neither was timed by itself.
