@@ -52,6 +52,21 @@ class ClockFaultTest {
     assertStaleTimestampIsCurrent();
   }
 
+  @Test
+  void asymmetricDelaysShiftNoTimestampOfRightClocks() {
+    cluster
+        .getNetwork()
+        .setMessageDelay(
+            (from, to, _, _) -> from.value() < to.value() ? Duration.ofMillis(100) : Duration.ZERO);
+    cluster.runFor(Duration.ofSeconds(10));
+
+    for (NodeId node : cluster.getNodeIds()) {
+      long beforeNanos = getClock(node).getWallNanos();
+      long timestamp = cluster.await(cluster.getClient(node).begin(1, null).commit());
+      assertThat(timestamp).isBetween(beforeNanos, getClock(node).getWallNanos() + 1_000_000);
+    }
+  }
+
   /** The node leads the group of the first account, and holds a read lease for the second. */
   @ParameterizedTest
   @ValueSource(ints = {HOME_ACCOUNT, QUIET_ACCOUNT})

@@ -54,10 +54,16 @@ public final class WallClockSampler {
         TrafficClass.CONTROL,
         TIMEOUT_NANOS,
         response -> {
+          long ownNanos = node.getWallNanos();
           long roundTripNanos = node.getMonotonicNanos() - sentNanos;
           if (response instanceof Response.WallTime(long epochNanos)
               && roundTripNanos <= TIMEOUT_NANOS) {
-            node.getClock().recordWallTime(peer, epochNanos + roundTripNanos / 2);
+            // Under load the two directions differ, and the midpoint is off by half the difference.
+            // So a peer whose reading fits this node's wall clock counts as agreeing with it.
+
+            boolean agrees = ownNanos >= epochNanos && ownNanos <= epochNanos + roundTripNanos;
+            node.getClock()
+                .recordWallTime(peer, agrees ? ownNanos : epochNanos + roundTripNanos / 2);
           }
         });
   }
