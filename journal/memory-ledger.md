@@ -23,7 +23,7 @@ Three node processes with 400 MiB heaps on a busy machine, one run each. Before,
 
 | Load | Result |
 |---|---|
-| 100 range reads of 14 MB | All answered, in 110 s (19 s with 1,638 MiB) |
+| 100 range reads of 14 MB | All answered, in 110 s (19 s, and on a later build 103 s, with 1,638 MiB) |
 | 200 clients that stop reading a scan | Point reads go on; a further scan waits |
 | Open transactions of 5.8 MB | The 115th gets 53200 (all 200 run with 1,638 MiB) |
 | 100 concurrent inserts of 2.9 MB | 40 commit, 60 get 53200 (all with 1,638 MiB) |
