@@ -84,7 +84,6 @@ final class KeyMultiset {
       if (lock.validate(stamp)) {
         return overlaps || overlapsOverflow(range);
       }
-      Thread.onSpinWait();
     }
     return true;
   }
