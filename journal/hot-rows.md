@@ -68,8 +68,10 @@ a savepoint and repeats only that batch. Updates that are not deltas are exclude
 ## Exact values
 
 The lock of a hot row passed on when a commit was appended, but the successor could not send its row until that commit was replicated. So
-`RETURNING` and `FOR UPDATE` ran once per round trip. They now send the row at once; the transaction can't commit unless its predecessor
-does.
+`RETURNING` and `FOR UPDATE` ran once per round trip. 25a96deb sent the row at once, and let the transaction fail if its
+predecessor did. `FOR UPDATE` then reached 285/s, and `returning` 830 to 890/s. But `muro check --seed 67` showed two clients a balance that never
+committed, because its leader was lost. Their transactions failed, yet a client can act on a row before it commits. That is a dirty read, so it
+was removed, and those figures below no longer hold.
 
 Not built: passing the lock on at a prepare, for payees in other regions. It needs replicated dependencies between prepares, cascading
 aborts, and votes whose timestamp rises after they are logged. A client that updates the hot account first would still hold it during its

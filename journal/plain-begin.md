@@ -35,8 +35,7 @@ The first version kept those locks when the transaction began to write, and one 
 released at the first write, which leaves the reads to the commit's validation, and after 1 s in any case.
 
 Brief readers with several queries first took the locks too, and could then fail in a leader change although they behaved as always. They
-now get the snapshot, at the price of its round. Plain queries under an exclusive lock also wait until what they read is replicated, so
-read-then-update on one row runs at one commit per round trip; `FOR UPDATE` does not wait.
+now get the snapshot, at the price of its round. 
 
 What remains: a mispredicted transaction that loses a lock, on a row that then changes, gets 40001 at its next query.
 

@@ -30,17 +30,10 @@ public interface EngineTransaction {
   CopySink beginCopy(PreparedStatement statement, StatementContext context);
 
   /**
-   * Waits until everything that the transaction has read is durable. The session calls it before an
-   * error or the result of a rollback goes to the client.
+   * Waits until everything that the transaction has read is durable. The session calls it before
+   * rows or an error of an uncommitted transaction go to the client.
    */
   default void confirmReads() {}
-
-  /**
-   * Like {@link #confirmReads}, except for the rows that it has locked. It precedes result rows.
-   */
-  default void confirmSharedReads() {
-    confirmReads();
-  }
 
   /**
    * Returns whether a constraint check is waiting for the commit. If so, the session answers a

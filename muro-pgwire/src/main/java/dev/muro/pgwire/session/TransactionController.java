@@ -65,7 +65,6 @@ final class TransactionController {
 
   private @Nullable EngineTransaction lastAttempt;
   private int replayCount;
-  private boolean hasReturnedRows;
 
   /** Stands for the savepoints that precede the engine's transaction. */
   private @Nullable EngineSavepoint initialSavepoint;
@@ -246,7 +245,7 @@ final class TransactionController {
   }
 
   void recordUnconfirmedRows() {
-    hasReturnedRows = true;
+
     if (confirmedOutputBytes != null || options == null || options.readOnly()) {
       return;
     }
@@ -288,11 +287,7 @@ final class TransactionController {
 
   /** Executes ROLLBACK. */
   void rollback() {
-    if (transaction != null && hasReturnedRows) {
-      // The client may have seen a locked row that was not replicated. The block ends in any case.
-      state = state.withStatus(SessionState.Status.NO_BLOCK);
-      transaction.confirmReads();
-    }
+    confirmRows();
     abort();
     endTransaction(state.settingsAfterRollback());
   }
@@ -375,7 +370,7 @@ final class TransactionController {
 
   private void confirmRows() {
     if (confirmedOutputBytes != null && transaction != null) {
-      transaction.confirmSharedReads();
+      transaction.confirmReads();
     }
     confirmedOutputBytes = null;
   }
@@ -419,7 +414,6 @@ final class TransactionController {
     initialSavepoint = null;
     hasLostSavepoints = false;
     replayCount = 0;
-    hasReturnedRows = false;
   }
 
   private void discardCheckpoint() {

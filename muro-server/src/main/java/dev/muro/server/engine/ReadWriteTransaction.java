@@ -274,13 +274,6 @@ final class ReadWriteTransaction extends AbstractTransaction {
     awaitConfirmation(KvTransaction::confirmReads);
   }
 
-  @Override
-  public void confirmSharedReads() {
-    // A plain query never shows an unreplicated write, even if the node chose to lock its rows.
-    awaitConfirmation(
-        readPolicies.isLocking() ? KvTransaction::confirmSharedReads : KvTransaction::confirmReads);
-  }
-
   private void awaitConfirmation(Function<KvTransaction, CompletableFuture<Void>> confirmation) {
     watchCancellation();
     if (transaction != null) {

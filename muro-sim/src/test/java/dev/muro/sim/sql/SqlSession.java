@@ -88,7 +88,7 @@ final class SqlSession implements StatementContext {
             rows.add(row);
           }
           if (!rows.isEmpty()) {
-            transaction.confirmSharedReads();
+            transaction.confirmReads();
           }
         }
       }

@@ -117,15 +117,6 @@ public interface KvTransaction extends KvReader {
   CompletableFuture<Void> confirmReads();
 
   /**
-   * Like {@link #confirmReads}, but does not wait for the replication of what was read under
-   * exclusive locks. It is for the rows of a transaction that goes on, so that a hot row's lock
-   * passes on faster than once per wide-area round trip.
-   */
-  default CompletableFuture<Void> confirmSharedReads() {
-    return confirmReads();
-  }
-
-  /**
    * Commits and ends the transaction. Fails with 40003 if the outcome is unknown; after any other
    * failure nothing was applied and the locks are released.
    *

@@ -61,8 +61,8 @@ final class LockingSession {
   }
 
   /** Thread-safe. */
-  boolean hasUnconfirmedReads(boolean includesExclusive) {
-    return !(includesExclusive ? readSet.isConfirmed() : readSet.isConsistent());
+  boolean hasUnconfirmedReads() {
+    return !readSet.isConfirmed();
   }
 
   CompletableFuture<List<ReadResult>> read(List<ReadRequest> requests, boolean exclusive) {
@@ -116,10 +116,11 @@ final class LockingSession {
         });
   }
 
-  CompletableFuture<Void> confirmReads(boolean includesExclusive) {
+  CompletableFuture<Void> confirmReads() {
     return enqueueRead(
         () ->
-            (includesExclusive ? readSet.awaitDependencies() : readSet.awaitSharedDependencies())
+            readSet
+                .awaitDependencies()
                 .thenCompose(
                     _ ->
                         readSet.validateReads(

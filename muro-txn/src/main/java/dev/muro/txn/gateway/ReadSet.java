@@ -38,10 +38,6 @@ final class ReadSet {
 
   private final ReadValidity validity = new ReadValidity();
   private volatile boolean confirmed = true;
-  private volatile boolean consistent = true;
-
-  /** Whether one of {@link #dependencies} belongs to a read without an exclusive lock. */
-  private boolean hasSharedDependency;
 
   private long sizeBytes;
   private CompletableFuture<Void> lastValidation = CompletableFuture.completedFuture(null);
@@ -62,16 +58,6 @@ final class ReadSet {
     return confirmed;
   }
 
-  /** Like {@link #isConfirmed}, but exclusive reads may have seen unreplicated writes. */
-  boolean isConsistent() {
-    return consistent;
-  }
-
-  /** Like {@link #awaitDependencies}, but complete at once if all are of exclusive reads. */
-  CompletableFuture<Void> awaitSharedDependencies() {
-    return hasSharedDependency ? awaitDependencies() : CompletableFuture.completedFuture(null);
-  }
-
   /** Returns the lowest timestamp at which the reads can be one snapshot. */
   long getNewestTimestamp() {
     return validity.getNewestTimestamp();
@@ -80,7 +66,6 @@ final class ReadSet {
   void recordLockedRead(Request.LockedRead request, Response.LockedRows rows) {
     if (rows.stamp().dependencyIndex() != 0) {
       dependencies.add(rows.stamp());
-      hasSharedDependency |= !request.exclusive();
     }
     validity.recordRead(rows.stamp(), rows.generation(), rows.newestTimestamp());
     addRanges(
@@ -193,8 +178,7 @@ final class ReadSet {
   }
 
   private void updateConfirmed() {
-    hasSharedDependency &= !dependencies.isEmpty();
-    consistent = !hasSharedDependency && validity.isOneSnapshot();
+
     confirmed = dependencies.isEmpty() && validity.isOneSnapshot();
   }
 }

@@ -265,17 +265,8 @@ final class Transaction implements KvTransaction {
 
   @Override
   public CompletableFuture<Void> confirmReads() {
-    return awaitConfirmation(true);
-  }
-
-  @Override
-  public CompletableFuture<Void> confirmSharedReads() {
-    return awaitConfirmation(false);
-  }
-
-  private CompletableFuture<Void> awaitConfirmation(boolean includesExclusive) {
-    return session.hasUnconfirmedReads(includesExclusive)
-        ? gateway.submit(() -> session.confirmReads(includesExclusive))
+    return session.hasUnconfirmedReads()
+        ? gateway.submit(session::confirmReads)
         : CompletableFuture.completedFuture(null);
   }
 
