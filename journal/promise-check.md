@@ -212,3 +212,29 @@ move may fail with 42704, 55000 or 55006. No second reader has checked these add
 
 Power loss was repeated at f49e16c (seed 51, and the benchmark) and at 37bae9a (seed 65), with the write-behind store.
 Nothing was lost; docs/simulation.md has the counts.
+
+## Independent check up to 0d554267
+
+The default load now includes the `ledger` and `interruptions` workloads, so it is heavier than in the runs above. No
+limit was changed. The table lists the last runs of `muro check --seconds 340`, each with all nodes and clients on 8
+cores. Of seeds 61 to 64, the odd ones use 5 sites of 1 node and the even ones 3 sites of 2.
+
+| Commit | Passed | Failed |
+|---|---|---|
+| b3947203 | 61, 62, 63 | A second run of 61; 65 (`batch-auditor` timeouts) |
+| 95dd57e6 | 61, 63 | 67: two `INVALID_READ` |
+| d0faa170 | 61, 62, 64 | 63: the backfill of a `clustering_path` rewrite took 59 s, and `rewriter` timed out |
+| 0d554267 | 62, 64 | 61: one `batch-auditor` timeout after all nodes were killed. 63: `NO_RECOVERY` of `rewriter` after a partition of `hq`, cause not examined. 67: four `batch-auditor` timeouts |
+
+17. **A dirty read at a cut-off leader.** `RETURNING` and `FOR UPDATE` returned balances that included writes which never
+    committed. Both transactions ended with 40003. Commit 0d554267 removes that behavior. One more run of seed 67
+    reported no `INVALID_READ`, which is weak evidence, as most runs before the fix reported none either.
+18. **A stale read contained a payment that began 7 ms after the read's timestamp**, fixed in 75098036. See
+    [the search for the wrong answer](wrong-answer-hunt.md).
+
+Findings 13 and 16 did not recur in the runs of the last two commits. Finding 14 is rarer
+([slow audits and rewrites](slow-audits-and-rewrites.md)) but open, as is 15. No second reader has checked the `ledger`
+workload's checker.
+
+Simulation sweeps at 75098036 had no failure: 352 seeds of the bank test, 180 of schema changes, 662 of random faults and
+1,202 of Raft. They were not repeated at 0d554267.
