@@ -1,0 +1,51 @@
+# Payday on 41 sites
+
+A machine with eight virtual cores per site: two nodes on two pinned cores each, and the generator and emulator on the other four.
+All runs are single, with `--profile bank --ids scattered`. [Performance](../docs/performance.md) has the current figures.
+
+## Loading 24 million rows
+
+| Attempt | Result |
+|---|---|
+| No moves during the load | 92,000 to 110,000 rows/s into one group. On seven sites, 34,000/s then collapsed that leader for all of 160 s. |
+| Ranges move to the site that loads them | 4,000 rows/s, and 15 generators gave up on 57P03. Held commits were resent whole every 400 ms, so one split took 20 s and more. Seven sites had not shown this. |
+| Regions placed by hand first | The same stall, without any move: 41 two-group commits met at the global indexes. So the moves were not the cause. |
+| Held commits resend slowly, and a node spaces its large commits | 121 to 158 s, and every region at home before the first request. |
+| Everything through head office | Abandoned at 13,000 accounts/s. The cause is not known; spreading less did not help. |
+
+## The hot site
+
+| State | Home read p50 / p99 | CPU per operation on its two nodes |
+|---|---|---|
+| 0.2.0 with ZGC, half the peak, one leader, seven sites | 5.3 / 232 ms, with the threaded generator | 321 µs |
+| Direct reads and paced appends, half the peak, two leaders, seven sites | About 0.9 / 30 ms in most 5 s windows | 277 µs |
+| Also point queries, the direct hop and a CPU per loop; the full peak | 1.0 / 50 ms in the best windows, seconds in the worst | About 170 µs |
+
+Four cores allow 196 µs at 20,400 operations/s. The session loop is 85% busy and the node loop 70%, and the profile is flat: no method has 5%.
+What is left is needed by the collector, the log, the store and compaction, so any burst or stolen time builds a queue that drains slowly.
+The hypervisor took about half a core of the eight. A p99 of a few milliseconds needs about 120 µs.
+
+Half of the home reads go to the site's other node, and half of the home transfers span both nodes' groups. One node with four cores and
+one group per region would avoid both, but needs a node loop that can be sharded.
+
+## Tried without gain
+
+**Other collectors.** `steady --rate 164000`, so 4,000/s per site, with ten or eleven sites per collector; the median site's last full window.
+
+| Collector | Home read p99 | CPU per operation |
+|---|---|---|
+| ZGC | 5.0 ms | 576 µs |
+| Generational Shenandoah | 8.0 ms | 631 µs |
+| Serial, 12 MiB young generation | 10 ms | 520 µs |
+| Serial, 48 MiB | 9.3 ms | 533 µs |
+
+I hoped that a young generation that fits the processor's cache would have short pauses. It saved a tenth of the CPU, and its pauses reached p99.
+
+**Lower compile thresholds.** A node's first peak falls to half the rate for several seconds, after a ramp of 12 s. With C2's thresholds at a fifth, the
+dip was no smaller, though that run also had the profiler attached. With the benchmark's full ramp of 30 s there is no such dip.
+
+## Losing the hot site at the peak
+
+The substitute answered 5,500 to 10,600 of 20,400 operations/s in the 30 s of the outage. Its code and caches are cold, a thousand clients connect at
+once, and even a warm site has no slack. Not checked: the region's two halves have different followers, so one half may be led from a third site.
+No answer was wrong. The first such run measured the test network instead, because the displaced clients still ran on the lost site's machine.
