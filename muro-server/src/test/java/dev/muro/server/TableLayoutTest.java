@@ -106,7 +106,8 @@ class TableLayoutTest extends ClusterTestBase {
             + ", 's3', 's1,s2,s3')");
 
     try (Connection auditor = cluster.connect(3)) {
-      TestCluster.executeSql(auditor, "ANALYZE deeds");
+      // Measured round trips must not decide between the gateway and the copies.
+TestCluster.executeSql(auditor, "ANALYZE deeds", "SET muro.partial_aggregation = 'on'", "SET muro.copy = 'nearest'");
       assertThat(TestCluster.executeSql(auditor, "EXPLAIN SELECT count(terms) FROM deeds"))
           .anyMatch(line -> line.matches(".*Gather from s[12]-1  .*"));
     }
