@@ -49,3 +49,7 @@ dip was no smaller, though that run also had the profiler attached. With the ben
 The substitute answered 5,500 to 10,600 of 20,400 operations/s in the 30 s of the outage. Its code and caches are cold, a thousand clients connect at
 once, and even a warm site has no slack. Not checked: the region's two halves have different followers, so one half may be led from a third site.
 No answer was wrong. The first such run measured the test network instead, because the displaced clients still ran on the lost site's machine.
+
+At 10,200/s the displaced customers also did not reach home latency, which 0.2.0 did in 6 s on seven sites. That fits a half that is led from a third site, since
+several sites are equally near. The next run, at 17,000/s, had merges and a read p99 of 3 s. Check first whether a quiet period lets the allocator merge
+a region's two halves.

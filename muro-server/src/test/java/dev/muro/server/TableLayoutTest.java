@@ -107,7 +107,11 @@ class TableLayoutTest extends ClusterTestBase {
 
     try (Connection auditor = cluster.connect(3)) {
       // Measured round trips must not decide between the gateway and the copies.
-TestCluster.executeSql(auditor, "ANALYZE deeds", "SET muro.partial_aggregation = 'on'", "SET muro.copy = 'nearest'");
+      TestCluster.executeSql(
+          auditor,
+          "ANALYZE deeds",
+          "SET muro.partial_aggregation = 'on'",
+          "SET muro.copy = 'nearest'");
       assertThat(TestCluster.executeSql(auditor, "EXPLAIN SELECT count(terms) FROM deeds"))
           .anyMatch(line -> line.matches(".*Gather from s[12]-1  .*"));
     }
