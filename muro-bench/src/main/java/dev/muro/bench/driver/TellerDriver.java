@@ -51,7 +51,7 @@ public final class TellerDriver implements AutoCloseable {
   private final AtomicLong lastUpdateId;
   private final Map<PoolSizes.Key, List<RequestQueue<Request>>> queues = new HashMap<>();
 
-  /** Tellers share no lock: a preempted holder would delay all of them. */
+  /** Lock-free: a preempted lock holder would delay every teller. */
   private final Queue<Completion> completions = new ConcurrentLinkedQueue<>();
 
   private final Thread recorderThread =

@@ -1,7 +1,6 @@
 package dev.muro.bench.outage;
 
 import dev.muro.bench.cluster.SiteRouting;
-import dev.muro.bench.driver.Completion;
 import dev.muro.bench.driver.RunContext;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -66,20 +65,6 @@ public final class OutageRun implements AutoCloseable {
     healthCheck.start();
     routingThread.start();
     faultThread.start();
-  }
-
-  /** Thread-safe. */
-  public void add(Completion completion) {
-    timeline.add(completion);
-  }
-
-  /** Returns null if the site never failed. */
-  public @Nullable OutageReport summarize() {
-    int substituteIndex = context.cluster().findNearestSite(plan.siteIndex());
-    return timeline.summarize(
-        siteName,
-        context.cluster().sites().get(substituteIndex).name(),
-        injector == null ? "external" : plan.kind().toString());
   }
 
   /** Ends the fault if it still lasts, and waits for that. */
