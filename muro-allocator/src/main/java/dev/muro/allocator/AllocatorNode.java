@@ -14,7 +14,6 @@ import dev.muro.common.Environment;
 import dev.muro.common.NodeId;
 import dev.muro.cost.CostModel;
 import dev.muro.cost.NetworkModel;
-import dev.muro.net.LinkStatistics;
 import dev.muro.net.Rpc;
 import dev.muro.net.Service;
 import dev.muro.net.TrafficClass;
@@ -136,7 +135,7 @@ public final class AllocatorNode {
         Math.clamp(environment.controls().admission().getDemandFactor(), 1, MAX_DEMAND_FACTOR);
     List<LedGroup> groups = reporter.listLedGroups();
     sendMessage(
-        SiteAgent.findAgent(topology, self, transport.getLinkStatistics()),
+        SiteAgent.findAgent(topology, self, transport),
         new NodeReport(
             sampler.drain().stream().map(sample -> sample.multiplyWeight(demandFactor)).toList(),
             access == null ? List.of() : statementReporter.drainCounts(access.statements()),
@@ -158,12 +157,12 @@ public final class AllocatorNode {
   }
 
   private void reportSite(AllocatorDependencies dependencies) {
-    List<LinkStatistics> links = transport.getLinkStatistics();
+
     GroupRoute systemGroup =
         dependencies.directory().getLayout().findGroup(GroupDescriptor.SYSTEM_GROUP);
     if (systemGroup != null) {
       agent
-          .drainReport(links, roundTrips.hashCode())
+          .drainReport(transport, roundTrips.hashCode())
           .ifPresent(report -> sendMessage(systemGroup.leader(), report));
     }
   }

@@ -8,7 +8,7 @@ import dev.muro.allocator.workload.SampleReservoir;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
-import dev.muro.net.LinkStatistics;
+import dev.muro.net.Transport;
 import dev.muro.planner.workload.StatementCount;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,11 +33,9 @@ final class SiteAgent {
   }
 
   /** Returns the agent that {@code self} reports to: the first reachable node of its site. */
-  static NodeId findAgent(ClusterTopology topology, NodeId self, List<LinkStatistics> links) {
-    List<NodeId> reachable =
-        links.stream().filter(LinkStatistics::reachable).map(LinkStatistics::peer).toList();
+  static NodeId findAgent(ClusterTopology topology, NodeId self, Transport transport) {
     return topology.getNodesOf(topology.getSiteOf(self)).stream()
-        .filter(node -> node.equals(self) || reachable.contains(node))
+        .filter(transport::isReachable)
         .findFirst()
         .orElseThrow();
   }
@@ -58,7 +56,7 @@ final class SiteAgent {
   }
 
   /** Returns what has arrived since the last call, if any node has reported to this agent. */
-  Optional<SiteReport> drainReport(List<LinkStatistics> links, int roundTripsHash) {
+  Optional<SiteReport> drainReport(Transport transport, int roundTripsHash) {
     if (groupsByNode.isEmpty()) {
       return Optional.empty();
     }
@@ -68,7 +66,7 @@ final class SiteAgent {
             List.copyOf(statements.values()),
             groupsByNode.values().stream().flatMap(List::stream).toList(),
             new LinkedHashMap<>(resourcesByNode),
-            computeRoundTripMicros(links),
+            computeRoundTripMicros(transport),
             roundTripsHash);
     groupsByNode.clear();
     statements.clear();
@@ -76,12 +74,13 @@ final class SiteAgent {
     return Optional.of(report);
   }
 
-  private List<Integer> computeRoundTripMicros(List<LinkStatistics> links) {
+  private List<Integer> computeRoundTripMicros(Transport transport) {
     Map<SiteId, Integer> microsBySite = new LinkedHashMap<>();
-    for (LinkStatistics link : links) {
-      if (link.reachable() && link.rttNanos() > 0) {
-        int micros = (int) TimeUnit.NANOSECONDS.toMicros(link.rttNanos());
-        microsBySite.merge(topology.getSiteOf(link.peer()), micros, Math::min);
+    for (NodeId node : topology.getNodeIds()) {
+      long rttNanos = transport.getRttNanos(node);
+      if (rttNanos > 0 && transport.isReachable(node)) {
+        int micros = (int) TimeUnit.NANOSECONDS.toMicros(rttNanos);
+        microsBySite.merge(topology.getSiteOf(node), micros, Math::min);
       }
     }
     return topology.getSites().stream().map(site -> microsBySite.getOrDefault(site, 0)).toList();

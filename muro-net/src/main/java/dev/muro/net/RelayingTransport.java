@@ -1,9 +1,12 @@
 package dev.muro.net;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.ClusterTopology;
 import dev.muro.common.Codec;
 import dev.muro.common.Environment;
 import dev.muro.common.NodeId;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,6 +26,13 @@ public final class RelayingTransport implements Transport {
   private static final Codec<Envelope> CODEC = Codec.of(Envelope.class);
   private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long ROUTE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
+  /** A peer is probed in each of the first rounds of its outage. */
+  private static final int EAGER_ROUND_COUNT = 8;
+
+  /** After that, all peers without a route share about this many probes per round. */
+  private static final int SHARED_PROBES_PER_ROUND = 8;
+
   private static final int MAX_RELAYED_BYTES = MAX_MESSAGE_BYTES - 64;
 
   /** A message from {@code source} to {@code destination}, on either leg of its route. */
@@ -40,16 +50,18 @@ public final class RelayingTransport implements Transport {
 
   private final Environment environment;
   private final Transport direct;
+  private final Set<NodeId> neighbors;
   private final Map<Service, Handler> handlers = new ConcurrentHashMap<>();
 
   /** Written only on the node loop. */
   private final Map<NodeId, Route> routes = new ConcurrentHashMap<>();
 
-  /** As of the last round of probes. A peer that is merely reconnecting gets one round's time. */
-  private Set<NodeId> unreachablePeers = Set.of();
+  /** By unreachable peer, the rounds of its outage. In the first, it may merely be reconnecting. */
+  private final Map<NodeId, Long> outageRoundCounts = new HashMap<>();
 
   /** Takes {@link Service#RELAY} of {@code direct}, and probes until the node loop stops. */
-  public RelayingTransport(Environment environment, Transport direct) {
+  public RelayingTransport(Environment environment, ClusterTopology topology, Transport direct) {
+    this.neighbors = new PeerGrid(topology, environment.nodeId()).getNeighbors();
     this.environment = environment;
     this.direct = direct;
     direct.register(Service.RELAY, this::handleEnvelope);
@@ -72,7 +84,28 @@ public final class RelayingTransport implements Transport {
     }
   }
 
-  /** A peer with a route counts as reachable. Its round trip remains that of the direct link. */
+  /** A peer with a route counts as reachable. */
+  @Override
+  public boolean isReachable(NodeId node) {
+    return direct.isReachable(node) || routes.containsKey(node);
+  }
+
+  @Override
+  public Set<NodeId> getUnreachablePeers() {
+    Set<NodeId> peers = direct.getUnreachablePeers();
+    return routes.isEmpty()
+        ? peers
+        : peers.stream()
+            .filter(peer -> !routes.containsKey(peer))
+            .collect(Collectors.toCollection(LinkedHashSet::new));
+  }
+
+  /** The round trip of a relayed peer remains that of the direct link. */
+  @Override
+  public long getRttNanos(NodeId node) {
+    return direct.getRttNanos(node);
+  }
+
   @Override
   public List<LinkStatistics> getLinkStatistics() {
     List<LinkStatistics> links = direct.getLinkStatistics();
@@ -86,27 +119,29 @@ public final class RelayingTransport implements Transport {
 
   private void probeRoutes() {
     environment.loop().schedule(PROBE_INTERVAL_NANOS, this::probeRoutes);
-    Map<Boolean, List<NodeId>> peers =
-        direct.getLinkStatistics().stream()
-            .collect(
-                Collectors.partitioningBy(
-                    LinkStatistics::reachable,
-                    Collectors.mapping(LinkStatistics::peer, Collectors.toList())));
-    List<NodeId> relays = peers.getOrDefault(true, List.of());
-    List<NodeId> unreachable = peers.getOrDefault(false, List.of());
+    Set<NodeId> unreachable = direct.getUnreachablePeers();
+    outageRoundCounts.keySet().retainAll(unreachable);
+    routes.keySet().retainAll(unreachable);
+    if (unreachable.isEmpty()) {
+      return;
+    }
+    List<NodeId> relays = neighbors.stream().filter(node -> !unreachable.contains(node)).toList();
     long nowNanos = environment.clock().getMonotonicNanos();
-    relays.forEach(routes::remove);
     routes.values().removeIf(route -> nowNanos - route.answeredAtNanos() > ROUTE_TIMEOUT_NANOS);
+    int intervalRounds = Math.ceilDiv(unreachable.size() - routes.size(), SHARED_PROBES_PER_ROUND);
     for (NodeId peer : unreachable) {
+      long roundCount = outageRoundCounts.merge(peer, 1L, Long::sum);
       Route route = routes.get(peer);
       if (route != null) {
         sendThrough(route.relay(), peer, TrafficClass.CONTROL, new Probe());
-      } else if (unreachablePeers.contains(peer) && !relays.isEmpty()) {
+      } else if (roundCount > 1
+          && !relays.isEmpty()
+          && (roundCount <= EAGER_ROUND_COUNT
+              || (roundCount + peer.value()) % intervalRounds == 0)) {
         NodeId candidate = relays.get(environment.random().nextInt(relays.size()));
         sendThrough(candidate, peer, TrafficClass.CONTROL, new Probe());
       }
     }
-    unreachablePeers = Set.copyOf(unreachable);
   }
 
   private void sendThrough(NodeId relay, NodeId destination, TrafficClass type, Content content) {
@@ -117,7 +152,10 @@ public final class RelayingTransport implements Transport {
   private void handleEnvelope(NodeId sender, TrafficClass trafficClass, Bytes encoded) {
     Envelope envelope = CODEC.decode(encoded);
     if (!envelope.destination().equals(environment.nodeId())) {
-      direct.send(envelope.destination(), Service.RELAY, trafficClass, encoded);
+      // Otherwise all nodes would keep dialing a node that is down.
+      if (direct.isReachable(envelope.destination()) || !(envelope.content() instanceof Probe)) {
+        direct.send(envelope.destination(), Service.RELAY, trafficClass, encoded);
+      }
       return;
     }
     switch (envelope.content()) {
@@ -135,7 +173,8 @@ public final class RelayingTransport implements Transport {
   /** Keeps an existing route, since each change can reorder messages. */
   private void recordRoute(NodeId peer, NodeId relay) {
     Route previous = routes.get(peer);
-    if (unreachablePeers.contains(peer) && (previous == null || previous.relay().equals(relay))) {
+    if (outageRoundCounts.containsKey(peer)
+        && (previous == null || previous.relay().equals(relay))) {
       routes.put(peer, new Route(relay, environment.clock().getMonotonicNanos()));
       if (previous == null) {
         LOG.info("Peer {} is reachable through {}", peer, relay);

@@ -3,6 +3,7 @@ package dev.muro.net;
 import dev.muro.common.Bytes;
 import dev.muro.common.NodeId;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Best-effort messages between nodes. Thread-safe. A message arrives at most once and can be lost
@@ -24,7 +25,18 @@ public interface Transport {
   /** Never blocks and never calls a handler itself. {@code destination} can be this node. */
   void send(NodeId destination, Service service, TrafficClass trafficClass, Bytes message);
 
-  /** Returns one entry per other node, ordered by identifier. */
+  /** Returns the peers that do not answer, ordered by identifier. The set is immutable. */
+  Set<NodeId> getUnreachablePeers();
+
+  /** Returns whether {@code node} is this node or a peer that answers. */
+  default boolean isReachable(NodeId node) {
+    return !getUnreachablePeers().contains(node);
+  }
+
+  /** Returns {@link LinkStatistics#rttNanos} for {@code node}, and 0 for this node. */
+  long getRttNanos(NodeId node);
+
+  /** Returns one entry per other node, ordered by identifier. Allocates all of them. */
   List<LinkStatistics> getLinkStatistics();
 
   /** Returns the calls that bypass the node loop of the caller. */

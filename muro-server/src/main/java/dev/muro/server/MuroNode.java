@@ -15,6 +15,7 @@ import dev.muro.exec.ExecutionLimits;
 import dev.muro.exec.block.BlockLimits;
 import dev.muro.exec.block.ColumnStore;
 import dev.muro.exec.distributed.LocalStorage;
+import dev.muro.net.PeerGrid;
 import dev.muro.net.RelayingTransport;
 import dev.muro.net.Transport;
 import dev.muro.net.netty.FileDisk;
@@ -148,8 +149,7 @@ public final class MuroNode implements AutoCloseable {
         register(
             new NettyTransport(
                 loop,
-                nodeId,
-                topology.getNodeIds(),
+                new PeerGrid(topology, nodeId),
                 new InetSocketAddress(config.host(), config.peerPort()),
                 tls));
     PrometheusMetrics metrics = register(new PrometheusMetrics());
@@ -167,7 +167,7 @@ public final class MuroNode implements AutoCloseable {
             controls);
     new LoopMonitor(environment, metrics.createMeanSampler(Timing.SESSION_LOOP_DELAY))
         .scheduleProbe();
-    Transport transport = new RelayingTransport(environment, sockets);
+    Transport transport = new RelayingTransport(environment, topology, sockets);
     DataServices data =
         Futures.await(
             CompletableFuture.supplyAsync(

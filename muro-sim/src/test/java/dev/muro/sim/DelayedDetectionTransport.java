@@ -10,8 +10,10 @@ import dev.muro.net.TrafficClass;
 import dev.muro.net.Transport;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /** Reports a peer as unreachable only after a delay, as a transport with pings does. */
@@ -41,19 +43,37 @@ final class DelayedDetectionTransport implements Transport {
   }
 
   @Override
-  public List<LinkStatistics> getLinkStatistics() {
-    return delegate.getLinkStatistics().stream().map(this::delayDetection).toList();
+  public Set<NodeId> getUnreachablePeers() {
+    Set<NodeId> failedPeers = delegate.getUnreachablePeers();
+    unreachableSinceNanos.keySet().retainAll(failedPeers);
+    long nowNanos = clock.getMonotonicNanos();
+    Set<NodeId> detectedPeers = new LinkedHashSet<>();
+    for (NodeId peer : failedPeers) {
+      long sinceNanos = unreachableSinceNanos.computeIfAbsent(peer, _ -> nowNanos);
+      if (nowNanos - sinceNanos >= detectionDelay.get().toNanos()) {
+        detectedPeers.add(peer);
+      }
+    }
+    return detectedPeers;
   }
 
-  private LinkStatistics delayDetection(LinkStatistics link) {
-    if (link.reachable()) {
-      unreachableSinceNanos.remove(link.peer());
-      return link;
-    }
-    long nowNanos = clock.getMonotonicNanos();
-    long sinceNanos = unreachableSinceNanos.computeIfAbsent(link.peer(), _ -> nowNanos);
-    boolean undetected = nowNanos - sinceNanos < detectionDelay.get().toNanos();
-    return new LinkStatistics(link.peer(), undetected, link.rttNanos(), link.bytesSent());
+  @Override
+  public long getRttNanos(NodeId node) {
+    return delegate.getRttNanos(node);
+  }
+
+  @Override
+  public List<LinkStatistics> getLinkStatistics() {
+    Set<NodeId> detectedPeers = getUnreachablePeers();
+    return delegate.getLinkStatistics().stream()
+        .map(
+            link ->
+                new LinkStatistics(
+                    link.peer(),
+                    !detectedPeers.contains(link.peer()),
+                    link.rttNanos(),
+                    link.bytesSent()))
+        .toList();
   }
 
   @Override

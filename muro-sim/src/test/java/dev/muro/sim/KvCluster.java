@@ -209,6 +209,7 @@ public final class KvCluster {
     Transport transport =
         new RelayingTransport(
             environment,
+            simulation.getTopology(),
             new DelayedDetectionTransport(
                 network,
                 environment.clock(),

@@ -14,10 +14,12 @@ import java.util.Collection;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 
 /**
  * The links between nodes. Round trips are 20 ms between sites and 0.2 ms inside one, plus jitter.
@@ -192,7 +194,7 @@ public final class SimulatedNetwork {
           Math.max(
               connection.lastArrivalNanos,
               scheduler.getNowNanos()
-                  + getRttNanos(node, destination) / 2
+                  + getRttNanos(destination) / 2
                   + random.nextLong(maxJitterNanos + 1));
       // A message in flight can reach a later run of the destination, as one in a send queue can.
       scheduler.schedule(
@@ -225,6 +227,29 @@ public final class SimulatedNetwork {
 
     /** Reachability changes at once here, and after a timeout on a real network. */
     @Override
+    public boolean isReachable(NodeId peer) {
+      Endpoint other = endpoints.get(peer);
+      return peer.equals(node)
+          || (other != null
+              && !other.loop.isStopped()
+              && !other.loop.isPaused()
+              && !isBlocked(node, peer)
+              && !isBlocked(peer, node));
+    }
+
+    @Override
+    public Set<NodeId> getUnreachablePeers() {
+      return topology.getNodeIds().stream()
+          .filter(peer -> !isReachable(peer))
+          .collect(Collectors.toCollection(LinkedHashSet::new));
+    }
+
+    @Override
+    public long getRttNanos(NodeId peer) {
+      return peer.equals(node) ? 0 : SimulatedNetwork.this.getRttNanos(node, peer);
+    }
+
+    @Override
     public List<LinkStatistics> getLinkStatistics() {
       return topology.getNodeIds().stream()
           .filter(peer -> !peer.equals(node))
@@ -233,18 +258,11 @@ public final class SimulatedNetwork {
     }
 
     private LinkStatistics describeLink(NodeId peer) {
-      Endpoint other = endpoints.get(peer);
-      boolean reachable =
-          other != null
-              && !other.loop.isStopped()
-              && !other.loop.isPaused()
-              && !isBlocked(node, peer)
-              && !isBlocked(peer, node);
       Map<TrafficClass, Long> bytesSent = new EnumMap<>(TrafficClass.class);
       for (TrafficClass trafficClass : TrafficClass.values()) {
         bytesSent.put(trafficClass, getConnection(peer, trafficClass).bytesSent);
       }
-      return new LinkStatistics(peer, reachable, getRttNanos(node, peer), bytesSent);
+      return new LinkStatistics(peer, isReachable(peer), getRttNanos(peer), bytesSent);
     }
   }
 }

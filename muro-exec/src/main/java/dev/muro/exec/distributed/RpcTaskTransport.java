@@ -5,7 +5,6 @@ import dev.muro.common.Environment;
 import dev.muro.common.EventLoop;
 import dev.muro.common.Futures;
 import dev.muro.common.NodeId;
-import dev.muro.net.LinkStatistics;
 import dev.muro.net.Rpc;
 import dev.muro.net.Service;
 import dev.muro.net.TrafficClass;
@@ -15,7 +14,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 
 /** Carries task requests over the cluster's connections. */
 public final class RpcTaskTransport implements TaskTransport {
@@ -69,13 +67,9 @@ public final class RpcTaskTransport implements TaskTransport {
 
   /** The query's restart may wait 3.4 s for a group, so the full timeout would delay its 57P03. */
   private void failUnreachableCalls() {
-    Set<NodeId> unreachableNodes =
-        transport.getLinkStatistics().stream()
-            .filter(link -> !link.reachable())
-            .map(LinkStatistics::peer)
-            .collect(Collectors.toSet());
+
     for (Call call : pendingCalls) {
-      if (unreachableNodes.contains(call.destination())) {
+      if (!transport.isReachable(call.destination())) {
         call.response().completeExceptionally(new NodeLostException(call.destination()));
       }
     }

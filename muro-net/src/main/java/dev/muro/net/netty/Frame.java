@@ -26,6 +26,9 @@ record Frame(byte type, Bytes payload) {
    */
   static final byte CALL = -5;
 
+  /** Lists the nodes of the sender's site that it reaches. */
+  static final byte SITE_REPORT = -6;
+
   int getWireBytes() {
     return HEADER_BYTES + payload.length();
   }

@@ -49,6 +49,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   /** Null on the accepting side until the dialer's hello arrives. */
   private @Nullable PeerLink link;
 
+  private final boolean dialed;
   private int silentTickCount;
   private boolean failed;
 
@@ -61,19 +62,20 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     this.channel = channel;
     this.tls = tls;
     this.link = dialedLink;
+    this.dialed = dialedLink != null;
   }
 
   Channel getChannel() {
     return channel;
   }
 
-  int getSilentTickCount() {
-    return silentTickCount;
+  boolean isDialed() {
+    return dialed;
   }
 
   void tick() {
     if (++silentTickCount >= CLOSE_AFTER_SILENT_TICKS
-        && (link == null || !link.isAttached(this) || link.isOverdue())) {
+        && (link == null || !link.isAttached(this) || link.isSilentFor(CLOSE_AFTER_SILENT_TICKS))) {
       LOG.debug("Closing the silent connection {}", channel);
       abort();
     }
@@ -97,6 +99,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
       writeFrame(Frame.HELLO, encodeHello(transport.getLocalNode(), link.trafficClass));
       channel.flush();
       link.attachConnection(this);
+      transport.dialPeer(link.peer);
     }
   }
 
@@ -157,12 +160,16 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     } else if (link == null) {
       acceptHello(frame);
     } else if (frame.type() == Frame.PING) {
+      transport.sendSiteReport(link);
       link.sendFrame(new Frame(Frame.PONG, frame.payload()));
     } else if (frame.type() == Frame.PONG) {
       link.recordPong(new BytesReader(frame.payload()).readLong());
     } else if (frame.type() == Frame.SUSPICION) {
       transport.handleSuspicion(Codec.of(NodeId.class).decode(frame.payload()));
+    } else if (frame.type() == Frame.SITE_REPORT) {
+      transport.handleSiteReport(link.peer, frame.payload());
     } else if (frame.type() >= 0 && frame.type() < SERVICES.size()) {
+      link.recordMessage();
       transport.deliverMessage(
           link.peer, SERVICES.get(frame.type()), link.trafficClass, frame.payload());
     } else {

@@ -6,7 +6,11 @@ import dev.muro.net.TrafficClass;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,11 +39,24 @@ final class PeerLink {
   /** A message waits at most this long for a connection; its sender has timed out by then. */
   private static final int MAX_DISCONNECTED_QUEUE_TICKS = 8;
 
+  /** Five minutes. A link to a peer that is no neighbor then closes its connection. */
+  static final int CLOSE_AFTER_IDLE_TICKS = 1200;
+
   private static final int RTT_SAMPLE_COUNT = 16;
+
+  /** The value of {@code pingIntervalTicks} for a peer that is no neighbor. */
+  static final int ON_DEMAND = 0;
+
+  /** What the links of one node share. {@code dialer} gets a link that may need a connection. */
+  record Context(
+      NettyEventLoop loop,
+      SendBudget budget,
+      Reachability reachability,
+      Consumer<PeerLink> dialer) {}
 
   final NodeId peer;
   final TrafficClass trafficClass;
-  private final NettyEventLoop loop;
+  private final Context context;
   private final SendQueue queue;
   private final long[] rttSamplesNanos = new long[RTT_SAMPLE_COUNT];
   private long pongCount;
@@ -49,37 +66,68 @@ final class PeerLink {
   /** The ticks since the first frame that was sent after the last one received. */
   private int unansweredTickCount = NOTHING_UNANSWERED;
 
+  /** The ticks since the last input. */
+  private int silentTickCount;
+
+  /** The ticks since the last message of a service, in either direction. */
+  private long idleTickCount;
+
+  /** The ticks for which the queue has waited for a connection. */
+  private int disconnectedTickCount;
+
   private @Nullable PeerConnection connection;
+
+  /** The second connection after both nodes have dialed at once. Only the peer may write to it. */
+  private @Nullable PeerConnection crossedConnection;
+
   private boolean flushScheduled;
   private boolean overflowLogged;
 
   private final AtomicLong bytesSent = new AtomicLong();
   private volatile long rttNanos;
-  private volatile boolean reachable;
 
-  PeerLink(
-      SendBudget budget,
-      NodeId peer,
-      TrafficClass trafficClass,
-      NettyEventLoop loop,
-      int pingIntervalTicks) {
+  PeerLink(Context context, NodeId peer, TrafficClass trafficClass, int pingIntervalTicks) {
     this.pingIntervalTicks = pingIntervalTicks;
     // Spreads the pings of a node over the interval.
     tickCount = (long) peer.value() + trafficClass.ordinal();
     this.peer = peer;
     this.trafficClass = trafficClass;
-    this.loop = loop;
+    this.context = context;
     queue =
         new SendQueue(
-            trafficClass == TrafficClass.CONTROL ? CONTROL_QUEUE_BYTES : DATA_QUEUE_BYTES, budget);
+            trafficClass == TrafficClass.CONTROL ? CONTROL_QUEUE_BYTES : DATA_QUEUE_BYTES,
+            context.budget());
+  }
+
+  boolean isOnDemand() {
+    return pingIntervalTicks == ON_DEMAND;
+  }
+
+  boolean isConnected() {
+    return connection != null;
+  }
+
+  boolean hasQueuedFrames() {
+    return queue.getPendingBytes() > 0;
+  }
+
+  /** Records that a service's message was sent or received. */
+  void recordMessage() {
+    idleTickCount = 0;
   }
 
   void sendFrame(Frame frame) {
-    if (frame.type() != Frame.PONG && frame.type() != Frame.SUSPICION) {
+    if (frame.type() >= 0) {
+      recordMessage();
+    }
+    if (frame.type() >= 0 || frame.type() == Frame.PING) {
       unansweredTickCount = Math.max(0, unansweredTickCount);
     }
     if (queue.offerFrame(frame)) {
       scheduleFlush();
+      if (connection == null) {
+        context.dialer().accept(this);
+      }
     } else if (!overflowLogged) {
       overflowLogged = true;
       LOG.warn("The {} queue to {} is full; dropping messages", trafficClass, peer);
@@ -92,7 +140,7 @@ final class PeerLink {
   void scheduleFlush() {
     if (!flushScheduled && connection != null) {
       flushScheduled = true;
-      loop.execute(this::flushQueue);
+      context.loop().execute(this::flushQueue);
     }
   }
 
@@ -112,59 +160,92 @@ final class PeerLink {
     channel.flush();
   }
 
-  /** A second connection means that the peer has given up the first. */
+  /** A second connection from one dialer means that it has given up the first. */
   void attachConnection(PeerConnection newConnection) {
     PeerConnection previous = connection;
+    if (previous != null
+        && crossedConnection == null
+        && previous.isDialed() != newConnection.isDialed()) {
+      crossedConnection = newConnection;
+      return;
+    }
     if (previous != null) {
       detachConnection(previous);
-      previous.abort();
     }
     connection = newConnection;
+    disconnectedTickCount = 0;
+    recordMessage();
     recordInput();
     sendPing();
     scheduleFlush();
   }
 
   boolean isAttached(PeerConnection candidate) {
-    return candidate.equals(connection);
+    return candidate.equals(connection) || candidate.equals(crossedConnection);
   }
 
+  /** Closes the link's connections, if {@code closedConnection} is one of them. */
   void detachConnection(PeerConnection closedConnection) {
-    if (closedConnection.equals(connection)) {
-      connection = null;
-      setReachable(false);
-      queue.clear();
+    if (!isAttached(closedConnection)) {
+      return;
+    }
+    List<PeerConnection> attached =
+        Stream.of(connection, crossedConnection).filter(Objects::nonNull).toList();
+    connection = null;
+    crossedConnection = null;
+    queue.clear();
+    attached.forEach(PeerConnection::abort);
+    // The peer's count of idle ticks may be ahead of this one.
+    if (isOnDemand() && idleTickCount >= CLOSE_AFTER_IDLE_TICKS / 2) {
+      context.reachability().discardObservation(peer);
+    } else {
+      recordReachability(false);
     }
   }
 
   void tick() {
     tickCount++;
-    overflowLogged &= queue.getPendingBytes() > 0;
+    overflowLogged &= hasQueuedFrames();
     if (connection == null) {
       recordInput();
-      if (tickCount % MAX_DISCONNECTED_QUEUE_TICKS == 0) {
+      disconnectedTickCount = hasQueuedFrames() ? disconnectedTickCount + 1 : 0;
+      if (disconnectedTickCount >= MAX_DISCONNECTED_QUEUE_TICKS) {
+        disconnectedTickCount = 0;
         queue.clear();
+        recordReachability(false);
       }
       return;
     }
+    if (++idleTickCount >= CLOSE_AFTER_IDLE_TICKS && isOnDemand()) {
+      detachConnection(connection);
+      return;
+    }
+    silentTickCount++;
     if (unansweredTickCount != NOTHING_UNANSWERED) {
       unansweredTickCount++;
     }
-    if (isOverdue() && connection.getSilentTickCount() >= UNREACHABLE_AFTER_SILENT_TICKS) {
-      setReachable(false);
+    // In another class, the ping may only be waiting behind a long queue.
+    if (trafficClass == TrafficClass.CONTROL && isSilentFor(UNREACHABLE_AFTER_SILENT_TICKS)) {
+      recordReachability(false);
     }
-    if (tickCount % pingIntervalTicks == 0 || isProbeDue()) {
+    if ((!isOnDemand() && tickCount % pingIntervalTicks == 0) || isProbeDue()) {
       sendPing();
     }
   }
 
   void recordInput() {
+    silentTickCount = 0;
     unansweredTickCount = NOTHING_UNANSWERED;
   }
 
   /** Returns whether the peer has left a frame unanswered for another probe interval. */
-  boolean isProbeDue() {
+  private boolean isProbeDue() {
     return unansweredTickCount > 0 && unansweredTickCount % PROBE_INTERVAL_TICKS == 0;
+  }
+
+  /** Returns whether the control link should ping too. One that must dial first waits longer. */
+  boolean isControlProbeDue() {
+    return isProbeDue() && (!isOnDemand() || unansweredTickCount > PROBE_INTERVAL_TICKS);
   }
 
   /** Returns true once for each period in which the peer leaves a probe unanswered. */
@@ -172,13 +253,16 @@ final class PeerLink {
     return unansweredTickCount == SUSPECT_AFTER_UNANSWERED_TICKS;
   }
 
-  boolean isOverdue() {
-    return unansweredTickCount >= OVERDUE_AFTER_UNANSWERED_TICKS;
+  /** Returns whether the peer owes an answer and has sent nothing for {@code minTickCount}. */
+  boolean isSilentFor(int minTickCount) {
+    return silentTickCount >= minTickCount && unansweredTickCount >= OVERDUE_AFTER_UNANSWERED_TICKS;
   }
 
   /** Sends a ping, unless an answer is awaited anyway. */
   void probePeer() {
-    if (connection != null && unansweredTickCount == NOTHING_UNANSWERED) {
+    if (connection == null
+        ? isOnDemand() && !hasQueuedFrames()
+        : unansweredTickCount == NOTHING_UNANSWERED) {
       sendPing();
     }
   }
@@ -191,14 +275,14 @@ final class PeerLink {
   void recordPong(long pingSentNanos) {
     rttSamplesNanos[(int) (pongCount++ % RTT_SAMPLE_COUNT)] = System.nanoTime() - pingSentNanos;
     rttNanos = Arrays.stream(rttSamplesNanos).limit(pongCount).min().orElseThrow();
-    setReachable(true);
+    recordReachability(true);
   }
 
-  private void setReachable(boolean newValue) {
-    if (reachable != newValue && trafficClass == TrafficClass.CONTROL) {
-      LOG.info("Peer {} is {}", peer, newValue ? "reachable" : "unreachable");
+  /** A neighbor always has a control link, which alone decides. */
+  private void recordReachability(boolean reachable) {
+    if (trafficClass == TrafficClass.CONTROL || isOnDemand()) {
+      context.reachability().recordObservation(peer, reachable);
     }
-    reachable = newValue;
   }
 
   long getBytesSent() {
@@ -207,9 +291,5 @@ final class PeerLink {
 
   long getRttNanos() {
     return rttNanos;
-  }
-
-  boolean isReachable() {
-    return reachable;
   }
 }

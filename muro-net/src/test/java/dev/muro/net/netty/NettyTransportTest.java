@@ -3,12 +3,14 @@ package dev.muro.net.netty;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.ClusterTopology;
 import dev.muro.common.Codec;
 import dev.muro.common.Invariants;
 import dev.muro.common.NodeId;
 import dev.muro.common.SocketPoller;
 import dev.muro.common.WorkClass;
 import dev.muro.net.LinkStatistics;
+import dev.muro.net.PeerGrid;
 import dev.muro.net.Service;
 import dev.muro.net.TrafficClass;
 import io.netty.handler.ssl.JdkSslContext;
@@ -54,8 +56,7 @@ class NettyTransportTest {
       transport =
           new NettyTransport(
               loop,
-              id,
-              List.of(DIALER, LISTENER),
+              new PeerGrid(ClusterTopology.createUniform(2, 1), id),
               new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
               files);
       transport.register(Service.RAFT, (_, _, message) -> received.add(message));
@@ -103,7 +104,7 @@ class NettyTransportTest {
     return TlsFiles.resolve(directory, node);
   }
 
-  private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+  static void waitUntil(BooleanSupplier condition) throws InterruptedException {
     while (!condition.getAsBoolean()) {
       Thread.sleep(10);
     }
@@ -112,9 +113,14 @@ class NettyTransportTest {
   private static void waitUntilConnected(TestNode node, NodeId peer) throws InterruptedException {
     waitUntil(
         () ->
-            Arrays.stream(TrafficClass.values())
-                .allMatch(
-                    trafficClass -> node.transport.getLink(peer, trafficClass).isReachable()));
+            node.transport.isReachable(peer)
+                && Arrays.stream(TrafficClass.values())
+                    .allMatch(
+                        trafficClass ->
+                            CompletableFuture.supplyAsync(
+                                    node.transport.getLink(peer, trafficClass)::isConnected,
+                                    node.loop)
+                                .join()));
   }
 
   @Test

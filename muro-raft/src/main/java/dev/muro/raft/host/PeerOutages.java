@@ -3,14 +3,14 @@ package dev.muro.raft.host;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.muro.common.NodeId;
-import dev.muro.net.LinkStatistics;
 import dev.muro.net.Transport;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 
 /** How long the transport has reported each peer as unreachable. Safety does not depend on it. */
 final class PeerOutages {
-  /** Link statistics cost time proportional to the cluster's size. */
+
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
   private final Transport transport;
@@ -26,13 +26,9 @@ final class PeerOutages {
       return;
     }
     nextPollNanos = nowNanos + POLL_INTERVAL_NANOS;
-    for (LinkStatistics link : transport.getLinkStatistics()) {
-      if (link.reachable()) {
-        unreachableSinceNanos.remove(link.peer());
-      } else {
-        unreachableSinceNanos.putIfAbsent(link.peer(), nowNanos);
-      }
-    }
+    Set<NodeId> unreachablePeers = transport.getUnreachablePeers();
+    unreachableSinceNanos.keySet().retainAll(unreachablePeers);
+    unreachablePeers.forEach(peer -> unreachableSinceNanos.putIfAbsent(peer, nowNanos));
   }
 
   /**

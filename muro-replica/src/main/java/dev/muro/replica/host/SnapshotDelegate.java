@@ -36,11 +36,10 @@ final class SnapshotDelegate {
    * unreachable.
    */
   long estimateCostNanos(NodeId destination) {
-    return transport.getLinkStatistics().stream()
-        .filter(link -> link.peer().equals(destination) && link.reachable() && link.rttNanos() > 0)
-        .mapToLong(link -> link.rttNanos() * (1 + sender.getTransferCount()))
-        .findFirst()
-        .orElse(Long.MAX_VALUE);
+    long rttNanos = transport.getRttNanos(destination);
+    return rttNanos > 0 && transport.isReachable(destination)
+        ? rttNanos * (1 + sender.getTransferCount())
+        : Long.MAX_VALUE;
   }
 
   /** Starts the transfer of {@code request} from {@code replica}, or reports its progress. */

@@ -9,6 +9,7 @@ import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.common.resource.ResourceControls;
+import dev.muro.net.PeerGrid;
 import dev.muro.net.Rpc;
 import dev.muro.net.Service;
 import dev.muro.net.netty.FileDisk;
@@ -50,8 +51,7 @@ record BenchmarkNode(
     NettyTransport transport =
         new NettyTransport(
             loop,
-            id,
-            topology.getNodeIds(),
+            new PeerGrid(topology, id),
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             TlsFiles.resolve(directory, id));
     FileDisk disk = new FileDisk(directory.resolve(id + "-log"));

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.muro.common.Codec;
 import dev.muro.common.Environment;
 import dev.muro.common.NodeId;
-import dev.muro.net.LinkStatistics;
 import dev.muro.net.Rpc;
 import dev.muro.net.Service;
 import dev.muro.net.TrafficClass;
@@ -14,10 +13,8 @@ import dev.muro.replica.GroupRoute;
 import dev.muro.replica.GroupStatus;
 import dev.muro.replica.host.ReplicaManager;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Asks nodes for their {@link NodeStatus}, and answers for this one. Thread-safe. */
@@ -61,14 +58,14 @@ public final class StatusService {
     Runtime runtime = Runtime.getRuntime();
     List<GroupStatus> ledGroups = replicas.getAdmin().getLedGroups();
     List<GroupRoute> routes = replicas.getDirectory().getLayout().getRoutes();
-    List<LinkStatistics> links = transport.getLinkStatistics();
+
     return new NodeStatus(
         replicas.getReplicas().size(),
         ledGroups.size(),
         replicas.getRecoveringGroups().size(),
         replicas.getBlockedGroups().size(),
         routes.size(),
-        countReachableGroups(routes, links),
+        countReachableGroups(routes),
         ledGroups.stream().mapToLong(this::computeReplicationLag).max().orElse(0),
         replicas.getReplicas().stream()
             .mapToLong(replica -> replica.getLastIndex() - replica.getAppliedIndex())
@@ -77,17 +74,16 @@ public final class StatusService {
         replicas.getDiskSpace(),
         runtime.totalMemory() - runtime.freeMemory(),
         ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos(),
-        request.includesLinks() ? links : List.of());
+        request.includesLinks() ? transport.getLinkStatistics() : List.of());
   }
 
-  private int countReachableGroups(List<GroupRoute> routes, List<LinkStatistics> links) {
-    Set<NodeId> reachable = new HashSet<>(List.of(self));
-    links.stream().filter(LinkStatistics::reachable).forEach(link -> reachable.add(link.peer()));
+  private int countReachableGroups(List<GroupRoute> routes) {
     return (int)
         routes.stream()
             .map(route -> route.descriptor().voters())
             .filter(
-                voters -> 2 * voters.stream().filter(reachable::contains).count() > voters.size())
+                voters ->
+                    2 * voters.stream().filter(transport::isReachable).count() > voters.size())
             .count();
   }
 

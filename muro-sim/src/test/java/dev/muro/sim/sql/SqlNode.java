@@ -55,7 +55,7 @@ final class SqlNode {
       ClusterTopology topology,
       Transport network,
       StagingLimits stagingLimits) {
-    Transport transport = new RelayingTransport(environment, network);
+    Transport transport = new RelayingTransport(environment, topology, network);
     id = environment.nodeId();
     loop = environment.loop();
     executor = new LockStepExecutor(loop);

@@ -10,8 +10,8 @@ import java.util.function.LongSupplier;
  * The source of a node's timestamps: the maximum of physical time and every timestamp observed.
  *
  * <p>Physical time is the monotonic clock plus the highest offset that the wall clocks of a
- * majority of all nodes reach, so that a minority of wrong wall clocks can't push the cluster's
- * timestamps into the future. Confined to the node loop.
+ * majority of the sampled nodes reach, so that a minority of wrong wall clocks can't push the
+ * cluster's timestamps into the future. Confined to the node loop.
  */
 public final class HybridClock {
   private final LongSupplier monotonicNanos;

@@ -9,7 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Feeds the hybrid clock with the wall clocks of all nodes, in rotation. */
+/** Feeds the hybrid clock with the wall clocks of its sources, in rotation. */
 public final class WallClockSampler {
   /** Bounds a node's requests in a large cluster. An offset stays accurate for minutes. */
   private static final int MAX_SAMPLES_PER_ROUND = 12;
@@ -25,18 +25,18 @@ public final class WallClockSampler {
 
   public WallClockSampler(NodeServices node) {
     this.node = node;
-    nextNodeIndex = node.listNodes().indexOf(node.getSelf());
+    nextNodeIndex = node.getClockSources().indexOf(node.getSelf());
   }
 
-  /** Samples the next clocks if a round is due, and those of reachable nodes without a sample. */
+  /** Samples the next clocks of the round, and those of reachable nodes without a sample. */
   public void runTick() {
-    List<NodeId> nodes = node.listNodes();
+    List<NodeId> nodes = node.getClockSources();
     Set<NodeId> dueNodes = new LinkedHashSet<>();
-    if (tickCount++ % TICKS_PER_ROUND == 0) {
-      while (dueNodes.size() < Math.min(nodes.size(), MAX_SAMPLES_PER_ROUND)) {
-        dueNodes.add(nodes.get(nextNodeIndex));
-        nextNodeIndex = (nextNodeIndex + 1) % nodes.size();
-      }
+    // A round is spread over its ticks, since each request costs the loop a system call.
+    int roundSize = Math.min(nodes.size(), MAX_SAMPLES_PER_ROUND);
+    for (long slot = tickCount++ % TICKS_PER_ROUND; slot < roundSize; slot += TICKS_PER_ROUND) {
+      dueNodes.add(nodes.get(nextNodeIndex));
+      nextNodeIndex = (nextNodeIndex + 1) % nodes.size();
     }
     for (NodeId peer : nodes) {
       if (!node.getClock().hasWallTime(peer) && node.isReachable(peer)) {
