@@ -20,6 +20,7 @@ import dev.muro.storage.Store;
 import dev.muro.storage.memory.MemoryStore;
 import dev.muro.txn.TxnNode;
 import dev.muro.txn.api.KvClient;
+import dev.muro.txn.api.MirrorPolicy;
 import dev.muro.txn.api.StagingLimits;
 import java.time.Duration;
 import java.util.List;
@@ -104,6 +105,7 @@ final class SimulatedDatabase {
             transport,
             store,
             StagingLimits.DEFAULT,
+            MirrorPolicy.DEFAULT,
             allocator.getObserver(),
             new DecliningTransformer());
     transactions.start(replicas.getDirectory());

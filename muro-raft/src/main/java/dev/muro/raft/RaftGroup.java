@@ -48,6 +48,15 @@ public interface RaftGroup {
   BooleanSupplier createLeaseCheck();
 
   /**
+   * Ensures that no later term has a leader before the monotonic time {@code untilNanos}, even if
+   * this replica steps down or transfers leadership. It replaces the previous reservation.
+   *
+   * @return false, with nothing changed, if the lease ends earlier, or if a transfer is waiting and
+   *     {@code untilNanos} would extend the reservation
+   */
+  boolean reserveLease(long untilNanos);
+
+  /**
    * Returns the most disk space that a quorum has, as a lease holder knows it. {@link #propose}
    * does not check it: an entry waits in memory until a quorum has the space to store it.
    */

@@ -34,6 +34,9 @@ public interface Replica {
    */
   BooleanSupplier createLeaseCheck();
 
+  /** See {@link dev.muro.raft.RaftGroup#reserveLease}. */
+  boolean reserveLease(long untilNanos);
+
   /** Returns the most disk space that a quorum of voters has. Valid while {@link #hasLease()}. */
   DiskSpace getQuorumDiskSpace();
 

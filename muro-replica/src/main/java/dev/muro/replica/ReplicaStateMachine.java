@@ -29,6 +29,11 @@ public interface ReplicaStateMachine {
    */
   void apply(long index, Bytes command, WriteBatch batch);
 
+  /** Returns false to delay the committed entry at {@code index}. It is polled. */
+  default boolean mayApply(long index) {
+    return true;
+  }
+
   /**
    * Reports that the effects of {@code index} are readable in the store. It is called for every
    * index, including the entries that never reach {@link #apply}. Wake waiting readers here.

@@ -18,6 +18,7 @@ import dev.muro.storage.Store;
 import dev.muro.table.RowTransformer;
 import dev.muro.txn.TxnNode;
 import dev.muro.txn.api.KvClient;
+import dev.muro.txn.api.MirrorPolicy;
 import dev.muro.txn.api.StagingLimits;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -56,6 +57,7 @@ public record DataServices(
             transport,
             store,
             stagingLimits,
+            MirrorPolicy.DEFAULT,
             allocator.getObserver(),
             new RowTransformer());
     transactions.start(replicas.getDirectory());

@@ -47,6 +47,10 @@ final class BankFixture {
     cluster.runFor(Duration.ofSeconds(3));
   }
 
+  NodeId findLeader(int account) {
+    return cluster.getLayout(NEAR_LEADER).locateKey(BankKeys.encodeAccountKey(account)).leader();
+  }
+
   private GroupId placeAccounts(int first, NodeId... voters) {
     return cluster.placeSpan(BankKeys.getAccountSpan(first, first + 8), List.of(voters));
   }

@@ -2,6 +2,7 @@ package dev.muro.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.muro.common.NodeId;
 import dev.muro.sim.FaultInjector.Fault;
 import dev.muro.sim.bank.BankHistory;
 import dev.muro.sim.bank.BankWorkload;
@@ -10,6 +11,8 @@ import dev.muro.txn.api.StagingLimits;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -91,6 +94,34 @@ class BankSimulationTest {
         RUN_TIME.multipliedBy(3),
         () -> awaitSettling(fixture));
     LargeTransactionTest.assertNothingIsStaged(fixture.cluster);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void mirroredReadsSurviveFaultsDuringLayoutChanges(long seed) {
+    StagingLimits limits = seed % 2 == 0 ? STAGE_EVERY_TRANSFER : StagingLimits.DEFAULT;
+    BankFixture fixture = new BankFixture(KvCluster.createWithMirrors(seed, limits), seed);
+    // Otherwise most accounts always have a pending write.
+    fixture.bank.divideArrivalRate(8);
+    SplittableRandom random = new SplittableRandom(seed);
+    AtomicInteger mirroredCount = new AtomicInteger();
+    for (int count = 0; count < 6000; count++) {
+      int account = random.nextInt(BankWorkload.ACCOUNT_COUNT);
+      fixture.cluster.schedule(
+          random.nextLong(RUN_TIME.toNanos()),
+          () -> {
+            NodeId neighbor = KvCluster.getNeighbor(fixture.findLeader(account));
+            if (fixture.cluster.isRunning(neighbor)
+                && fixture.bank.readInRounds(neighbor, account, account ^ 1).isDone()) {
+              mirroredCount.incrementAndGet();
+            }
+          });
+    }
+
+    runBank(
+        fixture, seed, listFaultsWithoutDiskLoss(), true, RUN_TIME, () -> awaitSettling(fixture));
+
+    assertThat(mirroredCount.get()).isGreaterThan(100);
   }
 
   @Test

@@ -23,6 +23,7 @@ import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
+import dev.muro.txn.api.StagingLimits;
 import dev.muro.txn.api.StaleSchemaException;
 import java.time.Duration;
 import java.util.List;
@@ -40,12 +41,14 @@ class DirectReadTest {
   private static final List<ReadRequest> HOME_READ =
       List.of(new ReadRequest.Get(encodeAccountKey(HOME_ACCOUNT)));
 
-  private final BankFixture fixture = new BankFixture(SEED);
+  private final BankFixture fixture =
+      new BankFixture(KvCluster.createWithMirrors(SEED, StagingLimits.DEFAULT), SEED);
   private final KvCluster cluster = fixture.cluster;
   private final BankWorkload bank = fixture.bank;
   private final SplittableRandom random = new SplittableRandom(SEED);
   private boolean isReading = true;
   private int directCount;
+  private int mirroredCount;
 
   @AfterEach
   void checkHistory() {
@@ -163,18 +166,20 @@ class DirectReadTest {
 
     bank.checkFinalState(HOME_NEIGHBOR);
     assertThat(directCount).isGreaterThan(20);
+    assertThat(mirroredCount).isGreaterThan(20);
     assertThat(cluster.directCalls.getAnsweredCount()).isGreaterThan(100);
   }
 
   private void readAtLeaders() {
     int account = random.nextInt(BankWorkload.ACCOUNT_COUNT);
-    NodeId leader = cluster.getLayout(NEAR_LEADER).locateKey(encodeAccountKey(account)).leader();
+    NodeId leader = fixture.findLeader(account);
     if (cluster.isRunning(leader)) {
       directCount += bank.readAccount(leader, account).isDone() ? 1 : 0;
       var _ = bank.readInRounds(leader, random.nextInt(BankWorkload.ACCOUNT_COUNT), account);
     }
-    NodeId neighbor = KvCluster.getNode((leader.value() - 1) / 2, leader.value() % 2);
+    NodeId neighbor = KvCluster.getNeighbor(leader);
     if (cluster.isRunning(neighbor)) {
+      mirroredCount += bank.readAccount(neighbor, account).isDone() ? 1 : 0;
       var _ = bank.readInRounds(neighbor, account, random.nextInt(BankWorkload.ACCOUNT_COUNT));
     }
     if (isReading) {

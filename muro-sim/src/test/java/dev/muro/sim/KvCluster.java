@@ -23,6 +23,7 @@ import dev.muro.txn.TxnNode;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
+import dev.muro.txn.api.MirrorPolicy;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.StagingLimits;
 import dev.muro.txn.api.WorkloadObserver;
@@ -47,6 +48,7 @@ public final class KvCluster {
   private final Simulation simulation;
   private final WorkloadObserver observer;
   private final StagingLimits stagingLimits;
+  private final MirrorPolicy mirrorPolicy;
   private final Map<NodeId, Node> nodes = new TreeMap<>();
   private Duration detectionDelay = Duration.ZERO;
 
@@ -61,16 +63,27 @@ public final class KvCluster {
 
   /** Starts a cluster of another size, whose sites from 3 on are all distant. */
   public KvCluster(long seed, WorkloadObserver observer, int siteCount) {
-    this(seed, observer, siteCount, StagingLimits.DEFAULT);
+    this(seed, observer, siteCount, StagingLimits.DEFAULT, MirrorPolicy.DEFAULT);
   }
 
   /** Starts a cluster in which the second node of each site has {@code stagingLimits}. */
   public KvCluster(long seed, StagingLimits stagingLimits) {
-    this(seed, WorkloadObserver.NONE, SITE_COUNT, stagingLimits);
+    this(seed, WorkloadObserver.NONE, SITE_COUNT, stagingLimits, MirrorPolicy.DEFAULT);
+  }
+
+  /** Like that constructor, but a node mirrors each neighbor's group that it has read once. */
+  public static KvCluster createWithMirrors(long seed, StagingLimits stagingLimits) {
+    return new KvCluster(
+        seed, WorkloadObserver.NONE, SITE_COUNT, stagingLimits, new MirrorPolicy(0, 0));
   }
 
   private KvCluster(
-      long seed, WorkloadObserver observer, int siteCount, StagingLimits stagingLimits) {
+      long seed,
+      WorkloadObserver observer,
+      int siteCount,
+      StagingLimits stagingLimits,
+      MirrorPolicy mirrorPolicy) {
+    this.mirrorPolicy = mirrorPolicy;
     this.stagingLimits = stagingLimits;
     this.observer = observer;
     simulation = new Simulation(seed, ClusterTopology.createUniform(siteCount, 2));
@@ -86,6 +99,11 @@ public final class KvCluster {
   /** Returns the node with {@code index} 0 or 1 in {@code site}. */
   public static NodeId getNode(int site, int index) {
     return new NodeId(2 * site + index + 1);
+  }
+
+  /** Returns the other node in the site of {@code node}. */
+  public static NodeId getNeighbor(NodeId node) {
+    return getNode((node.value() - 1) / 2, node.value() % 2);
   }
 
   public static List<NodeId> listSiteNodes(int site) {
@@ -225,6 +243,7 @@ public final class KvCluster {
             transport,
             store,
             environment.nodeId().value() % 2 == 0 ? stagingLimits : StagingLimits.DEFAULT,
+            mirrorPolicy,
             observer,
             new AccountTransformer());
     environment

@@ -1,6 +1,7 @@
 package dev.muro.storage;
 
 import dev.muro.common.Span;
+import dev.muro.storage.cache.RowCache;
 import java.util.List;
 
 /**
@@ -39,6 +40,9 @@ public interface Store extends StoreReader, AutoCloseable {
   default boolean hasCapacity(int batchBytes) {
     return true;
   }
+
+  /** See {@link RowCache#createRemoteCache}. */
+  RowCache createRemoteCache();
 
   /** Opens a view whose point reads and iterators fill the block cache. */
   StoreView openView();

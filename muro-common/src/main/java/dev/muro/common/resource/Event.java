@@ -4,6 +4,15 @@ package dev.muro.common.resource;
 public enum Event {
   /** A replica of this node became leader, after a failure, a transfer or a split. */
   ELECTIONS_WON,
+
+  /** A round of a snapshot had to ask another node of the site. */
+  NEIGHBOR_READS,
+
+  /** A mirror had the rows of a round that would otherwise have asked another node. */
+  MIRROR_HITS,
+
+  /** A mirror lacked a row of such a round. */
+  MIRROR_MISSES,
   /** A transaction was refused because this node is overloaded. */
   OVERLOAD_REFUSALS
 }

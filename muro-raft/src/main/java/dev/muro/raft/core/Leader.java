@@ -123,6 +123,23 @@ public final class Leader implements RoleState {
         && !isClosed;
   }
 
+  /** See {@link dev.muro.raft.RaftGroup#reserveLease}. */
+  public boolean reserveLease(long untilNanos) {
+    if (untilNanos > replica.getReservedUntilNanos()) {
+      long remainingNanos = untilNanos - replica.getNowNanos();
+      long nowBoundNanos = replica.getContext().getMonotonicUpperBoundNanos(leaseStartNanos);
+      if (isTransferring()
+          || !isLeaseValid()
+          || nowBoundNanos + remainingNanos > leaseStartNanos + Timing.LEASE_NANOS) {
+        return false;
+      }
+    } else if (isTransferring()) {
+      replica.getContext().scheduleFlush();
+    }
+    replica.setReservedUntilNanos(untilNanos);
+    return true;
+  }
+
   /**
    * Returns the most disk space that a quorum of responsive voters has. Without such a quorum the
    * obstacle is not a disk, so the result is {@code AVAILABLE}.
@@ -370,6 +387,7 @@ public final class Leader implements RoleState {
   private void completeTransfer() {
     NodeId target = transferTarget;
     if (target != null
+        && !replica.isLeaseReserved()
         && (replica.getAppliedIndex() == log.getLastIndex() || replica.getContext().isLogBlocked())
         && getMatchIndex(target) == log.getLastIndex()) {
       replica.becomeFollower(log.getTerm(), target);

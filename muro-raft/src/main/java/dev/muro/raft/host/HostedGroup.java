@@ -429,6 +429,12 @@ final class HostedGroup implements RaftGroup {
   }
 
   @Override
+  public boolean reserveLease(long untilNanos) {
+    Leader leader = replica.getLeaderRole();
+    return leader != null && leader.reserveLease(untilNanos);
+  }
+
+  @Override
   public BooleanSupplier createLeaseCheck() {
     Leader leader = Objects.requireNonNull(replica.getLeaderRole(), "the replica does not lead");
     return () -> !leader.isTransferring() && leader.isLeaseValid();

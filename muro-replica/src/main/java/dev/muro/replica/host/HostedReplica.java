@@ -171,7 +171,8 @@ final class HostedReplica implements Replica, StateMachine {
 
   @Override
   public boolean canApply(int entryBytes) {
-    return context.store().hasCapacity(entryBytes);
+    return context.store().hasCapacity(entryBytes)
+        && getStateMachine().mayApply(getAppliedIndex() + 1);
   }
 
   private boolean isChangeable(long expectedGeneration) {
@@ -454,6 +455,11 @@ final class HostedReplica implements Replica, StateMachine {
   public BooleanSupplier createLeaseCheck() {
     BooleanSupplier raftLease = getRaftGroup().createLeaseCheck();
     return () -> !mayBeFrozen && raftLease.getAsBoolean();
+  }
+
+  @Override
+  public boolean reserveLease(long untilNanos) {
+    return getRaftGroup().reserveLease(untilNanos);
   }
 
   @Override

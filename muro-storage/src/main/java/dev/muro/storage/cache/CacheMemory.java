@@ -11,6 +11,10 @@ import java.lang.foreign.MemorySegment;
  */
 final class CacheMemory {
   private static final long HUGE_PAGE_BYTES = 2 << 20;
+
+  /** The smallest caches, as of simulated nodes, are on the heap and need not be closed. */
+  private static final long MAX_HEAP_BYTES = 256 << 10;
+
   private static final int ADVISE_HUGE_PAGES = 14;
   private static final int ADVISE_POPULATE_WRITE = 23;
   private static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
@@ -20,6 +24,9 @@ final class CacheMemory {
   /** Returns {@code sizeBytes} that are freed with {@code arena}. */
   @SuppressWarnings("restricted") // The launchers pass --enable-native-access.
   static MemorySegment allocateMemory(Arena arena, long sizeBytes) {
+    if (sizeBytes <= MAX_HEAP_BYTES) {
+      return MemorySegment.ofArray(new long[Math.toIntExact(Math.ceilDiv(sizeBytes, Long.BYTES))]);
+    }
     long address = CLibrary.callFunction("calloc", 1, sizeBytes + HUGE_PAGE_BYTES);
     if (address == 0) {
       throw new OutOfMemoryError("cannot allocate " + sizeBytes + " bytes for the row cache");

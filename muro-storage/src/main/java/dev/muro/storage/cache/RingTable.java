@@ -1,6 +1,7 @@
 package dev.muro.storage.cache;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.lang.foreign.ValueLayout.JAVA_SHORT_UNALIGNED;
 
@@ -23,7 +24,7 @@ final class RingTable implements AutoCloseable {
   static final int MAX_ENTRY_BYTES = 8192;
 
   /** The kind, the key's length and the value's length. */
-  private static final int HEADER_BYTES = 1 + 2 * Short.BYTES;
+  private static final int HEADER_BYTES = Integer.BYTES + 2 * Short.BYTES;
 
   private static final int BUCKET_BYTES = 64;
   private static final int RING_BYTES_PER_BUCKET = 512;
@@ -151,8 +152,8 @@ final class RingTable implements AutoCloseable {
 
   private boolean hasKey(long offset, CacheKey key) {
     int length = key.length();
-    if (ring.get(JAVA_BYTE, offset) != key.kind()
-        || ring.get(JAVA_SHORT_UNALIGNED, offset + 1) != length
+    if (ring.get(JAVA_INT_UNALIGNED, offset) != key.kind()
+        || ring.get(JAVA_SHORT_UNALIGNED, offset + Integer.BYTES) != length
         || length > MAX_ENTRY_BYTES) {
       return false;
     }
@@ -186,9 +187,9 @@ final class RingTable implements AutoCloseable {
               populationStart, Math.min(POPULATION_BYTES, capacityBytes - populationStart)));
     }
     long offset = position % capacityBytes;
-    ring.set(JAVA_BYTE, offset, key.kind());
-    ring.set(JAVA_SHORT_UNALIGNED, offset + 1, (short) key.length());
-    ring.set(JAVA_SHORT_UNALIGNED, offset + 1 + Short.BYTES, (short) value.length);
+    ring.set(JAVA_INT_UNALIGNED, offset, key.kind());
+    ring.set(JAVA_SHORT_UNALIGNED, offset + Integer.BYTES, (short) key.length());
+    ring.set(JAVA_SHORT_UNALIGNED, offset + Integer.BYTES + Short.BYTES, (short) value.length);
     MemorySegment.copy(
         key.bytes().unwrap(), 0, ring, JAVA_BYTE, offset + HEADER_BYTES, key.length());
     writeValue(offset, key, value);
@@ -205,7 +206,7 @@ final class RingTable implements AutoCloseable {
   }
 
   private int getValueLength(long offset) {
-    return ring.get(JAVA_SHORT_UNALIGNED, offset + 1 + Short.BYTES);
+    return ring.get(JAVA_SHORT_UNALIGNED, offset + Integer.BYTES + Short.BYTES);
   }
 
   private long getPosition(long slot) {

@@ -2,6 +2,7 @@ package dev.muro.storage.cache;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
+import dev.muro.storage.ColdReadException;
 import dev.muro.storage.Direction;
 import dev.muro.storage.StoreIterator;
 import dev.muro.storage.StoreKeys;
@@ -9,7 +10,7 @@ import dev.muro.storage.StoreReader;
 import dev.muro.storage.WriteBatch;
 import java.lang.invoke.VarHandle;
 import java.util.List;
-import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,30 @@ import org.jspecify.annotations.Nullable;
  * meanwhile.
  */
 public final class RowCache implements StoreReader, AutoCloseable {
-  private static final byte POINT_KIND = 0;
+  /** Only this many entries of a scan are cached. */
+  public static final int MAX_SCAN_ENTRY_COUNT = CachedScan.MAX_ENTRY_COUNT;
+
+  static final int POINT_KIND = 0;
+
+  /** Point reads, and scans in both directions. */
+  private static final int KIND_COUNT = 3;
+
+  @SuppressWarnings("StaticAssignmentOfThrowable") // A miss is frequent and needs no stack trace.
+  private static final ColdReadException MISS =
+      new ColdReadException("the key is not cached", null);
+
+  private static final StoreReader REMOTE_STORE =
+      new StoreReader() {
+        @Override
+        public Bytes get(Bytes key) {
+          throw MISS;
+        }
+
+        @Override
+        public StoreIterator openIterator(Span range, Direction direction) {
+          throw MISS;
+        }
+      };
 
   /** A stored version is never empty, so this value marks an absent key. */
   private static final byte[] ABSENT = {};
@@ -41,7 +65,15 @@ public final class RowCache implements StoreReader, AutoCloseable {
   private final RingTable table;
 
   /** Held while the table is changed. */
-  private final ReentrantLock lock = new ReentrantLock();
+  private final ReentrantLock lock;
+
+  /** Added to each kind, so that caches can share a table. */
+  private final int kindOffset;
+
+  private final AtomicInteger remoteCacheCount = new AtomicInteger();
+
+  /** By the low byte of the key space, whether a written key is cached before it is read. */
+  private final boolean[] cachesWrites = new boolean[LENGTH_MASK_COUNT];
 
   /**
    * By direction and the low byte of the key space, a bit for each length that a scanned prefix has
@@ -52,8 +84,26 @@ public final class RowCache implements StoreReader, AutoCloseable {
 
   /** Creates a cache of {@code store} that grows to {@code maxBytes} of native memory. */
   public RowCache(StoreReader store, long maxBytes) {
+    this(store, new RingTable(maxBytes), new ReentrantLock(), 0);
+  }
+
+  private RowCache(StoreReader store, RingTable table, ReentrantLock lock, int kindOffset) {
     this.store = store;
-    this.table = new RingTable(maxBytes);
+    this.table = table;
+    this.lock = lock;
+    this.kindOffset = kindOffset;
+  }
+
+  /**
+   * Returns an empty cache of another node's store, which shares this cache's memory and must not
+   * be closed. {@link #putEntry} fills it, and a miss throws {@link ColdReadException}.
+   */
+  public RowCache createRemoteCache() {
+    return new RowCache(
+        REMOTE_STORE,
+        table,
+        lock,
+        Math.multiplyExact(KIND_COUNT, remoteCacheCount.incrementAndGet()));
   }
 
   @Override
@@ -65,7 +115,7 @@ public final class RowCache implements StoreReader, AutoCloseable {
     if (!isCacheable(key)) {
       return source.get(key);
     }
-    CacheKey point = CacheKey.of(POINT_KIND, key, key.length());
+    CacheKey point = createKey(POINT_KIND, key, key.length());
     long version = table.getVersion(point);
     byte[] cached = findEntry(point, version);
     if (cached != null) {
@@ -84,9 +134,7 @@ public final class RowCache implements StoreReader, AutoCloseable {
 
   private StoreIterator openIterator(Span range, Direction direction, StoreReader source) {
     Bytes prefix = range.start();
-    if (!isCacheable(prefix)
-        || prefix.length() >= Long.SIZE
-        || !range.end().equals(prefix.prefixEnd())) {
+    if (!isCacheable(range)) {
       return source.openIterator(range, direction);
     }
     int maskIndex = getMaskIndex(direction, prefix);
@@ -95,7 +143,7 @@ public final class RowCache implements StoreReader, AutoCloseable {
     if ((prefixLengthMasks.get(maskIndex) & lengthBit) == 0) {
       prefixLengthMasks.updateAndGet(maskIndex, mask -> mask | lengthBit);
     }
-    CacheKey scanKey = CacheKey.of(getKind(direction), prefix, prefix.length());
+    CacheKey scanKey = createKey(getKind(direction), prefix, prefix.length());
     long version = table.getVersion(scanKey);
     byte[] encoded = findEntry(scanKey, version);
     return new ReplayingIterator(
@@ -128,6 +176,22 @@ public final class RowCache implements StoreReader, AutoCloseable {
     // Orders the store's write before the reads of the masks.
     VarHandle.fullFence();
     changeTable(() -> applyBatch(batch));
+  }
+
+  /** Updates a remote cache after its store has written {@code value} to {@code key}. */
+  public void recordWrite(Bytes key, Bytes value) {
+    changeTable(() -> applyWrite(key, value));
+  }
+
+  /** Adds {@code entry} to a remote cache. Its store read it after the last recorded write. */
+  public void putEntry(CacheEntry entry) {
+    Bytes key = entry.key();
+    changeTable(
+        () -> {
+          table.put(createKey(entry.kind(), key, key.length()), entry.value().unwrap());
+          // Otherwise each row that is inserted under a cached index scan would cost a miss.
+          cachesWrites[getKeySpaceIndex(key)] |= entry.kind() == POINT_KIND;
+        });
   }
 
   /** Empties the cache after the store was changed by anything but a batch. */
@@ -170,24 +234,33 @@ public final class RowCache implements StoreReader, AutoCloseable {
   }
 
   private void applyBatch(WriteBatch batch) {
+    if (isClearedBy(batch)) {
+      table.clear();
+    }
+    batch.getPointWrites().forEach(this::applyWrite);
+  }
+
+  /** Returns whether {@code batch} deletes a range of keys that may be cached. */
+  public static boolean isClearedBy(WriteBatch batch) {
     for (Span range : batch.getDeletedRanges()) {
       if (range.overlaps(CACHED_SECTION)) {
-        table.clear();
+        return true;
       }
     }
-    for (Map.Entry<Bytes, @Nullable Bytes> write : batch.getPointWrites().entrySet()) {
-      Bytes key = write.getKey();
-      Bytes value = write.getValue();
-      if (isCacheable(key)) {
-        CacheKey point = CacheKey.of(POINT_KIND, key, key.length());
-        table.touch(point);
-        if (table.contains(point)) {
-          table.put(point, value == null ? ABSENT : value.unwrap());
-        }
-        for (Direction direction : DIRECTIONS) {
-          updateScans(direction, key, value);
-        }
-      }
+    return false;
+  }
+
+  private void applyWrite(Bytes key, @Nullable Bytes value) {
+    if (!isCacheable(key)) {
+      return;
+    }
+    CacheKey point = createKey(POINT_KIND, key, key.length());
+    table.touch(point);
+    if (cachesWrites[getKeySpaceIndex(key)] || table.contains(point)) {
+      table.put(point, value == null ? ABSENT : value.unwrap());
+    }
+    for (Direction direction : DIRECTIONS) {
+      updateScans(direction, key, value);
     }
   }
 
@@ -198,7 +271,7 @@ public final class RowCache implements StoreReader, AutoCloseable {
       if (length > key.length()) {
         return;
       }
-      CacheKey scanKey = CacheKey.of(getKind(direction), key, length);
+      CacheKey scanKey = createKey(getKind(direction), key, length);
       table.touch(scanKey);
       byte[] encoded = table.get(scanKey, table.getVersion(scanKey));
       byte[] updated =
@@ -209,15 +282,31 @@ public final class RowCache implements StoreReader, AutoCloseable {
     }
   }
 
-  private static boolean isCacheable(Bytes key) {
+  private CacheKey createKey(int kind, Bytes bytes, int length) {
+    return CacheKey.of(kindOffset + kind, bytes, length);
+  }
+
+  static boolean isCacheable(Span range) {
+    Bytes prefix = range.start();
+    return isCacheable(prefix)
+        && prefix.length() < Long.SIZE
+        && range.end().equals(prefix.prefixEnd());
+  }
+
+  /** Returns whether a cache may hold the store key {@code key}. */
+  public static boolean isCacheable(Bytes key) {
     return key.length() > KEY_SPACE_END && key.get(0) == StoreKeys.NEWEST_VERSION_SECTION;
   }
 
   private static int getMaskIndex(Direction direction, Bytes key) {
-    return direction.ordinal() * LENGTH_MASK_COUNT + (key.get(KEY_SPACE_END - 1) & 0xFF);
+    return direction.ordinal() * LENGTH_MASK_COUNT + getKeySpaceIndex(key);
   }
 
-  private static byte getKind(Direction direction) {
-    return (byte) (POINT_KIND + 1 + direction.ordinal());
+  private static int getKeySpaceIndex(Bytes key) {
+    return key.get(KEY_SPACE_END - 1) & 0xFF;
+  }
+
+  static int getKind(Direction direction) {
+    return POINT_KIND + 1 + direction.ordinal();
   }
 }

@@ -17,6 +17,7 @@ import dev.muro.storage.StoreIterator;
 import dev.muro.storage.StoreReader;
 import dev.muro.storage.StoreView;
 import dev.muro.storage.WriteBatch;
+import dev.muro.storage.cache.RowCache;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
@@ -93,6 +94,11 @@ public final class MemoryStore implements Store {
   @Override
   public StoreView openView() {
     return openMapView();
+  }
+
+  @Override
+  public RowCache createRemoteCache() {
+    return new RowCache(this, 0).createRemoteCache();
   }
 
   @Override

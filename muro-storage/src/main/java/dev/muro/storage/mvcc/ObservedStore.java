@@ -11,6 +11,7 @@ import dev.muro.storage.StoreKeys;
 import dev.muro.storage.StoreReader;
 import dev.muro.storage.StoreView;
 import dev.muro.storage.WriteBatch;
+import dev.muro.storage.cache.RowCache;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -32,6 +33,11 @@ public final class ObservedStore implements Store {
   @Override
   public WriteBatch createBatch() {
     return store.createBatch();
+  }
+
+  @Override
+  public RowCache createRemoteCache() {
+    return store.createRemoteCache();
   }
 
   @Override

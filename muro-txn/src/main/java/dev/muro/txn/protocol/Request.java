@@ -213,4 +213,15 @@ public sealed interface Request {
       return List.of(KeyRange.ofKey(key));
     }
   }
+
+  /**
+   * Acknowledges {@code receivedCount} batches, and asks the leader for the next one.
+   *
+   * @param misses the reads whose results the mirror lacks
+   */
+  record PollMirror(GroupId group, long mirrorId, long receivedCount, List<ReadRequest> misses)
+      implements Request {}
+
+  /** The mirror serves no more reads. */
+  record CloseMirror(GroupId group, long mirrorId) implements Request {}
 }

@@ -159,4 +159,7 @@ public sealed interface Response {
    * A delta of a {@code LockPart} fails on the replicated {@code value}, with any pending deltas.
    */
   record Declined(Bytes key, Bytes value) implements Response {}
+
+  /** Answers {@code PollMirror}. */
+  record Mirrored(MirrorBatch batch) implements Response {}
 }

@@ -28,6 +28,12 @@ public final class Timeouts {
   /** The life of a read lease, from the send time of the holder's poll. */
   public static final long READ_LEASE_NANOS = 1000 * MILLISECOND;
 
+  /**
+   * The life of a mirror's lease, from the send time of its poll. A group's writes wait this long
+   * once when a mirror's node fails.
+   */
+  public static final long MIRROR_LEASE_NANOS = 250 * MILLISECOND;
+
   /** How long old versions and commit outcomes are kept when nothing pins them. */
   public static final long RETENTION_NANOS = 60_000 * MILLISECOND;
 

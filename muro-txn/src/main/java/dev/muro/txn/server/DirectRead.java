@@ -1,6 +1,7 @@
 package dev.muro.txn.server;
 
 import dev.muro.common.BytesWriter;
+import dev.muro.storage.ColdReadException;
 import dev.muro.storage.StoreReader;
 import dev.muro.storage.mvcc.Mvcc;
 import dev.muro.txn.api.KeyValue;
@@ -48,14 +49,15 @@ final class DirectRead {
     this.timestamp = timestamp;
   }
 
-  boolean admitReads() {
+  boolean admitReads(boolean usesMirrors) {
     if (reads.isEmpty() || reads.size() > SnapshotExecutor.MAX_INLINE_READ_COUNT) {
       return false;
     }
     long pickedTimestamp = 0;
+    long maxTimestamp = Long.MAX_VALUE;
     for (ReadRequest read : reads) {
       KeyRange range = KeyRange.ofRead(read);
-      DirectReads.PermittedSpan span = permits.findSpan(range);
+      DirectReads.PermittedSpan span = permits.findSpan(range, usesMirrors);
       DirectReadPermit.Terms terms = span == null ? null : span.findTerms();
       if (span == null
           || terms == null
@@ -64,14 +66,16 @@ final class DirectRead {
       }
       admitted.add(span);
       pickedTimestamp = Math.max(pickedTimestamp, terms.readTimestamp());
+      maxTimestamp = Math.min(maxTimestamp, terms.maxTimestamp());
     }
     timestamp = timestamp == 0 ? pickedTimestamp : timestamp;
-    if (!permits.hasReached(timestamp)) {
+    // A mirror knows the pending writes only up to its present maxTimestamp.
+    if (timestamp > maxTimestamp || !permits.hasReached(timestamp)) {
       return false;
     }
     // Only now: a write that an earlier check missed could lie below a later permit's timestamp.
     for (int index = 0; index < reads.size(); index++) {
-      PendingWrites pending = admitted.get(index).permit().getPendingWrites();
+      PendingKeys pending = admitted.get(index).permit().getPendingKeys();
       if (pending.overlapsRange(KeyRange.ofRead(reads.get(index)))) {
         return false;
       }
@@ -79,14 +83,39 @@ final class DirectRead {
     return true;
   }
 
-  void readStore(StoreReader store) {
+  /** Reads {@code blockingStore}, or if that is null, what each permit allows without blocking. */
+  void readStore(@Nullable StoreReader blockingStore) {
     VersionReader reader =
-        new VersionReader(store, Mvcc.MAX_TIMESTAMP, SnapshotExecutor.MAX_INLINE_SCAN_BYTES);
-    List<ReadResult> newest = reader.tryReadAll(reads);
-    needsDisk = newest == null && !reader.isTruncated();
-    if (reader.getNewestTimestamp() <= timestamp && !reader.isOversized()) {
-
+        new VersionReader(
+            admitted.getFirst().permit().getStore(),
+            Mvcc.MAX_TIMESTAMP,
+            SnapshotExecutor.MAX_INLINE_SCAN_BYTES);
+    List<ReadResult> newest = new ArrayList<>(reads.size());
+    try {
+      for (ReadRequest read : reads) {
+        StoreReader permitted = admitted.get(newest.size()).permit().getStore();
+        newest.add(reader.read(read, blockingStore == null ? permitted : blockingStore));
+      }
+    } catch (ColdReadException _) {
+      needsDisk = true;
+      return;
+    }
+    if (reader.getNewestTimestamp() <= timestamp
+        && !reader.isOversized()
+        && !reader.isTruncated()) {
       results = newest;
+    }
+  }
+
+  /** Tells the mirrors that {@link #readStore} used whether they had the rows. */
+  void reportToMirrors() {
+    Mirror previous = null;
+    for (DirectReads.PermittedSpan span : admitted) {
+      Mirror mirror = span.permit().getMirror();
+      if (mirror != null && !mirror.equals(previous)) {
+        mirror.recordRound(reads, needsDisk);
+        previous = mirror;
+      }
     }
   }
 
@@ -95,8 +124,9 @@ final class DirectRead {
     return needsDisk;
   }
 
-  /** Also reads the rows that the scanned index entries name, if a direct read can serve them. */
-  void prefetchRows(StoreReader store) {
+  /** Returns the reads of the rows that the index entries in {@code results} name. */
+  static List<ReadRequest> listRowReads(
+      List<ReadRequest> reads, @Nullable List<ReadResult> results) {
     List<ReadRequest> rowReads = new ArrayList<>(0);
     for (int index = 0; results != null && index < reads.size(); index++) {
       if (reads.get(index) instanceof ReadRequest.Scan scan
@@ -109,13 +139,19 @@ final class DirectRead {
         }
       }
     }
-    DirectRead next = new DirectRead(permits, rowReads, schemaVersion, timestamp);
-    if (!next.admitReads()) {
+    return rowReads;
+  }
+
+  /** Also reads the rows that the scanned index entries name, if a direct read can serve them. */
+  void prefetchRows(@Nullable StoreReader blockingStore) {
+    DirectRead next =
+        new DirectRead(permits, listRowReads(reads, results), schemaVersion, timestamp);
+    if (!next.admitReads(/* usesMirrors= */ false)) {
       return;
     }
-    next.readStore(store);
+    next.readStore(blockingStore);
     Response.SnapshotRows answer = next.validateResults();
-    List<KeyValue> rows = new ArrayList<>(rowReads.size());
+    List<KeyValue> rows = new ArrayList<>(next.reads.size());
     long byteCount = 0;
     for (ReadResult result : answer == null ? List.<ReadResult>of() : answer.results()) {
       for (KeyValue row : result.rows()) {

@@ -1,13 +1,14 @@
 package dev.muro.txn.server;
 
 import dev.muro.replica.GroupDescriptor;
+import dev.muro.storage.StoreReader;
 import dev.muro.txn.state.SchemaFences;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a leader, or the holder of a read lease, publishes so that other threads can run a {@link
- * DirectRead}. Only the getters are thread-safe.
+ * What a leader, the holder of a read lease or a mirror publishes so that other threads can run a
+ * {@link DirectRead}. Only the getters are thread-safe.
  */
 final class DirectReadPermit {
   /**
@@ -27,8 +28,10 @@ final class DirectReadPermit {
       long maxTimestamp,
       BooleanSupplier lease) {}
 
-  private final GroupContext group;
-  private final PendingWrites pendingWrites = new PendingWrites();
+  private final DirectReads permits;
+  private final StoreReader store;
+  private final PendingKeys pendingKeys;
+  private final @Nullable Mirror mirror;
 
   /** The descriptor whose spans lead to this permit; null while it is revoked. */
   private @Nullable GroupDescriptor registered;
@@ -36,8 +39,17 @@ final class DirectReadPermit {
   private long epoch;
   private volatile @Nullable Terms terms;
 
-  DirectReadPermit(GroupContext group) {
-    this.group = group;
+  /** Creates a permit to read this node's store. */
+  DirectReadPermit(GroupContext group, PendingKeys pendingKeys) {
+    this(group.directReads(), group.replica().getStore().getNonBlockingReader(), pendingKeys, null);
+  }
+
+  DirectReadPermit(
+      DirectReads permits, StoreReader store, PendingKeys pendingKeys, @Nullable Mirror mirror) {
+    this.permits = permits;
+    this.store = store;
+    this.pendingKeys = pendingKeys;
+    this.mirror = mirror;
   }
 
   /** Returns null while reads must go through the node loop. */
@@ -45,21 +57,35 @@ final class DirectReadPermit {
     return terms;
   }
 
-  PendingWrites getPendingWrites() {
-    return pendingWrites;
+  PendingKeys getPendingKeys() {
+    return pendingKeys;
   }
 
-  /** Allows reads of the group's present keys. See {@link Terms} for the parameters. */
+  /** Returns a reader that throws {@link dev.muro.storage.ColdReadException} instead of waiting. */
+  StoreReader getStore() {
+    return store;
+  }
+
+  /** Returns null if the keys are in this node's store. */
+  @Nullable Mirror getMirror() {
+    return mirror;
+  }
+
+  /** Allows reads of the keys of {@code descriptor}. See {@link Terms} for the other parameters. */
   void publishTerms(
-      SchemaFences fences, long readTimestamp, long maxTimestamp, BooleanSupplier lease) {
-    GroupDescriptor descriptor = group.replica().getDescriptor();
+      GroupDescriptor descriptor,
+      SchemaFences fences,
+      long minTimestamp,
+      long readTimestamp,
+      long maxTimestamp,
+      BooleanSupplier lease) {
     if (registered == null || registered.generation() != descriptor.generation()) {
       revokeTerms();
       registered = descriptor;
-      group.directReads().addPermit(this, epoch, descriptor.spans());
+      permits.addPermit(this, epoch, descriptor.spans());
     }
-    group.directReads().observeTimestamp(readTimestamp);
-    long minTimestamp = group.getLimits().collectionThreshold();
+    permits.observeTimestamp(readTimestamp);
+
     terms = new Terms(epoch, fences, minTimestamp, readTimestamp, maxTimestamp, lease);
   }
 
@@ -67,7 +93,7 @@ final class DirectReadPermit {
   void revokeTerms() {
     if (registered != null) {
       terms = null;
-      group.directReads().removePermit(this, epoch++, registered.spans());
+      permits.removePermit(this, epoch++, registered.spans());
       registered = null;
     }
   }

@@ -5,7 +5,6 @@ import dev.muro.common.EventLoop;
 import dev.muro.common.Span;
 import dev.muro.common.WorkClass;
 import dev.muro.storage.Store;
-import dev.muro.storage.StoreReader;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.clock.HybridClock;
 import dev.muro.txn.protocol.KeyRange;
@@ -13,6 +12,7 @@ import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +30,12 @@ final class DirectReads {
 
   private final ConcurrentSkipListMap<Bytes, PermittedSpan> spansByStart =
       new ConcurrentSkipListMap<>();
+
+  /** Separate, because the mirror of a former leader may overlap a permit of this node. */
+  private final ConcurrentSkipListMap<Bytes, PermittedSpan> mirroredSpansByStart =
+      new ConcurrentSkipListMap<>();
+
   private final Store blockingStore;
-  private final StoreReader store;
   private final EventLoop loop;
 
   private final HybridClock clock;
@@ -42,7 +46,7 @@ final class DirectReads {
   DirectReads(Store store, EventLoop loop, HybridClock clock) {
     this.clock = clock;
     this.blockingStore = store;
-    this.store = store.getNonBlockingReader();
+
     this.loop = loop;
   }
 
@@ -66,12 +70,13 @@ final class DirectReads {
       long timestamp,
       Consumer<Response.@Nullable SnapshotRows> callback) {
     DirectRead read = new DirectRead(this, reads, schemaVersion, timestamp);
-    if (!read.admitReads()) {
+    if (!read.admitReads(/* usesMirrors= */ true)) {
       return false;
     }
     loop.runOnCaller(
         () -> {
-          read.readStore(store);
+          read.readStore(null);
+          read.reportToMirrors();
           loop.runOnCaller(() -> callback.accept(read.validateResults()));
         });
     return true;
@@ -110,26 +115,38 @@ final class DirectReads {
       observeTimestamp(timestamp);
     }
     DirectRead read = new DirectRead(this, reads, schemaVersion, timestamp);
-    if (read.admitReads()) {
-      read.readStore(store);
-      read.prefetchRows(store);
+    if (read.admitReads(/* usesMirrors= */ false)) {
+      read.readStore(null);
+      read.prefetchRows(null);
     }
     return read;
   }
 
   void addPermit(DirectReadPermit permit, long epoch, List<Span> spans) {
     spans.forEach(
-        span -> spansByStart.put(span.start(), new PermittedSpan(span.end(), permit, epoch)));
+        span ->
+            selectSpans(permit).put(span.start(), new PermittedSpan(span.end(), permit, epoch)));
   }
 
   void removePermit(DirectReadPermit permit, long epoch, List<Span> spans) {
     spans.forEach(
-        span -> spansByStart.remove(span.start(), new PermittedSpan(span.end(), permit, epoch)));
+        span ->
+            selectSpans(permit).remove(span.start(), new PermittedSpan(span.end(), permit, epoch)));
+  }
+
+  private Map<Bytes, PermittedSpan> selectSpans(DirectReadPermit permit) {
+    return permit.getMirror() == null ? spansByStart : mirroredSpansByStart;
   }
 
   /** Returns the span that covers all of {@code range}, or null. */
-  @Nullable PermittedSpan findSpan(KeyRange range) {
-    Map.Entry<Bytes, PermittedSpan> entry = spansByStart.floorEntry(range.start());
+  @Nullable PermittedSpan findSpan(KeyRange range, boolean usesMirrors) {
+    PermittedSpan local = findSpan(spansByStart, range);
+    return local == null && usesMirrors ? findSpan(mirroredSpansByStart, range) : local;
+  }
+
+  private static @Nullable PermittedSpan findSpan(
+      NavigableMap<Bytes, PermittedSpan> spans, KeyRange range) {
+    Map.Entry<Bytes, PermittedSpan> entry = spans.floorEntry(range.start());
     if (entry == null) {
       return null;
     }

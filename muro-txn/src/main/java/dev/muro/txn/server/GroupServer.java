@@ -109,6 +109,14 @@ final class GroupServer implements ReplicaStateMachine {
   @Override
   public void apply(long index, Bytes command, WriteBatch batch) {
     group.state().applyCommand(index, command, batch, group.node().getMonotonicNanos());
+    if (leader != null) {
+      leader.getMirrors().recordBatch(batch);
+    }
+  }
+
+  @Override
+  public boolean mayApply(long index) {
+    return leader == null || leader.getMirrors().mayApply(index);
   }
 
   @Override

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class LeaderGate {
   private final GroupContext group;
   private final CeilingWait ceilingWait;
+  private final PendingWrites pendingWrites = new PendingWrites();
   private final DirectReadPermit permit;
   private final BooleanSupplier leaseCheck;
   private SchemaFences appendedFences;
@@ -43,7 +44,7 @@ final class LeaderGate {
     this.ceilingWait = ceilingWait;
     this.group = group;
     appendedFences = group.state().getFences();
-    permit = new DirectReadPermit(group);
+    permit = new DirectReadPermit(group, pendingWrites.getKeys());
     leaseCheck = group.replica().createLeaseCheck();
     group
         .state()
@@ -52,7 +53,11 @@ final class LeaderGate {
   }
 
   PendingWrites getPendingWrites() {
-    return permit.getPendingWrites();
+    return pendingWrites;
+  }
+
+  DirectReadPermit.@Nullable Terms getPermitTerms() {
+    return permit.getTerms();
   }
 
   /** Lets other threads read at {@code readTimestamp}, if this leader may serve all its keys. */
@@ -60,7 +65,13 @@ final class LeaderGate {
     if (closed || drained || !group.replica().isLeader()) {
       permit.revokeTerms();
     } else {
-      permit.publishTerms(appendedFences, readTimestamp, group.getLimits().ceiling(), leaseCheck);
+      permit.publishTerms(
+          group.replica().getDescriptor(),
+          appendedFences,
+          group.getLimits().collectionThreshold(),
+          readTimestamp,
+          group.getLimits().ceiling(),
+          leaseCheck);
     }
   }
 

@@ -51,7 +51,7 @@ final class LocalCopy {
   LocalCopy(GroupContext group) {
     this.group = group;
     this.node = group.node();
-    this.permit = new DirectReadPermit(group);
+    this.permit = new DirectReadPermit(group, new PendingKeys());
   }
 
   /** Returns the handler for the answer to a poll that is sent now. */
@@ -203,7 +203,9 @@ final class LocalCopy {
       permit.revokeTerms();
     } else {
       permit.publishTerms(
+          group.replica().getDescriptor(),
           group.state().getFences(),
+          group.getLimits().collectionThreshold(),
           pickTimestamp(held.bound()),
           held.bound(),
           () -> isUnexpired(held));

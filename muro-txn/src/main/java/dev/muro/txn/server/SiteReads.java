@@ -3,6 +3,7 @@ package dev.muro.txn.server;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
 import dev.muro.common.NodeId;
+import dev.muro.common.resource.Event;
 import dev.muro.net.DirectCalls;
 import dev.muro.replica.GroupRoute;
 import dev.muro.replica.Layout;
@@ -28,9 +29,11 @@ final class SiteReads implements DirectReader {
 
   private final NodeServices node;
   private final DirectReads localReads;
+  private final Mirrors mirrors;
   private final DirectCalls calls;
 
-  SiteReads(NodeServices node, DirectReads localReads) {
+  SiteReads(NodeServices node, DirectReads localReads, Mirrors mirrors) {
+    this.mirrors = mirrors;
     this.node = node;
     this.localReads = localReads;
     calls = node.getDirectCalls();
@@ -48,14 +51,30 @@ final class SiteReads implements DirectReader {
       long schemaVersion,
       long timestamp,
       Consumer<Response.@Nullable SnapshotRows> callback) {
-    if (localReads.startRead(reads, schemaVersion, timestamp, callback)) {
-      return;
+    Consumer<Response.@Nullable SnapshotRows> finish =
+        rows -> {
+          if (rows == null) {
+            callPeer(reads, schemaVersion, timestamp, callback);
+          } else {
+            callback.accept(rows);
+          }
+        };
+    if (!localReads.startRead(reads, schemaVersion, timestamp, finish)) {
+      finish.accept(null);
     }
+  }
+
+  private void callPeer(
+      List<ReadRequest> reads,
+      long schemaVersion,
+      long timestamp,
+      Consumer<Response.@Nullable SnapshotRows> callback) {
     NodeId peer = findPeer(reads);
     if (peer == null) {
       callback.accept(null);
       return;
     }
+    node.getControls().metrics().countEvent(Event.NEIGHBOR_READS);
     calls.callPeer(
         peer,
         REQUEST_CODEC.encode(new SiteRead(schemaVersion, timestamp, reads)),
@@ -82,7 +101,11 @@ final class SiteReads implements DirectReader {
     Layout layout = node.getLayout();
     NodeId peer = null;
     for (ReadRequest read : reads) {
-      NodeId holder = findHolderInSite(layout.locateKey(KeyRange.ofRead(read).start()));
+      GroupRoute route = layout.locateKey(KeyRange.ofRead(read).start());
+      NodeId holder = findHolderInSite(route);
+      if (holder != null && peer == null) {
+        mirrors.countCall(route.getGroupId());
+      }
       if (holder == null || (peer != null && !peer.equals(holder))) {
         return null;
       }

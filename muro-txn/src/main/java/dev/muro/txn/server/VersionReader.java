@@ -59,17 +59,22 @@ final class VersionReader {
   }
 
   ReadResult read(ReadRequest request) {
+    return read(request, store);
+  }
+
+  /** Reads from {@code source} instead of this reader's store. */
+  ReadResult read(ReadRequest request, StoreReader source) {
     if (isOversized()) {
       return ReadResult.EMPTY;
     }
     return switch (request) {
       case ReadRequest.Get(Bytes key) -> {
-        GetResult result = Mvcc.get(store, key, timestamp);
+        GetResult result = Mvcc.get(source, key, timestamp);
         newestTimestamp = Math.max(newestTimestamp, result.newestTimestamp());
         pointReadBytes += result.value() == null ? 0 : result.value().length();
         yield ReadResult.ofValue(key, result.value());
       }
-      case ReadRequest.Scan scan -> readSpan(scan);
+      case ReadRequest.Scan scan -> readSpan(scan, source);
     };
   }
 
@@ -93,7 +98,7 @@ final class VersionReader {
     return truncated;
   }
 
-  private ReadResult readSpan(ReadRequest.Scan scan) {
+  private ReadResult readSpan(ReadRequest.Scan scan, StoreReader source) {
     if (remainingScanBytes <= 0) {
       truncated = true;
       return new ReadResult(List.of(), scan.span());
@@ -101,7 +106,7 @@ final class VersionReader {
     long maxBytes = Math.min(scan.maxBytes(), remainingScanBytes);
     Direction direction = scan.reverse() ? Direction.REVERSE : Direction.FORWARD;
     ScanResult result =
-        Mvcc.scan(store, scan.span(), timestamp, direction, scan.maxRows(), maxBytes);
+        Mvcc.scan(source, scan.span(), timestamp, direction, scan.maxRows(), maxBytes);
     newestTimestamp = Math.max(newestTimestamp, result.newestTimestamp());
     List<KeyValue> rows = new ArrayList<>(result.rows().size());
     for (var row : result.rows()) {

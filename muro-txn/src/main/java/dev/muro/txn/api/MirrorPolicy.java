@@ -1,0 +1,14 @@
+package dev.muro.txn.api;
+
+/**
+ * When a node keeps a leased cache, a mirror, of a group that another node of its site leads.
+ *
+ * @param minReadsPerSecond a mirror starts at this rate of the node's reads of the group
+ * @param minSavingRatio a mirror ends if the CPU time of the calls that it saves is less than this
+ *     multiple of its own
+ */
+public record MirrorPolicy(int minReadsPerSecond, double minSavingRatio) {
+
+  /** Below this rate, the messages of a busy group's mirror would outnumber the calls. */
+  public static final MirrorPolicy DEFAULT = new MirrorPolicy(150, 0.5);
+}

@@ -1,0 +1,216 @@
+package dev.muro.txn.server;
+
+import dev.muro.common.Cancellable;
+import dev.muro.storage.StoreReader;
+import dev.muro.storage.cache.CacheEntry;
+import dev.muro.storage.cache.RecordingReader;
+import dev.muro.storage.mvcc.Mvcc;
+import dev.muro.txn.api.KeyValue;
+import dev.muro.txn.api.ReadRequest;
+import dev.muro.txn.protocol.KeyRange;
+import dev.muro.txn.protocol.MirrorBatch;
+import dev.muro.txn.protocol.Request;
+import dev.muro.txn.protocol.Response;
+import dev.muro.txn.protocol.Timeouts;
+import dev.muro.txn.routing.KeyOwnership;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's changes on their way to one {@link Mirror}. The mirror has one poll outstanding, which
+ * acknowledges the previous batch, so batches arrive in order and grow when either node is busy.
+ */
+final class MirrorFeed {
+
+  /** A quarter of the shortest wide-area round trip, so that no commit waits for its batch. */
+  private static final long BATCH_DELAY_NANOS = 5 * Timeouts.MILLISECOND;
+
+  private static final long IDLE_DELAY_NANOS = Timeouts.MIRROR_LEASE_NANOS / 4;
+
+  /** Beyond this, the mirror's cache is cleared instead of updated. */
+  private static final int MAX_VERSION_BYTES = 2 << 20;
+
+  private static final int MAX_FILL_BYTES = 256 << 10;
+  private static final long NONE = Long.MAX_VALUE;
+
+  private final GroupContext group;
+  private final Consumer<MirrorFeed> dueListener;
+
+  private List<MirrorBatch.PendingWrite> addedWrites;
+  private List<KeyValue> versions = new ArrayList<>();
+  private List<Long> removedWriteIds = new ArrayList<>();
+  private long versionBytes;
+  private boolean clearsCache;
+  private long sentEpoch = -1;
+  private long sentCount;
+
+  /** The lowest log index of a pending write that is not sent, or that the last batch carried. */
+  private long unsentIndex = NONE;
+
+  private long unacknowledgedIndex = NONE;
+  private long leaseExpiryNanos = Long.MIN_VALUE;
+  private boolean lastBatchGrantedLease;
+
+  private @Nullable Consumer<Response> heldReply;
+  private List<ReadRequest> misses = List.of();
+  private long pollNanos;
+  private long dueNanos = NONE;
+  private @Nullable Cancellable timer;
+
+  /** {@code dueListener} must call {@link #sendBatch}. */
+  MirrorFeed(
+      GroupContext group,
+      List<MirrorBatch.PendingWrite> pendingWrites,
+      Consumer<MirrorFeed> dueListener) {
+    this.group = group;
+    this.dueListener = dueListener;
+    addedWrites = new ArrayList<>(pendingWrites);
+  }
+
+  /** Holds {@code poll} until a batch is due. Returns false if it is out of sequence. */
+  boolean holdPoll(Request.PollMirror poll, Consumer<Response> reply) {
+    if (heldReply != null || poll.receivedCount() != sentCount) {
+      return false;
+    }
+    heldReply = reply;
+    misses = poll.misses();
+    pollNanos = group.node().getMonotonicNanos();
+    unacknowledgedIndex = NONE;
+    if (!lastBatchGrantedLease) {
+      leaseExpiryNanos = Long.MIN_VALUE;
+    }
+    boolean isIdle =
+        sentCount > 0 && addedWrites.isEmpty() && removedWriteIds.isEmpty() && misses.isEmpty();
+    scheduleBatch(isIdle ? IDLE_DELAY_NANOS : BATCH_DELAY_NANOS);
+    return true;
+  }
+
+  void addWrite(long index, MirrorBatch.PendingWrite write) {
+    unsentIndex = Math.min(unsentIndex, index);
+    addedWrites.add(write);
+    if (addedWrites.size() == 1) {
+      scheduleBatch(BATCH_DELAY_NANOS);
+    }
+  }
+
+  void removeWrite(long id) {
+    removedWriteIds.add(id);
+    if (removedWriteIds.size() == 1) {
+      scheduleBatch(BATCH_DELAY_NANOS);
+    }
+  }
+
+  void addVersion(KeyValue version) {
+    if (!clearsCache) {
+      versions.add(version);
+      versionBytes += version.key().length() + version.value().length();
+      if (versionBytes > MAX_VERSION_BYTES) {
+        clearCache();
+      }
+    }
+  }
+
+  void clearCache() {
+    clearsCache = true;
+    versions.clear();
+  }
+
+  /** Sends a batch within {@code delayNanos}, if a poll is held. */
+  void scheduleBatch(long delayNanos) {
+    long nanos = group.node().getMonotonicNanos() + delayNanos;
+    if (heldReply != null && nanos < dueNanos) {
+      cancelTimer();
+      dueNanos = nanos;
+      timer = group.node().schedule(delayNanos, () -> dueListener.accept(this));
+    }
+  }
+
+  /** Returns when the lease that the held poll asks for would expire. */
+  long getRequestedExpiryNanos() {
+    return pollNanos + Timeouts.addDriftMargin(Timeouts.MIRROR_LEASE_NANOS);
+  }
+
+  long getLeaseExpiryNanos() {
+    return leaseExpiryNanos;
+  }
+
+  boolean hasLease() {
+    return group.node().getMonotonicNanos() < leaseExpiryNanos;
+  }
+
+  /** Returns whether the mirror could serve the keys of the entry at {@code index} without it. */
+  boolean blocksEntry(long index) {
+    return index >= Math.min(unsentIndex, unacknowledgedIndex) && hasLease();
+  }
+
+  /** Returns whether the mirror has given up on its last poll, or has stopped polling. */
+  boolean isAbandoned() {
+    return heldReply == null
+        && group.node().getMonotonicNanos() - pollNanos > 2 * Timeouts.ATTEMPT_NANOS;
+  }
+
+  /** Answers the held poll, with a lease unless {@code terms} is null. */
+  void sendBatch(DirectReadPermit.@Nullable Terms terms) {
+    MirrorBatch.Scope scope = null;
+    MirrorBatch.Lease lease = null;
+    if (terms != null) {
+      if (terms.epoch() != sentEpoch) {
+        sentEpoch = terms.epoch();
+        scope = new MirrorBatch.Scope(group.replica().getDescriptor(), terms.fences());
+      }
+      long maxTimestamp = Math.min(terms.maxTimestamp(), group.node().getClock().getTimestamp());
+      lease = new MirrorBatch.Lease(terms.minTimestamp(), terms.readTimestamp(), maxTimestamp);
+      leaseExpiryNanos = getRequestedExpiryNanos();
+    }
+    MirrorBatch batch =
+        new MirrorBatch(
+            clearsCache, addedWrites, versions, removedWriteIds, scope, lease, readMisses());
+    lastBatchGrantedLease = lease != null;
+    unacknowledgedIndex = unsentIndex;
+    unsentIndex = NONE;
+    sentCount++;
+    clearsCache = false;
+    addedWrites = new ArrayList<>();
+    versions = new ArrayList<>();
+    versionBytes = 0;
+    removedWriteIds = new ArrayList<>();
+    answerPoll(new Response.Mirrored(batch));
+  }
+
+  /** Sends {@code response} if a poll is held. */
+  void answerPoll(Response response) {
+    Consumer<Response> reply = heldReply;
+    heldReply = null;
+    cancelTimer();
+    if (reply != null) {
+      reply.accept(response);
+    }
+  }
+
+  private void cancelTimer() {
+    if (timer != null) {
+      timer.cancel();
+      timer = null;
+    }
+    dueNanos = NONE;
+  }
+
+  /** The mirror's node has just sent these reads here, so they are in this node's row cache. */
+  private List<CacheEntry> readMisses() {
+    List<CacheEntry> entries = new ArrayList<>(0);
+    StoreReader store =
+        new RecordingReader(group.replica().getStore().getNonBlockingReader(), entries::add);
+    VersionReader reader = new VersionReader(store, Mvcc.MAX_TIMESTAMP, MAX_FILL_BYTES);
+    for (ReadRequest miss : misses) {
+      List<ReadRequest> reads = List.of(miss);
+      while (!reads.isEmpty()
+          && reader.getReadBytes() < MAX_FILL_BYTES
+          && KeyOwnership.ownsAll(group.replica().getDescriptor(), KeyRange.ofReads(reads))) {
+        reads = DirectRead.listRowReads(reads, reader.tryReadAll(reads));
+      }
+    }
+    return entries;
+  }
+}

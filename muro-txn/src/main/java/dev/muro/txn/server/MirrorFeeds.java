@@ -1,0 +1,163 @@
+package dev.muro.txn.server;
+
+import dev.muro.storage.WriteBatch;
+import dev.muro.storage.cache.RowCache;
+import dev.muro.txn.api.KeyValue;
+import dev.muro.txn.protocol.MirrorBatch;
+import dev.muro.txn.protocol.Request;
+import dev.muro.txn.protocol.Response;
+import dev.muro.txn.protocol.Timeouts;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * The leader's side of its group's mirrors. While a {@link Mirror} may hold a lease:
+ *
+ * <ul>
+ *   <li>This replica applies no write, and so neither shows nor acknowledges one, before the mirror
+ *       has acknowledged its keys.
+ *   <li>Raft lets no other replica lead.
+ *   <li>No split, merge or fence is proposed.
+ * </ul>
+ */
+final class MirrorFeeds implements PendingWrites.Listener {
+
+  /** Each feed adds a few percent to the CPU time of a write. */
+  private static final int MAX_FEED_COUNT = 4;
+
+  /** No lease is granted this soon after a revocation, so that its cause can proceed. */
+  private static final long QUIET_PERIOD_NANOS = 100 * Timeouts.MILLISECOND;
+
+  private final GroupContext group;
+  private final LeaderGate gate;
+  private final LimitAdvancer advancer;
+  private final Runnable wakeListener;
+  private final Map<Long, MirrorFeed> feedsByMirrorId = new LinkedHashMap<>();
+  private long quietUntilNanos = Long.MIN_VALUE;
+
+  /** {@code wakeListener} is called when a revocation may have completed. */
+  MirrorFeeds(GroupContext group, LeaderGate gate, LimitAdvancer advancer, Runnable wakeListener) {
+    this.group = group;
+    this.gate = gate;
+    this.advancer = advancer;
+    this.wakeListener = wakeListener;
+  }
+
+  void handlePoll(Request.PollMirror poll, Consumer<Response> reply) {
+    MirrorFeed feed = feedsByMirrorId.get(poll.mirrorId());
+    if (feed == null && poll.receivedCount() == 0 && feedsByMirrorId.size() < MAX_FEED_COUNT) {
+      feed = new MirrorFeed(group, gate.getPendingWrites().listWrites(), this::sendBatch);
+      feedsByMirrorId.put(poll.mirrorId(), feed);
+    }
+    if (feed == null || !feed.holdPoll(poll, reply)) {
+      reply.accept(new Response.Unavailable());
+    } else if (!feed.hasLease()) {
+      shortenReservation();
+    }
+  }
+
+  void removeFeed(long mirrorId) {
+    MirrorFeed feed = feedsByMirrorId.remove(mirrorId);
+    if (feed != null) {
+      feed.answerPoll(new Response.Unavailable());
+      shortenReservation();
+    }
+  }
+
+  private void shortenReservation() {
+    group.replica().reserveLease(findLastExpiryNanos());
+    wakeListener.run();
+  }
+
+  @Override
+  public void onWriteAdded(long index, MirrorBatch.PendingWrite write) {
+    for (MirrorFeed feed : feedsByMirrorId.values()) {
+      feed.addWrite(index, write);
+    }
+  }
+
+  @Override
+  public void onWriteRemoved(long id) {
+    for (MirrorFeed feed : feedsByMirrorId.values()) {
+      feed.removeWrite(id);
+    }
+  }
+
+  boolean mayApply(long index) {
+    for (MirrorFeed feed : feedsByMirrorId.values()) {
+      if (feed.blocksEntry(index)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Forwards the newest versions in {@code batch}, which this task writes to the store. */
+  void recordBatch(WriteBatch batch) {
+    if (feedsByMirrorId.isEmpty()) {
+      return;
+    }
+    if (RowCache.isClearedBy(batch)) {
+      clearCaches();
+    }
+    batch
+        .getPointWrites()
+        .forEach(
+            (key, value) -> {
+              if (value != null && RowCache.isCacheable(key)) {
+                KeyValue version = new KeyValue(key, value);
+                feedsByMirrorId.values().forEach(feed -> feed.addVersion(version));
+              }
+            });
+  }
+
+  void clearCaches() {
+    feedsByMirrorId.values().forEach(MirrorFeed::clearCache);
+  }
+
+  /** Starts to revoke all leases. Returns whether none is left. */
+  boolean revokeLeases() {
+    long nowNanos = group.node().getMonotonicNanos();
+    long expiryNanos = findLastExpiryNanos();
+    if (nowNanos >= expiryNanos) {
+      quietUntilNanos = nowNanos + QUIET_PERIOD_NANOS;
+      return true;
+    }
+    if (quietUntilNanos < expiryNanos) {
+      quietUntilNanos = expiryNanos + QUIET_PERIOD_NANOS;
+      feedsByMirrorId.values().forEach(feed -> feed.scheduleBatch(0));
+      group.node().schedule(expiryNanos - nowNanos, wakeListener);
+    }
+    return false;
+  }
+
+  void runTick() {
+    feedsByMirrorId.values().removeIf(MirrorFeed::isAbandoned);
+  }
+
+  void close() {
+    feedsByMirrorId.values().forEach(feed -> feed.answerPoll(new Response.Unavailable()));
+    feedsByMirrorId.clear();
+  }
+
+  private void sendBatch(MirrorFeed feed) {
+    gate.updatePermit(advancer.pickReadTimestamp());
+    DirectReadPermit.Terms terms = gate.getPermitTerms();
+    boolean isGranted =
+        terms != null
+            && group.node().getMonotonicNanos() >= quietUntilNanos
+            && group
+                .replica()
+                .reserveLease(Math.max(findLastExpiryNanos(), feed.getRequestedExpiryNanos()));
+    feed.sendBatch(isGranted ? terms : null);
+  }
+
+  private long findLastExpiryNanos() {
+    long expiryNanos = Long.MIN_VALUE;
+    for (MirrorFeed feed : feedsByMirrorId.values()) {
+      expiryNanos = Math.max(expiryNanos, feed.getLeaseExpiryNanos());
+    }
+    return expiryNanos;
+  }
+}

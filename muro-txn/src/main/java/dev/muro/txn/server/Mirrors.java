@@ -1,0 +1,96 @@
+package dev.muro.txn.server;
+
+import dev.muro.common.GroupId;
+import dev.muro.common.NodeId;
+import dev.muro.replica.GroupRoute;
+import dev.muro.storage.Store;
+import dev.muro.txn.api.MirrorPolicy;
+import dev.muro.txn.protocol.Timeouts;
+import dev.muro.txn.routing.NodeServices;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Starts a {@link Mirror} of each neighbor's group that this node reads often, while it pays. */
+final class Mirrors {
+
+  /** Long enough for a cache to fill. A mirror that does not pay then stays closed as long. */
+  private static final long REVIEW_INTERVAL_NANOS = 60_000 * Timeouts.MILLISECOND;
+
+  private static final long RETRY_INTERVAL_NANOS = 1000 * Timeouts.MILLISECOND;
+
+  private final NodeServices node;
+  private final MirrorPolicy policy;
+  private final Store store;
+  private final DirectReads permits;
+  private final Map<GroupId, LongAdder> callCounts = new ConcurrentSkipListMap<>();
+  private final Map<GroupId, Subscription> subscriptions = new LinkedHashMap<>();
+  private long lastMirrorId;
+
+  private static final class Subscription {
+    final Mirror mirror;
+    long reviewNanos;
+
+    /** When a closed mirror may be replaced. */
+    long retryNanos;
+
+    Subscription(Mirror mirror, long nowNanos) {
+      this.mirror = mirror;
+      reviewNanos = nowNanos + REVIEW_INTERVAL_NANOS;
+      retryNanos = nowNanos + RETRY_INTERVAL_NANOS;
+    }
+  }
+
+  Mirrors(NodeServices node, MirrorPolicy policy, Store store, DirectReads permits) {
+    this.node = node;
+    this.policy = policy;
+    this.store = store;
+    this.permits = permits;
+    lastMirrorId = node.getIncarnation();
+  }
+
+  /** Counts a round that had to ask the leader of {@code groupId}. Thread-safe. */
+  void countCall(GroupId groupId) {
+    callCounts.computeIfAbsent(groupId, _ -> new LongAdder()).increment();
+  }
+
+  void runTick() {
+    long nowNanos = node.getMonotonicNanos();
+    for (Subscription subscription : subscriptions.values()) {
+      if (nowNanos >= subscription.reviewNanos && !subscription.mirror.isClosed()) {
+        subscription.reviewNanos = nowNanos + REVIEW_INTERVAL_NANOS;
+        if (subscription.mirror.takeSavingRatio() < policy.minSavingRatio()) {
+          subscription.mirror.close();
+          subscription.retryNanos = subscription.reviewNanos;
+        }
+      }
+    }
+    subscriptions
+        .values()
+        .removeIf(ended -> ended.mirror.isClosed() && nowNanos >= ended.retryNanos);
+    double minCallCount = policy.minReadsPerSecond() * (Timeouts.TICK_NANOS / 1e9);
+    callCounts.forEach(
+        (groupId, count) -> {
+          GroupRoute route = node.getLayout().findGroup(groupId);
+          if (count.sum() >= minCallCount
+              && !subscriptions.containsKey(groupId)
+              && route != null
+              && isMirrorable(route)) {
+            Mirror mirror = new Mirror(node, route, ++lastMirrorId, store, permits);
+            subscriptions.put(groupId, new Subscription(mirror, nowNanos));
+            mirror.sendPoll();
+          }
+        });
+    callCounts.clear();
+  }
+
+  /** A commit that needs no other site would have to wait for the mirror. */
+  private boolean isMirrorable(GroupRoute route) {
+    List<NodeId> voters = route.descriptor().voters();
+    return node.isInSameSite(route.leader())
+        && !route.leader().equals(node.getSelf())
+        && 2 * voters.stream().filter(node::isInSameSite).count() <= voters.size();
+  }
+}
