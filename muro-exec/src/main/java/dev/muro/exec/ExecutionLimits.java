@@ -1,8 +1,7 @@
 package dev.muro.exec;
 
-import com.sun.management.OperatingSystemMXBean;
 import dev.muro.common.resource.MemoryLedger;
-import java.lang.management.ManagementFactory;
+import dev.muro.exec.distributed.QueryCpuClock;
 import java.util.function.LongSupplier;
 
 /**
@@ -11,18 +10,18 @@ import java.util.function.LongSupplier;
  * @param memory limits hash tables, sorts, buffered writes and exchange buffers
  * @param cpuPermits how many tasks of distributed queries compute at once
  * @param maxTaskCount how many such tasks may exist; each has a thread
- * @param cpuClock the CPU time of the node in nanoseconds
- * @param javaCpuClock the part of it that Java threads use; tasks yield while it rises fast
+ * @param javaCpuClock the CPU time of the node's Java threads in nanoseconds
+ * @param queryCpuClock the part of it that distributed queries use
  */
 public record ExecutionLimits(
     MemoryLedger memory,
     int cpuPermits,
     int maxTaskCount,
-    LongSupplier cpuClock,
-    LongSupplier javaCpuClock) {
+    LongSupplier javaCpuClock,
+    QueryCpuClock queryCpuClock) {
   /** Creates limits under which tasks never yield to other work. */
   public ExecutionLimits(long memoryBytes, int cpuPermits, int maxTaskCount) {
-    this(new MemoryLedger(memoryBytes), cpuPermits, maxTaskCount, () -> 0, () -> 0);
+    this(new MemoryLedger(memoryBytes), cpuPermits, maxTaskCount, () -> 0, new QueryCpuClock());
   }
 
   /** Returns limits that leave half of the cores to other work. */
@@ -32,12 +31,20 @@ public record ExecutionLimits(
         memory,
         Math.max(1, runtime.availableProcessors() / 2),
         128,
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)::getProcessCpuTime,
-        new JavaThreadCpuClock());
+        new JavaThreadCpuClock(),
+        new QueryCpuClock());
   }
 
   /** Returns the heap that all queries may use together. */
   public long memoryBytes() {
     return memory.getUseLimitBytes();
+  }
+
+  /**
+   * Returns the CPU time of the work other than distributed queries. It is an estimate, and may
+   * fall.
+   */
+  public long readOtherCpuNanos() {
+    return javaCpuClock.getAsLong() - queryCpuClock.readCpuNanos();
   }
 }

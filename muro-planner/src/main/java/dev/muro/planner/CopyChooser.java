@@ -33,9 +33,6 @@ final class CopyChooser implements CopySource {
    */
   private static final double LARGE_SCAN_CPU_SECONDS = 0.05;
 
-  /** So that even a standby copy with all parts is chosen first. */
-  private static final double INCOMPLETE_COPY_COST = 10 * Copy.STANDBY_COST;
-
   private final Supplier<PlanningEnvironment> environments;
 
   CopyChooser(Supplier<PlanningEnvironment> environments) {
@@ -45,6 +42,11 @@ final class CopyChooser implements CopySource {
   @Override
   public Layout getLayout() {
     return environments.get().layout();
+  }
+
+  @Override
+  public double getSiteUtilization(NodeId node) {
+    return environments.get().getSiteUtilization(node);
   }
 
   @Override
@@ -119,7 +121,7 @@ final class CopyChooser implements CopySource {
             copy ->
                 completeNodes.isEmpty() || completeNodes.contains(copy.node())
                     ? copy
-                    : new Copy(copy.node(), INCOMPLETE_COPY_COST))
+                    : new Copy(copy.node(), Copy.INCOMPLETE_COST))
         .toList();
   }
 }

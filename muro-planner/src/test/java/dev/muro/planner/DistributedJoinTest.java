@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
+import dev.muro.cost.CostModel;
+import dev.muro.cost.NetworkModel;
+import dev.muro.cost.Processors;
 import dev.muro.exec.ResultCursor;
 import dev.muro.exec.distributed.StageProgress;
 import dev.muro.exec.distributed.TaskRequest;
@@ -136,6 +139,32 @@ class DistributedJoinTest {
     cluster.putSetting(QuerySettings.COPY, "leader");
     stallVictimUntilChunksMove();
     assertThat(cluster.explain("ANALYZE SELECT count(*) FROM l")).contains("reassigned_chunks=");
+  }
+
+  @Test
+  void aBusySiteGetsNoMessageUnlessAllAreBusy() {
+    List<SiteId> sites = cluster.topology.getSites();
+    NetworkModel.Builder network = NetworkModel.builder(sites);
+    sites.forEach(site -> network.setProcessors(site, new Processors(1, 0.8)));
+    cluster.costModel = CostModel.of(network.build());
+    assertThat(cluster.explain(SCAN)).contains("hq-", "r01-", "r02-");
+
+    sites.subList(0, 2).forEach(site -> network.setProcessors(site, new Processors(1, 0.4)));
+    cluster.costModel = CostModel.of(network.build());
+    Set<SiteId> destinations = ConcurrentHashMap.newKeySet();
+    cluster.network.interceptor =
+        message -> {
+          destinations.add(cluster.topology.getSiteOf(message.destination()));
+          return TaskNetwork.deliverNow(message);
+        };
+    for (String copy : List.of("leader", "cheapest")) {
+      for (String method : List.of("broadcast", "repartition")) {
+        cluster.putSetting(QuerySettings.COPY, copy);
+        cluster.putSetting(QuerySettings.JOIN_METHOD, method);
+        checkRows(new JoinFixture.Query(JoinFixture.Kind.INNER, false));
+      }
+    }
+    assertThat(destinations).containsExactlyInAnyOrderElementsOf(sites.subList(0, 2));
   }
 
   @Test

@@ -88,6 +88,8 @@ final class TestCluster implements AutoCloseable {
   /** The settings of plans and executions. */
   volatile EvaluationContext evaluation = EvaluationContext.EMPTY;
 
+  volatile CostModel costModel = CostModel.of(NetworkModel.builder(topology.getSites()).build());
+
   private Catalog catalog = Catalog.EMPTY;
   private volatile Layout layout;
 
@@ -104,7 +106,7 @@ final class TestCluster implements AutoCloseable {
             ? LocalStorage.TEMPORARY
             : new LocalStorage(store.enableBlocks(blockDirectory), blockDirectory);
     splitAt(List.of());
-    CostModel model = CostModel.of(NetworkModel.builder(topology.getSites()).build());
+
     SystemViewSource systemViews = _ -> List.of();
     for (NodeId node : topology.getNodeIds()) {
       engines.add(
@@ -120,7 +122,7 @@ final class TestCluster implements AutoCloseable {
               new MemoryShippingTransport(node),
               Thread::startVirtualThread,
               () -> layout,
-              () -> model,
+              () -> costModel,
               table -> statistics.getOrDefault(table.name(), TableStatistics.EMPTY),
               _ -> {
                 throw new UnsupportedOperationException("this cluster has no sequences");

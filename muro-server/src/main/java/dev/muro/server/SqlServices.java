@@ -59,7 +59,7 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
             transport,
             environment.clock(),
             limits.cpuPermits(),
-            () -> limits.cpuClock().getAsLong() / 1e9 / Runtime.getRuntime().availableProcessors());
+            () -> limits.readOtherCpuNanos() / 1e9 / Runtime.getRuntime().availableProcessors());
     StatisticsService statistics =
         new StatisticsService(
             environment,

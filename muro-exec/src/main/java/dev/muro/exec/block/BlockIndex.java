@@ -3,6 +3,7 @@ package dev.muro.exec.block;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -40,6 +41,9 @@ final class BlockIndex {
   /** A younger block is not evicted for another, or a scan beyond the budget would hit nothing. */
   private static final long MIN_RESIDENCY_NANOS = TimeUnit.MINUTES.toNanos(2);
 
+  /** Recording and patching a change costs at least as much as building this many rows. */
+  private static final int BUILT_ROWS_PER_CHANGE = 4;
+
   private final ChangeLog log;
   private final BlockLimits limits;
   private final NavigableMap<Bytes, ColumnBlock> blocks = new TreeMap<>();
@@ -49,6 +53,9 @@ final class BlockIndex {
 
   /** By tracked key space. */
   private final NavigableMap<Integer, Long> minSequences = new TreeMap<>();
+
+  /** By key space, the changes since a scan last looked a block up. */
+  private final Int2LongOpenHashMap unscannedChangeCounts = new Int2LongOpenHashMap();
 
   private long heapBytes;
   private long diskBytes;
@@ -85,6 +92,9 @@ final class BlockIndex {
         floor != null && floor.getValue().span.contains(key) ? floor.getValue() : null;
     if (block != null && isUse) {
       block.usedAtNanos = System.nanoTime();
+    }
+    if (isUse) {
+      unscannedChangeCounts.remove(StorageKeys.getKeySpaceId(key));
     }
     return new Lookup(
         block,
@@ -150,6 +160,27 @@ final class BlockIndex {
         .forEach(this::dropBlock);
   }
 
+  /**
+   * Drops each key space whose upkeep since its last scan has cost more than a rebuild, and ignores
+   * its writes.
+   */
+  synchronized void dropUnscannedKeySpaces() {
+    applyChanges();
+    for (int keySpaceId : unscannedChangeCounts.keySet().toIntArray()) {
+      long changeCount = unscannedChangeCounts.get(keySpaceId);
+      Span span = getKeySpaceSpan(keySpaceId);
+      if (changeCount > limits.blockRowCount()
+          && changeCount * BUILT_ROWS_PER_CHANGE
+              > listBlocks(span).stream().mapToLong(block -> block.base.rowCount()).sum()) {
+        listBlocks(span).forEach(this::dropBlock);
+        removeChanges(getChanges(span), Long.MAX_VALUE);
+        minSequences.remove(keySpaceId);
+        publishKeySpaces();
+      }
+    }
+    unscannedChangeCounts.keySet().retainAll(minSequences.keySet());
+  }
+
   /** Forgets the changes before {@code sequence} that lie in no block, and unused key spaces. */
   synchronized void forgetUncoveredChanges(long sequence) {
     applyChanges();
@@ -192,7 +223,10 @@ final class BlockIndex {
   private void applyChanges() {
     ChangeLog.Changes taken = log.takeChanges();
     long sequence = log.takeSequence();
-    taken.keys().forEach(key -> addChange(key, sequence));
+    for (Bytes key : taken.keys()) {
+      addChange(key, sequence);
+      unscannedChangeCounts.addTo(StorageKeys.getKeySpaceId(key), 1);
+    }
     taken.invalidSpans().forEach(this::invalidateSpan);
     if (heapBytes > limits.heapBytes()) {
       // Writes outpace the refresh, as in a bulk load. Building anew is cheaper than patching.

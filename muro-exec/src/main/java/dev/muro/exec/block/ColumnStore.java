@@ -116,6 +116,7 @@ public final class ColumnStore {
       purgeSequence = log.takeSequence();
       purgedAtNanos = startNanos;
     }
+    index.dropUnscannedKeySpaces();
     int minChangeCount = Math.max(1, limits.blockRowCount() / (isShortOfHeap() ? 512 : 64));
     try (BlockLoader loader = new BlockLoader(this)) {
       do {

@@ -2,6 +2,7 @@ package dev.muro.exec.distributed;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
@@ -223,6 +224,16 @@ final class LocalQuery {
   void startTransfer(Consumer<TaskThread> transfer) {
     Thread.startVirtualThread(
         () -> runTask(TaskThread.createUnlimited(this::checkFailure), transfer));
+  }
+
+  /**
+   * Lets the node's copies of {@code chunks} catch up together, instead of as a scan reaches each.
+   */
+  void prepareChunks(int keySpaceId, List<Chunk> chunks) {
+    snapshot.prepareLocalViews(
+        chunks.stream()
+            .map(chunk -> StorageKeys.createSpan(keySpaceId, chunk.suffixes()))
+            .toList());
   }
 
   @Nullable BlockSource createBlockSource(TaskThread thread) {

@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.LongAdder;
  * The CPU time that queries cost a node. The elapsed time of their threads would also count the
  * transactions that preempt them. Thread-safe.
  */
-final class QueryCpuClock {
+public final class QueryCpuClock {
   /** What the node loop spends on a request and its response. See journal/skew-splitting.md. */
   private static final long MESSAGE_NANOS = 50_000;
 
@@ -40,7 +40,7 @@ final class QueryCpuClock {
     messageCount.increment();
   }
 
-  synchronized long readCpuNanos() {
+  public synchronized long readCpuNanos() {
     return endedThreadNanos
         + MESSAGE_NANOS * messageCount.sum()
         + liveThreadIds.stream().mapToLong(threads::getThreadCpuTime).sum();

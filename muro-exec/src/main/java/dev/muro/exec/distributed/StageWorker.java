@@ -50,6 +50,7 @@ final class StageWorker {
   }
 
   void addChunks(List<Chunk> newChunks) {
+    query.prepareChunks(stage.getScanPlacement().keySpaceId(), newChunks);
     // Parallel tasks would each hold a hash table of the stage's broadcast inputs.
     int maxTaskCount =
         graph.listInputs(stage.id()).isEmpty() ? query.getService().getCpuPermitCount() : 1;

@@ -68,7 +68,7 @@ public final class TaskService implements AutoCloseable {
   private final ExecutionLimits limits;
   private final MemoryPool memoryPool;
   private final PermitQueue cpuPermits;
-  private final QueryCpuClock queryClock = new QueryCpuClock();
+  private final QueryCpuClock queryClock;
   private final CpuThrottle throttle;
   private final LoadMeter loadMeter;
   private final ChunkCutter cutter;
@@ -91,6 +91,7 @@ public final class TaskService implements AutoCloseable {
   private TaskService(NodeServices node, SpanSampler sampler, ExecutionLimits limits) {
     this.node = node;
     this.limits = limits;
+    this.queryClock = limits.queryCpuClock();
     this.memoryPool = new MemoryPool(limits.memory(), node.storage().spillDirectory());
     this.cpuPermits = new PermitQueue(limits.cpuPermits());
     int coreCount = Runtime.getRuntime().availableProcessors();
@@ -98,11 +99,7 @@ public final class TaskService implements AutoCloseable {
     this.throttle =
         new CpuThrottle(
             limits.javaCpuClock(), queryClock::readCpuNanos, coreCount, System.nanoTime());
-    this.loadMeter =
-        new LoadMeter(
-            () -> limits.cpuClock().getAsLong() - queryClock.readCpuNanos(),
-            coreCount,
-            System.nanoTime());
+    this.loadMeter = new LoadMeter(limits::readOtherCpuNanos, coreCount, System.nanoTime());
     this.cutter = new ChunkCutter(sampler);
     this.taskThreads =
         new ThreadPoolExecutor(

@@ -6,7 +6,6 @@ import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
 import dev.muro.common.Span;
 import dev.muro.exec.plan.StagePlacement;
-import dev.muro.replica.GroupRoute;
 import dev.muro.replica.Layout;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -31,13 +30,11 @@ public record ChunkAssignment(List<SizedChunk> chunks, List<NodeId> owners, Set<
   /** A copy that costs more than this many times the cheapest only takes over chunks. */
   private static final double MAX_RELATIVE_COST = 2;
 
-  /** The assumed load of a leader that has not reported one: it serves its groups' clients. */
-  private static final double LEADER_LOAD = 0.3;
-
   /** Tasks pause above this load, so it bounds the share of the cores that they can count on. */
   private static final double SATURATED_LOAD = 0.7;
 
   private static final double MIN_SPEED = 0.1;
+  private static final double LOAD_STEP = 0.2;
 
   /** The chunks of one group, and how many of them each copy has been given. */
   private record GroupShare(
@@ -64,22 +61,22 @@ public record ChunkAssignment(List<SizedChunk> chunks, List<NodeId> owners, Set<
       GroupId group = layout.locateKey(chunk.locator()).getGroupId();
       chunksByGroup.computeIfAbsent(group, _ -> new ArrayList<>()).add(chunk);
     }
-    Set<NodeId> leaders =
-        layout.getRoutes().stream().map(GroupRoute::leader).collect(Collectors.toSet());
+
     Set<NodeId> nodes = new TreeSet<>();
     Set<NodeId> standbyNodes = new TreeSet<>();
     List<GroupShare> shares = new ArrayList<>();
     for (List<SizedChunk> groupChunks : chunksByGroup.values()) {
       List<CopySource.Copy> copies =
-          context.listCopies(
-              placement,
-              layout.locateKey(groupChunks.getFirst().locator()),
-              (double) groupChunks.size() / chunks.size());
+          removeBusyCopies(
+              context.listCopies(
+                  placement,
+                  layout.locateKey(groupChunks.getFirst().locator()),
+                  (double) groupChunks.size() / chunks.size()),
+              context);
       if (groupChunks.size() > 1) {
         copies.forEach(copy -> (copy.isStandby() ? standbyNodes : nodes).add(copy.node()));
       }
-      shares.add(
-          new GroupShare(groupChunks, computeSlowdowns(copies, leaders, context), new TreeMap<>()));
+      shares.add(new GroupShare(groupChunks, computeSlowdowns(copies, context), new TreeMap<>()));
     }
     countChunks(shares);
     NodeId[] owners = new NodeId[chunks.size()];
@@ -114,19 +111,31 @@ public record ChunkAssignment(List<SizedChunk> chunks, List<NodeId> owners, Set<
     return chunksByNode;
   }
 
+  /** A busy node does not stand by either, since it would then receive the stage's broadcasts. */
+  private static List<CopySource.Copy> removeBusyCopies(
+      List<CopySource.Copy> copies, SchedulingContext context) {
+    List<NodeId> idleCompleteNodes =
+        context.removeBusyNodes(
+            copies.stream()
+                .filter(CopySource.Copy::isComplete)
+                .map(CopySource.Copy::node)
+                .toList());
+    List<NodeId> idleNodes =
+        context.removeBusyNodes(copies.stream().map(CopySource.Copy::node).toList());
+    return copies.stream()
+        .filter(copy -> idleCompleteNodes.contains(copy.node()) || idleNodes.contains(copy.node()))
+        .toList();
+  }
+
   /** Returns the relative time per byte of each copy that should get chunks at the start. */
   private static Map<NodeId, Double> computeSlowdowns(
-      List<CopySource.Copy> copies, Set<NodeId> leaders, SchedulingContext context) {
-    List<NodeId> idleNodes =
-        context.loads().removeBusyNodes(copies.stream().map(CopySource.Copy::node).toList());
-    List<CopySource.Copy> idleCopies =
-        copies.stream().filter(copy -> idleNodes.contains(copy.node())).toList();
-    double minCost = idleCopies.stream().mapToDouble(CopySource.Copy::relativeCost).min().orElse(1);
+      List<CopySource.Copy> copies, SchedulingContext context) {
+    double minCost = copies.stream().mapToDouble(CopySource.Copy::relativeCost).min().orElse(1);
     Map<NodeId, Double> slowdowns = new TreeMap<>();
-    for (CopySource.Copy copy : idleCopies) {
+    for (CopySource.Copy copy : copies) {
       if (copy.relativeCost() <= MAX_RELATIVE_COST * minCost) {
-        double load =
-            context.loads().getLoad(copy.node(), leaders.contains(copy.node()) ? LEADER_LOAD : 0);
+        // Rounding keeps chunks on the copies that have their column blocks.
+        double load = LOAD_STEP * Math.floor(context.getLoad(copy.node()) / LOAD_STEP);
         slowdowns.put(
             copy.node(), copy.relativeCost() / Math.max(MIN_SPEED, 1 - load / SATURATED_LOAD));
       }

@@ -167,7 +167,7 @@ public final class ChunkBalancer {
       Worker owner = getWorker(entry.owner);
       List<NodeId> candidates =
           owner.isSlow || entry.chosenCopies.isEmpty() ? entry.copies : entry.chosenCopies;
-      NodeId target = findEarliestNode(context.loads().removeBusyNodes(candidates), entry);
+      NodeId target = findEarliestNode(context.removeBusyNodes(candidates), entry);
       double imbalance = revocations.containsKey(entry.owner) ? 1 : TOLERATED_IMBALANCE;
       boolean isFaster =
           hasRates

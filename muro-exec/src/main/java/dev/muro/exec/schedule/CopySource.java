@@ -18,6 +18,13 @@ public interface CopySource {
     /** The cost of a copy that the plan has not chosen. It replaces a busy, slow or lost one. */
     public static final double STANDBY_COST = 1000;
 
+    /** The cost of a copy that lacks a scanned part, and would read it from the part's leader. */
+    public static final double INCOMPLETE_COST = 10 * STANDBY_COST;
+
+    boolean isComplete() {
+      return relativeCost < INCOMPLETE_COST;
+    }
+
     boolean isStandby() {
       return relativeCost >= STANDBY_COST;
     }
@@ -25,6 +32,11 @@ public interface CopySource {
 
   /** Returns the present layout, which changes while a query runs. */
   Layout getLayout();
+
+  /**
+   * Returns the share of its cores that the site of {@code node} uses for other work than queries.
+   */
+  double getSiteUtilization(NodeId node);
 
   /** Returns the estimated size of one copy of {@code table}. */
   double estimateStoredBytes(TableDescriptor table);

@@ -148,7 +148,7 @@ public final class PartitionBalancer {
           long helperCount =
               Math.min(MAX_HELPERS_PER_PARTITION, Math.round(2 * seconds / thresholdSeconds));
           SiteId site = context.topology().getSiteOf(owner);
-          context.loads().removeBusyNodes(List.copyOf(backlogs.keySet())).stream()
+          context.removeBusyNodes(List.copyOf(backlogs.keySet())).stream()
               .filter(node -> requireNonNull(backlogs.get(node)) <= thresholdSeconds)
               .filter(node -> !activeHelpers.contains(node) && !partition.helpers.contains(node))
               .sorted(

@@ -103,7 +103,7 @@ public record Schedule(
 
   /** Nodes are numbered site by site, so equal steps through them cover the sites evenly. */
   private static List<NodeId> choosePartitionOwners(List<NodeId> nodes, SchedulingContext context) {
-    List<NodeId> idleNodes = context.loads().removeBusyNodes(nodes);
+    List<NodeId> idleNodes = context.removeBusyNodes(nodes);
     // The planner has divided the stage's memory among all its nodes.
     List<NodeId> candidates = 2 * idleNodes.size() > nodes.size() ? idleNodes : nodes;
     int count = Math.min(candidates.size(), MAX_PARTITION_COUNT);

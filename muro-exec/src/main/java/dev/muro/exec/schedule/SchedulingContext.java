@@ -27,4 +27,13 @@ public record SchedulingContext(
         .filter(copy -> !excludedNodes.contains(copy.node()))
         .toList();
   }
+
+  /** Returns the share of its cores that {@code node} uses for work other than queries. */
+  double getLoad(NodeId node) {
+    return loads.getLoad(node, copies.getSiteUtilization(node));
+  }
+
+  List<NodeId> removeBusyNodes(List<NodeId> nodes) {
+    return NodeLoads.removeBusyNodes(nodes, this::getLoad);
+  }
 }

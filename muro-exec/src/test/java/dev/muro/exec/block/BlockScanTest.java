@@ -178,6 +178,23 @@ class BlockScanTest {
   }
 
   @Test
+  void writesAreIgnoredOnceScansHaveEnded() throws IOException {
+    openStore(new BlockLimits(8 << 20, 8 << 20, 128, 1));
+    Random random = new Random(1);
+    for (int round = 0; round < 3; round++) {
+      scanBlocks(List.of(StorageKeys.ALL_SUFFIXES), 0, List.of(1), lastTimestamp, ALL_KEYS.end());
+      writeRows(random, 150);
+      columns.runMaintenance();
+      assertThat(columns.log.isListening()).isTrue();
+      writeRows(random, 200);
+      columns.runMaintenance();
+      assertThat(columns.log.isListening()).isFalse();
+      assertThat(columns.getHeapBytes() + columns.getDiskBytes()).isZero();
+      checkScan(random, writeRows(random, 100));
+    }
+  }
+
+  @Test
   void staysExactAndBoundedWithinTinyLimits() throws IOException {
     openStore(new BlockLimits(20_000, 5_000, 128, 3));
     Random random = new Random(1);

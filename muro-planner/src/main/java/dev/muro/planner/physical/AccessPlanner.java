@@ -6,7 +6,6 @@ import dev.muro.catalog.SliceRange;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TableLayout;
 import dev.muro.cost.Cost;
-import dev.muro.exec.plan.CopyPreference;
 import dev.muro.exec.plan.PlanNode;
 import dev.muro.exec.plan.RowLimit;
 import dev.muro.exec.plan.TableRead;
@@ -146,9 +145,7 @@ final class AccessPlanner {
     if (readsParent && parent != null) {
       bytes += rangeCount * (SEEK_BYTES + search.estimator.estimatePartBytes(parent, new BitSet()));
     }
-    Footprint data =
-        search.pricer.locateData(
-            table.descriptor(), List.of(table.descriptor().id()), CopyPreference.LEADER);
+    Footprint data = search.pricer.locateLeaders(table.descriptor(), table.descriptor().id());
     return reader
         .spreadWork(
             search
@@ -180,7 +177,7 @@ final class AccessPlanner {
     if (remoteBytes == 0) {
       return Cost.ZERO;
     }
-    Footprint data = search.pricer.locateData(table, List.of(keySpaceId), CopyPreference.LEADER);
+    Footprint data = search.pricer.locateLeaders(table, keySpaceId);
     return search.pricer.priceReads(
         readers,
         data,
@@ -317,14 +314,16 @@ final class AccessPlanner {
             table.getVariables().stream().boxed().toList(), required, distribution);
     BitSet columns = toColumns(table, Variables.addReferences(required, table.predicates()));
     Cost scan = search.model.estimateColumnScan(rowCount, columns.cardinality());
-    Footprint leaders =
-        search.pricer.locateData(
-            descriptor, List.of(layout.getKeySpaceId(largestSlice, 0)), CopyPreference.LEADER);
+
     // A follower asks its leader to close the timestamp, and then waits for the leader's commit.
     Cost closing =
-        search.variant.copies() == CopyPreference.LEADER
-            ? Cost.ZERO
-            : search.pricer.priceLatency(footprint, leaders).times(4);
+        Cost.ofDelay(
+            2
+                * search
+                    .pricer
+                    .getLocator()
+                    .computeLeaderRoundTripSeconds(
+                        layout.getKeySpaceId(largestSlice, 0), search.variant.copies()));
     Price price =
         Price.ZERO
             .thenWait(

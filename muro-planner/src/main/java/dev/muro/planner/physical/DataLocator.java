@@ -8,6 +8,7 @@ import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
 import dev.muro.exec.plan.CopyPreference;
+import dev.muro.exec.schedule.NodeLoads;
 import dev.muro.replica.GroupRoute;
 import dev.muro.replica.Layout;
 import java.util.Collections;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /** Finds the nodes and the bytes that a read touches, in the environment's layout. */
 final class DataLocator {
@@ -34,17 +36,41 @@ final class DataLocator {
     this.estimator = estimator;
   }
 
-  /** Returns each node's share of the rows of {@code table} in {@code keySpaceIds}. */
-  Map<NodeId, Double> computeShares(
+  /** Returns each node's share of a scan of {@code table} in {@code keySpaceIds}. */
+  Map<NodeId, Double> computeScanShares(
       TableDescriptor table, List<Integer> keySpaceIds, CopyPreference copies) {
+    return computeShares(table, keySpaceIds, route -> listCopies(route, copies));
+  }
+
+  /** Returns the share of the rows of {@code table} in {@code keySpaceId} that each node leads. */
+  Map<NodeId, Double> computeLeaderShares(TableDescriptor table, int keySpaceId) {
+    return computeShares(table, List.of(keySpaceId), route -> List.of(route.leader()));
+  }
+
+  /** Returns the longest round trip between a copy that scans {@code keySpaceId} and its leader. */
+  double computeLeaderRoundTripSeconds(int keySpaceId, CopyPreference copies) {
+    double seconds = 0;
+    for (Layout.Segment segment :
+        environment.layout().partitionSpan(StorageKeys.createSpan(keySpaceId))) {
+      NodeId leader = segment.route().leader();
+      for (NodeId node : listCopies(segment.route(), copies)) {
+        seconds = Math.max(seconds, node.equals(leader) ? 0 : getRoundTripSeconds(node, leader));
+      }
+    }
+    return seconds;
+  }
+
+  private Map<NodeId, Double> computeShares(
+      TableDescriptor table,
+      List<Integer> keySpaceIds,
+      Function<GroupRoute, List<NodeId>> readers) {
     Map<NodeId, Double> shares = new TreeMap<>();
     for (int keySpaceId : keySpaceIds) {
       computeGroupShares(table, keySpaceId)
           .forEach(
               (groupId, share) -> {
                 List<NodeId> nodes =
-                    listCopies(
-                        Objects.requireNonNull(environment.layout().findGroup(groupId)), copies);
+                    readers.apply(Objects.requireNonNull(environment.layout().findGroup(groupId)));
                 nodes.forEach(
                     node ->
                         shares.merge(node, share / nodes.size() / keySpaceIds.size(), Double::sum));
@@ -132,23 +158,29 @@ final class DataLocator {
     return shares;
   }
 
+  /** As in a schedule, the other copies replace those that are busy. */
   private List<NodeId> listCopies(GroupRoute route, CopyPreference copies) {
-    return switch (copies) {
-      case LEADER -> List.of(route.leader());
-      case CHEAPEST -> route.descriptor().voters();
-      case NEAREST ->
-          List.of(
-              Collections.min(
-                  route.descriptor().voters(),
-                  Comparator.comparingDouble(this::getRoundTripSeconds)));
-    };
+    List<NodeId> voters = route.descriptor().voters();
+    List<NodeId> idleNodes = NodeLoads.removeBusyNodes(voters, environment::getSiteUtilization);
+    List<NodeId> preferred =
+        switch (copies) {
+          case LEADER -> List.of(route.leader());
+          case CHEAPEST -> idleNodes;
+          case NEAREST ->
+              List.of(
+                  Collections.min(
+                      voters,
+                      Comparator.comparingDouble(
+                          node -> getRoundTripSeconds(environment.gateway(), node))));
+        };
+    return idleNodes.containsAll(preferred) ? preferred : idleNodes;
   }
 
-  private double getRoundTripSeconds(NodeId node) {
+  private double getRoundTripSeconds(NodeId source, NodeId destination) {
     ClusterTopology topology = environment.topology();
     return environment
         .costModel()
         .network()
-        .getRoundTripSeconds(topology.getSiteOf(environment.gateway()), topology.getSiteOf(node));
+        .getRoundTripSeconds(topology.getSiteOf(source), topology.getSiteOf(destination));
   }
 }

@@ -143,9 +143,7 @@ public final class PhysicalPlanner {
   private Cost priceSnapshot() {
     Cost oneWay = Cost.ZERO;
     for (int tableId : List.copyOf(columns.getUsedStatistics().keySet())) {
-      Footprint leaders =
-          pricer.locateData(
-              environment.catalog().getTable(tableId), List.of(tableId), CopyPreference.LEADER);
+      Footprint leaders = pricer.locateLeaders(environment.catalog().getTable(tableId), tableId);
       oneWay = oneWay.alongside(pricer.priceLatency(pricer.getGateway(), leaders));
     }
     return oneWay.times(2);

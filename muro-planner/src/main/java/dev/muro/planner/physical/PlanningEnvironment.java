@@ -19,4 +19,12 @@ public record PlanningEnvironment(
     ClusterTopology topology,
     NodeId gateway,
     CostModel costModel,
-    long memoryBytes) {}
+    long memoryBytes) {
+
+  /**
+   * Returns the share of its cores that the site of {@code node} uses for other work than queries.
+   */
+  public double getSiteUtilization(NodeId node) {
+    return costModel.network().getProcessors(topology.getSiteOf(node)).utilization();
+  }
+}

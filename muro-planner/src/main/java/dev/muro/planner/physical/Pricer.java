@@ -40,6 +40,7 @@ final class Pricer {
   private final SiteId gatewaySite;
   private final Map<Map<NodeId, Double>, Footprint> footprintsByShares = new HashMap<>();
   private final Map<DataKey, Footprint> footprintsByData = new HashMap<>();
+  private final Map<Integer, Footprint> leadersByKeySpace = new HashMap<>();
   private final Map<List<Footprint>, Footprint> unions = new HashMap<>();
   private final Map<SiteId, Footprint> footprintsBySite = new HashMap<>();
   private final Map<Route, RoutePrice> routePrices = new HashMap<>();
@@ -74,7 +75,13 @@ final class Pricer {
   Footprint locateData(TableDescriptor table, List<Integer> keySpaceIds, CopyPreference copies) {
     return footprintsByData.computeIfAbsent(
         new DataKey(keySpaceIds, copies),
-        _ -> internFootprint(locator.computeShares(table, keySpaceIds, copies)));
+        _ -> internFootprint(locator.computeScanShares(table, keySpaceIds, copies)));
+  }
+
+  /** Returns the nodes that lead the part of {@code table} in {@code keySpaceId}. */
+  Footprint locateLeaders(TableDescriptor table, int keySpaceId) {
+    return leadersByKeySpace.computeIfAbsent(
+        keySpaceId, _ -> internFootprint(locator.computeLeaderShares(table, keySpaceId)));
   }
 
   Footprint locateSite(SiteId site) {

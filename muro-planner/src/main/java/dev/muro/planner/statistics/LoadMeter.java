@@ -24,7 +24,7 @@ public final class LoadMeter {
   /**
    * Creates the meter of a node whose queries may use {@code queryCoreCount} cores.
    *
-   * @param busySeconds the core time of the process so far, per core
+   * @param busySeconds the core time of the work other than queries so far, per core
    */
   public LoadMeter(
       ClusterTopology topology,

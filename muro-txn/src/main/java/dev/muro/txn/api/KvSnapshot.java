@@ -37,6 +37,9 @@ public interface KvSnapshot extends KvReader, AutoCloseable {
     return CompletableFuture.completedFuture(new LocalView.Absent());
   }
 
+  /** Starts the waits of {@link #openLocalView} for all groups of {@code spans} in parallel. */
+  default void prepareLocalViews(List<Span> spans) {}
+
   /** Releases the snapshot. Idempotent. */
   @Override
   void close();

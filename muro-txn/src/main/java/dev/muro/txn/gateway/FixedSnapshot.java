@@ -17,7 +17,9 @@ import dev.muro.txn.protocol.SnapshotMode;
 import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.routing.CallOptions;
 import dev.muro.txn.routing.NodeServices;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -94,6 +96,25 @@ final class FixedSnapshot extends Snapshot {
                           .openLocalView(request, segment.span(), view::complete);
                       return view;
                     }));
+  }
+
+  @Override
+  public void prepareLocalViews(List<Span> spans) {
+    NodeId self = gateway.node().getSelf();
+    Layout layout = gateway.node().getLayout();
+    Map<GroupId, ReadRequest> probes = new LinkedHashMap<>();
+    for (Span span : spans) {
+      for (Layout.Segment segment : layout.partitionSpan(span)) {
+        GroupRoute route = segment.route();
+        if (route.descriptor().voters().contains(self) && !route.leader().equals(self)) {
+          probes.putIfAbsent(route.getGroupId(), new ReadRequest.Get(segment.span().start()));
+        }
+      }
+    }
+    if (staleness == null && !probes.isEmpty()) {
+      // Any read at a follower closes the timestamp for its whole group. The view reports failures.
+      var _ = gateway.submit(() -> readRound(List.copyOf(probes.values())));
+    }
   }
 
   /** Returns a copy of this unused snapshot whose timestamp is at least {@code minimum}. */
