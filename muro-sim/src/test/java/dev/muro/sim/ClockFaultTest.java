@@ -6,15 +6,18 @@ import static dev.muro.sim.BankFixture.QUIET_ACCOUNT;
 import static dev.muro.sim.KvCluster.getNode;
 import static dev.muro.sim.bank.BankKeys.encodeLedgerKey;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
+import dev.muro.net.Service;
 import dev.muro.simenv.SimulatedClock;
 import dev.muro.simenv.SimulatedNode;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.ReadRequest;
+import dev.muro.txn.api.StaleSchemaException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -89,6 +92,33 @@ class ClockFaultTest {
             .thenCompose(snapshot -> snapshot.read(List.of(new ReadRequest.Get(HOME_KEY))));
 
     assertThat(cluster.awaitSqlState(read)).isEqualTo(SqlState.CANNOT_CONNECT_NOW);
+  }
+
+  /** Writers of the new schema may no longer write the key, so its old value is not fresh. */
+  @Test
+  void leaderWithLaggingClockServesNoNewSnapshotBelowAFence() {
+    NodeId lagging = getNode(1, 0);
+    List<Span> spans = List.of(Span.ofKey(HOME_KEY));
+    cluster
+        .getNetwork()
+        .setMessageFilter(
+            (source, destination, service, _) ->
+                service == Service.TXN && source.equals(lagging) != destination.equals(lagging));
+    cluster.getNodeIds().stream()
+        .filter(node -> !node.equals(lagging))
+        .forEach(node -> getClock(node).jumpWallClock(Duration.ofHours(1)));
+    cluster.runFor(Duration.ofSeconds(3));
+    cluster.await(cluster.getClient(HOME_LEADER).fenceLaterTimestamps(spans, 2));
+    cluster.await(
+        cluster
+            .getAdmin(HOME_LEADER)
+            .transferLeader(
+                cluster.getLayout(HOME_LEADER).locateKey(HOME_KEY).getGroupId(), lagging));
+
+    KvSnapshot snapshot = cluster.await(cluster.getClient(lagging).beginFixedSnapshot(1, spans));
+
+    assertThatThrownBy(() -> cluster.await(snapshot.read(List.of(new ReadRequest.Get(HOME_KEY)))))
+        .isInstanceOf(StaleSchemaException.class);
   }
 
   /** Stops the home leader and its monotonic clock for 20 s, while its wall clock advances. */

@@ -59,10 +59,10 @@ public final class CatalogStore {
     this.topology = topology;
     this.transport = transport;
 
+    client.observeTimestamp(cache.getCurrent().minimumTimestamp());
     transport.register(
         Service.CATALOG,
-        (_, _, message) ->
-            executor.execute(() -> cache.offerCatalog(StoredCatalog.decode(message))));
+        (_, _, message) -> executor.execute(() -> adoptCatalog(StoredCatalog.decode(message))));
   }
 
   public CatalogCache getCache() {
@@ -74,7 +74,7 @@ public final class CatalogStore {
     Bytes version = readFresh(SystemKeys.CATALOG_VERSION).value().orElse(null);
     if (version != null && new BytesReader(version).readLong() > cache.getCatalog().version()) {
       Transactions.Committed<Optional<Bytes>> read = readFresh(SystemKeys.CATALOG);
-      cache.offerCatalog(
+      adoptCatalog(
           decodeCatalog(read.value().orElse(null)).raiseMinimumTimestamp(read.timestamp()));
     }
   }
@@ -174,12 +174,18 @@ public final class CatalogStore {
   void announceCatalog(StoredCatalog committed, long commitTimestamp) {
     if (committed.catalog().version() > cache.getCatalog().version()) {
       StoredCatalog announced = committed.raiseMinimumTimestamp(commitTimestamp);
-      cache.offerCatalog(announced);
+      adoptCatalog(announced);
       Bytes message = announced.encode();
       topology
           .getNodeIds()
           .forEach(node -> transport.send(node, Service.CATALOG, TrafficClass.QUERY, message));
     }
+  }
+
+  /** Fences spare older snapshots, so a transaction must commit above the catalog that it uses. */
+  private void adoptCatalog(StoredCatalog committed) {
+    client.observeTimestamp(committed.minimumTimestamp());
+    cache.offerCatalog(committed);
   }
 
   KvClient getClient() {

@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.muro.common.MuroException;
+import dev.muro.common.NodeId;
 import dev.muro.common.SqlState;
 import dev.muro.net.Service;
+import dev.muro.server.DataServices;
+import dev.muro.server.schema.StoredCatalog;
+import dev.muro.simenv.Simulation;
 import java.time.Duration;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,5 +39,35 @@ class OutdatedCatalogTest {
         .isInstanceOfSatisfying(
             MuroException.class,
             e -> assertThat(e.getSqlState()).isEqualTo(SqlState.FOREIGN_KEY_VIOLATION));
+  }
+
+  /** Otherwise a snapshot that a fence spares would contain a commit of the new schema. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodeWithLaggingClockCommitsAboveItsCatalog(boolean restarts) {
+    NodeId lagging = cluster.listRunningNodes().getLast().getId();
+    Simulation simulation = cluster.getSimulation();
+    simulation.runFor(Duration.ofSeconds(1));
+    simulation
+        .getNetwork()
+        .setMessageFilter(
+            (source, destination, service, _) ->
+                service == Service.TXN && source.equals(lagging) != destination.equals(lagging));
+    simulation.getNodes().stream()
+        .filter(node -> !node.getId().equals(lagging))
+        .forEach(node -> node.getClock().jumpWallClock(Duration.ofHours(1)));
+    simulation.runFor(Duration.ofSeconds(3));
+    cluster.runStatement(0, "CREATE TABLE items (id int PRIMARY KEY)");
+    simulation.runFor(Duration.ofMillis(200));
+    if (restarts) {
+      cluster.crashNode(lagging);
+      cluster.startStoppedNodes();
+    }
+
+    DataServices node = cluster.listRunningNodes().getLast().getData();
+    StoredCatalog schema = node.catalogStore().getCache().getCurrent();
+    assertThat(schema.catalog().findTable("items")).isPresent();
+    assertThat(cluster.await(node.client().begin(schema.catalog().version(), null).commit()))
+        .isGreaterThanOrEqualTo(schema.minimumTimestamp());
   }
 }

@@ -19,6 +19,9 @@ public interface KvClient {
    */
   default void startStatement(BooleanSupplier isCancelled) {}
 
+  /** Orders all transactions that this node begins from now on above {@code timestamp}. */
+  default void observeTimestamp(long timestamp) {}
+
   /**
    * Begins a read-write transaction without a trip.
    *

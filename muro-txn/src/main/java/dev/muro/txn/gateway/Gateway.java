@@ -88,6 +88,11 @@ public final class Gateway implements KvClient {
   }
 
   @Override
+  public void observeTimestamp(long timestamp) {
+    context.node().getClock().observeOffLoop(timestamp);
+  }
+
+  @Override
   public KvTransaction begin(long schemaVersion, @Nullable KvTransaction previousAttempt) {
     return new Transaction(
         createContext(),

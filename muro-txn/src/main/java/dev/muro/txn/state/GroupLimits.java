@@ -3,7 +3,7 @@ package dev.muro.txn.state;
 /**
  * The scalar part of a group's replicated state. The numbers never decrease.
  *
- * @param lastCommitTimestamp the highest timestamp of an applied write or of a merge
+ * @param lastCommitTimestamp the highest timestamp of an applied write, fence or merge
  * @param ceiling no read is served above it, and every later leader writes above it. It is at least
  *     every applied commit and prepare timestamp
  * @param collectionThreshold reads below it are rejected, since their versions may be collected

@@ -224,7 +224,11 @@ public final class GroupState {
         }
       }
       case Command.Advance advance -> applyAdvance(advance, batch);
-      case Command.Fence fence -> addFences(List.of(fence.fence()), batch);
+      case Command.Fence(SchemaFences.Fence fence) -> {
+        addFences(List.of(fence), batch);
+        // A snapshot that the fence spares must not count as fresh under a leader whose clock lags.
+        limits = limits.raiseTimestamps(fence.snapshotBound(), fence.snapshotBound());
+      }
       case Command.Clear clear -> clear.spans().forEach(span -> Mvcc.clearSpan(batch, span));
       case Command.Stage stage -> stagedWrites.addChunk(stage, batch);
       case Command.ApplyStaged(TransactionId transaction, long timestamp) ->

@@ -34,8 +34,8 @@ public record SchemaFences(List<Fence> fences) {
   /**
    * Requests for {@code spans} must have at least {@code schemaVersion}.
    *
-   * @param snapshotBound snapshots below this timestamp are exempt; 0 exempts none. Every write
-   *     that follows the fence is above it
+   * @param snapshotBound snapshots below this timestamp are exempt; 0 exempts none. It counts as a
+   *     commit of the group, and every commit that uses a later catalog is above it
    */
   public record Fence(long schemaVersion, List<Span> spans, @AddedField long snapshotBound) {
     /** Returns whether a request of {@code requestVersion} for {@code ranges} is rejected. */
