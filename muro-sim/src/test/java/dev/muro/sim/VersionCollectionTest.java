@@ -19,20 +19,33 @@ class VersionCollectionTest {
 
   @Test
   void supersededVersionIsRetainedForAMinuteAndThenCollected() {
-    long oldTimestamp = commitValue(1);
-    long newTimestamp = commitValue(2);
+    Bytes wideValue = Bytes.wrap(new byte[30]);
+    long oldTimestamp = commitValue(wideValue);
+    long newTimestamp = commitValue(Bytes.of(2));
 
     cluster.runFor(Duration.ofSeconds(55));
-    assertThat(readStoredValue(oldTimestamp)).isEqualTo(Bytes.of(1));
+    assertThat(readStoredValue(oldTimestamp)).isEqualTo(wideValue);
     cluster.runFor(Duration.ofSeconds(65));
     assertThat(readStoredValue(oldTimestamp)).isNull();
     assertThat(readStoredValue(newTimestamp)).isEqualTo(Bytes.of(2));
   }
 
-  private long commitValue(int value) {
+  @Test
+  void expiredPatchIsDroppedByTheNextWriteOfItsKey() {
+    long expiredTimestamp = commitValue(Bytes.of(1));
+    commitValue(Bytes.of(2));
+
+    cluster.runFor(Duration.ofSeconds(65));
+    long newTimestamp = commitValue(Bytes.of(3));
+
+    assertThat(readStoredValue(expiredTimestamp)).isNull();
+    assertThat(readStoredValue(newTimestamp - 1)).isEqualTo(Bytes.of(2));
+  }
+
+  private long commitValue(Bytes value) {
     KvTransaction transaction =
         cluster.getClient(HOME_LEADER).begin(KvClient.ANY_SCHEMA_VERSION, null);
-    transaction.put(KEY, Bytes.of(value));
+    transaction.put(KEY, value);
     return cluster.await(transaction.commit());
   }
 

@@ -100,12 +100,13 @@ class BlockScanTest {
         case 4 -> columns.index.forgetUncoveredChanges(columns.log.takeSequence());
         case 5, 6, 7, 8 -> columns.runMaintenance();
         // A write below the newest timestamp, as when a prepared transaction resolves.
-        case 9, 10 ->
-            Mvcc.put(
-                batch,
-                StorageKeys.createKey(KEY_SPACE, createSuffix(random.nextInt(KEY_COUNT))),
-                Math.max(threshold + 1, lastTimestamp - 3),
-                RowCodec.encode(new Object[] {1L}));
+        case 9, 10 -> {
+          Bytes key = StorageKeys.createKey(KEY_SPACE, createSuffix(random.nextInt(KEY_COUNT)));
+          long lowest =
+              Math.max(threshold + 1, Mvcc.get(store, key, Mvcc.MAX_TIMESTAMP).newestTimestamp());
+          Mvcc.put(
+              batch, key, Math.max(lowest, lastTimestamp - 3), RowCodec.encode(new Object[] {1L}));
+        }
         default -> {}
       }
       store.write(batch);

@@ -27,7 +27,9 @@ final class HistoryCursor implements AutoCloseable {
     end = VersionCodec.getHistoryRange(span).end();
   }
 
-  /** Returns the value at {@code timestamp} of {@code key}, whose newest version is above that. */
+  /**
+   * Returns the value at {@code timestamp} of {@code key}, whose newest entry starts above that.
+   */
   @Nullable Bytes findValue(Bytes key, long timestamp) {
     Span range = VersionCodec.getHistoryRange(key, timestamp);
     StoreIterator current = iterator == null ? openAt(range.start()) : iterator;
@@ -39,7 +41,7 @@ final class HistoryCursor implements AutoCloseable {
       }
     }
     return position != null && range.contains(position)
-        ? VersionCodec.decodeValue(current.getValue())
+        ? VersionChain.decodeValue(current.getValue(), timestamp)
         : null;
   }
 

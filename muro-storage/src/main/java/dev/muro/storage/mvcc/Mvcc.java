@@ -15,9 +15,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Multi-version reads and writes of user keys. Timestamps are positive.
  *
- * <p>The newest version of a key is stored under the key itself, and a write moves the version that
- * it supersedes to a separate history section. So a fresh point read is one lookup that Bloom
- * filters can answer, a scan steps over no old versions, and garbage collection reads only history.
+ * <p>The newest version of a key is stored under the key itself. A write keeps the version that it
+ * supersedes there too, as a small patch, or else moves it to a separate history section. So a
+ * fresh point read is one lookup that Bloom filters can answer, a scan steps over no old versions,
+ * and garbage collection reads only history.
  *
  * <p>On the node loop the reader may be the store itself. On other threads it must be a view.
  */
@@ -74,11 +75,17 @@ public final class Mvcc {
   }
 
   /**
-   * Writes {@code value} at {@code timestamp}, which may be below existing versions and must be
-   * above the garbage collection threshold. A version with the same timestamp is replaced.
+   * Writes {@code value} at {@code timestamp}, which may not be below a version of {@code key}. A
+   * version with the same timestamp is replaced.
    */
   public static void put(WriteBatch batch, Bytes key, long timestamp, Bytes value) {
-    writeVersion(batch, key, timestamp, value);
+    put(batch, key, timestamp, value, 0);
+  }
+
+  /** As above, and may drop the versions that no read at or above {@code threshold} sees. */
+  public static void put(WriteBatch batch, Bytes key, long timestamp, Bytes value, long threshold) {
+    Bytes newestKey = VersionCodec.encodeNewestKey(key);
+    writeVersion(batch, newestKey, batch.get(newestKey), timestamp, value, threshold);
   }
 
   /**
@@ -89,25 +96,24 @@ public final class Mvcc {
     batch.put(VersionCodec.encodeNewestKey(key), VersionCodec.encodeVersion(timestamp, value));
   }
 
-  /**
-   * Writes what {@code updater} makes of the newest value, which may not be above {@code
-   * timestamp}.
-   */
+  /** Like {@link #put} with what {@code updater} makes of the newest value, if there is one. */
   public static void updateIfPresent(
-      WriteBatch batch, Bytes key, long timestamp, UnaryOperator<Bytes> updater) {
-    Bytes previous = batch.get(VersionCodec.encodeNewestKey(key));
-    Bytes value = previous == null ? null : VersionCodec.decodeValue(previous);
-    if (previous != null && value != null) {
-      Invariants.check(
-          VersionCodec.decodeTimestamp(previous) <= timestamp,
-          "an update is below a stored version");
-      replaceVersion(batch, key, timestamp, updater.apply(value), previous);
+      WriteBatch batch, Bytes key, long timestamp, UnaryOperator<Bytes> updater, long threshold) {
+    Bytes newestKey = VersionCodec.encodeNewestKey(key);
+    Bytes previous = batch.get(newestKey);
+    Bytes value = previous == null ? null : VersionChain.decodeValue(previous, MAX_TIMESTAMP);
+    if (value != null) {
+      writeVersion(batch, newestKey, previous, timestamp, updater.apply(value), threshold);
     }
   }
 
   /** Writes a tombstone at {@code timestamp}, under the same conditions as {@link #put}. */
   public static void delete(WriteBatch batch, Bytes key, long timestamp) {
-    writeVersion(batch, key, timestamp, null);
+    Bytes newestKey = VersionCodec.encodeNewestKey(key);
+    writeVersion(batch, newestKey, batch.get(newestKey), timestamp, null, 0);
+    // Every tombstone also has a history entry, because that is where garbage collection looks.
+    batch.putEarly(
+        VersionCodec.encodeHistoryKey(key, timestamp), VersionCodec.encodeVersion(timestamp, null));
   }
 
   /** Deletes all versions of all keys in {@code span}, for readers at every timestamp. */
@@ -131,50 +137,41 @@ public final class Mvcc {
   }
 
   private static void writeVersion(
-      WriteBatch batch, Bytes key, long timestamp, @Nullable Bytes value) {
-    replaceVersion(batch, key, timestamp, value, batch.get(VersionCodec.encodeNewestKey(key)));
-  }
-
-  private static void replaceVersion(
       WriteBatch batch,
-      Bytes key,
+      Bytes newestKey,
+      @Nullable Bytes previous,
       long timestamp,
       @Nullable Bytes value,
-      @Nullable Bytes previous) {
-    Invariants.check(timestamp > 0, "timestamp must be positive");
-    Bytes newestKey = VersionCodec.encodeNewestKey(key);
-    Bytes version = VersionCodec.encodeVersion(timestamp, value);
-
-    long previousTimestamp = previous == null ? 0 : VersionCodec.decodeTimestamp(previous);
-    if (timestamp >= previousTimestamp) {
-      batch.put(newestKey, version);
-    }
-    // Readers see no history entry at or above the timestamp of the stored newest version.
-    if (previous != null && timestamp > previousTimestamp) {
+      long threshold) {
+    Invariants.check(
+        timestamp >= (previous == null ? 1 : VersionCodec.decodeTimestamp(previous)),
+        "timestamp must be positive and not below a stored version");
+    Bytes chain =
+        previous == null || value == null
+            ? null
+            : VersionChain.tryExtend(previous, timestamp, value, threshold);
+    batch.put(newestKey, chain == null ? VersionCodec.encodeVersion(timestamp, value) : chain);
+    // Readers see no history entry at or above the oldest timestamp of the stored newest entry.
+    if (chain == null
+        && previous != null
+        && VersionChain.getOldestTimestamp(previous) < timestamp) {
       batch.putEarly(
-          VersionCodec.encodeHistoryKey(key, previousTimestamp),
+          VersionCodec.encodeHistoryKey(
+              VersionCodec.decodeNewestKey(newestKey), VersionChain.getOldestTimestamp(previous)),
           VersionCodec.encodeSuperseded(previous, timestamp));
-    }
-    if (timestamp < previousTimestamp) {
-      batch.put(
-          VersionCodec.encodeHistoryKey(key, timestamp),
-          VersionCodec.encodeSuperseded(version, previousTimestamp));
-    } else if (value == null) {
-      // Every tombstone also has a history entry, because that is where garbage collection looks.
-      batch.putEarly(VersionCodec.encodeHistoryKey(key, timestamp), version);
     }
   }
 
   static @Nullable Bytes resolveValue(StoreReader reader, Bytes key, Bytes newest, long timestamp) {
-    if (VersionCodec.decodeTimestamp(newest) <= timestamp) {
-      return VersionCodec.decodeValue(newest);
+    if (VersionChain.getOldestTimestamp(newest) <= timestamp) {
+      return VersionChain.decodeValue(newest, timestamp);
     }
     if (timestamp <= 0) {
       return null;
     }
     try (StoreIterator history =
         reader.openIterator(VersionCodec.getHistoryRange(key, timestamp), Direction.FORWARD)) {
-      return history.next() ? VersionCodec.decodeValue(history.getValue()) : null;
+      return history.next() ? VersionChain.decodeValue(history.getValue(), timestamp) : null;
     }
   }
 

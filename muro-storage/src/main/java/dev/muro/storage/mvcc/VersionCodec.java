@@ -11,17 +11,19 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes versions. In both sections a stored value is a kind byte, the timestamp and the user
- * value. A history key escapes each 0x00 of the user key as 0x00 0xFF and ends it with 0x00 0x01,
- * so that the versions of one key are contiguous, newest first. Since that key holds the version's
- * timestamp, a history value has that of a newer version instead, or its own if it is a tombstone.
+ * Encodes versions. In both sections a stored value is a kind byte, the timestamp, and the user
+ * value or a {@link VersionChain}. A history key escapes each 0x00 of the user key as 0x00 0xFF and
+ * ends it with 0x00 0x01, so that the versions of one key are contiguous, newest first. That key
+ * holds the timestamp of the entry's oldest version. Its value has that of the version that
+ * superseded the entry instead, or its own if it is a tombstone.
  */
 final class VersionCodec {
   private static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
   private static final byte TOMBSTONE_KIND = 0;
   private static final byte VALUE_KIND = 1;
-  private static final int HEADER_LENGTH = 1 + Long.BYTES;
+  static final byte CHAIN_KIND = 2;
+  static final int HEADER_LENGTH = 1 + Long.BYTES;
   private static final int HISTORY_SUFFIX_LENGTH = 2 + Long.BYTES;
 
   private VersionCodec() {}
@@ -42,7 +44,7 @@ final class VersionCodec {
   }
 
   static @Nullable BytesReader openValue(Bytes version) {
-    return isTombstone(version) ? null : openReader(version, HEADER_LENGTH);
+    return isTombstone(version) ? null : openReader(version, VersionChain.getValueOffset(version));
   }
 
   private static BytesReader openReader(Bytes bytes, int offset) {
@@ -123,16 +125,14 @@ final class VersionCodec {
   }
 
   static long decodeTimestamp(Bytes version) {
-    return (long) LONG_VIEW.get(version.unwrap(), 1);
+    return readLong(version, 1);
+  }
+
+  static long readLong(Bytes version, int offset) {
+    return (long) LONG_VIEW.get(version.unwrap(), offset);
   }
 
   static boolean isTombstone(Bytes version) {
     return version.unwrap()[0] == TOMBSTONE_KIND;
-  }
-
-  static @Nullable Bytes decodeValue(Bytes version) {
-    return isTombstone(version)
-        ? null
-        : Bytes.wrap(Arrays.copyOfRange(version.unwrap(), HEADER_LENGTH, version.length()));
   }
 }

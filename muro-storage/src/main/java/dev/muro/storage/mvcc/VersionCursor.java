@@ -54,7 +54,10 @@ public final class VersionCursor implements AutoCloseable {
     if (getNewestTimestamp() <= timestamp) {
       return VersionCodec.openValue(newest);
     }
-    Bytes value = history.findValue(copyKey(), timestamp);
+    Bytes value =
+        VersionChain.getOldestTimestamp(newest) <= timestamp
+            ? VersionChain.decodeValue(newest, timestamp)
+            : history.findValue(copyKey(), timestamp);
     return value == null ? null : new BytesReader(value);
   }
 

@@ -18,6 +18,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -46,25 +47,63 @@ final class MvccTest {
   }
 
   @Test
-  void readsMatchModelUnderUnorderedWritesAndGarbageCollection() {
-    for (long threshold = 0; threshold < 3000; threshold += 3) {
+  void readsMatchModelUnderWritesAndGarbageCollection() {
+    for (long now = 0; now < 6000; now += 3) {
+      // The retained period varies, so that chains are both pruned and filled.
+      long threshold = now - now % 1500 * 9 / 10;
       Garbage garbage = Garbage.find(store, drawSpan(), threshold, 1 + random.nextInt(50));
       WriteBatch writes = store.createBatch();
       for (int count = random.nextInt(6); count > 0; count--) {
-        writeVersion(writes, drawKey(), threshold + 1 + random.nextInt(20), random.nextInt(3) == 0);
+        writeVersion(
+            writes,
+            drawKey(),
+            now + 3 - count / 2,
+            random.nextInt(now % 3000 < 1500 ? 3 : 60) == 0,
+            threshold);
       }
       store.write(writes);
       WriteBatch deletions = store.createBatch();
       garbage.addDeletions(deletions);
       store.write(deletions);
 
-      long timestamp = threshold + random.nextInt(25);
+      long timestamp = random.nextLong(threshold, now + 5);
       Bytes key = drawKey();
       assertThat(Optional.ofNullable(Mvcc.get(store, key, timestamp).value()))
           .isEqualTo(readModel(key, timestamp));
       checkScan(drawSpan(), timestamp, Direction.FORWARD);
       checkScan(drawSpan(), timestamp, Direction.REVERSE);
+      checkCursor(timestamp);
     }
+  }
+
+  @Test
+  void smallChangesOfAWideValueNeedNoHistoryAndDoNotAccumulate() {
+    Bytes key = encodeNumber(1);
+    Bytes padding = Bytes.wrap(new byte[1000]);
+    LongFunction<Bytes> encodeRow =
+        number -> encodeNumber(number).concat(padding).concat(encodeNumber(-number));
+    for (long timestamp = 1; timestamp <= 1000; timestamp++) {
+      WriteBatch batch = store.createBatch();
+      Mvcc.put(batch, key, timestamp, encodeRow.apply(timestamp), timestamp - 5);
+      assertThat(batch.getSizeBytes()).isLessThan(1150);
+      store.write(batch);
+    }
+
+    assertThat(countStoreEntries()).isEqualTo(1);
+    for (long timestamp = 995; timestamp <= 1000; timestamp++) {
+      assertThat(Mvcc.get(store, key, timestamp))
+          .isEqualTo(new GetResult(encodeRow.apply(timestamp), 1000));
+    }
+  }
+
+  @Test
+  void chainHasItsStoredFormat() {
+    WriteBatch batch = store.createBatch();
+    Mvcc.put(batch, Bytes.of(7), 1, Bytes.of(0xA, 0xB, 0xC));
+    Mvcc.put(batch, Bytes.of(7), 2, Bytes.of(0xA, 0xD, 0xE, 0xC));
+
+    assertThat(batch.get(Bytes.of(4, 7)))
+        .hasToString("0200000000000000020d00000000000000010000000000000002040102010b0a0d0e0c");
   }
 
   @Test
@@ -77,7 +116,7 @@ final class MvccTest {
 
     WriteBatch batch = store.createBatch();
     for (Bytes key : keys) {
-      Mvcc.updateIfPresent(batch, key, 20, Bytes::successor);
+      Mvcc.updateIfPresent(batch, key, 20, Bytes::successor, 0);
       Mvcc.put(batch, key, 30, key);
       Mvcc.delete(batch, key, 40);
     }
@@ -118,7 +157,7 @@ final class MvccTest {
   void garbageCollectionLeavesOneEntryPerLiveKey() {
     WriteBatch writes = store.createBatch();
     for (long timestamp = 1; timestamp <= 500; timestamp++) {
-      writeVersion(writes, drawKey(), timestamp, random.nextBoolean());
+      writeVersion(writes, drawKey(), timestamp, random.nextBoolean(), 0);
     }
     store.write(writes);
 
@@ -148,7 +187,7 @@ final class MvccTest {
     store.write(deletions);
 
     assertThat(deletions.getPointWrites()).hasSizeLessThan(300);
-    assertThat(countStoreEntries()).isEqualTo(11);
+    assertThat(countStoreEntries()).isLessThanOrEqualTo(2);
     assertThat(Mvcc.get(store, hotKey, 4990).value()).isEqualTo(encodeNumber(4990));
   }
 
@@ -210,11 +249,40 @@ final class MvccTest {
     assertThat(actual).isEqualTo(direction == Direction.FORWARD ? expected : expected.reversed());
   }
 
-  private void writeVersion(WriteBatch batch, Bytes key, long timestamp, boolean tombstone) {
+  private void checkCursor(long timestamp) {
+    try (VersionCursor cursor = new VersionCursor(store, ALL_KEYS, timestamp)) {
+      while (cursor.next()) {
+        assertThat(
+                Optional.ofNullable(cursor.openValue())
+                    .map(value -> value.readRaw(value.remaining())))
+            .isEqualTo(readModel(cursor.copyKey(), timestamp));
+      }
+    }
+  }
+
+  /** Returns {@code value} with a few bytes changed, inserted or removed, or rarely a new value. */
+  private Bytes mutateValue(Bytes value) {
+    if (value.length() < 3 || random.nextInt(40) == 0) {
+      return drawBytes(random.nextInt(200));
+    }
+    int start = random.nextInt(value.length() - 2);
+    Bytes mutated =
+        value
+            .slice(0, start)
+            .concat(drawBytes(random.nextBoolean() ? 2 : random.nextInt(5)))
+            .concat(value.slice(start + 2, value.length()));
+    return random.nextInt(6) == 0 ? mutateValue(mutated) : mutated;
+  }
+
+  private void writeVersion(
+      WriteBatch batch, Bytes key, long timestamp, boolean tombstone, long threshold) {
     Optional<Bytes> value =
-        tombstone ? Optional.empty() : Optional.of(encodeNumber(random.nextLong()));
+        tombstone
+            ? Optional.empty()
+            : Optional.of(mutateValue(readModel(key, timestamp).orElse(Bytes.EMPTY)));
     value.ifPresentOrElse(
-        bytes -> Mvcc.put(batch, key, timestamp, bytes), () -> Mvcc.delete(batch, key, timestamp));
+        bytes -> Mvcc.put(batch, key, timestamp, bytes, threshold),
+        () -> Mvcc.delete(batch, key, timestamp));
     model.computeIfAbsent(key, _ -> new TreeMap<>()).put(timestamp, value);
   }
 
@@ -234,11 +302,15 @@ final class MvccTest {
   }
 
   private Bytes drawKey() {
-    byte[] key = new byte[random.nextInt(4)];
-    for (int index = 0; index < key.length; index++) {
-      key[index] = KEY_BYTES[random.nextInt(KEY_BYTES.length)];
+    return drawBytes(random.nextInt(4));
+  }
+
+  private Bytes drawBytes(int length) {
+    byte[] bytes = new byte[length];
+    for (int index = 0; index < length; index++) {
+      bytes[index] = KEY_BYTES[random.nextInt(KEY_BYTES.length)];
     }
-    return Bytes.wrap(key);
+    return Bytes.wrap(bytes);
   }
 
   private Span drawSpan() {
@@ -257,9 +329,9 @@ final class MvccTest {
     WriteBatch batch = store.createBatch();
     Mvcc.insert(batch, key, 1, Bytes.of(10));
     Mvcc.delete(batch, key, 2);
-    Mvcc.updateIfPresent(batch, key, 3, _ -> Bytes.of(30));
+    Mvcc.updateIfPresent(batch, key, 3, _ -> Bytes.of(30), 0);
     Mvcc.insert(batch, key, 4, Bytes.of(40));
-    Mvcc.updateIfPresent(batch, key, 5, value -> value.concat(value));
+    Mvcc.updateIfPresent(batch, key, 5, value -> value.concat(value), 0);
     store.write(batch);
 
     assertThat(

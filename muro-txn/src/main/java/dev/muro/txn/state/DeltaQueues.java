@@ -19,6 +19,7 @@ import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,10 +55,15 @@ public final class DeltaQueues {
 
   private final ValueTransformer transformer;
   private final LongFunction<Bytes> recordKeyEncoder;
+  private final LongSupplier collectionThreshold;
   private final Map<Bytes, KeyQueue> queues = new HashMap<>();
   private long lastSequence;
 
-  DeltaQueues(ValueTransformer transformer, LongFunction<Bytes> recordKeyEncoder) {
+  DeltaQueues(
+      ValueTransformer transformer,
+      LongFunction<Bytes> recordKeyEncoder,
+      LongSupplier collectionThreshold) {
+    this.collectionThreshold = collectionThreshold;
     this.transformer = transformer;
     this.recordKeyEncoder = recordKeyEncoder;
   }
@@ -174,6 +180,11 @@ public final class DeltaQueues {
 
   private void writeVersion(Bytes key, long timestamp, Bytes delta, WriteBatch batch) {
     // The key is absent only if its span was cleared, as when its table is dropped.
-    Mvcc.updateIfPresent(batch, key, timestamp, value -> transformer.applyDelta(value, delta));
+    Mvcc.updateIfPresent(
+        batch,
+        key,
+        timestamp,
+        value -> transformer.applyDelta(value, delta),
+        collectionThreshold.getAsLong());
   }
 }

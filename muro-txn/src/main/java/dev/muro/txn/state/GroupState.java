@@ -98,7 +98,9 @@ public final class GroupState {
       GroupId groupId, StoreReader store, ValueTransformer transformer, long nowNanos) {
     deltaQueues =
         new DeltaQueues(
-            transformer, sequence -> encodeNumberedKey(groupId, QUEUED_DELTA, sequence));
+            transformer,
+            sequence -> encodeNumberedKey(groupId, QUEUED_DELTA, sequence),
+            () -> getLimits().collectionThreshold());
     this.groupId = groupId;
     this.store = store;
     this.transformer = transformer;
@@ -347,7 +349,7 @@ public final class GroupState {
       } else if (write.kind() == Write.Kind.INSERT) {
         Mvcc.insert(batch, write.key(), timestamp, value);
       } else if (!write.isDelta()) {
-        Mvcc.put(batch, write.key(), timestamp, value);
+        Mvcc.put(batch, write.key(), timestamp, value, limits.collectionThreshold());
       }
     }
     limits = limits.raiseTimestamps(timestamp, timestamp);

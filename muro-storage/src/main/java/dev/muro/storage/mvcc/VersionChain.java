@@ -1,0 +1,112 @@
+package dev.muro.storage.mvcc;
+
+import static dev.muro.storage.mvcc.VersionCodec.HEADER_LENGTH;
+
+import dev.muro.common.Bytes;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stored version that also holds its predecessors, as patches. A small change of a row then
+ * writes one key, and leaves nothing to collect. See journal/version-layout.md.
+ *
+ * <pre>
+ * chain: header, length of the links (1), timestamp of the oldest version (8), links, user value
+ * link:  timestamp at which a version was superseded (8), length of the patch (1), patch
+ * </pre>
+ *
+ * <p>Links are newest first, and each {@link ValuePatch} turns a value into its predecessor.
+ */
+final class VersionChain {
+  /** A few numbers. Links stay until their key is written again, so larger ones would add up. */
+  private static final int MAX_PATCH_BYTES = 24;
+
+  /** Every read of the key copies the links. A full chain moves to history as one entry. */
+  private static final int MAX_LINKS_BYTES = 200;
+
+  private static final int OLDEST_TIMESTAMP_OFFSET = HEADER_LENGTH + 1;
+  private static final int LINKS_OFFSET = OLDEST_TIMESTAMP_OFFSET + Long.BYTES;
+  private static final int LINK_HEADER_LENGTH = Long.BYTES + 1;
+
+  private VersionChain() {}
+
+  /**
+   * Returns the newest version {@code previous} with {@code value} on top, without the versions
+   * that were superseded at or below {@code threshold}. Returns null if {@code previous} must move
+   * to history instead.
+   */
+  static @Nullable Bytes tryExtend(Bytes previous, long timestamp, Bytes value, long threshold) {
+    if (VersionCodec.isTombstone(previous)) {
+      return null;
+    }
+    int valueOffset = getValueOffset(previous);
+    Bytes patch = ValuePatch.tryCompute(value, previous, valueOffset, MAX_PATCH_BYTES);
+    if (patch == null) {
+      return null;
+    }
+    int retainedEnd = LINKS_OFFSET;
+    while (retainedEnd < valueOffset && VersionCodec.readLong(previous, retainedEnd) > threshold) {
+      retainedEnd = getLinkEnd(previous, retainedEnd);
+    }
+    int retainedLength = retainedEnd - LINKS_OFFSET;
+    int linksLength = LINK_HEADER_LENGTH + patch.length() + retainedLength;
+    if (linksLength > MAX_LINKS_BYTES) {
+      return null;
+    }
+    ByteBuffer chain =
+        ByteBuffer.allocate(LINKS_OFFSET + linksLength + value.length())
+            .put(VersionCodec.CHAIN_KIND)
+            .putLong(timestamp)
+            .put((byte) linksLength)
+            .putLong(
+                retainedEnd < valueOffset
+                    ? VersionCodec.readLong(previous, retainedEnd)
+                    : getOldestTimestamp(previous))
+            .putLong(timestamp)
+            .put((byte) patch.length())
+            .put(patch.unwrap());
+    if (retainedLength > 0) {
+      chain.put(previous.unwrap(), LINKS_OFFSET, retainedLength);
+    }
+    return Bytes.wrap(chain.put(value.unwrap()).array());
+  }
+
+  /** Returns the lowest timestamp at which the newest version {@code stored} answers a read. */
+  static long getOldestTimestamp(Bytes stored) {
+    return isChain(stored)
+        ? VersionCodec.readLong(stored, OLDEST_TIMESTAMP_OFFSET)
+        : VersionCodec.decodeTimestamp(stored);
+  }
+
+  /**
+   * Returns the value at {@code timestamp}, or null for a tombstone. {@code timestamp} may not be
+   * below the oldest version in {@code stored}.
+   */
+  static @Nullable Bytes decodeValue(Bytes stored, long timestamp) {
+    if (VersionCodec.isTombstone(stored)) {
+      return null;
+    }
+    int valueOffset = getValueOffset(stored);
+    Bytes value = stored.slice(valueOffset, stored.length());
+    int offset = LINKS_OFFSET;
+    while (offset < valueOffset && VersionCodec.readLong(stored, offset) > timestamp) {
+      int end = getLinkEnd(stored, offset);
+      value = ValuePatch.applyPatch(value, stored.slice(offset + LINK_HEADER_LENGTH, end));
+      offset = end;
+    }
+    return value;
+  }
+
+  /** Returns where the user value starts. It ends with {@code stored}. */
+  static int getValueOffset(Bytes stored) {
+    return isChain(stored) ? LINKS_OFFSET + (stored.get(HEADER_LENGTH) & 0xFF) : HEADER_LENGTH;
+  }
+
+  private static boolean isChain(Bytes stored) {
+    return stored.get(0) == VersionCodec.CHAIN_KIND;
+  }
+
+  private static int getLinkEnd(Bytes chain, int linkOffset) {
+    return linkOffset + LINK_HEADER_LENGTH + chain.get(linkOffset + Long.BYTES);
+  }
+}
