@@ -5,7 +5,6 @@ import dev.muro.common.NodeId;
 import dev.muro.net.TrafficClass;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
@@ -274,7 +273,11 @@ final class PeerLink {
 
   void recordPong(long pingSentNanos) {
     rttSamplesNanos[(int) (pongCount++ % RTT_SAMPLE_COUNT)] = System.nanoTime() - pingSentNanos;
-    rttNanos = Arrays.stream(rttSamplesNanos).limit(pongCount).min().orElseThrow();
+    long minNanos = Long.MAX_VALUE;
+    for (int index = 0; index < Math.min(pongCount, RTT_SAMPLE_COUNT); index++) {
+      minNanos = Math.min(minNanos, rttSamplesNanos[index]);
+    }
+    rttNanos = minNanos;
     recordReachability(true);
   }
 

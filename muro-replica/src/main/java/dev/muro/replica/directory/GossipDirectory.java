@@ -1,5 +1,6 @@
 package dev.muro.replica.directory;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.muro.common.Bytes;
@@ -7,6 +8,8 @@ import dev.muro.common.Codec;
 import dev.muro.common.Environment;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
+import dev.muro.common.SiteId;
+import dev.muro.net.PeerGrid;
 import dev.muro.net.Rpc;
 import dev.muro.net.Service;
 import dev.muro.net.TrafficClass;
@@ -25,6 +28,7 @@ import dev.muro.storage.Store;
 import dev.muro.storage.StoreKeys;
 import dev.muro.storage.WriteBatch;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -37,12 +41,18 @@ import org.jspecify.annotations.Nullable;
 /** The directory of one node: announcements, pull-based anti-entropy and a cache in the store. */
 public final class GossipDirectory implements GroupDirectory {
   private static final long REQUEST_TIMEOUT_NANOS = SECONDS.toNanos(1);
+
+  /** A write of the cache encodes all routes and flushes the store, so writes are spaced. */
+  private static final long CACHE_INTERVAL_NANOS_PER_GROUP = MILLISECONDS.toNanos(50);
+
   private static final Codec<Cache> CACHE_CODEC = Codec.ofStored(Cache.class);
   private static final Bytes CACHE_KEY = StoreKeys.encodeNodeKey(Bytes.ofUtf8("directory"));
 
   private final Environment environment;
   private final Store store;
-  private final List<NodeId> peers;
+  private final Transport transport;
+  private final PeerGrid grid;
+  private final List<NodeId> neighbors;
   private final RouteTable table;
   private final Rpc<Request, Response> rpc;
   private final List<Consumer<Layout>> listeners = new ArrayList<>();
@@ -51,17 +61,20 @@ public final class GossipDirectory implements GroupDirectory {
   private volatile Layout layout;
   private boolean notificationScheduled;
   private boolean cacheStale;
+  private long nextCacheWriteNanos = Long.MIN_VALUE;
 
   /** Creates a directory from {@code initialRoutes} and the cache in {@code store}. */
   public GossipDirectory(
       Environment environment,
       Transport transport,
       Store store,
-      List<NodeId> peers,
+      PeerGrid grid,
       List<GroupRoute> initialRoutes) {
     this.environment = environment;
     this.store = store;
-    this.peers = List.copyOf(peers);
+    this.transport = transport;
+    this.grid = grid;
+    neighbors = List.copyOf(grid.getNeighbors());
     table = new RouteTable(initialRoutes);
     Bytes cache = store.get(CACHE_KEY);
     if (cache != null) {
@@ -88,6 +101,9 @@ public final class GossipDirectory implements GroupDirectory {
           case GetDigest _ -> List.of();
           case Fetch fetch -> findNewerRoutes(fetch.knownVersions());
           case Announce announce -> {
+            for (NodeId node : announce.furtherReceivers()) {
+              rpc.send(node, new Announce(announce.routes(), List.of()), TrafficClass.CONTROL);
+            }
             mergeRoutesFrom(source, announce.routes());
             yield List.of();
           }
@@ -157,11 +173,22 @@ public final class GossipDirectory implements GroupDirectory {
     }
   }
 
-  /** Merges {@code routes} and sends them to every other node, without retries. */
+  /**
+   * Merges {@code routes} and sends them to every other node, without retries. In each site, one
+   * reachable neighbor forwards them to the nodes that are no neighbors.
+   */
   public void announceRoutes(List<GroupRoute> routes) {
     mergeRoutes(routes);
-    for (NodeId peer : peers) {
-      rpc.send(peer, new Announce(routes), TrafficClass.CONTROL);
+    Set<SiteId> coveredSites = new HashSet<>();
+    for (NodeId peer : neighbors) {
+      List<NodeId> furtherReceivers =
+          transport.isReachable(peer) && coveredSites.add(grid.getTopology().getSiteOf(peer))
+              ? grid.getSiteNodes(peer).stream()
+                  .filter(
+                      node -> !node.equals(grid.getSelf()) && !grid.getNeighbors().contains(node))
+                  .toList()
+              : List.of();
+      rpc.send(peer, new Announce(routes, furtherReceivers), TrafficClass.CONTROL);
     }
   }
 
@@ -207,12 +234,12 @@ public final class GossipDirectory implements GroupDirectory {
             });
   }
 
-  /** Compares digests with one random peer, and fetches from it if they differ. */
+  /** Compares digests with one random neighbor, and fetches from it if they differ. */
   public void runAntiEntropy() {
-    if (peers.isEmpty()) {
+    if (neighbors.isEmpty()) {
       return;
     }
-    NodeId peer = peers.get(environment.random().nextInt(peers.size()));
+    NodeId peer = neighbors.get(environment.random().nextInt(neighbors.size()));
     environment
         .loop()
         .detach(
@@ -225,12 +252,20 @@ public final class GossipDirectory implements GroupDirectory {
                     }));
   }
 
+  /** Like {@link #writeCache}, unless the last write was too recent. */
+  public boolean writeCacheIfDue() {
+    return environment.clock().getMonotonicNanos() >= nextCacheWriteNanos && writeCache();
+  }
+
   /** Writes the routes to the store if they have changed, and returns whether they had. */
   public boolean writeCache() {
     if (!cacheStale) {
       return false;
     }
     cacheStale = false;
+    nextCacheWriteNanos =
+        environment.clock().getMonotonicNanos()
+            + CACHE_INTERVAL_NANOS_PER_GROUP * layout.getRoutes().size();
     WriteBatch batch = store.createBatch();
     batch.put(CACHE_KEY, CACHE_CODEC.encode(new Cache(table.getNewestRoutes())));
     store.write(batch);

@@ -10,8 +10,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,23 +31,26 @@ final class RouteTable {
   /** For each group that no longer exists, a group that it was merged into. */
   private final Map<GroupId, GroupId> successors = new LinkedHashMap<>();
 
-  private final List<Span> keySpace;
+  /**
+   * The groups that have appeared, disappeared or changed their spans since the layout's spans did.
+   */
+  private final Set<GroupId> pendingIds = new LinkedHashSet<>();
+
   private Layout layout;
   private long digest;
-  private boolean consistent = true;
 
   /** Creates a table of {@code initialRoutes}, whose spans define the key space. */
   RouteTable(List<GroupRoute> initialRoutes) {
     initialRoutes.forEach(route -> newestRoutes.put(route.getGroupId(), route));
-    keySpace = SpanSets.normalize(collectSpans(initialRoutes));
+
     layout = new Layout(1, initialRoutes);
-    digest = computeDigest();
+    digest = initialRoutes.stream().mapToLong(RouteTable::hashVersion).sum();
   }
 
   /** Merges {@code routes}, and returns whether any of them was news. */
   boolean merge(List<GroupRoute> routes) {
     boolean changed = false;
-    boolean keepsSpans = consistent;
+    List<GroupRoute> changedRoutes = new ArrayList<>();
     for (GroupRoute route : routes) {
       if (isMerged(route.getGroupId())) {
         continue;
@@ -52,25 +58,41 @@ final class RouteTable {
       GroupRoute known = newestRoutes.get(route.getGroupId());
       GroupRoute merged = known == null ? route : selectNewest(known, route);
       if (!merged.equals(known)) {
-        newestRoutes.put(route.getGroupId(), merged);
-        for (GroupId mergedId : merged.descriptor().mergedGroups()) {
-          successors.put(mergedId, merged.getGroupId());
-          newestRoutes.remove(mergedId);
-        }
         changed = true;
-        keepsSpans &=
-            known != null && known.descriptor().spans().equals(merged.descriptor().spans());
+        putRoute(merged);
+        GroupRoute published = layout.findGroup(merged.getGroupId());
+        if (published != null && hasSameKeys(published.descriptor(), merged.descriptor())) {
+          changedRoutes.add(merged);
+        } else {
+          pendingIds.add(merged.getGroupId());
+          if (published != null) {
+            changedRoutes.add(
+                new GroupRoute(published.descriptor(), merged.leader(), merged.leaderTerm()));
+          }
+        }
       }
     }
     if (changed) {
-      digest = computeDigest();
-      if (keepsSpans && newestRoutes.size() == layout.getRoutes().size()) {
-        layout = layout.withRoutes(newestRoutes);
-      } else {
-        rebuildLayout();
-      }
+      layout = layout.withRoutes(changedRoutes);
+      publishPendingGroups();
     }
     return changed;
+  }
+
+  private void putRoute(GroupRoute route) {
+    digest += hashVersion(route) - hashVersion(newestRoutes.put(route.getGroupId(), route));
+    for (GroupId mergedId : route.descriptor().mergedGroups()) {
+      successors.put(mergedId, route.getGroupId());
+      digest -= hashVersion(newestRoutes.remove(mergedId));
+      if (layout.findGroup(mergedId) != null) {
+        pendingIds.add(mergedId);
+      }
+    }
+  }
+
+  private static boolean hasSameKeys(GroupDescriptor first, GroupDescriptor second) {
+    return first.spans().equals(second.spans())
+        && first.mergedGroups().equals(second.mergedGroups());
   }
 
   private static GroupRoute selectNewest(GroupRoute known, GroupRoute other) {
@@ -82,33 +104,26 @@ final class RouteTable {
     return new GroupRoute(descriptor, hint.leader(), hint.leaderTerm());
   }
 
-  private void rebuildLayout() {
-    consistent = partitionsKeySpace(newestRoutes.values());
-    if (consistent) {
-      layout = new Layout(layout.getVersion() + 1, newestRoutes.values());
-      return;
+  /** Publishes the pending groups if their newest spans partition their published ones. */
+  private void publishPendingGroups() {
+    List<GroupRoute> published =
+        pendingIds.stream().map(layout::findGroup).filter(Objects::nonNull).toList();
+    List<GroupRoute> newest =
+        pendingIds.stream().map(newestRoutes::get).filter(Objects::nonNull).toList();
+    if (!pendingIds.isEmpty() && isPartition(collectSpans(newest), collectSpans(published))) {
+      layout = layout.replaceGroups(pendingIds, newest);
+      pendingIds.clear();
     }
-    List<GroupRoute> routes = new ArrayList<>();
-    for (GroupRoute published : layout.getRoutes()) {
-      GroupRoute newest = newestRoutes.getOrDefault(published.getGroupId(), published);
-      boolean sameSpans = newest.descriptor().spans().equals(published.descriptor().spans());
-      routes.add(
-          sameSpans
-              ? newest
-              : new GroupRoute(published.descriptor(), newest.leader(), newest.leaderTerm()));
-    }
-    layout = new Layout(layout.getVersion() + 1, routes);
   }
 
-  private boolean partitionsKeySpace(Collection<GroupRoute> routes) {
-    List<Span> spans = collectSpans(routes);
+  private static boolean isPartition(List<Span> spans, List<Span> whole) {
     spans.sort(Comparator.comparing(Span::start));
     for (int index = 1; index < spans.size(); index++) {
       if (spans.get(index - 1).end().compareTo(spans.get(index).start()) > 0) {
         return false;
       }
     }
-    return SpanSets.normalize(spans).equals(keySpace);
+    return SpanSets.normalize(spans).equals(SpanSets.normalize(whole));
   }
 
   private static List<Span> collectSpans(Collection<GroupRoute> routes) {
@@ -123,7 +138,7 @@ final class RouteTable {
 
   /** Returns whether the layout shows all of the newest routes. */
   boolean isConsistent() {
-    return consistent;
+    return pendingIds.isEmpty();
   }
 
   /** Returns a hash of the versions of all routes. It does not depend on their order. */
@@ -131,13 +146,12 @@ final class RouteTable {
     return digest;
   }
 
-  private long computeDigest() {
-    long sum = 0;
-    for (GroupRoute route : newestRoutes.values()) {
-      long hash = mixBits(route.getGroupId().value());
-      sum += mixBits(mixBits(hash + route.descriptor().generation()) + route.leaderTerm());
+  private static long hashVersion(@Nullable GroupRoute route) {
+    if (route == null) {
+      return 0;
     }
-    return sum;
+    long hash = mixBits(route.getGroupId().value());
+    return mixBits(mixBits(hash + route.descriptor().generation()) + route.leaderTerm());
   }
 
   private static long mixBits(long value) {

@@ -89,11 +89,7 @@ final class AdminServer {
       case EstimateSizes(_, List<Span> spans) ->
           readStatistics(
               request,
-              () ->
-                  new Sizes(
-                      spans.stream()
-                          .map(span -> SpanStatistics.estimateSizeBytes(store, span))
-                          .toList()));
+              () -> new Sizes(spans.stream().map(context.spanSizes()::estimateSizeBytes).toList()));
       case SampleKeys(_, Span span, int count) ->
           readStatistics(request, () -> new Keys(SpanStatistics.sampleKeys(store, span, count)));
       case CheckMembership _ ->

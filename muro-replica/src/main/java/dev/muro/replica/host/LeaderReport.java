@@ -6,7 +6,6 @@ import dev.muro.common.GroupId;
 import dev.muro.common.Span;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupStatus;
-import dev.muro.storage.mvcc.SpanStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -72,7 +71,7 @@ final class LeaderReport {
           || nowNanos - estimate.timeNanos() >= REFRESH_INTERVAL_NANOS) {
         long sizeBytes = 0;
         for (Span span : group.spans()) {
-          sizeBytes += SpanStatistics.estimateSizeBytes(context.store(), span);
+          sizeBytes += context.spanSizes().estimateSizeBytes(span);
         }
         estimate = new Estimate(group.generation(), sizeBytes, nowNanos);
       }

@@ -18,6 +18,7 @@ record NodeContext(
     StoreFlusher flusher,
     BackgroundWork background,
     LoadPause loadPause,
+    SpanSizeCache spanSizes,
     Supplier<DiskSpace> diskSpace) {
 
   NodeId self() {

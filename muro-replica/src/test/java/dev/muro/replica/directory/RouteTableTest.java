@@ -6,10 +6,14 @@ import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
+import dev.muro.common.SpanSets;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupRoute;
 import dev.muro.replica.Layout;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 final class RouteTableTest {
@@ -45,6 +49,53 @@ final class RouteTableTest {
     assertThat(table.merge(List.of(WHOLE))).isFalse();
     assertThat(table.merge(List.of(createRoute(1, 0, 0, 10, 2)))).isTrue();
     assertThat(table.getLayout().locateKey(Bytes.of(3))).isEqualTo(createRoute(1, 1, 0, 4, 2));
+  }
+
+  @Test
+  void randomSplitsAndMergesConvergeInAnyOrderOfArrival() {
+    Random random = new Random(1);
+    for (int round = 0; round < 200; round++) {
+      List<GroupRoute> current = new ArrayList<>(List.of(WHOLE));
+      List<GroupRoute> announced = new ArrayList<>();
+      for (int step = 2; step < 30; step++) {
+        List<GroupRoute> changed = changeRandomGroup(current, step, random);
+        current.addAll(changed);
+        announced.addAll(changed);
+      }
+      Collections.shuffle(
+          announced.subList(random.nextInt(announced.size()), announced.size()), random);
+      RouteTable receiver = new RouteTable(List.of(WHOLE));
+      for (GroupRoute route : announced) {
+        receiver.merge(List.of(route));
+        List<Span> spans =
+            receiver.getLayout().getSegments().stream().map(Layout.Segment::span).toList();
+        assertThat(SpanSets.normalize(spans)).isEqualTo(WHOLE.descriptor().spans());
+        assertThat(spans.stream().mapToInt(span -> span.end().get(0) - span.start().get(0)).sum())
+            .isEqualTo(10);
+      }
+      RouteTable expected = new RouteTable(current);
+      assertThat(receiver.getLayout().getSegments()).isEqualTo(expected.getLayout().getSegments());
+      assertThat(receiver.getLayout().getRoutes()).isEqualTo(expected.getLayout().getRoutes());
+      assertThat(receiver.getDigest()).isEqualTo(expected.getDigest());
+      assertThat(receiver.isConsistent()).isTrue();
+    }
+  }
+
+  /** Removes one or two of {@code routes}, and returns their successors. */
+  private static List<GroupRoute> changeRandomGroup(
+      List<GroupRoute> routes, int step, Random random) {
+    GroupDescriptor group = routes.remove(random.nextInt(routes.size())).descriptor();
+    List<GroupRoute> successors = new ArrayList<>();
+    int start = group.spans().getLast().start().get(0);
+    List<Span> remainder = SpanSets.subtract(group.spans(), List.of(createSpan(start, start + 1)));
+    if (!remainder.isEmpty() && random.nextInt(4) > 0) {
+      successors.add(createRoute(step, 0, start, start + 1, 1));
+      group = group.withSpans(remainder);
+    } else if (!routes.isEmpty() && random.nextInt(3) == 0) {
+      group = group.withMergedGroup(routes.remove(random.nextInt(routes.size())).descriptor());
+    }
+    successors.add(new GroupRoute(group, new NodeId(step), step));
+    return successors;
   }
 
   /** The leader is the node whose number is {@code term}. */

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * more than a small part of it. All methods are blocking.
  */
 public final class SpanStatistics {
-  /** The store's estimate is too coarse below this size, and a scan takes about a millisecond. */
-  private static final long EXACT_SCAN_BYTES = 256 << 10;
+  /** The store's estimate is too coarse below this size. */
+  public static final long EXACT_SCAN_BYTES = 256 << 10;
 
   /** A sampled key may miss its quantile by this fraction of the distance between quantiles. */
   private static final int QUANTILE_TOLERANCE_DIVISOR = 4;
@@ -30,6 +30,11 @@ public final class SpanStatistics {
   private static final int MAX_BISECTION_DEPTH = 256;
 
   private SpanStatistics() {}
+
+  /** Returns the store's own estimate for {@code span}, which reads no rows. */
+  public static long estimateCoarseBytes(Store store, Span span) {
+    return store.estimateSizeBytes(VersionCodec.getNewestRange(span));
+  }
 
   /** Estimates the stored bytes of {@code span}. */
   public static long estimateSizeBytes(Store store, Span span) {
