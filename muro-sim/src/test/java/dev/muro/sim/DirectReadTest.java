@@ -63,6 +63,17 @@ class DirectReadTest {
   }
 
   @Test
+  void readStaysBelowAnUnappliedCommitOfItsKey() {
+    CompletableFuture<Long> transfer =
+        bank.runDeferredTransfer(HOME_LEADER, HOME_ACCOUNT, HOME_ACCOUNT + 1);
+    cluster.runFor(Duration.ofMillis(10));
+
+    assertThat(bank.readAccount(HOME_LEADER, HOME_ACCOUNT))
+        .isCompletedWithValueMatching(account -> account.version() == 0);
+    cluster.await(transfer);
+  }
+
+  @Test
   void onlyTheKeysOfAnUnresolvedPrepareNeedTheLoop() {
     cluster.await(bank.runTransfer(FAR_LEADER, FAR_ACCOUNT, HOME_ACCOUNT));
     cluster.runFor(Duration.ofMillis(1));

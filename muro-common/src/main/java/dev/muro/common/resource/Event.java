@@ -8,6 +8,9 @@ public enum Event {
   /** A round of a snapshot had to ask another node of the site. */
   NEIGHBOR_READS,
 
+  /** A round of a fresh snapshot had to go through the node loop. */
+  LOOP_READS,
+
   /** A mirror had the rows of a round that would otherwise have asked another node. */
   MIRROR_HITS,
 

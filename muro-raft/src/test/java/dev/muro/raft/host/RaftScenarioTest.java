@@ -367,6 +367,27 @@ final class RaftScenarioTest {
     assertThat(write).isCompletedWithValue(ProposalOutcome.APPLIED);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reservedLeaseDelaysTheNextTerm(boolean isTransfer) {
+    startCluster();
+    long nowNanos = cluster.getSimulation().getNode(A).getClock().getMonotonicNanos();
+    long term = getGroup(A).getTerm();
+    assertThat(getGroup(A).reserveLease(nowNanos + ofMillis(801).toNanos())).isFalse();
+    assertThat(getGroup(A).reserveLease(nowNanos + ofMillis(400).toNanos())).isTrue();
+
+    if (isTransfer) {
+      getGroup(A).transferLeadership(B);
+    } else {
+      getGroup(A).suspendApply();
+      getGroup(A).resumeApply();
+      getGroup(A).campaign();
+    }
+
+    assertThat(cluster.tryRunUntil(() -> getGroup(C).getTerm() > term, ofMillis(350))).isFalse();
+    cluster.runUntil(() -> getGroup(C).getTerm() > term, ofMillis(250));
+  }
+
   @Test
   void leaderReturnsQuicklyWhenTransferTargetDies() {
     startCluster();

@@ -28,8 +28,8 @@ public record MirrorBatch(
     @Nullable Lease lease,
     List<CacheEntry> entries) {
 
-  /** The keys and spans that one log entry writes. */
-  public record PendingWrite(long id, List<Bytes> keys, List<KeyRange> spans) {}
+  /** The keys and spans that one log entry writes, at or above {@code timestamp}. */
+  public record PendingWrite(long id, long timestamp, List<Bytes> keys, List<KeyRange> spans) {}
 
   /** The keys that a lease covers, and the schema versions that may read them. */
   public record Scope(GroupDescriptor descriptor, SchemaFences fences) {}

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>Admission takes a timestamp that the node's clock has reached, and then finds no pending
- *       write to the keys. So the store has each write that is acknowledged, or at or below it.
+ *       write to the keys, other than unapplied ones above it. So the store has each write that is
+ *       acknowledged, or at or below it.
  *   <li>The read takes the newest versions. One above the timestamp makes it give up.
  *   <li>Validation finds that each permit is unbroken and its lease valid. So no other node has
  *       written the keys, and this node has neither fenced nor dropped them.
@@ -76,7 +77,7 @@ final class DirectRead {
     // Only now: a write that an earlier check missed could lie below a later permit's timestamp.
     for (int index = 0; index < reads.size(); index++) {
       PendingKeys pending = admitted.get(index).permit().getPendingKeys();
-      if (pending.overlapsRange(KeyRange.ofRead(reads.get(index)))) {
+      if (pending.blocksRead(KeyRange.ofRead(reads.get(index)), timestamp)) {
         return false;
       }
     }

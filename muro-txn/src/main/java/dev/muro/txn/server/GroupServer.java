@@ -110,7 +110,7 @@ final class GroupServer implements ReplicaStateMachine {
   public void apply(long index, Bytes command, WriteBatch batch) {
     group.state().applyCommand(index, command, batch, group.node().getMonotonicNanos());
     if (leader != null) {
-      leader.getMirrors().recordBatch(batch);
+      leader.recordApplied(index, batch);
     }
   }
 

@@ -10,15 +10,17 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.locks.StampedLock;
 
 /**
- * An ordered multiset of keys for one writer and any number of readers, none of which blocks.
+ * An ordered multiset of keys with timestamps, for one writer and any number of readers, none of
+ * which blocks.
  *
  * <p>Short keys are stored inline in one sorted array, since a skip list follows four pointers per
  * comparison. A slot holds the key, zero padding, and the key's length in its last byte, so slots
- * have the order of their keys.
+ * have the order of their keys. The timestamp follows.
  */
 final class KeyMultiset {
-  private static final int SLOT_WORD_COUNT = 8;
-  private static final int SLOT_BYTES = SLOT_WORD_COUNT * Long.BYTES;
+  private static final int KEY_WORD_COUNT = 8;
+  private static final int KEY_BYTES = KEY_WORD_COUNT * Long.BYTES;
+  private static final int SLOT_WORD_COUNT = KEY_WORD_COUNT + 1;
 
   /** Bounds the bytes that an insertion or a removal moves. */
   private static final int MAX_SLOT_COUNT = 512;
@@ -33,12 +35,15 @@ final class KeyMultiset {
   private long[] slots = new long[SLOT_WORD_COUNT];
   private int slotCount;
 
-  /** The keys that are too long for a slot, or that were added while all slots were in use. */
+  /**
+   * The keys that are too long for a slot, or that were added while all slots were in use. They
+   * count at every timestamp.
+   */
   private final ConcurrentSkipListMap<Bytes, Integer> overflowCounts =
       new ConcurrentSkipListMap<>();
 
-  void addKey(Bytes key) {
-    if (key.length() >= SLOT_BYTES || slotCount == MAX_SLOT_COUNT) {
+  void addKey(Bytes key, long timestamp) {
+    if (key.length() >= KEY_BYTES || slotCount == MAX_SLOT_COUNT) {
       overflowCounts.merge(key, 1, Integer::sum);
       return;
     }
@@ -47,20 +52,27 @@ final class KeyMultiset {
     long[] words = end == slots.length ? Arrays.copyOf(slots, 2 * end) : slots;
     long stamp = lock.writeLock();
     System.arraycopy(words, offset, words, offset + SLOT_WORD_COUNT, end - offset);
-    for (int wordIndex = 0; wordIndex < SLOT_WORD_COUNT; wordIndex++) {
+    for (int wordIndex = 0; wordIndex < KEY_WORD_COUNT; wordIndex++) {
       words[offset + wordIndex] = encodeWord(key.unwrap(), wordIndex);
     }
+    words[offset + KEY_WORD_COUNT] = timestamp;
     slots = words;
     slotCount++;
     lock.unlockWrite(stamp);
   }
 
   /**
-   * Removes one occurrence of {@code key}. Slots are emptied first and also read first, so a reader
-   * cannot miss a key that has occurrences in both the slots and the overflow.
+   * Removes one occurrence of {@code key} with {@code timestamp}. Slots are emptied first and also
+   * read first, so a reader cannot miss a key that has occurrences in both the slots and the
+   * overflow.
    */
-  void removeKey(Bytes key) {
+  void removeKey(Bytes key, long timestamp) {
     int index = findCeilingIndex(slots, slotCount, key);
+    while (index < slotCount
+        && getTimestamp(slots, index) != timestamp
+        && compareSlot(slots, index, key) == 0) {
+      index++;
+    }
     if (index == slotCount || compareSlot(slots, index, key) != 0) {
       overflowCounts.computeIfPresent(key, (_, count) -> count == 1 ? null : count - 1);
       return;
@@ -74,13 +86,14 @@ final class KeyMultiset {
   }
 
   /**
-   * Returns whether {@code range} contains a key. Also returns true if every attempt to read
-   * overlaps a change, as when the writer is preempted during one. Thread-safe.
+   * Returns whether {@code range} contains a key up to {@code maxTimestamp}. Also returns true if
+   * every attempt to read overlaps a change, as when the writer is preempted during one.
+   * Thread-safe.
    */
-  boolean mayOverlapRange(KeyRange range) {
+  boolean mayOverlapRange(KeyRange range, long maxTimestamp) {
     for (int attempt = 0; attempt < MAX_READ_ATTEMPT_COUNT; attempt++) {
       long stamp = lock.tryOptimisticRead();
-      boolean overlaps = stamp != 0 && overlapsSlots(range);
+      boolean overlaps = stamp != 0 && overlapsSlots(range, maxTimestamp);
       if (lock.validate(stamp)) {
         return overlaps || overlapsOverflow(range);
       }
@@ -88,18 +101,26 @@ final class KeyMultiset {
     return true;
   }
 
-  private boolean overlapsSlots(KeyRange range) {
+  private boolean overlapsSlots(KeyRange range, long maxTimestamp) {
     long[] words = slots;
     // Before validation, the count may belong to a newer and longer array.
     int count = Math.min(slotCount, words.length / SLOT_WORD_COUNT);
-    int index = findCeilingIndex(words, count, range.start());
-    if (index == count) {
-      return false;
-    }
     Bytes end = range.end();
-    return end == null
-        ? compareSlot(words, index, range.start()) == 0
-        : compareSlot(words, index, end) < 0;
+    for (int index = findCeilingIndex(words, count, range.start()); index < count; index++) {
+      if (end == null
+          ? compareSlot(words, index, range.start()) != 0
+          : compareSlot(words, index, end) >= 0) {
+        return false;
+      }
+      if (getTimestamp(words, index) <= maxTimestamp) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static long getTimestamp(long[] words, int index) {
+    return words[index * SLOT_WORD_COUNT + KEY_WORD_COUNT];
   }
 
   private boolean overlapsOverflow(KeyRange range) {
@@ -122,7 +143,7 @@ final class KeyMultiset {
   }
 
   private static int compareSlot(long[] words, int index, Bytes key) {
-    for (int wordIndex = 0; wordIndex < SLOT_WORD_COUNT; wordIndex++) {
+    for (int wordIndex = 0; wordIndex < KEY_WORD_COUNT; wordIndex++) {
       long slotWord = words[index * SLOT_WORD_COUNT + wordIndex];
       long keyWord = encodeWord(key.unwrap(), wordIndex);
       if (slotWord != keyWord) {
@@ -143,8 +164,8 @@ final class KeyMultiset {
         word |= (key[index] & 0xFFL) << ((offset + Long.BYTES - 1 - index) * Byte.SIZE);
       }
     }
-    return wordIndex == SLOT_WORD_COUNT - 1
-        ? (word & ~0xFFL) | Math.min(key.length, SLOT_BYTES)
+    return wordIndex == KEY_WORD_COUNT - 1
+        ? (word & ~0xFFL) | Math.min(key.length, KEY_BYTES)
         : word;
   }
 }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class LeaderGate {
   private final GroupContext group;
   private final CeilingWait ceilingWait;
-  private final PendingWrites pendingWrites = new PendingWrites();
+  private final PendingWrites pendingWrites;
   private final DirectReadPermit permit;
   private final BooleanSupplier leaseCheck;
   private SchemaFences appendedFences;
@@ -44,12 +44,9 @@ final class LeaderGate {
     this.ceilingWait = ceilingWait;
     this.group = group;
     appendedFences = group.state().getFences();
+    pendingWrites = new PendingWrites(group.state().getPrepares());
     permit = new DirectReadPermit(group, pendingWrites.getKeys());
     leaseCheck = group.replica().createLeaseCheck();
-    group
-        .state()
-        .getPrepares()
-        .forEach(prepare -> getPendingWrites().addEntry(0, prepare.getCommand()));
   }
 
   PendingWrites getPendingWrites() {

@@ -1,5 +1,6 @@
 package dev.muro.txn.server;
 
+import dev.muro.common.Bytes;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.MirrorBatch;
 import java.util.List;
@@ -11,21 +12,35 @@ final class PendingKeys {
   private final KeyMultiset keys = new KeyMultiset();
   private final List<KeyRange> spans = new CopyOnWriteArrayList<>();
 
+  /** No client can know of a write above this timestamp that the store lacks. */
+  private volatile long votedTimestamp = Long.MAX_VALUE;
+
+  void setVotedTimestamp(long timestamp) {
+    votedTimestamp = timestamp;
+  }
+
   void addWrite(MirrorBatch.PendingWrite write) {
-    write.keys().forEach(keys::addKey);
+    for (Bytes key : write.keys()) {
+      keys.addKey(key, write.timestamp());
+    }
     if (!write.spans().isEmpty()) {
       spans.addAll(write.spans());
     }
   }
 
   void removeWrite(MirrorBatch.PendingWrite write) {
-    write.keys().forEach(keys::removeKey);
+    for (Bytes key : write.keys()) {
+      keys.removeKey(key, write.timestamp());
+    }
     write.spans().forEach(spans::remove);
   }
 
-  /** On another thread, a concurrent change can cause a false positive. */
-  boolean overlapsRange(KeyRange range) {
-    return keys.mayOverlapRange(range)
+  /**
+   * Returns whether a fresh read of {@code range} at {@code timestamp} may need one of the writes.
+   * On another thread, a concurrent change can cause a false positive.
+   */
+  boolean blocksRead(KeyRange range, long timestamp) {
+    return keys.mayOverlapRange(range, Math.max(timestamp, votedTimestamp))
         || (!spans.isEmpty() && spans.stream().anyMatch(range::overlaps));
   }
 }

@@ -7,8 +7,10 @@ import dev.muro.txn.protocol.MirrorBatch.PendingWrite;
 import dev.muro.txn.protocol.StagedSpan;
 import dev.muro.txn.protocol.Write;
 import dev.muro.txn.state.Command;
+import dev.muro.txn.state.UnresolvedPrepare;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,11 +35,23 @@ final class PendingWrites {
   /** {@code write} ends when the entry at {@code index} is applied. */
   private record Release(long index, PendingWrite write) {}
 
+  private record UnappliedPrepare(long index, long timestamp) {}
+
+  private final ArrayDeque<UnappliedPrepare> unappliedPrepares = new ArrayDeque<>();
   private final PendingKeys keys = new PendingKeys();
   private final Map<CommitId, PendingWrite> unresolved = new LinkedHashMap<>();
   private final ArrayDeque<Release> releases = new ArrayDeque<>();
   private @Nullable Listener listener;
   private long lastId;
+
+  /** Starts with the applied {@code prepares} of earlier terms. */
+  PendingWrites(Collection<UnresolvedPrepare> prepares) {
+    keys.setVotedTimestamp(0);
+    for (UnresolvedPrepare inherited : prepares) {
+      Command.Prepare command = inherited.getCommand();
+      unresolved.put(command.id(), addWrites(0, 0, command.writes(), command.stagedSpans()));
+    }
+  }
 
   PendingKeys getKeys() {
     return keys;
@@ -56,9 +70,14 @@ final class PendingWrites {
   void addEntry(long index, Command command) {
     switch (command) {
       case Command.Commit commit ->
-          releases.add(new Release(index, addWrites(index, commit.writes(), List.of())));
-      case Command.Prepare prepare ->
-          unresolved.put(prepare.id(), addWrites(index, prepare.writes(), prepare.stagedSpans()));
+          releases.add(
+              new Release(index, addWrites(index, commit.timestamp(), commit.writes(), List.of())));
+      case Command.Prepare prepare -> {
+        unresolved.put(
+            prepare.id(),
+            addWrites(index, prepare.timestamp(), prepare.writes(), prepare.stagedSpans()));
+        unappliedPrepares.add(new UnappliedPrepare(index, prepare.timestamp()));
+      }
       case Command.Resolve resolve -> {
         PendingWrite write = unresolved.remove(resolve.id());
         if (write != null) {
@@ -67,7 +86,7 @@ final class PendingWrites {
       }
       case Command.Clear clear ->
           releases.add(
-              new Release(index, addRanges(index, List.of(), KeyRange.ofSpans(clear.spans()))));
+              new Release(index, addRanges(index, 0, List.of(), KeyRange.ofSpans(clear.spans()))));
       // These change no user key, or only those of an unresolved prepare.
       case Command.Refuse _,
           Command.Advance _,
@@ -75,6 +94,13 @@ final class PendingWrites {
           Command.Stage _,
           Command.ApplyStaged _,
           Command.DiscardStaged _ -> {}
+    }
+  }
+
+  /** Must be called in the task that applies {@code index}, since a vote can follow at once. */
+  void recordApplied(long index) {
+    while (!unappliedPrepares.isEmpty() && unappliedPrepares.getFirst().index() <= index) {
+      keys.setVotedTimestamp(unappliedPrepares.removeFirst().timestamp());
     }
   }
 
@@ -89,22 +115,24 @@ final class PendingWrites {
     }
   }
 
-  private PendingWrite addWrites(long index, List<Write> writes, List<StagedSpan> stagedSpans) {
+  private PendingWrite addWrites(
+      long index, long timestamp, List<Write> writes, List<StagedSpan> stagedSpans) {
     if (writes.size() <= MAX_TRACKED_KEY_COUNT && stagedSpans.isEmpty()) {
       List<Bytes> writtenKeys = new ArrayList<>(writes.size());
       writes.forEach(write -> writtenKeys.add(write.key()));
-      return addRanges(index, writtenKeys, List.of());
+      return addRanges(index, timestamp, writtenKeys, List.of());
     }
     List<KeyRange> covering = new ArrayList<>();
     stagedSpans.forEach(staged -> covering.add(staged.toRange()));
     if (!writes.isEmpty()) {
       covering.add(new KeyRange(writes.getFirst().key(), writes.getLast().key().successor()));
     }
-    return addRanges(index, List.of(), covering);
+    return addRanges(index, timestamp, List.of(), covering);
   }
 
-  private PendingWrite addRanges(long index, List<Bytes> writtenKeys, List<KeyRange> spans) {
-    PendingWrite write = new PendingWrite(++lastId, writtenKeys, spans);
+  private PendingWrite addRanges(
+      long index, long timestamp, List<Bytes> writtenKeys, List<KeyRange> spans) {
+    PendingWrite write = new PendingWrite(++lastId, timestamp, writtenKeys, spans);
     keys.addWrite(write);
     if (listener != null) {
       listener.onWriteAdded(index, write);

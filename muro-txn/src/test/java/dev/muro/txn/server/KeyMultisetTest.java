@@ -23,10 +23,10 @@ class KeyMultisetTest {
         if (expected.isEmpty() || (expected.size() < targetSize) == (random.nextInt(4) > 0)) {
           key = createKey(random);
           expected.add(key);
-          multiset.addKey(key);
+          multiset.addKey(key, 1);
         } else {
           key = expected.remove(random.nextInt(expected.size()));
-          multiset.removeKey(key);
+          multiset.removeKey(key, 1);
         }
         Bytes other = createKey(random);
         for (KeyRange range :
@@ -36,7 +36,7 @@ class KeyMultisetTest {
                 new KeyRange(other, other.successor()),
                 new KeyRange(key.successor(), key.successor().concat(other)),
                 new KeyRange(Bytes.min(key, other), Bytes.max(key, other)))) {
-          assertThat(multiset.mayOverlapRange(range))
+          assertThat(multiset.mayOverlapRange(range, 1))
               .as("%s", range)
               .isEqualTo(expected.stream().anyMatch(range::containsKey));
         }
@@ -45,23 +45,39 @@ class KeyMultisetTest {
   }
 
   @Test
+  void ignoresOccurrencesAboveMaxTimestamp() {
+    KeyMultiset multiset = new KeyMultiset();
+    Bytes key = Bytes.of(2);
+    multiset.addKey(Bytes.of(1), 40);
+    List.of(10, 20, 30).forEach(timestamp -> multiset.addKey(key, timestamp));
+    multiset.addKey(Bytes.of(3), 5);
+
+    multiset.removeKey(key, 10);
+
+    for (KeyRange range : List.of(KeyRange.ofKey(key), new KeyRange(Bytes.of(1), Bytes.of(3)))) {
+      assertThat(multiset.mayOverlapRange(range, 19)).isFalse();
+      assertThat(multiset.mayOverlapRange(range, 20)).isTrue();
+    }
+  }
+
+  @Test
   void findsKeyWhileWriterMovesItsSlot() {
     Random random = new Random(2);
     KeyMultiset multiset = new KeyMultiset();
     Bytes key = Bytes.of(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 7);
-    multiset.addKey(key);
+    multiset.addKey(key, 1);
     List<Bytes> others = Stream.generate(() -> createKey(random)).limit(700).toList();
     CompletableFuture<Void> writer =
         CompletableFuture.runAsync(
             () -> {
               for (int round = 0; round < 300; round++) {
-                others.forEach(multiset::addKey);
-                others.forEach(multiset::removeKey);
+                others.forEach(other -> multiset.addKey(other, 2));
+                others.forEach(other -> multiset.removeKey(other, 2));
               }
             });
     int missCount = 0;
     do {
-      missCount += multiset.mayOverlapRange(KeyRange.ofKey(key)) ? 0 : 1;
+      missCount += multiset.mayOverlapRange(KeyRange.ofKey(key), 1) ? 0 : 1;
     } while (!writer.isDone());
     writer.join();
     assertThat(missCount).isZero();
