@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
  * What the queries of one node may use together.
  *
  * @param memory limits hash tables, sorts, buffered writes and exchange buffers
- * @param cpuPermits how many tasks of distributed queries compute at once
+ * @param cpuPermits how many tasks of distributed queries compute at once on an idle node
  * @param maxTaskCount how many such tasks may exist; each has a thread
  * @param javaCpuClock the CPU time of the node's Java threads in nanoseconds
  * @param queryCpuClock the part of it that distributed queries use
@@ -24,15 +24,11 @@ public record ExecutionLimits(
     this(new MemoryLedger(memoryBytes), cpuPermits, maxTaskCount, () -> 0, new QueryCpuClock());
   }
 
-  /** Returns limits that leave half of the cores to other work. */
+  /** Returns the limits for this process's cores. */
   public static ExecutionLimits createDefault(MemoryLedger memory) {
     Runtime runtime = Runtime.getRuntime();
     return new ExecutionLimits(
-        memory,
-        Math.max(1, runtime.availableProcessors() / 2),
-        128,
-        new JavaThreadCpuClock(),
-        new QueryCpuClock());
+        memory, runtime.availableProcessors(), 128, new JavaThreadCpuClock(), new QueryCpuClock());
   }
 
   /** Returns the heap that all queries may use together. */

@@ -80,6 +80,7 @@ public final class StatementPlan {
     for (PhysicalPlan.OperatorEstimate operator : physical.operators()) {
       hasLockingRead |=
           switch (operator.node()) {
+            case PlanNode.ReplicaScan scan -> addKeySpaces(scan.read(), null, keySpaceIds);
             case PlanNode.RangeScan scan -> addKeySpaces(scan.read(), null, keySpaceIds);
             case PlanNode.IndexSeek seek -> addKeySpaces(seek.read(), seek.access(), keySpaceIds);
             case PlanNode.LookupJoin join -> addKeySpaces(join.read(), join.access(), keySpaceIds);

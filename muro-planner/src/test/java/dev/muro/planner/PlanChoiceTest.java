@@ -12,6 +12,8 @@ import dev.muro.cost.Cost;
 import dev.muro.cost.CostModel;
 import dev.muro.cost.NetworkModel;
 import dev.muro.cost.Objective;
+import dev.muro.exec.plan.PlanNode;
+import dev.muro.exec.plan.Routing;
 import dev.muro.planner.physical.PhysicalPlan;
 import dev.muro.planner.physical.PlanningEnvironment;
 import dev.muro.planner.statistics.TableStatistics;
@@ -204,12 +206,32 @@ class PlanChoiceTest {
   }
 
   @Test
-  void smallTablesAreBroadcast() {
+  void smallTablesAreBroadcastUnlessEachSiteHasACopy() {
     cluster.setSettings(Map.of(QuerySettings.PARTIAL_AGGREGATION, "on"));
+    String sql =
+        "SELECT p.name, sum(balance) FROM accounts JOIN products p USING (product_id) %s GROUP BY 1";
+    assertThat(cluster.explain(sql.formatted("")))
+        .containsSubsequence(
+            "Partial Aggregate", "Hash Join", "Range Scan accounts", "Replica Scan products")
+        .doesNotContain("Broadcast");
+    assertThat(cluster.query(sql.formatted("")))
+        .containsExactlyInAnyOrder("p0|1250.00", "p1|1250.00", "p2|1250.00", "p3|1250.00");
     assertThat(
             cluster.explain(
-                "SELECT p.name, sum(balance) FROM accounts JOIN products p USING (product_id) GROUP BY 1"))
-        .containsSubsequence("Partial Aggregate", "Hash Join", "Range Scan accounts", "Broadcast");
+                "SELECT p.name, sum(balance) FROM accounts JOIN (SELECT * FROM products WHERE random() < 0.5) p USING (product_id) GROUP BY 1"))
+        .doesNotContain("Replica Scan products");
+
+    PhysicalPlan regional =
+        WhatIfPlanner.bind(
+                new RecordedStatement(sql.formatted(""), List.of(), cluster.evaluation.encode()),
+                cluster.getCatalog())
+            .orElseThrow()
+            .plan(createRegionalEnvironment(false));
+    assertThat(regional.operators())
+        .anyMatch(
+            operator ->
+                operator.node() instanceof PlanNode.Exchange exchange
+                    && exchange.routing() instanceof Routing.Broadcast);
   }
 
   @Test

@@ -24,9 +24,18 @@ final class ChunkQueue {
   /** Adds {@code newChunks}, and returns how many more tasks the caller must start. */
   synchronized int addChunks(List<Chunk> newChunks, int maxReaderCount) {
     newChunks.forEach(chunk -> chunks.put(chunk.id(), chunk));
-    int newReaderCount = Math.min(chunks.size(), maxReaderCount - readerCount);
+    int newReaderCount = Math.clamp(maxReaderCount - readerCount, 0, chunks.size());
     readerCount += newReaderCount;
     return newReaderCount;
+  }
+
+  /** Returns true, after which the calling task must end, unless it is the last one. */
+  synchronized boolean tryRemoveReader() {
+    if (readerCount == 1) {
+      return false;
+    }
+    readerCount--;
+    return true;
   }
 
   /** Removes and returns those of {@code chunkIds} that no task has begun. */

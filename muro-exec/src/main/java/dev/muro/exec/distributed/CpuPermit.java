@@ -8,8 +8,9 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One task's access to the node's permits to compute. With fewer permits than cores, analytic
- * queries leave cores to short transactions however many tasks they have. Not thread-safe.
+ * One task's access to the node's permits to compute. A loaded node has fewer permits than cores,
+ * so analytic queries leave cores to short transactions however many tasks they have. Not
+ * thread-safe.
  */
 final class CpuPermit {
   /** How long a task computes before it lets a waiting task run. */
@@ -67,7 +68,7 @@ final class CpuPermit {
   void yieldIfExpired() {
     pauseIfBusy();
     if (permits != null
-        && permits.hasWaiters()
+        && permits.isContended()
         && clock.getAsLong() - acquiredAtNanos > TIME_SLICE_NANOS) {
       release();
       acquire();

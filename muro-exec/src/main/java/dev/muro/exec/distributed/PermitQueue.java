@@ -19,10 +19,25 @@ final class PermitQueue {
 
   private final PriorityQueue<Waiter> waiters =
       new PriorityQueue<>(Comparator.comparingLong(Waiter::dueNanos));
+  private int permitCount;
+
+  /** Negative while more permits are held than exist. */
   private int freeCount;
 
   PermitQueue(int permitCount) {
+    this.permitCount = permitCount;
     freeCount = permitCount;
+  }
+
+  synchronized int getPermitCount() {
+    return permitCount;
+  }
+
+  /** Surplus permits are taken back as their holders release them. */
+  synchronized void setPermitCount(int newCount) {
+    freeCount += newCount - permitCount;
+    permitCount = newCount;
+    grantPermits();
   }
 
   /** Completes when a task that has computed for {@code workNanos} has a permit. */
@@ -40,15 +55,18 @@ final class PermitQueue {
   }
 
   synchronized void releasePermit() {
-    Waiter next = waiters.poll();
-    if (next == null) {
-      freeCount++;
-    } else {
-      next.grant().complete(true);
-    }
+    freeCount++;
+    grantPermits();
   }
 
-  synchronized boolean hasWaiters() {
-    return !waiters.isEmpty();
+  /** Returns whether a holder should release its permit at the end of its time slice. */
+  synchronized boolean isContended() {
+    return freeCount < 0 || !waiters.isEmpty();
+  }
+
+  private void grantPermits() {
+    for (; freeCount > 0 && !waiters.isEmpty(); freeCount--) {
+      waiters.remove().grant().complete(true);
+    }
   }
 }

@@ -2,25 +2,38 @@ package dev.muro.exec.distributed;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.muro.exec.exchange.Inbox;
 import dev.muro.exec.operator.OperatorFactory;
 import dev.muro.exec.operator.PlanCompiler;
+import dev.muro.exec.plan.PlanNode;
 import dev.muro.exec.plan.StagePlacement;
 import dev.muro.exec.schedule.Chunk;
 import dev.muro.exec.schedule.SplittableJoin;
 import dev.muro.exec.schedule.Stage;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one node's tasks of a stage that scans chunks, or that reads only exchanges. */
 final class StageWorker {
   /** Each run builds its own hash tables, so it must output this many times their input. */
-  private static final int MIN_OUTPUT_PER_BROADCAST_BYTE = 4;
+  private static final int MIN_OUTPUT_PER_INPUT_BYTE = 4;
+
+  /** A hash table takes about 80 bytes for a narrow row, which counts as 8 bytes of input. */
+  private static final int HEAP_BYTES_PER_INPUT_BYTE = 10;
+
+  /**
+   * Parallel tasks' hash tables may take this many channel buffers, or a quarter of the query
+   * memory.
+   */
+  private static final int MAX_TABLE_BUFFER_COUNT = 4;
 
   private final LocalQuery query;
   private final QueryGraph graph;
   private final Stage stage;
   private final OperatorFactory operators;
   private final ChunkQueue chunks = new ChunkQueue();
+  private final AtomicBoolean hasFirstTask = new AtomicBoolean();
   private final WorkClock clock = new WorkClock();
   private final @Nullable JoinSplitter splitter;
 
@@ -51,10 +64,9 @@ final class StageWorker {
 
   void addChunks(List<Chunk> newChunks) {
     query.prepareChunks(stage.getScanPlacement().keySpaceId(), newChunks);
-    // Parallel tasks would each hold a hash table of the stage's broadcast inputs.
-    int maxTaskCount =
-        graph.listInputs(stage.id()).isEmpty() ? query.getService().getCpuPermitCount() : 1;
-    for (int count = chunks.addChunks(newChunks, maxTaskCount); count > 0; count--) {
+    for (int count = chunks.addChunks(newChunks, query.getService().getCpuPermitCount());
+        count > 0;
+        count--) {
       query.startTask(clock, this::readChunks);
     }
   }
@@ -78,12 +90,43 @@ final class StageWorker {
   }
 
   private void readChunks(TaskThread thread) {
+    if (!stage.hasInputs()
+        || hasFirstTask.compareAndSet(false, true)
+        || awaitSmallInputs(thread)
+        || !chunks.tryRemoveReader()) {
+      readRuns(thread);
+    }
+  }
+
+  /** Returns whether each of the node's tasks may hold hash tables of the inputs. */
+  private boolean awaitSmallInputs(TaskThread thread) {
+    for (Stage input : graph.listInputs(stage.id())) {
+      Inbox inbox = query.getInbox(input.id());
+      thread.waitUntil(inbox, inbox::isComplete);
+    }
+    return countInputBytes() * HEAP_BYTES_PER_INPUT_BYTE * query.getService().getCpuPermitCount()
+        <= MAX_TABLE_BUFFER_COUNT * graph.getBufferBytes();
+  }
+
+  private long countInputBytes() {
+    return graph.listInputs(stage.id()).stream()
+            .map(input -> query.getInbox(input.id()))
+            .mapToLong(
+                inbox ->
+                    Math.max(
+                        inbox.getReceivedBytes(),
+                        Long.BYTES * inbox.getBacklog().receivedRowCount()))
+            .sum()
+        + stage.listReplicaScans().stream().mapToLong(PlanNode.ReplicaScan::outputBytes).sum();
+  }
+
+  private void readRuns(TaskThread thread) {
     while (true) {
       ChunkQueue.Run next = chunks.beginRun(clock::endSetup);
       if (next == null) {
         return;
       }
-      if (!graph.listInputs(stage.id()).isEmpty()) {
+      if (stage.hasInputs()) {
         clock.beginSetup();
       }
       OperatorRun run = new OperatorRun(query, stage.id(), thread);
@@ -102,13 +145,10 @@ final class StageWorker {
     if (!graph.isRedoable(stage.id())) {
       return Long.MAX_VALUE;
     }
-    long broadcastBytes = 0;
-    for (Stage input : graph.listInputs(stage.id())) {
-      broadcastBytes += query.getInbox(input.id()).getReceivedBytes();
-    }
+
     return Math.max(
         graph.getChannel(stage.id()).windowBytes() / 8,
-        MIN_OUTPUT_PER_BROADCAST_BYTE * broadcastBytes);
+        MIN_OUTPUT_PER_INPUT_BYTE * countInputBytes());
   }
 
   private void readInputs(TaskThread thread) {

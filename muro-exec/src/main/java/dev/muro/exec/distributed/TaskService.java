@@ -53,6 +53,9 @@ public final class TaskService implements AutoCloseable {
   /** A query that has not heard from its gateway for this long is cancelled. */
   private static final long EXPIRY_NANOS = 10_000_000_000L;
 
+  /** From this load of other work on, tasks get only half of the permits. */
+  private static final double MAX_IDLE_LOAD = 0.2;
+
   private static final long MIN_TICK_MILLIS = 40;
 
   /** Larger queries report less often, so that a gateway gets at most 4,000 reports a second. */
@@ -174,7 +177,7 @@ public final class TaskService implements AutoCloseable {
   }
 
   int getCpuPermitCount() {
-    return limits.cpuPermits();
+    return cpuPermits.getPermitCount();
   }
 
   CpuPermit createCpuPermit() {
@@ -390,6 +393,8 @@ public final class TaskService implements AutoCloseable {
   private void runMaintenance() {
     long nowNanos = System.nanoTime();
     loadMeter.updateLoad(nowNanos);
+    cpuPermits.setPermitCount(
+        getLoad() < MAX_IDLE_LOAD ? limits.cpuPermits() : Math.max(1, limits.cpuPermits() / 2));
     for (LocalQuery query : queries.values()) {
       if (!query.getId().gateway().equals(node.nodeId())
           && query.getNanosSinceRenewal() > EXPIRY_NANOS) {

@@ -21,10 +21,12 @@ final class WorkClock {
     }
   }
 
-  /** Counts the following time as setup instead of work. The stage must have only one task. */
+  /** Counts the following time as setup instead of work, until any task takes its first chunk. */
   synchronized void beginSetup() {
-    workBeforeSetupNanos = getTotalNanos();
-    isInSetup = true;
+    if (!isInSetup) {
+      workBeforeSetupNanos = getTotalNanos();
+      isInSetup = true;
+    }
   }
 
   synchronized void endSetup() {

@@ -11,6 +11,7 @@ final class GroupTable {
   private final TaskContext context;
   private final int level;
   private final KeyTable table;
+  private final KeyRuns runs;
   private final ColumnBatch keys;
   private final MemoryReservation memory;
   private @Nullable SpillPartitions partitions;
@@ -20,6 +21,7 @@ final class GroupTable {
     this.context = context;
     this.level = level;
     table = new KeyTable(keyWidth);
+    runs = new KeyRuns(keyWidth);
     keys = new ColumnBatch(keyWidth);
     memory = new MemoryReservation(context.memory());
   }
@@ -42,8 +44,11 @@ final class GroupTable {
       keys.setColumn(column, batch.getColumn(column));
     }
     keys.setRowCount(batch.getRowCount());
-    int[] keyIndexes = table.findKeys(keys, partitions == null);
-    for (int row = 0; partitions != null && row < batch.getRowCount(); row++) {
+    if (partitions == null) {
+      return runs.findKeys(table, keys, true);
+    }
+    int[] keyIndexes = table.findKeys(keys, false);
+    for (int row = 0; row < batch.getRowCount(); row++) {
       if (keyIndexes[row] == KeyTable.ABSENT) {
         partitions.addRow(batch, row, table.getRowHashes()[row]);
       }

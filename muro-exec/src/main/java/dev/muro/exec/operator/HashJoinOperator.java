@@ -178,7 +178,11 @@ final class HashJoinOperator implements ColumnOperator {
       return;
     }
     boolean isNullAware = node.specification().kind() == JoinKind.NULL_AWARE_ANTI && hasBuildRow;
+    boolean outputsUnmatchedRows = node.specification().kind().outputsProbeRow(false);
     for (; probeRow < probeBatch.getRowCount(); probeRow++) {
+      if (candidates[probeRow] == JoinTable.END && !outputsUnmatchedRows) {
+        continue;
+      }
       if (isNullAware && (hasNullBuildKey || JoinTable.containsNull(probeBatchKeys, probeRow))) {
         continue;
       }

@@ -104,10 +104,7 @@ final class JoinPairs {
 
   /** Adds the only candidate of each probe row of an inner join, unless it is negative. */
   void addOnlyCandidates(int[] candidates, int probeRowCount) {
-    if (probeRows.length < entryCount + probeRowCount) {
-      probeRows = Arrays.copyOf(probeRows, entryCount + probeRowCount + probeRowCount / 4);
-      buildRows = Arrays.copyOf(buildRows, probeRows.length);
-    }
+    reserveEntries(probeRowCount);
     int count = entryCount;
     for (int row = 0; row < probeRowCount; row++) {
       probeRows[count] = row;
@@ -115,6 +112,27 @@ final class JoinPairs {
       count += ~candidates[row] >>> 31;
     }
     entryCount = count;
+  }
+
+  /**
+   * Adds the only candidate of a range of probe rows. Returns false if each needs {@link #addPair}.
+   */
+  boolean tryAddOnlyCandidate(int probeStart, int probeEnd, int buildRow) {
+    if (tracksProbeRows) {
+      return false;
+    }
+    if (!kind.outputsPairs() && residual == null) {
+      buildMatches[buildRow] = true;
+      return true;
+    }
+    int count = probeEnd - probeStart;
+    reserveEntries(count);
+    for (int index = 0; index < count; index++) {
+      probeRows[entryCount + index] = probeStart + index;
+      buildRows[entryCount + index] = buildRow;
+    }
+    entryCount += count;
+    return true;
   }
 
   /** Records that {@code probeRow} has no further candidates. */
@@ -148,11 +166,15 @@ final class JoinPairs {
     return output;
   }
 
-  private void addEntry(int probeRow, int buildRow) {
-    if (entryCount == probeRows.length) {
-      probeRows = Arrays.copyOf(probeRows, 2 * entryCount);
-      buildRows = Arrays.copyOf(buildRows, 2 * entryCount);
+  private void reserveEntries(int count) {
+    if (probeRows.length < entryCount + count) {
+      probeRows = Arrays.copyOf(probeRows, (entryCount + count) / 2 * 3);
+      buildRows = Arrays.copyOf(buildRows, probeRows.length);
     }
+  }
+
+  private void addEntry(int probeRow, int buildRow) {
+    reserveEntries(1);
     probeRows[entryCount] = probeRow;
     buildRows[entryCount++] = buildRow;
   }

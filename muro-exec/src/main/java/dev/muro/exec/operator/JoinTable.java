@@ -23,6 +23,7 @@ final class JoinTable {
   /** The key of each row. */
   private final ColumnBatch keys;
 
+  private final KeyRuns probeRuns;
   private boolean hasDistinctKeys;
   private boolean hasDuplicateKeys;
 
@@ -41,6 +42,7 @@ final class JoinTable {
 
   JoinTable(int keyWidth, int rowWidth) {
     keys = new ColumnBatch(keyWidth);
+    probeRuns = new KeyRuns(keyWidth);
     rows = new ColumnBatch(rowWidth);
   }
 
@@ -109,7 +111,7 @@ final class JoinTable {
     }
     // Numerics of different scales can be equal, which only their hashes show.
     table = table == null ? buildHashTable() : table;
-    int[] found = table.findKeys(probeKeys, false);
+    int[] found = probeRuns.findKeys(table, probeKeys, false);
     if (firstRows.length > 0) {
       for (int row = 0; row < count; row++) {
         found[row] = found[row] == KeyTable.ABSENT ? END : firstRows[found[row]];

@@ -76,7 +76,7 @@ final class KeyTable {
             || (keys.getWidth() == 1
                 && isPlainLong(input.getColumn(0))
                 && (size() == 0 || isPlainLong(keys.getColumn(0))));
-    int pendingCount = probeFirstSlots(count, isHashExact, addsKeys);
+    int pendingCount = probeFirstSlots(input, isHashExact, addsKeys);
     for (int index = 0; index < pendingCount; index++) {
       int row = pendingRows[index];
       long hash = rowHashes[row];
@@ -99,14 +99,15 @@ final class KeyTable {
    * Resolves the rows whose key is in its first slot, lists the others in {@code pendingRows} and
    * returns their count. These loops have no branch on the data, so their cache misses overlap.
    */
-  private int probeFirstSlots(int count, boolean isHashExact, boolean addsKeys) {
+  private int probeFirstSlots(ColumnBatch input, boolean isHashExact, boolean addsKeys) {
+    int count = input.getRowCount();
     int mask = slots.length - 1;
     long indexMask = slots.length / 2 - 1L;
     for (int row = 0; row < count; row++) {
       rowSlots[row] = slots[(int) rowHashes[row] & mask];
     }
     int pendingCount = 0;
-    int inexact = isHashExact ? 0 : 1;
+    int inexact = isHashExact || tryMarkUnequalKeys(input) ? 0 : 1;
     int adding = addsKeys ? 1 : 0;
     for (int row = 0; row < count; row++) {
       int keyIndex = (int) (rowSlots[row] & indexMask) - 1;
@@ -118,6 +119,30 @@ final class KeyTable {
       pendingCount += (empty & adding) | (mismatch & ~empty);
     }
     return pendingCount;
+  }
+
+  /**
+   * Marks each element of {@code rowSlots} with another key as displaced, if longs identify the
+   * keys.
+   */
+  private boolean tryMarkUnequalKeys(ColumnBatch input) {
+    long displacement = slots.length / 2;
+    for (int column = 0; column < keys.getWidth(); column++) {
+      Vector stored = keys.getColumn(column);
+      Vector probed = input.getColumn(column);
+      if (!stored.isComparableByLong(probed)
+          || stored.getNulls() != null
+          || probed.getNulls() != null) {
+        return false;
+      }
+      long[] storedValues = stored.getLongs();
+      long[] values = probed.getLongs();
+      for (int row = 0; row < input.getRowCount(); row++) {
+        long difference = storedValues[Math.max(0, getKeyIndex(rowSlots[row]))] ^ values[row];
+        rowSlots[row] |= ((difference | -difference) >> 63) & displacement;
+      }
+    }
+    return true;
   }
 
   private int getKeyIndex(long element) {

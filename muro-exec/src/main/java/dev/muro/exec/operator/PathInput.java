@@ -56,6 +56,32 @@ final class PathInput {
     return compareSuffixes(keyBytes, keySlices[keyRow], otherBytes, otherSlice);
   }
 
+  /** Returns the end of the rows from {@code row} on that match {@code key}, as that row must. */
+  int findMatchEnd(byte[] key, int keyLength) {
+    int last = row;
+    int end = batch.getRowCount();
+    if (keyNulls != null) {
+      // NULL keys are not ordered.
+      return row + 1;
+    }
+    for (int step = 1; last + step < end; step *= 2) {
+      if (compareKey(last + step, key, keyLength) == 0) {
+        last += step;
+      } else {
+        end = last + step;
+      }
+    }
+    while (last + 1 < end) {
+      int middle = (last + end) >>> 1;
+      if (compareKey(middle, key, keyLength) == 0) {
+        last = middle;
+      } else {
+        end = middle;
+      }
+    }
+    return end;
+  }
+
   /** Moves to the start of the next batch, which invalidates the current one. */
   void readBatch() {
     ColumnBatch next = input.nextColumns();

@@ -169,10 +169,14 @@ final class PathJoinOperator implements ColumnOperator {
     pairs.resetBuildRows(groupEnd);
   }
 
-  /** Adds the candidates of the probe row, and of the following rows that repeat its key. */
+  /** Adds the candidates of the probe row, and of the following rows of the same parent. */
   private void joinGroup() {
+    int probeEnd = probe.findMatchEnd(groupKey, groupKeyLength);
+    if (groupEnd - groupStart == 1 && pairs.tryAddOnlyCandidate(probe.row, probeEnd, groupStart)) {
+      probe.row = probeEnd;
+      return;
+    }
     Vector keys = (isGroupCopied ? groupCopy : build.batch).getColumn(buildKeyColumn);
-    long probeKey = probe.keySlices[probe.row];
     do {
       while (candidate < groupEnd) {
         if (pairs.isFull()) {
@@ -185,9 +189,7 @@ final class PathJoinOperator implements ColumnOperator {
       }
       pairs.finishProbeRow(probe.row++);
       candidate = groupStart;
-    } while (probe.row < probe.batch.getRowCount()
-        && probe.keySlices[probe.row] == probeKey
-        && !probe.hasNullKey(probe.row));
+    } while (probe.row < probeEnd);
   }
 
   private boolean finishGroup() {

@@ -1,6 +1,9 @@
 package dev.muro.exec.operator;
 
+import dev.muro.catalog.StorageKeys;
+import dev.muro.common.Span;
 import dev.muro.exec.plan.PlanNode;
+import dev.muro.exec.plan.TableRead;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.expr.Evaluator;
 import dev.muro.types.expr.Expression;
@@ -13,6 +16,7 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -58,11 +62,9 @@ public final class PlanCompiler {
             new IndexSeekOperator(
                 context, read, access, expectedRows.evaluateInputRowCount(context.evaluation()));
       }
-      case PlanNode.RangeScan node -> {
-        CompiledRead read =
-            new CompiledRead(node.read(), node.read().table().getClusteredIndex(), false);
-        yield context -> new RangeScanOperator(context, node.read(), read);
-      }
+      case PlanNode.RangeScan node -> compileScan(node.read(), TaskHost::iterateSuffixRanges);
+      case PlanNode.ReplicaScan node ->
+          compileScan(node.read(), _ -> List.of(StorageKeys.ALL_SUFFIXES).iterator());
       case PlanNode.ValueRows node -> compileValues(node);
       case PlanNode.Series node -> {
         RowProjector bounds = new RowProjector(List.of(node.start(), node.stop(), node.step()));
@@ -120,6 +122,12 @@ public final class PlanCompiler {
         yield context -> context.host().openExchange(nodeId);
       }
     };
+  }
+
+  private static OperatorFactory compileScan(
+      TableRead read, Function<TaskHost, Iterator<Span>> ranges) {
+    CompiledRead compiled = new CompiledRead(read, read.table().getClusteredIndex(), false);
+    return context -> new RangeScanOperator(context, read, compiled, ranges.apply(context.host()));
   }
 
   private static OperatorFactory compileValues(PlanNode.ValueRows node) {

@@ -18,7 +18,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a table's rows in the task's suffix ranges: from column blocks where this node has a copy,
+ * Reads a table's rows in ascending suffix ranges: from column blocks where this node has a copy,
  * and through the table layer elsewhere. They are in storage key order if that key is an output.
  */
 final class RangeScanOperator implements ColumnOperator, TaskResource {
@@ -44,12 +44,13 @@ final class RangeScanOperator implements ColumnOperator, TaskResource {
 
   private Span remainder = new Span(Bytes.EMPTY, Bytes.EMPTY);
 
-  RangeScanOperator(TaskContext context, TableRead tableRead, CompiledRead read) {
+  RangeScanOperator(
+      TaskContext context, TableRead tableRead, CompiledRead read, Iterator<Span> ranges) {
     this.context = context;
     this.tableRead = tableRead;
     this.read = read;
     scan = read.getScan(context.evaluation());
-    ranges = context.host().iterateSuffixRanges();
+    this.ranges = ranges;
     memory = new MemoryReservation(context.memory());
     BlockSource source = context.host().getBlockSource();
     TableLayout layout = tableRead.table().layout();

@@ -13,7 +13,13 @@ public sealed interface PlanNode {
   /** Returns the direct inputs in traversal order. */
   default List<PlanNode> getInputs() {
     return switch (this) {
-      case IndexSeek _, RangeScan _, ValueRows _, Series _, SystemViewScan _, SharedScan _ ->
+      case IndexSeek _,
+          RangeScan _,
+          ReplicaScan _,
+          ValueRows _,
+          Series _,
+          SystemViewScan _,
+          SharedScan _ ->
           List.of();
       case With node -> List.of(node.definition(), node.body());
       case Filter node -> List.of(node.input());
@@ -49,6 +55,12 @@ public sealed interface PlanNode {
 
   /** Reads a table's rows in the task's suffix ranges, ordered if the storage key is an output. */
   record RangeScan(TableRead read) implements PlanNode {}
+
+  /**
+   * Reads a whole table in each task, from the copy on its node or in its site. It outputs about
+   * {@code outputBytes}.
+   */
+  record ReplicaScan(TableRead read, long outputBytes) implements PlanNode {}
 
   /** Rows of expressions without column references. */
   record ValueRows(List<List<Expression>> rows) implements PlanNode {}

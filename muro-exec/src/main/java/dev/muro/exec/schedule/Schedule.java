@@ -42,10 +42,7 @@ public record Schedule(
             case StagePlacement.AtSite(var site) -> listSiteNodes(site, context);
             case StagePlacement.AtData _ -> {
               ChunkAssignment assignment =
-                  assignChunks(
-                      stage.getScanPlacement(),
-                      !Stage.listStages(stage.exchange().input()).isEmpty(),
-                      context);
+                  assignChunks(stage.getScanPlacement(), stage.hasInputs(), context);
               schedule.chunksByStage.put(stage.id(), assignment);
               yield assignment.nodes();
             }

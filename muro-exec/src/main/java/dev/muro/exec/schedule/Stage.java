@@ -44,6 +44,22 @@ public record Stage(int id, PlanNode.Exchange exchange, int consumerStageId) {
         List.copyOf(parts));
   }
 
+  /** Returns the scans of whole tables that each run of this stage repeats. */
+  public List<PlanNode.ReplicaScan> listReplicaScans() {
+    List<PlanNode.ReplicaScan> scans = new ArrayList<>();
+    for (Member member : listMembers(exchange.input())) {
+      if (member.stageId() == ROOT_ID && member.node() instanceof PlanNode.ReplicaScan scan) {
+        scans.add(scan);
+      }
+    }
+    return scans;
+  }
+
+  /** Returns whether the stage reads anything but its own chunks. */
+  public boolean hasInputs() {
+    return !listStages(exchange.input()).isEmpty() || !listReplicaScans().isEmpty();
+  }
+
   /** Returns the stages of {@code plan}, each after the stages that it reads. */
   public static List<Stage> listStages(PlanNode plan) {
     List<Stage> stages = new ArrayList<>();

@@ -185,7 +185,7 @@ final class AccessPlanner {
         remoteBytes);
   }
 
-  private static BitSet toColumns(Relation.Table table, BitSet variables) {
+  static BitSet toColumns(Relation.Table table, BitSet variables) {
     return variables.get(table.firstVariable(), table.getKeyVariable());
   }
 

@@ -11,6 +11,7 @@ import dev.muro.exec.plan.CopyPreference;
 import dev.muro.exec.schedule.NodeLoads;
 import dev.muro.replica.GroupRoute;
 import dev.muro.replica.Layout;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -45,6 +46,42 @@ final class DataLocator {
   /** Returns the share of the rows of {@code table} in {@code keySpaceId} that each node leads. */
   Map<NodeId, Double> computeLeaderShares(TableDescriptor table, int keySpaceId) {
     return computeShares(table, List.of(keySpaceId), route -> List.of(route.leader()));
+  }
+
+  /** The shares of a table that a node stores itself, and that only other sites store. */
+  record Locality(double nodeShare, double remoteShare) {}
+
+  /**
+   * Returns where each of {@code readers} finds the rows of {@code table} in {@code keySpaceIds}.
+   */
+  List<Locality> listLocalities(
+      TableDescriptor table, List<Integer> keySpaceIds, Collection<NodeId> readers) {
+    ClusterTopology topology = environment.topology();
+    Map<NodeId, Double> nodeShares = new HashMap<>();
+    Map<SiteId, Double> siteShares = new HashMap<>();
+    for (int keySpaceId : keySpaceIds) {
+      computeGroupShares(table, keySpaceId)
+          .forEach(
+              (groupId, groupShare) -> {
+                double share = groupShare / keySpaceIds.size();
+                List<NodeId> voters =
+                    Objects.requireNonNull(environment.layout().findGroup(groupId))
+                        .descriptor()
+                        .voters();
+                voters.forEach(node -> nodeShares.merge(node, share, Double::sum));
+                voters.stream()
+                    .map(topology::getSiteOf)
+                    .distinct()
+                    .forEach(site -> siteShares.merge(site, share, Double::sum));
+              });
+    }
+    return readers.stream()
+        .map(
+            node ->
+                new Locality(
+                    Math.min(1, nodeShares.getOrDefault(node, 0.0)),
+                    Math.max(0, 1 - siteShares.getOrDefault(topology.getSiteOf(node), 0.0))))
+        .toList();
   }
 
   /** Returns the longest round trip between a copy that scans {@code keySpaceId} and its leader. */

@@ -107,6 +107,7 @@ final class JoinPlanner {
       if (!kind.preservesBuildSide()) {
         candidates.add(
             search.findBest(buildSide.candidates(), build -> planBroadcastJoin(probe, build)));
+        addReplicaJoin(probe, candidates);
       }
     }
     if (search.mode == Search.Mode.DISTRIBUTED
@@ -254,6 +255,27 @@ final class JoinPlanner {
             probe, copies, probe.getTaskCount(), probe.distribution(), estimateRows(probe, build)),
         JoinMethod.BROADCAST,
         Reduction.NONE);
+  }
+
+  private void addReplicaJoin(Candidate probe, List<Candidate> candidates) {
+    Relation.Table table = buildSide.table();
+    Candidate build =
+        table == null || probeKeys.isEmpty()
+            ? null
+            : ReplicaScanPlanner.planScan(
+                search, table, inputVariables, buildSide.rows(), probe.distribution());
+    if (build != null) {
+      candidates.add(
+          checkForcedChoices(
+              planHashJoin(
+                  probe,
+                  build,
+                  probe.getTaskCount(),
+                  probe.distribution(),
+                  estimateRows(probe, build)),
+              JoinMethod.COLOCATED,
+              Reduction.NONE));
+    }
   }
 
   /** Counts how {@code join} differs from the choices that the session forces. */

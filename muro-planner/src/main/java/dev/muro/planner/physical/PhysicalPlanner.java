@@ -157,6 +157,7 @@ public final class PhysicalPlanner {
     for (PhysicalPlan.OperatorEstimate operator : operators) {
       switch (operator.node()) {
         case PlanNode.RangeScan(var read) -> accesses.add(describeScan(read, result.search()));
+        case PlanNode.ReplicaScan(var read, _) -> accesses.add(describeScan(read, result.search()));
         case PlanNode.IndexSeek seek ->
             accesses.add(describeSeek(seek.read(), seek.access(), operator.rowCount()));
         case PlanNode.LookupJoin join ->

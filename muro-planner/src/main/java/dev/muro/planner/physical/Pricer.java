@@ -35,6 +35,8 @@ final class Pricer {
 
   private record DataKey(List<Integer> keySpaceIds, CopyPreference copies) {}
 
+  private record ReaderKey(List<Integer> keySpaceIds, Footprint readers) {}
+
   private final PlanningEnvironment environment;
   private final DataLocator locator;
   private final SiteId gatewaySite;
@@ -44,6 +46,7 @@ final class Pricer {
   private final Map<List<Footprint>, Footprint> unions = new HashMap<>();
   private final Map<SiteId, Footprint> footprintsBySite = new HashMap<>();
   private final Map<Route, RoutePrice> routePrices = new HashMap<>();
+  private final Map<ReaderKey, List<DataLocator.Locality>> localities = new HashMap<>();
   private final Footprint gateway;
 
   Pricer(PlanningEnvironment environment, DataLocator locator) {
@@ -82,6 +85,14 @@ final class Pricer {
   Footprint locateLeaders(TableDescriptor table, int keySpaceId) {
     return leadersByKeySpace.computeIfAbsent(
         keySpaceId, _ -> internFootprint(locator.computeLeaderShares(table, keySpaceId)));
+  }
+
+  /** See {@link DataLocator#listLocalities}. */
+  List<DataLocator.Locality> listLocalities(
+      TableDescriptor table, List<Integer> keySpaceIds, Footprint readers) {
+    return localities.computeIfAbsent(
+        new ReaderKey(keySpaceIds, readers),
+        _ -> locator.listLocalities(table, keySpaceIds, readers.getNodes()));
   }
 
   Footprint locateSite(SiteId site) {

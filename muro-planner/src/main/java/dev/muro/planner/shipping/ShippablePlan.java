@@ -70,7 +70,10 @@ public final class ShippablePlan {
           roundCount += countRounds(catalog, join.read().table(), join.access());
           addWithAncestors(catalog, join.read().table(), tables);
         }
-        case PlanNode.SystemViewScan _, PlanNode.RangeScan _, PlanNode.Exchange _ -> {
+        case PlanNode.SystemViewScan _,
+            PlanNode.RangeScan _,
+            PlanNode.ReplicaScan _,
+            PlanNode.Exchange _ -> {
           return null;
         }
         default -> {}
