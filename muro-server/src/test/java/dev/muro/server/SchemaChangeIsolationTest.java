@@ -1,6 +1,7 @@
 package dev.muro.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A transaction removes 100 from {@code pending} by a schema change and adds it to {@code archive},
@@ -73,6 +75,27 @@ class SchemaChangeIsolationTest extends ClusterTestBase {
     assertSqlState("40001", "INSERT INTO archive" + caseNumber + " VALUES (1, 100); COMMIT");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"BEGIN", "BEGIN READ ONLY"})
+  void openReaderDelaysNoRewriteAndKeepsItsSchema(String begin) throws SQLException {
+    createRelations(TABLE + "; CREATE INDEX amounts# ON pending# (amount)");
+    try (Connection reader = cluster.connect(1)) {
+      executeCase(reader, begin + "; SELECT 1");
+      executeCase(connection, "TRUNCATE archive#; INSERT INTO archive# VALUES (2, 5)");
+      assertThat(executeCase(reader, "SELECT amount FROM archive#")).containsExactly("5");
+
+      executeCase(connection, "DROP INDEX amounts#");
+      executeCase(connection, "ALTER TABLE pending# ADD note text");
+      executeCase(connection, "DELETE FROM pending#; CREATE TABLE later#" + COLUMNS);
+
+      assertThat(executeCase(reader, "SELECT * FROM pending# WHERE amount = 100"))
+          .isEqualTo(executeCase(reader, "SELECT 1, 100"));
+      assertThatThrownBy(() -> executeCase(reader, "SELECT * FROM later#"))
+          .isInstanceOfSatisfying(
+              SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("42P01"));
+    }
+  }
+
   private void createRelations(String setup) throws SQLException {
     caseNumber++;
     executeCase(connection, setup + "; CREATE TABLE archive#" + COLUMNS);
@@ -89,13 +112,16 @@ class SchemaChangeIsolationTest extends ClusterTestBase {
           .containsExactly("100");
     }
     executeCase(connection, change + "; COMMIT");
+    try (Connection lockingReader = readers.removeLast()) {
+      assertThat(executeCase(lockingReader, "SELECT amount FROM archive#")).isEmpty();
+    } catch (SQLException e) {
+      assertThat(e.getSQLState()).as(e.getMessage()).isEqualTo("40001");
+    }
     for (Connection reader : readers) {
       try (reader) {
-        assertThat(executeCase(reader, "SELECT amount FROM archive#"))
-            .as(READER_PREFIXES.get(readers.indexOf(reader)))
-            .isEmpty();
-      } catch (SQLException e) {
-        assertThat(e.getSQLState()).as(e.getMessage()).isEqualTo("40001");
+        assertThat(executeCase(reader, "SELECT amount FROM archive#")).isEmpty();
+        assertThat(executeCase(reader, "SELECT amount FROM pending#")).containsExactly("100");
+        executeCase(reader, "COMMIT");
       }
     }
   }

@@ -18,8 +18,9 @@ public interface EngineTransaction {
   StatementResult execute(PreparedStatement statement, StatementContext context);
 
   /**
-   * Binds {@code statement} to the schema that this transaction has changed. The result is never
-   * current, so it is not shared. Returns empty if the transaction has changed no schema.
+   * Binds {@code statement} to the schema that this transaction has changed, or to that of its
+   * snapshot. The result is never current, so it is not shared. Returns empty if the newest schema
+   * applies.
    */
   default Optional<PreparedStatement> prepareForOwnSchema(
       SourceStatement statement, List<SqlType> declaredParameterTypes) {

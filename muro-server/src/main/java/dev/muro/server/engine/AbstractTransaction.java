@@ -11,12 +11,18 @@ import dev.muro.pgwire.engine.RetryTransactionException;
 import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.pgwire.engine.TransactionOptions;
 import dev.muro.replica.GroupRoute;
+import dev.muro.server.schema.CatalogStore;
 import dev.muro.server.schema.OpenTransactions;
 import dev.muro.server.schema.StoredCatalog;
+import dev.muro.sql.ast.Statement;
+import dev.muro.sql.parser.SourceStatement;
 import dev.muro.txn.api.GroupUnavailableException;
+import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.StaleSchemaException;
+import dev.muro.types.SqlType;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +39,9 @@ abstract sealed class AbstractTransaction implements EngineTransaction
    * Makes rewrites wait for this transaction; null if a fence would only cause an unnoticed replay.
    */
   private OpenTransactions.@Nullable Registration registration;
+
+  /** The snapshot of all reads so far, if it is fresh for the catalog too. */
+  private @Nullable KvSnapshot catalogSnapshot;
 
   AbstractTransaction(EngineServices services, TransactionOptions options) {
     this.services = services;
@@ -58,6 +67,89 @@ abstract sealed class AbstractTransaction implements EngineTransaction
       registration = services.rewrites().getOpenTransactions().register(options.readOnly());
     }
     schema = registration.getSchema();
+    return schema;
+  }
+
+  /** Lets the next statement choose the catalog. The transaction must not have read a table. */
+  final void unpinSchema() {
+    unregisterTransaction();
+    registration = null;
+    schema = null;
+  }
+
+  /**
+   * Keeps schema changes from failing the reads of {@code snapshot}, which is still unused.
+   *
+   * @return false if a change was about to fence it. Then {@code discard} has run, and the
+   *     statement must start again with the new catalog
+   */
+  final boolean protectSnapshot(KvSnapshot snapshot, Runnable discard) {
+    if (registration == null) {
+      return true;
+    }
+    long neededVersion = registration.protectSnapshot(snapshot.getTimestamp());
+    if (!snapshot.isStale() && neededVersion > registration.getSchema().catalog().version()) {
+      discard.run();
+      unpinSchema();
+      services.catalogStore().awaitVersion(neededVersion);
+      return false;
+    }
+    if (!options.singleStatement()
+        && !(options.readOnly() && options.maxStaleness().isPositive())) {
+      catalogSnapshot = snapshot;
+    }
+    return true;
+  }
+
+  /**
+   * Binds the query {@code source} to the catalog of this transaction, which has only read. Returns
+   * empty if that is the newest catalog, or if only a retry can tell the query's outcome.
+   */
+  final Optional<PreparedStatement> prepareForSnapshot(
+      SourceStatement source, List<SqlType> declaredTypes) {
+    StoredCatalog pinned = schema;
+    if (pinned == null
+        || pinned.catalog().version() == services.catalogStore().getCache().getCatalog().version()
+        || !(source.syntax() instanceof Statement.Select)) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(new CompiledStatement(services, source, declaredTypes, pinned));
+    } catch (MuroException _) {
+      // The pinned catalog may have been outdated when the snapshot began.
+      return catalogSnapshot == null
+          ? Optional.empty()
+          : Optional.of(
+              new CompiledStatement(services, source, declaredTypes, adoptSnapshotSchema()));
+    }
+  }
+
+  /** Fails unless {@code statement} has the views that this transaction must see. Blocks. */
+  final void confirmViews(CompiledStatement statement) {
+    CatalogStore store = services.catalogStore();
+    if (catalogSnapshot != null && statement.hasViewsOf(store.readCatalogAt(catalogSnapshot))) {
+      return;
+    }
+    store.refreshCache();
+    if (catalogSnapshot != null || !statement.hasViewsOf(store.getCache().getCurrent())) {
+      throw new RetryTransactionException("a view changed during the transaction");
+    }
+  }
+
+  /** Declares that the transaction no longer reads only a snapshot. */
+  final void recordLocks() {
+    catalogSnapshot = null;
+    updateRegistration(OpenTransactions.Registration::recordLocks);
+  }
+
+  /** Earlier reads agree with that catalog, since no fence has rejected them. */
+  private StoredCatalog adoptSnapshotSchema() {
+    StoredCatalog exact =
+        services.catalogStore().readCatalogAt(Objects.requireNonNull(catalogSnapshot));
+    if (exact.catalog().version() > Objects.requireNonNull(schema).catalog().version()) {
+      schema = exact;
+      updateRegistration(current -> current.setSchema(exact));
+    }
     return schema;
   }
 

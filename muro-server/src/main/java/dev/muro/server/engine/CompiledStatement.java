@@ -172,12 +172,9 @@ final class CompiledStatement implements PreparedStatement {
     return !views.isEmpty() && !views.stream().allMatch(view -> readsTableOf(plan, view));
   }
 
-  /** Fails if one of the statement's views has changed. Blocks on the system group. */
-  void checkViewsAreCurrent() {
-    services.catalogStore().refreshCache();
-    if (!services.catalogStore().getCache().getCatalog().views().values().containsAll(views)) {
-      throw new RetryTransactionException("a view changed during the transaction");
-    }
+  /** Returns whether {@code other} defines the statement's views as its own catalog does. */
+  boolean hasViewsOf(StoredCatalog other) {
+    return other.catalog().views().values().containsAll(views);
   }
 
   private boolean readsTableOf(StatementPlan plan, ViewDescriptor view) {

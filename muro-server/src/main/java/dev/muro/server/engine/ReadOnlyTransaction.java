@@ -13,10 +13,13 @@ import dev.muro.pgwire.engine.TransactionOptions;
 import dev.muro.planner.StatementPlan;
 import dev.muro.server.schema.OpenTransactions;
 import dev.muro.server.schema.StoredCatalog;
+import dev.muro.sql.parser.SourceStatement;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.UnprovenAgeException;
+import dev.muro.types.SqlType;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction that reads one snapshot and takes no locks. */
@@ -43,6 +46,12 @@ final class ReadOnlyTransaction extends AbstractTransaction {
     }
   }
 
+  @Override
+  public Optional<PreparedStatement> prepareForOwnSchema(
+      SourceStatement statement, List<SqlType> declaredParameterTypes) {
+    return prepareForSnapshot(statement, declaredParameterTypes);
+  }
+
   private ResultCursor openCursor(CompiledStatement statement, StatementContext context) {
     StatementPlan plan = statement.getPlan(false, context.getEvaluationContext());
     if (options.singleStatement() && plan.needsFixedSnapshot()) {
@@ -59,19 +68,24 @@ final class ReadOnlyTransaction extends AbstractTransaction {
           services.queries().executeAlone(plan, context.getEvaluationContext(), cancellationCheck);
       if (options.singleStatement()) {
         updateRegistration(OpenTransactions.Registration::recordTimestamp);
+      } else if (snapshot == null) {
+        unpinSchema();
       }
       return cursor;
     }
     if (snapshot == null) {
+      Span blockSpan = options.maxStaleness().isZero() ? Span.ALL : Span.USER;
       snapshot =
           openSnapshot(
               statement.getSchema(),
-              options.singleStatement() ? plan.getReadSpans() : List.of(Span.USER));
-      updateRegistration(OpenTransactions.Registration::recordTimestamp);
+              options.singleStatement() ? plan.getReadSpans() : List.of(blockSpan));
+      if (!protectSnapshot(snapshot, this::discardSnapshot)) {
+        return openCursor(pinSchema(statement), context);
+      }
     }
     if (hasUnfencedViews) {
       // A change that this check misses commits above the timestamp that is already chosen.
-      statement.checkViewsAreCurrent();
+      confirmViews(statement);
     }
     if (snapshot.isStale()) {
       context.reportStaleRead(Instant.EPOCH.plusNanos(snapshot.getTimestamp()));
@@ -116,8 +130,13 @@ final class ReadOnlyTransaction extends AbstractTransaction {
   @Override
   public void rollback() {
     unregisterTransaction();
+    discardSnapshot();
+  }
+
+  private void discardSnapshot() {
     if (snapshot != null) {
       snapshot.close();
+      snapshot = null;
     }
   }
 }

@@ -20,7 +20,6 @@ import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.pgwire.engine.TransactionOptions;
 import dev.muro.planner.StatementPlan;
 import dev.muro.server.schema.BulkLoad;
-import dev.muro.server.schema.OpenTransactions;
 import dev.muro.server.schema.SchemaChanger;
 import dev.muro.server.schema.SchemaTransaction;
 import dev.muro.server.schema.StoredCatalog;
@@ -36,6 +35,7 @@ import dev.muro.txn.api.ReadPolicy;
 import dev.muro.txn.api.StaleSchemaException;
 import dev.muro.types.SqlType;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -107,11 +107,21 @@ final class ReadWriteTransaction extends AbstractTransaction {
       long startedAtNanos = services.clock().getMonotonicNanos();
       StatementPlan plan = statement.getPlan(true, context.getEvaluationContext());
       ReadPolicy policy = readPolicies.startQuery(statement, plan);
+      boolean opensSnapshot = policy == ReadPolicy.SNAPSHOT && transaction == null;
+      if (opensSnapshot && plan.getReadSpans().isEmpty() && !statement.hasUnfencedViews(plan)) {
+        return createResult(statement, startedAtNanos, executeWithoutTables(statement, context));
+      }
       KvTransaction current = beginStatement(statement, context, policy);
+      if (opensSnapshot
+          && !protectSnapshot(
+              Futures.await(current.shareSnapshot(List.of())), this::discardUnusedTransaction)) {
+        readPolicies.endQuery();
+        return execute(prepared, context);
+      }
       // A transaction with schema changes has locked the catalog, and may have views of its own.
       if (schemaChanges == null && statement.hasUnfencedViews(plan)) {
         services.catalogStore().readVersion(current);
-        statement.checkViewsAreCurrent();
+        confirmViews(statement);
       }
       if (beginsDeferredWrites && schemaChanges == null) {
         deferredWrites = current.beginDeferredWrites();
@@ -133,6 +143,22 @@ final class ReadWriteTransaction extends AbstractTransaction {
     } catch (MuroException e) {
       throw translateError(e);
     }
+  }
+
+  private ResultCursor executeWithoutTables(CompiledStatement statement, StatementContext context) {
+    unpinSchema();
+    return services
+        .queries()
+        .executeAlone(
+            statement.getPlan(false, context.getEvaluationContext()),
+            context.getEvaluationContext(),
+            context.getCancellation()::throwIfCancelled);
+  }
+
+  private void discardUnusedTransaction() {
+    Objects.requireNonNull(transaction).rollback();
+    transaction = null;
+    initialSavepoint = null;
   }
 
   /**
@@ -197,6 +223,9 @@ final class ReadWriteTransaction extends AbstractTransaction {
   @Override
   public Optional<PreparedStatement> prepareForOwnSchema(
       SourceStatement statement, List<SqlType> declaredParameterTypes) {
+    if (!readPolicies.isLocking()) {
+      return prepareForSnapshot(statement, declaredParameterTypes);
+    }
     return Optional.ofNullable(schemaChanges)
         .map(
             changes ->
@@ -251,7 +280,7 @@ final class ReadWriteTransaction extends AbstractTransaction {
     transaction.setReadPolicy(policy);
     updateRegistration(registration -> registration.recordRelations(statement.getRelationNames()));
     if (policy == ReadPolicy.LOCK) {
-      updateRegistration(OpenTransactions.Registration::recordLocks);
+      recordLocks();
     }
     if (needsInitialSavepoint && initialSavepoint == null) {
       initialSavepoint = transaction.createSavepoint();

@@ -16,10 +16,12 @@ import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadRequest;
+import dev.muro.txn.api.ReadResult;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,10 +37,10 @@ import org.slf4j.LoggerFactory;
  * version with the old content.
  */
 public final class CatalogStore {
-  /** A new catalog, and the keys at which older versions must no longer be used. */
-  record Change(StoredCatalog result, List<Span> fencedSpans) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(CatalogStore.class);
+  private static final List<ReadRequest> CATALOG_READ =
+      List.of(new ReadRequest.Get(SystemKeys.CATALOG));
 
   private final KvClient client;
   private final CatalogCache cache;
@@ -100,38 +102,37 @@ public final class CatalogStore {
     try {
       changeCatalog(
           stored ->
-              new Change(
-                  stored.catalog().version() < fencedVersion
-                      ? stored.withCatalog(stored.catalog().incrementVersion())
-                      : stored,
-                  List.of()));
+              stored.catalog().version() < fencedVersion
+                  ? stored.withCatalog(stored.catalog().incrementVersion())
+                  : stored);
     } catch (MuroException e) {
       throw toNotApplied(e, "the catalog to obtain version " + fencedVersion);
     }
   }
 
   /** Applies {@code operation}, which may run more than once, to the newest catalog. */
-  Change changeCatalog(Function<StoredCatalog, Change> operation) {
+  StoredCatalog changeCatalog(Function<StoredCatalog, StoredCatalog> operation) {
     return changeCatalogAndKeys((stored, _) -> operation.apply(stored));
   }
 
   /** As {@link #changeCatalog}; {@code operation} can write system keys in the same transaction. */
-  Change changeCatalogAndKeys(BiFunction<StoredCatalog, KvTransaction, Change> operation) {
-    Transactions.Committed<Change> committed =
+  StoredCatalog changeCatalogAndKeys(
+      BiFunction<StoredCatalog, KvTransaction, StoredCatalog> operation) {
+    Transactions.Committed<StoredCatalog> committed =
         Transactions.runWithRetries(
             client,
             KvClient.ANY_SCHEMA_VERSION,
             attempt -> {
               StoredCatalog previous = lockCatalog(attempt);
-              Change change = operation.apply(previous, attempt);
-              if (change.result().catalog().version() > previous.catalog().version()) {
-                writeChange(attempt, change);
+              StoredCatalog changed = operation.apply(previous, attempt);
+              if (changed.catalog().version() > previous.catalog().version()) {
+                writeCatalog(attempt, changed);
               } else {
                 requireMajority(attempt, previous);
               }
-              return change;
+              return changed;
             });
-    announceCatalog(committed.value().result(), committed.timestamp());
+    announceCatalog(committed.value(), committed.timestamp());
     return committed.value();
   }
 
@@ -142,8 +143,8 @@ public final class CatalogStore {
 
   /** Returns the newest catalog, which {@code transaction} then holds exclusively. */
   StoredCatalog lockCatalog(KvTransaction transaction) {
-    List<ReadRequest> request = List.of(new ReadRequest.Get(SystemKeys.CATALOG));
-    return decodeCatalog(Futures.await(transaction.readForUpdate(request)).getFirst().getValue());
+    return decodeCatalog(
+        Futures.await(transaction.readForUpdate(CATALOG_READ)).getFirst().getValue());
   }
 
   /**
@@ -157,17 +158,9 @@ public final class CatalogStore {
     transaction.put(SystemKeys.CATALOG_VERSION, new BytesWriter().writeLong(version).toBytes());
   }
 
-  /** Fences older versions and writes the new one. The caller must commit at once. */
-  void writeChange(KvTransaction transaction, Change change) {
-    long version = change.result().catalog().version();
-    transaction.put(SystemKeys.CATALOG, change.result().encode());
-    writeVersion(transaction, version);
-    if (!change.fencedSpans().isEmpty()) {
-      // A fenced group serves no statement until this transaction ends, so none is fenced while
-      // another would stall the change.
-      Futures.await(client.checkWritable(change.fencedSpans(), transaction));
-      Futures.await(client.fence(change.fencedSpans(), version));
-    }
+  void writeCatalog(KvTransaction transaction, StoredCatalog changed) {
+    transaction.put(SystemKeys.CATALOG, changed.encode());
+    writeVersion(transaction, changed.catalog().version());
   }
 
   /** Gives {@code committed} to all nodes, unless this one already has it. */
@@ -251,11 +244,36 @@ public final class CatalogStore {
   }
 
   Transactions.Committed<Optional<Bytes>> readFresh(Bytes key) {
+    Transactions.Committed<ReadResult> read = readFresh(new ReadRequest.Get(key));
+    return new Transactions.Committed<>(
+        Optional.ofNullable(read.value().getValue()), read.timestamp());
+  }
+
+  Transactions.Committed<ReadResult> readFresh(ReadRequest request) {
     try (KvSnapshot snapshot = client.beginAdaptiveSnapshot(KvClient.ANY_SCHEMA_VERSION)) {
-      Bytes value =
-          Futures.await(snapshot.read(List.of(new ReadRequest.Get(key)))).getFirst().getValue();
-      return new Transactions.Committed<>(Optional.ofNullable(value), snapshot.getTimestamp());
+      ReadResult result = Futures.await(snapshot.read(List.of(request))).getFirst();
+      return new Transactions.Committed<>(result, snapshot.getTimestamp());
     }
+  }
+
+  /** Returns the catalog as of {@code fresh}, which covers the system keys. */
+  public StoredCatalog readCatalogAt(KvSnapshot fresh) {
+    fresh.requireConfirmed(List.of(Span.ofKey(SystemKeys.CATALOG)));
+    try (KvSnapshot snapshot =
+        client.openSnapshotAt(KvClient.ANY_SCHEMA_VERSION, fresh.getTimestamp())) {
+      return decodeCatalog(Futures.await(snapshot.read(CATALOG_READ)).getFirst().getValue());
+    }
+  }
+
+  /** Commits {@code writes}, which may run more than once, without locking the catalog. */
+  void writeSystemKeys(Consumer<KvTransaction> writes) {
+    Transactions.runWithRetries(
+        client,
+        KvClient.ANY_SCHEMA_VERSION,
+        transaction -> {
+          writes.accept(transaction);
+          return true;
+        });
   }
 
   private static StoredCatalog decodeCatalog(@Nullable Bytes value) {

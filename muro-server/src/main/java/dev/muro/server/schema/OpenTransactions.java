@@ -1,11 +1,16 @@
 package dev.muro.server.schema;
 
 import dev.muro.catalog.StorageKeys;
+import dev.muro.common.Clock;
 import dev.muro.common.Span;
+import dev.muro.server.schema.RewriteProtocol.TransactionCounts;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The catalog versions of this node's transactions that can't be replayed unnoticed. A rewrite
@@ -36,14 +41,38 @@ public final class OpenTransactions {
       usedSpans = spans;
     }
 
-    /** Declares that a read-only transaction has its timestamp, so later fences spare it. */
+    /** Declares that the transaction has its snapshot, so later fences spare it. */
     public void recordTimestamp() {
       hasTimestamp = true;
+    }
+
+    /**
+     * Like {@link #recordTimestamp()}, for a snapshot at {@code timestamp} that must outlast any
+     * schema change.
+     *
+     * @return the catalog version that the snapshot needs, given the announced fences
+     */
+    public long protectSnapshot(long timestamp) {
+      recordTimestamp();
+      // An announcement that this call misses is answered with this timestamp.
+      highestTimestamp.accumulateAndGet(timestamp, Math::max);
+      AnnouncedFence fence = announcedFence;
+      return fence != null
+              && clock.getMonotonicNanos() < fence.expiryNanos()
+              && overlapsAny(usedSpans, fence.spans())
+          ? fence.version()
+          : 0;
+    }
+
+    /** Declares that the transaction has moved to the catalog {@code newer}. */
+    public void setSchema(StoredCatalog newer) {
+      schema = newer;
     }
 
     /** Declares that the transaction no longer reads only a snapshot. */
     public void recordLocks() {
       hasLocks = true;
+      hasTimestamp = false;
     }
 
     /** Declares that a statement of a read-write transaction names these tables or views. */
@@ -78,16 +107,27 @@ public final class OpenTransactions {
   /**
    * The numbers of open transactions.
    *
-   * @param unrelatedCount writers that have so far named only other tables
+   * @param affectedCount those that the fences could make fail
+   * @param unrelatedCount writers that have so far named only other tables, or only read a snapshot
    */
-  record Counts(int readWriteCount, int readOnlyCount, int unrelatedCount) {
-    static final Counts NONE = new Counts(0, 0, 0);
+  record Counts(int affectedCount, int unrelatedCount) {
+    static final Counts NONE = new Counts(0, 0);
   }
+
+  private record AnnouncedFence(long version, List<Span> spans, long expiryNanos) {}
+
+  /** A change that stalls for longer holds up only the statements that meet its fences. */
+  private static final Duration ANNOUNCEMENT_LIFETIME = Duration.ofSeconds(3);
+
+  private final Clock clock;
+  private final AtomicLong highestTimestamp = new AtomicLong();
+  private volatile @Nullable AnnouncedFence announcedFence;
 
   private final CatalogCache cache;
   private final Set<Registration> registrations = ConcurrentHashMap.newKeySet();
 
-  OpenTransactions(CatalogCache cache) {
+  OpenTransactions(CatalogCache cache, Clock clock) {
+    this.clock = clock;
     this.cache = cache;
   }
 
@@ -100,29 +140,35 @@ public final class OpenTransactions {
     return registration;
   }
 
+  TransactionCounts recordAnnouncement(RewriteProtocol.AnnounceFence fence) {
+    announcedFence =
+        new AnnouncedFence(
+            fence.version(),
+            fence.spans(),
+            clock.getMonotonicNanos() + ANNOUNCEMENT_LIFETIME.toNanos());
+    return new TransactionCounts(Counts.NONE, highestTimestamp.get());
+  }
+
   /** Counts the transactions that the fences of {@code request} could make fail. */
-  Counts countTransactions(RewriteProtocol.CountTransactions request) {
-    int readWriteCount = 0;
-    int readOnlyCount = 0;
+  TransactionCounts countTransactions(RewriteProtocol.CountTransactions request) {
+    int affectedCount = 0;
     int unrelatedCount = 0;
     for (Registration registration : registrations) {
       long version = registration.schema.catalog().version();
       if (registration.mayReadSnapshotOf(request.clearedSpans())) {
-        readOnlyCount++;
+        affectedCount++;
       } else if (version >= request.startVersion()
           && version < request.endVersion()
-          && !registration.hasTimestamp
+          && !(registration.readOnly && registration.hasTimestamp)
           && overlapsAny(registration.usedSpans, request.spans())) {
-        if (registration.readOnly) {
-          readOnlyCount++;
-        } else if (registration.hasLockedOnlyOutside(request.spans())) {
+        if (registration.hasTimestamp || registration.hasLockedOnlyOutside(request.spans())) {
           unrelatedCount++;
         } else {
-          readWriteCount++;
+          affectedCount++;
         }
       }
     }
-    return new Counts(readWriteCount, readOnlyCount, unrelatedCount);
+    return new TransactionCounts(new Counts(affectedCount, unrelatedCount), highestTimestamp.get());
   }
 
   private static boolean overlapsAny(List<Span> first, List<Span> second) {

@@ -16,8 +16,6 @@ import dev.muro.server.schema.RewriteProtocol.Chunk;
 import dev.muro.server.schema.RewriteProtocol.PassProgress;
 import dev.muro.server.schema.RewriteProtocol.RunPass;
 import dev.muro.table.TableBackfill;
-import dev.muro.txn.api.KvClient;
-import dev.muro.txn.api.KvTransaction;
 import dev.muro.types.EvaluationContext;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,14 +95,14 @@ final class PassCoordinator {
         Bytes checkpoint =
             Checkpoint.CODEC.encode(
                 new Checkpoint(job.phaseVersion(), chunks, writtenBytes, timestamp));
-        writeSystemKey(transaction -> transaction.put(checkpointKey, checkpoint));
+        context.store().writeSystemKeys(transaction -> transaction.put(checkpointKey, checkpoint));
         hasCheckpoint = true;
         checkpointNanos = context.getNowNanos();
       }
       runRound(evaluationContext);
     }
     if (hasCheckpoint) {
-      writeSystemKey(transaction -> transaction.delete(checkpointKey));
+      context.store().writeSystemKeys(transaction -> transaction.delete(checkpointKey));
     }
     if (failure != null && pass == TableBackfill.Pass.TRIM) {
       // Without the shadow, readers would no longer skip the rows that are left.
@@ -181,15 +178,5 @@ final class PassCoordinator {
               timestamp = checkpoint.timestamp();
             });
     return stored.isPresent();
-  }
-
-  private void writeSystemKey(Consumer<KvTransaction> write) {
-    Transactions.runWithRetries(
-        context.client(),
-        KvClient.ANY_SCHEMA_VERSION,
-        transaction -> {
-          write.accept(transaction);
-          return true;
-        });
   }
 }

@@ -9,6 +9,7 @@ import dev.muro.net.TrafficClass;
 import dev.muro.net.Transport;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.replica.GroupDirectory;
+import dev.muro.server.schema.RewriteProtocol.TransactionCounts;
 import dev.muro.txn.api.KvClient;
 import java.time.Duration;
 import java.util.List;
@@ -25,6 +26,8 @@ record RewriteContext(
     GroupDirectory directory,
     GroupAdmin admin,
     Rpc<RewriteProtocol.Request, RewriteProtocol.Response> rpc) {
+
+  private static final Duration COUNT_TIMEOUT = Duration.ofSeconds(1);
 
   long getNowNanos() {
     return environment.clock().getMonotonicNanos();
@@ -52,5 +55,24 @@ record RewriteContext(
                 .filter(LinkStatistics::reachable)
                 .map(LinkStatistics::peer))
         .toList();
+  }
+
+  /**
+   * Sends {@code request} to all reachable nodes, and makes this node's later fences spare their
+   * snapshots. A node that does not answer counts as idle: the fence makes that safe.
+   */
+  List<OpenTransactions.Counts> countTransactions(RewriteProtocol.Request request) {
+    List<TransactionCounts> answers =
+        Futures.await(
+                Futures.collectAll(
+                    listReachableNodes().stream()
+                        .map(
+                            node -> callNode(node, request, TransactionCounts.class, COUNT_TIMEOUT))
+                        .toList()))
+            .stream()
+            .flatMap(Optional::stream)
+            .toList();
+    answers.forEach(answer -> client.observeTimestamp(answer.snapshotTimestamp()));
+    return answers.stream().map(TransactionCounts::counts).toList();
   }
 }

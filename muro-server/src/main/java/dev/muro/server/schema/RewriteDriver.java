@@ -8,9 +8,8 @@ import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
-import dev.muro.server.schema.CatalogStore.Change;
+import dev.muro.server.schema.DroppedSpanCollector.DroppedSpans;
 import dev.muro.server.schema.RewriteProtocol.CountTransactions;
-import dev.muro.server.schema.RewriteProtocol.TransactionCounts;
 import dev.muro.table.TableBackfill;
 import java.time.Duration;
 import java.util.Collections;
@@ -28,17 +27,13 @@ final class RewriteDriver {
   private static final Logger LOG = LoggerFactory.getLogger(RewriteDriver.class);
 
   /** A transaction that is open for longer fails with 40001 at its next access to the tables. */
-  private static final Duration READ_WRITE_DRAIN_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
 
   /** Enough for a short transaction that has yet to reach the tables. */
   private static final Duration UNRELATED_DRAIN_TIMEOUT = Duration.ofMillis(500);
 
-  /** Longer, because a snapshot holds no lock and an audit is expensive to repeat. */
-  private static final Duration READ_ONLY_DRAIN_TIMEOUT = Duration.ofMinutes(10);
-
   private static final Duration MIN_POLL_INTERVAL = Duration.ofMillis(10);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
-  private static final Duration COUNT_TIMEOUT = Duration.ofSeconds(1);
 
   private final RewriteContext context;
   private final CatalogStore store;
@@ -67,7 +62,7 @@ final class RewriteDriver {
       RewriteJob job = stored.findRewrite(rewriteId);
       if (job == null || job.isFinished()) {
         // So that no reachable node enforces a dropped constraint once the statement has returned.
-        countTransactions(
+        context.countTransactions(
             new CountTransactions(0, stored.catalog().version(), List.of(), List.of()));
         return;
       }
@@ -87,10 +82,8 @@ final class RewriteDriver {
     long drainedNanos = startNanos;
     if (job.phase() != Phase.PLACING && fencedVersion < job.phaseVersion()) {
       List<Span> spans = Rewrites.listUsedSpans(catalog, rewriteId);
-      List<Span> clearedSpans =
-          job.phase() == Phase.CLEARING ? Rewrites.listShadowSpans(catalog, rewriteId) : List.of();
-      drainTransactions(
-          new CountTransactions(fencedVersion, job.phaseVersion(), spans, clearedSpans));
+
+      drainTransactions(new CountTransactions(fencedVersion, job.phaseVersion(), spans, List.of()));
       drainedNanos = context.getNowNanos();
       Futures.await(context.client().fenceLaterTimestamps(spans, job.phaseVersion()));
       fencedVersion = job.phaseVersion();
@@ -106,14 +99,10 @@ final class RewriteDriver {
               new PassCoordinator(context, catalog, job, TableBackfill.Pass.COPY).runPass();
           case RETIRED ->
               new PassCoordinator(context, catalog, job, TableBackfill.Pass.TRIM).runPass();
-          case CLEARING -> {
-            List<Span> spans = Rewrites.listShadowSpans(catalog, rewriteId);
-            Futures.await(context.client().fence(spans, job.phaseVersion()));
-            Futures.await(context.client().clearSpans(spans));
-            yield PassCoordinator.Result.EMPTY;
-          }
-          case DELETE_ONLY, BACKFILLED, SWITCHED, FINISHED -> PassCoordinator.Result.EMPTY;
+          case DELETE_ONLY, BACKFILLED, SWITCHED, CLEARING, FINISHED ->
+              PassCoordinator.Result.EMPTY;
         };
+    DroppedSpans uncleared = job.phase() == Phase.CLEARING ? clearShadow(catalog, job) : null;
     store.changeCatalogAndKeys(
         (stored, transaction) -> {
           StoredCatalog next = finishPhase(stored, job, result);
@@ -121,7 +110,10 @@ final class RewriteDriver {
           if (nextJob != null && nextJob.isFinished()) {
             transaction.delete(SystemKeys.createSessionKey(rewriteId));
           }
-          return new Change(next, List.of());
+          if (uncleared != null) {
+            DroppedSpanCollector.recordSpans(transaction, uncleared);
+          }
+          return next;
         });
     LOG.info(
         "rewrite {} of {} ends phase {}: drain {} ms, fence {} ms, work {} ms",
@@ -131,6 +123,13 @@ final class RewriteDriver {
         (drainedNanos - startNanos) / 1_000_000,
         (fencedNanos - drainedNanos) / 1_000_000,
         (context.getNowNanos() - fencedNanos) / 1_000_000);
+  }
+
+  /** Returns the shadow's spans if an open snapshot keeps them from being cleared, or else null. */
+  private @Nullable DroppedSpans clearShadow(Catalog catalog, RewriteJob job) {
+    DroppedSpans dropped =
+        new DroppedSpans(job.phaseVersion(), Rewrites.listShadowSpans(catalog, rewriteId));
+    return new DroppedSpanCollector(context).tryClearSpans(dropped) ? null : dropped;
   }
 
   private StoredCatalog finishPhase(
@@ -151,39 +150,19 @@ final class RewriteDriver {
   private void drainTransactions(CountTransactions request) {
     long startNanos = context.getNowNanos();
     while (true) {
-      List<OpenTransactions.Counts> counts = countTransactions(request);
+      List<OpenTransactions.Counts> counts = context.countTransactions(request);
       Duration elapsed = Duration.ofNanos(context.getNowNanos() - startNanos);
-      boolean awaitsWriters =
-          elapsed.compareTo(READ_WRITE_DRAIN_TIMEOUT) < 0
-              && counts.stream().anyMatch(node -> node.readWriteCount() > 0);
-      boolean awaitsReaders =
-          elapsed.compareTo(READ_ONLY_DRAIN_TIMEOUT) < 0
-              && counts.stream().anyMatch(node -> node.readOnlyCount() > 0);
+      boolean awaitsAffected =
+          elapsed.compareTo(DRAIN_TIMEOUT) < 0
+              && counts.stream().anyMatch(node -> node.affectedCount() > 0);
       boolean awaitsUnrelated =
           elapsed.compareTo(UNRELATED_DRAIN_TIMEOUT) < 0
               && counts.stream().anyMatch(node -> node.unrelatedCount() > 0);
-      if (!awaitsWriters && !awaitsReaders && !awaitsUnrelated) {
+      if (!awaitsAffected && !awaitsUnrelated) {
         return;
       }
       context.sleepFor(
           Collections.min(List.of(RETRY_INTERVAL, MIN_POLL_INTERVAL.plus(elapsed.dividedBy(4)))));
     }
-  }
-
-  /** A node that does not answer counts as idle: the fence makes that safe. */
-  private List<OpenTransactions.Counts> countTransactions(CountTransactions request) {
-    return Futures.await(
-        Futures.collectAll(
-            context.listReachableNodes().stream()
-                .map(
-                    node ->
-                        context
-                            .callNode(node, request, TransactionCounts.class, COUNT_TIMEOUT)
-                            .thenApply(
-                                answer ->
-                                    answer
-                                        .map(TransactionCounts::counts)
-                                        .orElse(OpenTransactions.Counts.NONE)))
-                .toList()));
   }
 }

@@ -23,7 +23,15 @@ final class RewriteProtocol {
       long startVersion, long endVersion, List<Span> spans, List<Span> clearedSpans)
       implements Request {}
 
-  record TransactionCounts(OpenTransactions.Counts counts) implements Response {}
+  /**
+   * An uncommitted change is about to fence {@code spans} with {@code version}. The receiver's
+   * later snapshots of them wait for that version. The answer is {@link TransactionCounts}.
+   */
+  record AnnounceFence(long version, List<Span> spans) implements Request {}
+
+  /** {@code snapshotTimestamp} is the highest that a registered transaction has had at the node. */
+  record TransactionCounts(OpenTransactions.Counts counts, long snapshotTimestamp)
+      implements Response {}
 
   /**
    * Runs the pass of the phase that began at {@code phaseVersion} on {@code chunk}, for about a

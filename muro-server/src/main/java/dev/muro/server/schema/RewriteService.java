@@ -13,18 +13,20 @@ import dev.muro.common.Environment;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
+import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.net.Rpc;
 import dev.muro.net.Service;
 import dev.muro.net.Transport;
 import dev.muro.pgwire.engine.Cancellation;
 import dev.muro.replica.host.ReplicaManager;
-import dev.muro.server.schema.CatalogStore.Change;
+import dev.muro.server.schema.DroppedSpanCollector.DroppedSpans;
 import dev.muro.server.schema.RewriteProtocol.CountTransactions;
 import dev.muro.server.schema.RewriteProtocol.DriverState;
 import dev.muro.server.schema.RewriteProtocol.ProbeDriver;
 import dev.muro.server.schema.RewriteProtocol.RunPass;
 import dev.muro.txn.api.KvClient;
+import dev.muro.txn.api.KvTransaction;
 import dev.muro.types.EvaluationContext;
 import java.time.Duration;
 import java.util.List;
@@ -87,7 +89,7 @@ public final class RewriteService implements LayoutRewriter {
     this.store = store;
     this.executor = executor;
     this.worker = new PassWorker(context, executor, batchRows);
-    this.openTransactions = new OpenTransactions(store.getCache());
+    this.openTransactions = new OpenTransactions(store.getCache(), environment.clock());
     rpc.serve((_, request) -> handleRequest(request));
   }
 
@@ -121,7 +123,10 @@ public final class RewriteService implements LayoutRewriter {
     return runBlocking(() -> cancelJob(rewriteId, "the rewrite was cancelled"));
   }
 
-  /** Drives the jobs whose coordinator has stopped, if this node leads the system group. Blocks. */
+  /**
+   * Drives the jobs whose coordinator has stopped and clears dropped data, if this node leads the
+   * system group. Blocks.
+   */
   public void resumeRewrites() {
     NodeId self = context.environment().nodeId();
     boolean leadsSystemGroup =
@@ -131,6 +136,36 @@ public final class RewriteService implements LayoutRewriter {
         startDriver(job.id());
       }
     }
+    if (leadsSystemGroup) {
+      new DroppedSpanCollector(context).clearRecordedSpans();
+    }
+  }
+
+  /**
+   * Fences {@code spans} with {@code version}, which {@code transaction} must commit at once. The
+   * snapshots that are open at reachable nodes are spared. Blocks.
+   */
+  void fenceBeforeCommit(List<Span> spans, long version, KvTransaction transaction) {
+    // A fenced group serves no statement until the transaction ends, so none is fenced while
+    // another would stall the change.
+    Futures.await(context.client().checkWritable(spans, transaction));
+    context.countTransactions(new RewriteProtocol.AnnounceFence(version, spans));
+    Futures.await(context.client().fenceLaterTimestamps(spans, version));
+  }
+
+  /** Starts to clear {@code dropped}, whose record is committed. */
+  void startClearing(DroppedSpans dropped) {
+    executor.execute(
+        () -> {
+          try {
+            new DroppedSpanCollector(context).tryClearRecord(dropped);
+          } catch (MuroException e) {
+            LOG.info(
+                "the data dropped by version {} is cleared later: {}",
+                dropped.version(),
+                e.getMessage());
+          }
+        });
   }
 
   /**
@@ -151,7 +186,7 @@ public final class RewriteService implements LayoutRewriter {
           List<TableDescriptor> changed = Rewrites.listChangedTables(stored.catalog(), target);
           if (changed.isEmpty()) {
             rewriteId.set(Optional.empty());
-            return new Change(stored, List.of());
+            return stored;
           }
           RewriteRequest request =
               new RewriteRequest(changed.getFirst().name(), reason, isAutomatic);
@@ -163,7 +198,7 @@ public final class RewriteService implements LayoutRewriter {
           store.checkWritable(Rewrites.listUsedSpans(result.catalog(), id));
           transaction.put(SystemKeys.createSessionKey(id), evaluation.encode());
           rewriteId.set(Optional.of(id));
-          return new Change(result, List.of());
+          return result;
         });
     Optional<Long> started = requireNonNull(rewriteId.get());
     started.ifPresent(this::startDriver);
@@ -243,17 +278,14 @@ public final class RewriteService implements LayoutRewriter {
             .changeCatalog(
                 stored -> {
                   RewriteJob job = stored.findRewrite(rewriteId);
-                  return new Change(
-                      job == null
-                              || job.failure() != null
-                              || !RewriteSteps.isReversible(stored.catalog(), job)
-                          ? stored
-                          : stored
-                              .withCatalog(stored.catalog().incrementVersion())
-                              .withRewrite(job.withFailure(failure)),
-                      List.of());
+                  return job == null
+                          || job.failure() != null
+                          || !RewriteSteps.isReversible(stored.catalog(), job)
+                      ? stored
+                      : stored
+                          .withCatalog(stored.catalog().incrementVersion())
+                          .withRewrite(job.withFailure(failure));
                 })
-            .result()
             .findRewrite(rewriteId);
     return result != null && result.failure() != null;
   }
@@ -290,12 +322,13 @@ public final class RewriteService implements LayoutRewriter {
         yield CompletableFuture.completedFuture(
             new DriverState(driver != null && driver.getObstacle() == null));
       }
+      case RewriteProtocol.AnnounceFence fence ->
+          CompletableFuture.completedFuture(openTransactions.recordAnnouncement(fence));
       case CountTransactions count ->
           runBlocking(
               () -> {
                 store.awaitVersion(count.endVersion());
-                return new RewriteProtocol.TransactionCounts(
-                    openTransactions.countTransactions(count));
+                return openTransactions.countTransactions(count);
               });
     };
   }

@@ -38,7 +38,7 @@ public final class SchemaChanger {
 
   /** Locks the catalog for the schema changes of {@code transaction}. */
   public SchemaTransaction beginChanges(KvTransaction transaction) {
-    return new SchemaTransaction(store, transaction, sequences, tableSizes);
+    return new SchemaTransaction(store, rewrites, transaction, sequences, tableSizes);
   }
 
   /** Returns whether {@link #changeOnline} can run {@code change}. */

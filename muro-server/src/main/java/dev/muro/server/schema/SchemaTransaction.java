@@ -12,6 +12,7 @@ import dev.muro.common.Futures;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
 import dev.muro.pgwire.engine.StatementContext;
+import dev.muro.server.schema.DroppedSpanCollector.DroppedSpans;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.table.KeyHints;
 import dev.muro.table.TableBackfill;
@@ -37,6 +38,7 @@ public final class SchemaTransaction {
   private static final int FILL_BATCH_ROWS = 8192;
 
   private final CatalogStore store;
+  private final RewriteService rewrites;
   private final KvTransaction transaction;
   private final ToDoubleFunction<TableDescriptor> tableSizes;
   private final SequenceAllocator sequences;
@@ -52,11 +54,13 @@ public final class SchemaTransaction {
 
   SchemaTransaction(
       CatalogStore store,
+      RewriteService rewrites,
       KvTransaction transaction,
       SequenceAllocator sequences,
       ToDoubleFunction<TableDescriptor> tableSizes) {
     this.sequences = sequences;
     this.store = store;
+    this.rewrites = rewrites;
     this.transaction = transaction;
     this.tableSizes = tableSizes;
     original = store.lockCatalog(transaction);
@@ -155,7 +159,7 @@ public final class SchemaTransaction {
     return page != null;
   }
 
-  /** Fences the affected tables, commits the transaction, and deletes the dropped data. */
+  /** Fences the affected tables, commits the transaction, and starts to delete dropped data. */
   public void commit() {
     Catalog before = original.catalog();
     Catalog after = current.catalog();
@@ -168,18 +172,28 @@ public final class SchemaTransaction {
       store.announceCatalog(original, Futures.await(transaction.commit()));
       return;
     }
-    StoredCatalog result = original.withCatalog(after.withVersion(before.version() + 1));
+    long version = before.version() + 1;
+    StoredCatalog result = original.withCatalog(after.withVersion(version));
+    List<Span> fencedSpans = listFencedSpans(before, after);
+    after.tables().values().forEach(table -> table.listSpans().forEach(usedSpans::remove));
+    DroppedSpans dropped = new DroppedSpans(version, List.copyOf(usedSpans));
     try {
-      store.writeChange(
-          transaction, new CatalogStore.Change(result, listFencedSpans(before, after)));
-      transaction.setSchemaVersion(result.catalog().version());
+      store.writeCatalog(transaction, result);
+      if (!usedSpans.isEmpty()) {
+        DroppedSpanCollector.recordSpans(transaction, dropped);
+      }
+      if (!fencedSpans.isEmpty()) {
+        rewrites.fenceBeforeCommit(fencedSpans, version, transaction);
+      }
+      transaction.setSchemaVersion(version);
       loadedSpans = List.of();
       store.announceCatalog(result, Futures.await(transaction.commit()));
     } finally {
       transaction.rollback();
     }
-    after.tables().values().forEach(table -> table.listSpans().forEach(usedSpans::remove));
-    store.clearSpans(List.copyOf(usedSpans));
+    if (!usedSpans.isEmpty()) {
+      rewrites.startClearing(dropped);
+    }
   }
 
   /** Returns the keys of changed tables, and of the tables whose writers must check them. */

@@ -2,6 +2,8 @@ package dev.muro.server.schema;
 
 import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
+import dev.muro.common.Span;
+import java.util.HexFormat;
 
 /** The keys in the system group. */
 public final class SystemKeys {
@@ -17,7 +19,16 @@ public final class SystemKeys {
   /** The next key space that a bulk load can reserve. */
   static final Bytes RESERVED_KEY_SPACES = StorageKeys.createKey(1, Bytes.ofUtf8("reserved"));
 
+  /** The records of {@link DroppedSpanCollector}, in the order of their versions. */
+  static final Span DROPPED_SPANS =
+      new Span(createDroppedSpansKey(0), createDroppedSpansKey(Long.MAX_VALUE));
+
   private SystemKeys() {}
+
+  /** Returns the key of the spans that the catalog of {@code version} has dropped. */
+  static Bytes createDroppedSpansKey(long version) {
+    return StorageKeys.createKey(1, Bytes.ofUtf8("dropped " + HexFormat.of().toHexDigits(version)));
+  }
 
   /** Returns the key of the progress of a rewrite's pass. */
   static Bytes createCheckpointKey(long rewriteId) {

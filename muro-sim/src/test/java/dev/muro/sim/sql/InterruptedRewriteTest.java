@@ -52,6 +52,8 @@ class InterruptedRewriteTest {
           cluster.await(
               ledger.runStatements(
                   "reversal", 0, Set.of(), "ALTER TABLE accounts " + reversal, "SELECT 1"));
+          // The reversal's catalog may still be on its way from the site's other node.
+          cluster.getSimulation().runFor(Duration.ofMillis(10));
         }
       }
     }

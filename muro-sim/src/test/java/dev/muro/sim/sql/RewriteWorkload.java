@@ -33,6 +33,7 @@ import java.util.random.RandomGenerator;
  */
 final class RewriteWorkload {
   private static final List<String> TABLE_NAMES = List.of("customers", "accounts", "transfers");
+  private static final Duration CLEARING_TIMEOUT = Duration.ofSeconds(12);
   private static final Duration FINISH_TIMEOUT = Duration.ofSeconds(120);
 
   /**
@@ -107,6 +108,11 @@ final class RewriteWorkload {
                 .flatMap(table -> table.listSpans().stream())
                 .toList());
     List<KeyValue> leftovers = cluster.await(node.submitTask(_ -> readEntries(node, unused)));
+    // What an open snapshot could still read is cleared by a periodic task.
+    for (long second = 0; !leftovers.isEmpty() && second < CLEARING_TIMEOUT.toSeconds(); second++) {
+      cluster.getSimulation().runFor(Duration.ofSeconds(1));
+      leftovers = cluster.await(node.submitTask(_ -> readEntries(node, unused)));
+    }
     assertThat(leftovers).as("entries of unused key spaces").isEmpty();
     return List.copyOf(jobs.values());
   }

@@ -85,8 +85,9 @@ public record SchemaFences(List<Fence> fences) {
         .forEach(fence -> merged.merge(fence, fence, SchemaFences::mergeFences));
     List<Fence> sorted = new ArrayList<>(merged.values());
     while (sorted.size() > MAX_FENCE_COUNT) {
-      sorted.removeFirst();
-      sorted.set(0, new Fence(sorted.getFirst().schemaVersion(), List.of(Span.ALL), 0));
+      long bound =
+          Math.min(sorted.removeFirst().snapshotBound(), sorted.getFirst().snapshotBound());
+      sorted.set(0, new Fence(sorted.getFirst().schemaVersion(), List.of(Span.ALL), bound));
     }
     return new SchemaFences(List.copyOf(sorted));
   }
