@@ -5,6 +5,8 @@ import static dev.muro.sim.BankFixture.HOME_LEADER;
 import static dev.muro.sim.BankFixture.HOME_NEIGHBOR;
 import static dev.muro.sim.BankFixture.NEAR_ACCOUNT;
 import static dev.muro.sim.BankFixture.NEAR_LEADER;
+import static dev.muro.sim.BankFixture.QUIET_ACCOUNT;
+import static dev.muro.sim.BankFixture.QUIET_LEADER;
 import static dev.muro.sim.bank.BankKeys.encodeAccountKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -160,7 +162,7 @@ class MirrorTest {
     assertThat(cluster.await(readAt(HOME_NEIGHBOR, read)).getFirst().rows().size()).isOne();
 
     cluster.await(cluster.getClient(HOME_LEADER).clearSpans(List.of(Span.ofPrefix(key))));
-    cluster.runFor(Duration.ofMillis(100));
+    cluster.runFor(Duration.ofMillis(500));
     assertThat(cluster.await(readAt(HOME_NEIGHBOR, read))).containsExactly(ReadResult.EMPTY);
   }
 
@@ -187,7 +189,8 @@ class MirrorTest {
             (source, destination, _, _) ->
                 Duration.ofMillis(isBatchDirection(source, destination) ? 70 : 0));
     CompletableFuture<Long> earlier = transferAt(HOME_LEADER);
-    cluster.runFor(Duration.ofMillis(2));
+    cluster.runFor(Duration.ofMillis(10));
+    cluster.getNetwork().setMessageDelay((_, _, _, _) -> Duration.ZERO);
     cluster.await(bank.runTransfer(NEAR_LEADER, NEAR_ACCOUNT, NEAR_ACCOUNT + 1));
     KvSnapshot snapshot = cluster.getClient(HOME_NEIGHBOR).beginAdaptiveSnapshot(1);
     cluster.await(snapshot.read(List.of(new ReadRequest.Get(encodeAccountKey(NEAR_ACCOUNT)))));
@@ -197,6 +200,35 @@ class MirrorTest {
 
     assertThat(cluster.await(earlier)).isLessThan(snapshot.getTimestamp());
     assertThat(BankKeys.Account.decode(value).version()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readLeaseIsRevokedWithItsMirror(boolean dropsBatches) {
+    List<ReadRequest> read = List.of(new ReadRequest.Get(encodeAccountKey(QUIET_ACCOUNT)));
+    NodeId leader = KvCluster.getNode(2, 1);
+    GroupId group =
+        cluster.getLayout(QUIET_LEADER).locateKey(encodeAccountKey(QUIET_ACCOUNT)).getGroupId();
+    cluster.await(admin.transferLeader(group, leader));
+    cluster.runFor(Duration.ofSeconds(2));
+    fillMirror(read);
+    // Its first round picks a timestamp above the clock in the last batch under the read lease.
+    cluster.await(transferAt(HOME_LEADER));
+    cluster.runFor(Duration.ofMillis(10));
+    assertThat(bank.readInRounds(HOME_NEIGHBOR, HOME_ACCOUNT, QUIET_ACCOUNT)).isCompleted();
+    if (dropsBatches) {
+      dropBatches();
+    }
+
+    Duration commitTime =
+        cluster.measureDuration(bank.runTransfer(leader, QUIET_ACCOUNT, QUIET_ACCOUNT + 1));
+
+    assertThat(readAt(HOME_NEIGHBOR, read)).isNotDone();
+    assertThat(commitTime).isLessThan(Duration.ofMillis(dropsBatches ? 330 : 45));
+    restoreBatches();
+    cluster.runFor(Duration.ofSeconds(2));
+    assertThat(cluster.await(bank.readAccount(HOME_NEIGHBOR, QUIET_ACCOUNT)).version()).isOne();
+    fillMirror(read);
   }
 
   private CompletableFuture<Long> transferAt(NodeId gateway) {

@@ -1,7 +1,8 @@
 package dev.muro.txn.api;
 
 /**
- * When a node keeps a leased cache, a mirror, of a group that another node of its site leads.
+ * When a node keeps a leased cache, a mirror, of a group whose lease another node of its site
+ * holds.
  *
  * @param minReadsPerSecond a mirror starts at this rate of the node's reads of the group
  * @param minSavingRatio a mirror ends if the CPU time of the calls that it saves is less than this

@@ -9,7 +9,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a leader has done since its previous batch to one mirror.
+ * What has changed at a lease holder since its previous batch to one mirror.
  *
  * @param clearsCache whether the store has changed in a way that {@code versions} does not describe
  * @param addedWrites the writes that became pending

@@ -22,6 +22,7 @@ final class DirectReadPermit {
    */
   record Terms(
       long epoch,
+      GroupDescriptor descriptor,
       SchemaFences fences,
       long minTimestamp,
       long readTimestamp,
@@ -82,18 +83,19 @@ final class DirectReadPermit {
     if (registered == null || registered.generation() != descriptor.generation()) {
       revokeTerms();
       registered = descriptor;
+      epoch = permits.nextEpoch();
       permits.addPermit(this, epoch, descriptor.spans());
     }
     permits.observeTimestamp(readTimestamp);
 
-    terms = new Terms(epoch, fences, minTimestamp, readTimestamp, maxTimestamp, lease);
+    terms = new Terms(epoch, descriptor, fences, minTimestamp, readTimestamp, maxTimestamp, lease);
   }
 
   /** Fails the reads in progress, and refuses others until the next {@link #publishTerms}. */
   void revokeTerms() {
     if (registered != null) {
       terms = null;
-      permits.removePermit(this, epoch++, registered.spans());
+      permits.removePermit(this, epoch, registered.spans());
       registered = null;
     }
   }

@@ -43,6 +43,8 @@ final class DirectReads {
   /** The clock was here between two appends, so every write at or below it has been appended. */
   private volatile long reachedTimestamp;
 
+  private long lastEpoch;
+
   DirectReads(Store store, EventLoop loop, HybridClock clock) {
     this.clock = clock;
     this.blockingStore = store;
@@ -120,6 +122,10 @@ final class DirectReads {
       read.prefetchRows(null);
     }
     return read;
+  }
+
+  long nextEpoch() {
+    return ++lastEpoch;
   }
 
   void addPermit(DirectReadPermit permit, long epoch, List<Span> spans) {

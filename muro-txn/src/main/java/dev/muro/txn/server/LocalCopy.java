@@ -197,6 +197,17 @@ final class LocalCopy {
         Math.min(node.getClock().getTimestamp(), leaseBound));
   }
 
+  /** Returns the terms of direct reads under the read lease, or null without one. */
+  DirectReadPermit.@Nullable Terms refreshTerms() {
+    updatePermit();
+    return permit.getTerms();
+  }
+
+  /** Returns whether the read lease lasts until {@code untilNanos}, unless it is revoked. */
+  boolean isLeasedUntil(long untilNanos) {
+    return lease != null && untilNanos <= node.getMonotonicNanos() + getRemainingNanos(lease);
+  }
+
   private void updatePermit() {
     ReadLease held = lease;
     if (held == null || discarded || getLeaseBound() == 0) {
@@ -214,7 +225,11 @@ final class LocalCopy {
 
   /** Thread-safe. */
   private boolean isUnexpired(ReadLease held) {
-    return node.getMonotonicUpperBoundNanos(held.sentNanos())
-        < held.sentNanos() + Timeouts.READ_LEASE_NANOS;
+    return getRemainingNanos(held) > 0;
+  }
+
+  private long getRemainingNanos(ReadLease held) {
+    long expiryNanos = held.sentNanos() + Timeouts.READ_LEASE_NANOS;
+    return expiryNanos - Math.min(expiryNanos, node.getMonotonicUpperBoundNanos(held.sentNanos()));
   }
 }

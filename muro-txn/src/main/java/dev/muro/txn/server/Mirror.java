@@ -3,7 +3,6 @@ package dev.muro.txn.server;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.resource.Event;
-import dev.muro.replica.GroupRoute;
 import dev.muro.storage.Store;
 import dev.muro.storage.cache.RowCache;
 import dev.muro.txn.api.KeyValue;
@@ -25,9 +24,9 @@ import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A cache of the rows and short scans of a group that another node of the site leads. That leader's
- * {@link MirrorFeeds} keep it coherent, so a {@link DirectRead} can run against it under a lease.
- * Only the node loop changes it, in the order of the batches.
+ * A cache of the rows and short scans of a group whose lease another node of the site holds. That
+ * node's {@link MirrorFeeds} keep it coherent, so a {@link DirectRead} can run against it under a
+ * lease. Only the node loop changes it, in the order of the batches.
  */
 final class Mirror {
 
@@ -41,7 +40,7 @@ final class Mirror {
 
   private final NodeServices node;
   private final GroupId groupId;
-  private final NodeId leader;
+  private final NodeId source;
   private final long id;
   private final Store store;
   private final DirectReads permits;
@@ -58,10 +57,16 @@ final class Mirror {
   private long costNanos;
   private boolean isClosed;
 
-  Mirror(NodeServices node, GroupRoute route, long id, Store store, DirectReads permits) {
+  Mirror(
+      NodeServices node,
+      GroupId groupId,
+      NodeId source,
+      long id,
+      Store store,
+      DirectReads permits) {
     this.node = node;
-    this.groupId = route.getGroupId();
-    this.leader = route.leader();
+    this.groupId = groupId;
+    this.source = source;
     this.id = id;
     this.store = store;
     this.permits = permits;
@@ -103,20 +108,24 @@ final class Mirror {
     return ratio;
   }
 
+  NodeId getSource() {
+    return source;
+  }
+
   boolean isClosed() {
     return isClosed;
   }
 
-  /** Stops serving at once. The leader waits for the lease to expire unless it is told. */
+  /** Stops serving at once. The source waits for the lease to expire unless it is told. */
   void close() {
     if (!isClosed) {
       isClosed = true;
       permit.revokeTerms();
-      node.sendNotification(leader, new Request.CloseMirror(groupId, id));
+      node.sendNotification(source, new Request.CloseMirror(groupId, id));
     }
   }
 
-  /** Polls the leader until the mirror is closed. A batch that may have been lost closes it. */
+  /** Polls the source until the mirror is closed. A batch that may have been lost closes it. */
   void sendPoll() {
     List<ReadRequest> reads = new ArrayList<>(0);
     for (ReadRequest read; (read = misses.poll()) != null; ) {
@@ -125,7 +134,7 @@ final class Mirror {
     queuedMissCount.addAndGet(-reads.size());
     long sentNanos = node.getMonotonicNanos();
     node.sendRequest(
-        leader,
+        source,
         new Request.PollMirror(groupId, id, receivedCount, reads),
         response -> {
           if (!isClosed && response instanceof Response.Mirrored(MirrorBatch batch)) {

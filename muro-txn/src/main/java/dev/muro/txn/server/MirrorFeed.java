@@ -1,6 +1,8 @@
 package dev.muro.txn.server;
 
 import dev.muro.common.Cancellable;
+import dev.muro.replica.GroupDescriptor;
+import dev.muro.storage.Store;
 import dev.muro.storage.StoreReader;
 import dev.muro.storage.cache.CacheEntry;
 import dev.muro.storage.cache.RecordingReader;
@@ -13,14 +15,16 @@ import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.routing.KeyOwnership;
+import dev.muro.txn.routing.NodeServices;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A leader's changes on their way to one {@link Mirror}. The mirror has one poll outstanding, which
- * acknowledges the previous batch, so batches arrive in order and grow when either node is busy.
+ * A {@link MirrorSource}'s changes on their way to one {@link Mirror}. The mirror has one poll
+ * outstanding, which acknowledges the previous batch, so batches arrive in order and grow when
+ * either node is busy.
  */
 final class MirrorFeed {
 
@@ -35,7 +39,9 @@ final class MirrorFeed {
   private static final int MAX_FILL_BYTES = 256 << 10;
   private static final long NONE = Long.MAX_VALUE;
 
-  private final GroupContext group;
+  private final NodeServices node;
+  private final Store store;
+  private final boolean isUnderReadLease;
   private final Consumer<MirrorFeed> dueListener;
 
   private List<MirrorBatch.PendingWrite> addedWrites;
@@ -53,6 +59,11 @@ final class MirrorFeed {
   private long leaseExpiryNanos = Long.MIN_VALUE;
   private boolean lastBatchGrantedLease;
 
+  /**
+   * The highest timestamp that the mirror may have served without this node's clock covering it.
+   */
+  private long grantedTimestamp;
+
   private @Nullable Consumer<Response> heldReply;
   private List<ReadRequest> misses = List.of();
   private long pollNanos;
@@ -61,12 +72,13 @@ final class MirrorFeed {
 
   /** {@code dueListener} must call {@link #sendBatch}. */
   MirrorFeed(
-      GroupContext group,
-      List<MirrorBatch.PendingWrite> pendingWrites,
-      Consumer<MirrorFeed> dueListener) {
-    this.group = group;
+      NodeServices node, Store store, MirrorSource source, Consumer<MirrorFeed> dueListener) {
+    this.node = node;
+    this.store = store;
     this.dueListener = dueListener;
-    addedWrites = new ArrayList<>(pendingWrites);
+    PendingWrites pending = source.getPendingWrites();
+    isUnderReadLease = pending == null;
+    addedWrites = new ArrayList<>(pending == null ? List.of() : pending.listWrites());
   }
 
   /** Holds {@code poll} until a batch is due. Returns false if it is out of sequence. */
@@ -76,9 +88,10 @@ final class MirrorFeed {
     }
     heldReply = reply;
     misses = poll.misses();
-    pollNanos = group.node().getMonotonicNanos();
+    pollNanos = node.getMonotonicNanos();
     unacknowledgedIndex = NONE;
     if (!lastBatchGrantedLease) {
+      grantedTimestamp = 0;
       leaseExpiryNanos = Long.MIN_VALUE;
     }
     boolean isIdle =
@@ -119,11 +132,11 @@ final class MirrorFeed {
 
   /** Sends a batch within {@code delayNanos}, if a poll is held. */
   void scheduleBatch(long delayNanos) {
-    long nanos = group.node().getMonotonicNanos() + delayNanos;
+    long nanos = node.getMonotonicNanos() + delayNanos;
     if (heldReply != null && nanos < dueNanos) {
       cancelTimer();
       dueNanos = nanos;
-      timer = group.node().schedule(delayNanos, () -> dueListener.accept(this));
+      timer = node.schedule(delayNanos, () -> dueListener.accept(this));
     }
   }
 
@@ -136,8 +149,13 @@ final class MirrorFeed {
     return leaseExpiryNanos;
   }
 
+  /** Raises the clock above the reads of the mirror, whose lease has ended. */
+  void observeReads() {
+    node.getClock().observeTimestamp(grantedTimestamp);
+  }
+
   boolean hasLease() {
-    return group.node().getMonotonicNanos() < leaseExpiryNanos;
+    return node.getMonotonicNanos() < leaseExpiryNanos;
   }
 
   /** Returns whether the mirror could serve the keys of the entry at {@code index} without it. */
@@ -147,8 +165,7 @@ final class MirrorFeed {
 
   /** Returns whether the mirror has given up on its last poll, or has stopped polling. */
   boolean isAbandoned() {
-    return heldReply == null
-        && group.node().getMonotonicNanos() - pollNanos > 2 * Timeouts.ATTEMPT_NANOS;
+    return heldReply == null && node.getMonotonicNanos() - pollNanos > 2 * Timeouts.ATTEMPT_NANOS;
   }
 
   /** Answers the held poll, with a lease unless {@code terms} is null. */
@@ -158,15 +175,26 @@ final class MirrorFeed {
     if (terms != null) {
       if (terms.epoch() != sentEpoch) {
         sentEpoch = terms.epoch();
-        scope = new MirrorBatch.Scope(group.replica().getDescriptor(), terms.fences());
+        clearsCache |= isUnderReadLease;
+        scope = new MirrorBatch.Scope(terms.descriptor(), terms.fences());
       }
-      long maxTimestamp = Math.min(terms.maxTimestamp(), group.node().getClock().getTimestamp());
+      // A leader's next write is only above its clock, but a read lease is revoked before any.
+      long leadNanos = isUnderReadLease ? Timeouts.MIRROR_LEASE_NANOS - IDLE_DELAY_NANOS : 0;
+      long maxTimestamp =
+          Math.min(terms.maxTimestamp(), node.getClock().getTimestamp() + leadNanos);
+      grantedTimestamp = Math.max(grantedTimestamp, maxTimestamp);
       lease = new MirrorBatch.Lease(terms.minTimestamp(), terms.readTimestamp(), maxTimestamp);
       leaseExpiryNanos = getRequestedExpiryNanos();
     }
     MirrorBatch batch =
         new MirrorBatch(
-            clearsCache, addedWrites, versions, removedWriteIds, scope, lease, readMisses());
+            clearsCache,
+            addedWrites,
+            versions,
+            removedWriteIds,
+            scope,
+            lease,
+            terms == null ? List.of() : readMisses(terms.descriptor()));
     lastBatchGrantedLease = lease != null;
     unacknowledgedIndex = unsentIndex;
     unsentIndex = NONE;
@@ -198,16 +226,15 @@ final class MirrorFeed {
   }
 
   /** The mirror's node has just sent these reads here, so they are in this node's row cache. */
-  private List<CacheEntry> readMisses() {
+  private List<CacheEntry> readMisses(GroupDescriptor descriptor) {
     List<CacheEntry> entries = new ArrayList<>(0);
-    StoreReader store =
-        new RecordingReader(group.replica().getStore().getNonBlockingReader(), entries::add);
-    VersionReader reader = new VersionReader(store, Mvcc.MAX_TIMESTAMP, MAX_FILL_BYTES);
+    StoreReader recorder = new RecordingReader(store.getNonBlockingReader(), entries::add);
+    VersionReader reader = new VersionReader(recorder, Mvcc.MAX_TIMESTAMP, MAX_FILL_BYTES);
     for (ReadRequest miss : misses) {
       List<ReadRequest> reads = List.of(miss);
       while (!reads.isEmpty()
           && reader.getReadBytes() < MAX_FILL_BYTES
-          && KeyOwnership.ownsAll(group.replica().getDescriptor(), KeyRange.ofReads(reads))) {
+          && KeyOwnership.ownsAll(descriptor, KeyRange.ofReads(reads))) {
         reads = DirectRead.listRowReads(reads, reader.tryReadAll(reads));
       }
     }

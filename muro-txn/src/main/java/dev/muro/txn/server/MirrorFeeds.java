@@ -1,5 +1,6 @@
 package dev.muro.txn.server;
 
+import dev.muro.storage.Store;
 import dev.muro.storage.WriteBatch;
 import dev.muro.storage.cache.RowCache;
 import dev.muro.txn.api.KeyValue;
@@ -7,18 +8,20 @@ import dev.muro.txn.protocol.MirrorBatch;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.Timeouts;
+import dev.muro.txn.routing.NodeServices;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * The leader's side of its group's mirrors. While a {@link Mirror} may hold a lease:
+ * The mirrors of one {@link MirrorSource}. While a {@link Mirror} may hold a lease:
  *
  * <ul>
- *   <li>This replica applies no write, and so neither shows nor acknowledges one, before the mirror
- *       has acknowledged its keys.
+ *   <li>A leader applies no write, and so neither shows nor acknowledges one, before the mirror has
+ *       acknowledged its keys.
  *   <li>Raft lets no other replica lead.
  *   <li>No split, merge or fence is proposed.
+ *   <li>The holder of a read lease does not confirm its revocation.
  * </ul>
  */
 final class MirrorFeeds implements PendingWrites.Listener {
@@ -29,25 +32,25 @@ final class MirrorFeeds implements PendingWrites.Listener {
   /** No lease is granted this soon after a revocation, so that its cause can proceed. */
   private static final long QUIET_PERIOD_NANOS = 100 * Timeouts.MILLISECOND;
 
-  private final GroupContext group;
-  private final LeaderGate gate;
-  private final LimitAdvancer advancer;
+  private final NodeServices node;
+  private final Store store;
+  private final MirrorSource source;
   private final Runnable wakeListener;
   private final Map<Long, MirrorFeed> feedsByMirrorId = new LinkedHashMap<>();
   private long quietUntilNanos = Long.MIN_VALUE;
 
   /** {@code wakeListener} is called when a revocation may have completed. */
-  MirrorFeeds(GroupContext group, LeaderGate gate, LimitAdvancer advancer, Runnable wakeListener) {
-    this.group = group;
-    this.gate = gate;
-    this.advancer = advancer;
+  MirrorFeeds(NodeServices node, Store store, MirrorSource source, Runnable wakeListener) {
+    this.node = node;
+    this.store = store;
+    this.source = source;
     this.wakeListener = wakeListener;
   }
 
   void handlePoll(Request.PollMirror poll, Consumer<Response> reply) {
     MirrorFeed feed = feedsByMirrorId.get(poll.mirrorId());
     if (feed == null && poll.receivedCount() == 0 && feedsByMirrorId.size() < MAX_FEED_COUNT) {
-      feed = new MirrorFeed(group, gate.getPendingWrites().listWrites(), this::sendBatch);
+      feed = new MirrorFeed(node, store, source, this::sendBatch);
       feedsByMirrorId.put(poll.mirrorId(), feed);
     }
     if (feed == null || !feed.holdPoll(poll, reply)) {
@@ -66,7 +69,7 @@ final class MirrorFeeds implements PendingWrites.Listener {
   }
 
   private void shortenReservation() {
-    group.replica().reserveLease(findLastExpiryNanos());
+    source.reserveLease(findLastExpiryNanos());
     wakeListener.run();
   }
 
@@ -118,21 +121,29 @@ final class MirrorFeeds implements PendingWrites.Listener {
 
   /** Starts to revoke all leases. Returns whether none is left. */
   boolean revokeLeases() {
-    long nowNanos = group.node().getMonotonicNanos();
+    long nowNanos = node.getMonotonicNanos();
     long expiryNanos = findLastExpiryNanos();
     if (nowNanos >= expiryNanos) {
+      feedsByMirrorId.values().forEach(MirrorFeed::observeReads);
       quietUntilNanos = nowNanos + QUIET_PERIOD_NANOS;
       return true;
     }
     if (quietUntilNanos < expiryNanos) {
       quietUntilNanos = expiryNanos + QUIET_PERIOD_NANOS;
       feedsByMirrorId.values().forEach(feed -> feed.scheduleBatch(0));
-      group.node().schedule(expiryNanos - nowNanos, wakeListener);
+      node.schedule(expiryNanos - nowNanos, wakeListener);
     }
     return false;
   }
 
+  boolean isEmpty() {
+    return feedsByMirrorId.isEmpty();
+  }
+
   void runTick() {
+    feedsByMirrorId.values().stream()
+        .filter(MirrorFeed::isAbandoned)
+        .forEach(MirrorFeed::observeReads);
     feedsByMirrorId.values().removeIf(MirrorFeed::isAbandoned);
   }
 
@@ -142,14 +153,11 @@ final class MirrorFeeds implements PendingWrites.Listener {
   }
 
   private void sendBatch(MirrorFeed feed) {
-    gate.updatePermit(advancer.pickReadTimestamp());
-    DirectReadPermit.Terms terms = gate.getPermitTerms();
+    DirectReadPermit.Terms terms = source.refreshTerms();
     boolean isGranted =
         terms != null
-            && group.node().getMonotonicNanos() >= quietUntilNanos
-            && group
-                .replica()
-                .reserveLease(Math.max(findLastExpiryNanos(), feed.getRequestedExpiryNanos()));
+            && node.getMonotonicNanos() >= quietUntilNanos
+            && source.reserveLease(Math.max(findLastExpiryNanos(), feed.getRequestedExpiryNanos()));
     feed.sendBatch(isGranted ? terms : null);
   }
 

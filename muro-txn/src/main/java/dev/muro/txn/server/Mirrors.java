@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /** Starts a {@link Mirror} of each neighbor's group that this node reads often, while it pays. */
 final class Mirrors {
@@ -51,13 +52,19 @@ final class Mirrors {
     lastMirrorId = node.getIncarnation();
   }
 
-  /** Counts a round that had to ask the leader of {@code groupId}. Thread-safe. */
+  /** Counts a round that had to ask another node about {@code groupId}. Thread-safe. */
   void countCall(GroupId groupId) {
     callCounts.computeIfAbsent(groupId, _ -> new LongAdder()).increment();
   }
 
   void runTick() {
     long nowNanos = node.getMonotonicNanos();
+    subscriptions.forEach(
+        (groupId, subscription) -> {
+          if (!subscription.mirror.getSource().equals(findSource(groupId))) {
+            subscription.mirror.close();
+          }
+        });
     for (Subscription subscription : subscriptions.values()) {
       if (nowNanos >= subscription.reviewNanos && !subscription.mirror.isClosed()) {
         subscription.reviewNanos = nowNanos + REVIEW_INTERVAL_NANOS;
@@ -73,12 +80,11 @@ final class Mirrors {
     double minCallCount = policy.minReadsPerSecond() * (Timeouts.TICK_NANOS / 1e9);
     callCounts.forEach(
         (groupId, count) -> {
-          GroupRoute route = node.getLayout().findGroup(groupId);
+          NodeId source = findSource(groupId);
           if (count.sum() >= minCallCount
               && !subscriptions.containsKey(groupId)
-              && route != null
-              && isMirrorable(route)) {
-            Mirror mirror = new Mirror(node, route, ++lastMirrorId, store, permits);
+              && source != null) {
+            Mirror mirror = new Mirror(node, groupId, source, ++lastMirrorId, store, permits);
             subscriptions.put(groupId, new Subscription(mirror, nowNanos));
             mirror.sendPoll();
           }
@@ -86,11 +92,15 @@ final class Mirrors {
     callCounts.clear();
   }
 
-  /** A commit that needs no other site would have to wait for the mirror. */
-  private boolean isMirrorable(GroupRoute route) {
+  private @Nullable NodeId findSource(GroupId groupId) {
+    GroupRoute route = node.getLayout().findGroup(groupId);
+    if (route == null) {
+      return null;
+    }
+    NodeId holder = SiteReads.findHolderInSite(node, route);
     List<NodeId> voters = route.descriptor().voters();
-    return node.isInSameSite(route.leader())
-        && !route.leader().equals(node.getSelf())
-        && 2 * voters.stream().filter(node::isInSameSite).count() <= voters.size();
+    // A commit that needs no other site would have to wait for the mirror.
+    boolean commitsInSite = 2 * voters.stream().filter(node::isInSameSite).count() > voters.size();
+    return commitsInSite || node.getSelf().equals(holder) ? null : holder;
   }
 }

@@ -102,7 +102,7 @@ final class SiteReads implements DirectReader {
     NodeId peer = null;
     for (ReadRequest read : reads) {
       GroupRoute route = layout.locateKey(KeyRange.ofRead(read).start());
-      NodeId holder = findHolderInSite(route);
+      NodeId holder = findHolderInSite(node, route);
       if (holder != null && peer == null) {
         mirrors.countCall(route.getGroupId());
       }
@@ -114,7 +114,8 @@ final class SiteReads implements DirectReader {
     return node.getSelf().equals(peer) ? null : peer;
   }
 
-  private @Nullable NodeId findHolderInSite(GroupRoute route) {
+  /** Returns the leader or a read lease holder in the site of {@code node}, or null. */
+  static @Nullable NodeId findHolderInSite(NodeServices node, GroupRoute route) {
     if (node.isInSameSite(route.leader())) {
       return route.leader();
     }
