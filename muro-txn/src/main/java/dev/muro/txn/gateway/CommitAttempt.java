@@ -76,7 +76,7 @@ final class CommitAttempt {
   }
 
   /**
-   * Completes when all prepares of a decided attempt are resolved, or their groups have timed out.
+   * Completes when all prepares of a staged attempt are resolved, or their groups have timed out.
    */
   CompletableFuture<Void> getResolution() {
     return resolution;
@@ -182,10 +182,13 @@ final class CommitAttempt {
     long nowNanos = gateway.node().getMonotonicNanos();
     Map<GroupId, Long> undecidedNanos = new HashMap<>(4);
     voteNanos.forEach((voter, nanos) -> undecidedNanos.put(voter, nowNanos - nanos));
-    gateway
-        .resolver()
-        .resolveCommit(
-            id, timestamp, participants, undecidedNanos, () -> resolution.complete(null));
+    if (timestamp == Request.Resolve.ABORTED || !staged.isEmpty()) {
+      gateway.resolver().resolveCommit(id, timestamp, participants, undecidedNanos, () -> resolution.complete(null));
+    } else {
+      for (GroupId participant : participants) {
+        gateway.resolver().announceCommit(new Request.Resolve(participant, id, timestamp, undecidedNanos.getOrDefault(participant, 0L)));
+      }
+    }
     listener.accept(group, outcome);
   }
 }

@@ -116,8 +116,11 @@ public sealed interface Request {
     public static final long ABORTED = 0;
   }
 
-  /** Reports that every participant has resolved {@code ids}, so their outcomes may expire. */
-  record Forget(GroupId group, List<CommitId> ids) implements ToGroup {}
+  /** Asks for the oldest commit whose prepare the group has applied, and its outcome not. */
+  record GetOldestPrepare(GroupId group) implements ToGroup {}
+
+  /** A {@code Resolve} without an answer. A receiver that does not lead its group passes it on. */
+  record AnnounceCommit(Resolve resolve) implements Request {}
 
   /** Releases the locks of a transaction that has not prepared. */
   record Release(GroupId group, TransactionId transaction) implements ToGroup {}

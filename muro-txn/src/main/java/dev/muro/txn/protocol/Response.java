@@ -85,6 +85,9 @@ public sealed interface Response {
   /** The group has no record of the commit, and a record of it may have expired. */
   record Expired() implements Response {}
 
+  /** Answers {@code GetOldestPrepare}, with {@code Long.MAX_VALUE} if there is none. */
+  record OldestPrepare(long startTimestamp) implements Response {}
+
   /** The transaction was wounded, or what it read has changed. Nothing was appended. */
   record Conflict(String reason) implements Response {}
 

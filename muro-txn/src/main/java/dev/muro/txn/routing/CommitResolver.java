@@ -1,5 +1,6 @@
 package dev.muro.txn.routing;
 
+import java.util.function.Consumer;
 import dev.muro.common.GroupId;
 import dev.muro.txn.protocol.CommitId;
 import dev.muro.txn.protocol.Request;
@@ -13,21 +14,32 @@ import java.util.Map;
 public final class CommitResolver {
   private final GroupCaller caller;
 
-  /** The commits that each group may forget. A leader logs that only once per tick anyway. */
-  private final Map<GroupId, List<CommitId>> resolvedCommits = new LinkedHashMap<>();
-
   public CommitResolver(GroupCaller caller) {
     this.caller = caller;
   }
 
-  /** Sends each group the commits that all participants have resolved since the last call. */
-  public void runTick() {
-    resolvedCommits.forEach((group, ids) -> caller.notifyLeader(new Request.Forget(group, ids)));
-    resolvedCommits.clear();
+  /**
+   * Tells a participant of a commit, without waiting for an answer. If the message is lost, the
+   * participant finds that the gateway no longer runs the transaction, and recovers the commit.
+   */
+  public void announceCommit(Request.Resolve resolve) {
+    if (!caller.tryNotifyLeader(resolve.group(), new Request.AnnounceCommit(resolve))) {
+      forwardOutcome(resolve);
+    }
+  }
+
+  /** Repeats {@code resolve}, which did not reach a leader, until one has it or a timeout. */
+  public void forwardOutcome(Request.Resolve resolve) {
+    resolveCommit(resolve.id(), resolve.timestamp(), List.of(resolve.group()), () -> {});
+  }
+
+  /** Passes the answer of {@code group} to {@code GetOldestPrepare} to {@code callback}. */
+  public void queryOldestPrepare(GroupId group, Consumer<Response> callback) {
+    caller.callGroup(new Request.GetOldestPrepare(group), CallOptions.DEFAULT, callback);
   }
 
   /**
-   * Tells every participant the outcome. Once all have applied a commit, lets them forget it.
+   * Tells every participant the outcome.
    *
    * @param timestamp the commit timestamp, or {@code Resolve.ABORTED}
    * @param onFinished runs when every participant has answered or timed out
@@ -51,15 +63,7 @@ public final class CommitResolver {
           CallOptions.DEFAULT,
           answer -> {
             answers.add(answer);
-            if (answers.size() < participants.size()) {
-              return;
-            }
-            if (timestamp != Request.Resolve.ABORTED
-                && answers.stream().allMatch(Response.Done.class::isInstance)) {
-              participants.forEach(
-                  other -> resolvedCommits.computeIfAbsent(other, _ -> new ArrayList<>()).add(id));
-            }
-            onFinished.run();
+            if (answers.size() == participants.size()) { onFinished.run(); }
           });
     }
   }

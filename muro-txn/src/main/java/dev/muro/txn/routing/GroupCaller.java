@@ -92,6 +92,16 @@ public final class GroupCaller {
     }
   }
 
+  /** Sends {@code request} once to the last known leader of {@code group}, if that is reachable. */
+  boolean tryNotifyLeader(GroupId group, Request request) {
+    GroupRoute route = node.getLayout().findGroup(group);
+    if (route == null || !node.isReachable(route.leader())) {
+      return false;
+    }
+    node.sendNotification(route.leader(), request);
+    return true;
+  }
+
   /** Gives up the attempts whose target is unreachable or no longer leads. */
   public void abandonDeadAttempts() {
     long nowNanos = node.getMonotonicNanos();

@@ -49,12 +49,12 @@ final class GroupServer implements ReplicaStateMachine {
     switch (request) {
       case Request.QueryOutcome query ->
           call.sendReply(group.state().findMergedOutcome(query.group(), query.id()));
-      case Request.Forget _ -> handleRequest(request, call);
       // This group's timestamps cover all commits of the merged one.
       case Request.GetFreshTimestamp fresh when fresh.spans().isEmpty() ->
           handleRequest(request, call);
       // The merged group resolved all its prepares before it was frozen.
       case Request.Resolve _ -> call.sendReply(new Response.Done());
+ case Request.GetOldestPrepare _ -> call.sendReply(new Response.OldestPrepare(Long.MAX_VALUE));
       case Request.AwaitApplied _ ->
           call.sendReply(new Response.Conflict("a write that it read may have been lost"));
       default -> call.sendReply(group.createNotLeader());

@@ -1,5 +1,6 @@
 package dev.muro.txn.server;
 
+import org.jspecify.annotations.Nullable;
 import dev.muro.txn.clock.HybridClock;
 import dev.muro.txn.protocol.CommitId;
 import dev.muro.txn.protocol.Timeouts;
@@ -22,14 +23,18 @@ final class LimitAdvancer {
   /** A clock that is ahead of physical time advances by single nanoseconds, so this lasts long. */
   private static final long LOGICAL_LEAD_NANOS = 20 * Timeouts.MILLISECOND;
 
-  /** Each step of the outcome horizon leaves a range tombstone in the store. */
+  /** Each step of the resolved horizon leaves a range tombstone in the store. */
   private static final long HORIZON_INTERVAL_NANOS = Timeouts.RETENTION_NANOS / 2;
 
   private final GroupContext group;
   private final LeaderLog log;
   private final ReadLeaseGranter leases;
   private final LocalCopy copy;
-  private final Set<CommitId> forgotten = new LinkedHashSet<>();
+  
+/** The last round, until its result is appended. */
+ private @Nullable OutcomeExpiry expiry;
+
+ private boolean isExpiryDue;
   private long appendedCeiling;
   private long appendedHorizon;
   private long lastHorizonNanos;
@@ -59,13 +64,6 @@ final class LimitAdvancer {
     return appendedLeasesEnabled && log.isApplied(leaseFlagIndex);
   }
 
-  /** Makes the next entry delete the retained outcome of {@code id}. */
-  void forgetOutcome(CommitId id) {
-    if (group.state().getRetainedOutcomes().containsKey(id)) {
-      forgotten.add(id);
-    }
-  }
-
   /** Raises the clock to {@code timestamp}, and starts to raise the ceiling if it is lower. */
   void requestCeiling(long timestamp) {
     group.node().getClock().observeTimestamp(timestamp);
@@ -76,12 +74,16 @@ final class LimitAdvancer {
 
   /** Appends an entry if any limit is due. */
   void advanceIfDue() {
+    if (isExpiryDue && group.getLimits().outcomeHorizon() == appendedHorizon) {
+      isExpiryDue = false;
+      expiry = new OutcomeExpiry(group);
+    }
     HybridClock clock = group.node().getClock();
     boolean due =
         appendedCeiling < clock.getPhysicalTime() + MIN_CEILING_LEAD_NANOS
             || appendedCeiling < clock.getTimestamp() + LOGICAL_LEAD_NANOS / 2
             || appendedLeasesEnabled != areLeasesNeeded()
-            || !forgotten.isEmpty();
+            ;
     if (due && log.hasCapacity()) {
       appendAdvance();
     }
@@ -119,6 +121,7 @@ final class LimitAdvancer {
     long horizon = horizonDue ? group.retention().getExpiredTimestamp() : appendedHorizon;
     long threshold = Math.min(group.retention().getCollectionThreshold(), computeClosedTimestamp());
     boolean leasesEnabled = areLeasesNeeded();
+ long resolvedHorizon = expiry == null ? 0 : expiry.getResolvedHorizon();
     if (!log.appendCommand(
         new Command.Advance(
             ceiling,
@@ -126,14 +129,15 @@ final class LimitAdvancer {
             horizon,
             leasesEnabled,
             copy.getClosedTimestamp(),
-            List.copyOf(forgotten)))) {
+            expiry == null ? List.of() : expiry.listForgottenIds(), resolvedHorizon))) {
       return;
     }
-    forgotten.clear();
+    if (resolvedHorizon > 0) { expiry = null; }
     appendedCeiling = Math.max(appendedCeiling, ceiling);
     appendedHorizon = Math.max(appendedHorizon, horizon);
     if (horizonDue) {
       lastHorizonNanos = nowNanos;
+ isExpiryDue = appendedHorizon > 0;
     }
     if (leasesEnabled != appendedLeasesEnabled) {
       appendedLeasesEnabled = leasesEnabled;

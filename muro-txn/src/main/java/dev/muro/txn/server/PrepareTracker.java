@@ -44,10 +44,7 @@ final class PrepareTracker {
    */
   private static final long PROBE_TIMEOUT_NANOS = 400 * Timeouts.MILLISECOND;
 
-  /** A retained outcome that the gateway has not cleared in this time is resolved again. */
-  private static final long RETAINED_SWEEP_NANOS = 5000 * Timeouts.MILLISECOND;
-
-  private static final int MAX_RESOLUTIONS_PER_SWEEP = 256;
+  
 
   private static final class OpenPrepare {
     final Command.Prepare command;
@@ -80,8 +77,7 @@ final class PrepareTracker {
   /** The refusals that are appended but whose question has not been answered yet. */
   private final Map<CommitId, Long> refusalIndexes = new LinkedHashMap<>();
 
-  private Set<CommitId> retainedAtLastSweep = Set.of();
-  private long lastRetainedSweepNanos;
+  
 
   /** Creates a tracker that holds the locks of the prepares of earlier terms. */
   PrepareTracker(GroupContext group, LeaderGate gate, LeaderLog log, Runnable wakeListener) {
@@ -93,7 +89,6 @@ final class PrepareTracker {
     reservations = new DeltaReservations(group);
     locks = new LockTable(this::woundHolder, reservations::releaseDeltas);
     stagedCommits = new StagedCommits(group, gate, log, locks);
-    lastRetainedSweepNanos = node.getMonotonicNanos();
     for (UnresolvedPrepare prepare : group.state().getPrepares()) {
       openPrepare(prepare.getCommand(), prepare.getAppliedNanos()).queried = true;
       // One that has outlasted an election has probably lost its gateway with the old leader.
@@ -297,11 +292,7 @@ final class PrepareTracker {
       }
     }
     silentByGateway.forEach(this::probeGateway);
-    if (nowNanos - lastRetainedSweepNanos >= RETAINED_SWEEP_NANOS) {
-      lastRetainedSweepNanos = nowNanos;
-      resolveRetainedOutcomes();
     }
-  }
 
   private void woundHolder(LockHolder holder) {
     woundPrepare(holder.getContender().id());
@@ -358,17 +349,5 @@ final class PrepareTracker {
     }
   }
 
-  private void resolveRetainedOutcomes() {
-    Map<CommitId, GroupState.RetainedOutcome> retained = group.state().getRetainedOutcomes();
-    retained.values().stream()
-        .filter(outcome -> retainedAtLastSweep.contains(outcome.id()))
-        .limit(MAX_RESOLUTIONS_PER_SWEEP)
-        .forEach(
-            outcome ->
-                group
-                    .resolver()
-                    .resolveCommit(
-                        outcome.id(), outcome.timestamp(), outcome.participants(), () -> {}));
-    retainedAtLastSweep = new LinkedHashSet<>(retained.keySet());
-  }
+  
 }

@@ -1,5 +1,6 @@
 package dev.muro.txn.state;
 
+import dev.muro.common.AddedField;
 import dev.muro.common.Bytes;
 import dev.muro.common.EncodedWith;
 import dev.muro.common.GroupId;
@@ -64,6 +65,8 @@ public sealed interface Command {
    * Advances the fields of the same names in {@link GroupLimits}.
    *
    * @param forgotten the retained outcomes that every participant has resolved
+   * @param resolvedHorizon every participant has resolved the commits that started below it, so
+   *     their outcomes are deleted. At most the outcome horizon of an earlier entry
    */
   record Advance(
       long ceiling,
@@ -71,7 +74,7 @@ public sealed interface Command {
       long outcomeHorizon,
       boolean readLeasesEnabled,
       long closedTimestamp,
-      List<CommitId> forgotten)
+      List<CommitId> forgotten, @AddedField long resolvedHorizon)
       implements Command {}
 
   /** Raises the minimum schema version of some keys. */

@@ -7,7 +7,7 @@ package dev.muro.txn.state;
  * @param ceiling no read is served above it, and every later leader writes above it. It is at least
  *     every applied commit and prepare timestamp
  * @param collectionThreshold reads below it are rejected, since their versions may be collected
- * @param outcomeHorizon commits that started below it are rejected, and their records deleted
+ * @param outcomeHorizon commits that started below it are rejected, and their records expire
  * @param readLeasesEnabled whether a new leader must wait out its predecessors' read leases
  * @param closedTimestamp every write at or below it is applied; a restarted replica serves up to it
  */

@@ -36,21 +36,22 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * 1                  the {@link GroupLimits}
  * 2 commit id        an unresolved prepare
- * 3 commit id        the commit timestamp, until the outcome horizon passes
+ * 3 commit id        the commit timestamp, until the resolved horizon passes
  * 4 commit id        a refusal, until the outcome horizon passes
- * 5 commit id        a {@link RetainedOutcome}, until every participant has resolved
- * 6 group id         a {@link MergedGroup}, until the outcome horizon passes
+ * 5 commit id        a {@link RetainedOutcome}, until the resolved horizon passes
+ * 6 group id         a {@link MergedGroup}, until the resolved horizon passes
  * 7 sequence         a committed delta, until {@link DeltaQueues} has made it a version
  * 8 transaction, key a chunk of {@link StagedWrites}
  * 9                  the {@link SchemaFences}
  * 10 transaction, key the bounds of that chunk
+ * 11 group id        one of the {@link CommitPartners}
  * </pre>
  */
 public final class GroupState {
   /** The encoding of log entries. */
   public static final Codec<Command> COMMAND_CODEC = Codec.ofStored(Command.class);
 
-  /** The outcome of a committed multi-group transaction that a participant may still ask for. */
+  /** The outcome of a multi-group commit that release 0.2.0 applied, without partner records. */
   public record RetainedOutcome(CommitId id, long timestamp, List<GroupId> participants) {}
 
   /** A merged group that still has records, of commits that started up to {@code ceiling}. */
@@ -66,6 +67,7 @@ public final class GroupState {
   private static final byte STAGED_CHUNK = 8;
   private static final byte FENCES = 9;
   private static final byte STAGED_BOUNDS = 10;
+  private static final byte PARTNER = 11;
   private static final int COMMIT_KEY_LENGTH = 1 + 3 * Long.BYTES + Integer.BYTES;
 
   private static final Codec<GroupLimits> LIMITS_CODEC = Codec.ofStored(GroupLimits.class);
@@ -86,6 +88,7 @@ public final class GroupState {
   private final List<MergedGroup> mergedGroups = new ArrayList<>();
   private final DeltaQueues deltaQueues;
   private final StagedWrites stagedWrites;
+  private final CommitPartners partners;
   private GroupLimits limits;
   private volatile SchemaFences fences;
   private long mergeTimestamp;
@@ -123,7 +126,8 @@ public final class GroupState {
             encodeSectionKey(groupId, STAGED_CHUNK));
     readSection(STAGED_BOUNDS)
         .forEach(value -> stagedWrites.addBounds(StagedWrites.BOUNDS_CODEC.decode(value)));
-    readSection(REFUSAL).forEach(value -> refusals.add(ID_CODEC.decode(value)));
+    partners = new CommitPartners(number -> encodeNumberedKey(groupId, PARTNER, number), readSection(PARTNER));
+ readSection(REFUSAL).forEach(value -> refusals.add(ID_CODEC.decode(value)));
     for (Bytes value : readSection(RETAINED_OUTCOME)) {
       RetainedOutcome outcome = RETAINED_CODEC.decode(value);
       retainedOutcomes.put(outcome.id(), outcome);
@@ -168,9 +172,20 @@ public final class GroupState {
     return prepares.get(id);
   }
 
-  /** Returns the retained outcomes, as a view. */
-  public Map<CommitId, RetainedOutcome> getRetainedOutcomes() {
-    return retainedOutcomes;
+  /** Returns the lowest start timestamp of an unresolved prepare, or Long.MAX_VALUE. */
+  public long findOldestPrepareStart() {
+    return prepares.keySet().stream().mapToLong(CommitId::startTimestamp).min().orElse(Long.MAX_VALUE);
+  }
+
+  /** Returns the groups that may still ask for an outcome that this group has. */
+  public Set<GroupId> listPartners() {
+    Set<GroupId> groups = new LinkedHashSet<>(partners.getGroupIds());
+    retainedOutcomes.values().forEach(outcome -> groups.addAll(outcome.participants()));
+    return groups;
+  }
+
+  public List<CommitId> listRetainedIds() {
+    return List.copyOf(retainedOutcomes.keySet());
   }
 
   /** Returns whether {@code id} must not be appended. */
@@ -246,7 +261,7 @@ public final class GroupState {
    * and the moved spans have no unresolved prepare or read lease.
    */
   public void seedSplit(GroupId newGroupId, WriteBatch batch) {
-    GroupLimits inherited = limits.applyAdvance(new Command.Advance(0, 0, 0, false, 0, List.of()));
+    GroupLimits inherited = limits.applyAdvance(new Command.Advance(0, 0, 0, false, 0, List.of(), 0));
     batch.put(encodeSectionKey(newGroupId, LIMITS), LIMITS_CODEC.encode(inherited));
     batch.put(encodeSectionKey(newGroupId, FENCES), SchemaFences.CODEC.encode(fences));
   }
@@ -264,7 +279,10 @@ public final class GroupState {
         .forEach(abandoned -> source.stagedWrites.discardChunks(abandoned, batch));
     source.retainedOutcomes.values().forEach(outcome -> retainOutcome(outcome, batch));
     source.mergedGroups.add(new MergedGroup(sourceId, source.limits.ceiling()));
-    for (MergedGroup merged : source.mergedGroups) {
+    // A resolved horizon that was determined before this merge must expire nothing of the source.
+    partners.inheritFrom(source.partners, limits.outcomeHorizon(), batch);
+    for (MergedGroup inherited : source.mergedGroups) {
+      MergedGroup merged = new MergedGroup(inherited.groupId(), Math.max(inherited.ceiling(), limits.outcomeHorizon()));
       mergedGroups.add(merged);
       batch.put(encodeMergedGroupKey(merged), MERGED_CODEC.encode(merged));
     }
@@ -335,7 +353,7 @@ public final class GroupState {
 
   private void applyWrites(CommitId id, long timestamp, List<Write> writes, WriteBatch batch) {
     writeVersions(timestamp, writes, batch);
-    lowestOutcomeTimestamp = Math.min(lowestOutcomeTimestamp, id.startTimestamp());
+    
     batch.put(
         encodeCommitKey(OUTCOME, id),
         Bytes.wrap(ByteBuffer.allocate(Long.BYTES).putLong(timestamp).array()));
@@ -373,20 +391,25 @@ public final class GroupState {
     deltaQueues.resolvePrepare(prepare.getCommand(), resolve.timestamp(), batch);
     if (resolve.timestamp() != Request.Resolve.ABORTED) {
       applyWrites(id, resolve.timestamp(), prepare.getCommand().writes(), batch);
-      retainOutcome(
-          new RetainedOutcome(id, resolve.timestamp(), prepare.getCommand().participants()), batch);
+      for (GroupId participant : prepare.getCommand().participants()) {
+        if (!participant.equals(groupId)) {
+          partners.recordCommit(participant, id.startTimestamp(), batch);
+        }
+      }
     }
   }
 
   private void applyAdvance(Command.Advance advance, WriteBatch batch) {
+    long resolvedHorizon = advance.resolvedHorizon();
+    if (resolvedHorizon > lowestOutcomeTimestamp) {
+      batch.deleteRange(getCommitRange(OUTCOME, lowestOutcomeTimestamp, resolvedHorizon));
+      lowestOutcomeTimestamp = resolvedHorizon;
+      expireMergedGroups(resolvedHorizon, batch);
+      partners.expireBelow(resolvedHorizon, batch);
+    }
     long horizon = advance.outcomeHorizon();
-    if (horizon > limits.outcomeHorizon()) {
-      batch.deleteRange(getCommitRange(OUTCOME, lowestOutcomeTimestamp, horizon));
-      lowestOutcomeTimestamp = horizon;
-      expireMergedGroups(horizon, batch);
-      if (refusals.removeIf(id -> id.startTimestamp() < horizon)) {
-        batch.deleteRange(getCommitRange(REFUSAL, 0, horizon));
-      }
+    if (horizon > limits.outcomeHorizon() && refusals.removeIf(id -> id.startTimestamp() < horizon)) {
+      batch.deleteRange(getCommitRange(REFUSAL, 0, horizon));
     }
     for (CommitId id : advance.forgotten()) {
       if (retainedOutcomes.remove(id) != null) {
