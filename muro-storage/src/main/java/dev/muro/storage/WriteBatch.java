@@ -20,13 +20,10 @@ public final class WriteBatch {
   static final int MAX_RETAINED_BYTES = 256 << 10;
 
   private final StoreReader base;
-  private final List<Span> deletedRanges = new ArrayList<>();
+  private final List<Span> deletedRanges = new ArrayList<>(0);
 
-  /** Applied after {@code deletedRanges}. A null value deletes its key. */
-  private final Map<Bytes, @Nullable Bytes> pointWrites = new LinkedHashMap<>();
-
-  /** The keys that are absent before {@code pointWrites} are applied, as far as is known. */
-  private Set<Bytes> insertedKeys = Set.of();
+  /** Applied after {@code deletedRanges}. */
+  private final PointWrites pointWrites = new PointWrites();
 
   private long sizeBytes;
 
@@ -36,8 +33,12 @@ public final class WriteBatch {
   }
 
   public void put(Bytes key, Bytes value) {
-    Bytes replaced = pointWrites.put(key, value);
-    sizeBytes += value.length() + (replaced == null ? key.length() : -replaced.length());
+    addWrite(key, value, /* isInsertion= */ false);
+  }
+
+  private void addWrite(Bytes key, @Nullable Bytes value, boolean isInsertion) {
+    Bytes replaced = pointWrites.addWrite(key, value, isInsertion);
+    sizeBytes += (value == null ? 0 : value.length()) + (replaced == null ? key.length() : -replaced.length());
   }
 
   /**
@@ -47,7 +48,7 @@ public final class WriteBatch {
   public void putEarly(Bytes key, Bytes value) {
     if (sizeBytes > MAX_RETAINED_BYTES
         && base instanceof Store store
-        && !pointWrites.containsKey(key)
+        && pointWrites.findIndex(key) == PointWrites.ABSENT
         && !isInDeletedRange(key)) {
       WriteBatch single = store.createBatch();
       single.put(key, value);
@@ -62,25 +63,11 @@ public final class WriteBatch {
    * can drop both writes instead of keeping a tombstone.
    */
   public void insert(Bytes key, Bytes value) {
-    if (!pointWrites.containsKey(key)) {
-      insertedKeys = insertedKeys.isEmpty() ? new HashSet<>() : insertedKeys;
-      insertedKeys.add(key);
-    }
-    put(key, value);
+    addWrite(key, value, /* isInsertion= */ true);
   }
 
   public void delete(Bytes key) {
-    if (isInserted(key)) {
-      pointWrites.remove(key);
-    } else {
-      pointWrites.put(key, null);
-      sizeBytes += key.length();
-    }
-  }
-
-  /** Returns true only if {@code key} is absent once the ranges of this batch are deleted. */
-  public boolean isInserted(Bytes key) {
-    return !insertedKeys.isEmpty() && insertedKeys.contains(key);
+    addWrite(key, null, /* isInsertion= */ false);
   }
 
   /** Returns an upper bound of the size of the keys and values of the point writes. */
@@ -90,15 +77,18 @@ public final class WriteBatch {
 
   /** Deletes every key in {@code range}, in constant time in the store. */
   public void deleteRange(Span range) {
-    pointWrites.keySet().removeIf(range::contains);
+    for (int index = 0; index < pointWrites.size(); index++) {
+      if (range.contains(pointWrites.getKey(index))) {
+        delete(pointWrites.getKey(index));
+      }
+    }
     deletedRanges.add(range);
   }
 
   /** Returns the value that {@code key} will have once this batch is written. */
   public @Nullable Bytes get(Bytes key) {
-    Bytes value = pointWrites.get(key);
-    if (value != null || pointWrites.containsKey(key)) {
-      return value;
+    int index = pointWrites.findIndex(key);
+ if (index != PointWrites.ABSENT) { return pointWrites.getValue(index);
     }
     return isInDeletedRange(key) ? null : base.get(key);
   }
@@ -114,11 +104,11 @@ public final class WriteBatch {
 
   /** Returns the ranges that a store deletes first. */
   public List<Span> getDeletedRanges() {
-    return Collections.unmodifiableList(deletedRanges);
+    return deletedRanges.isEmpty() ? List.of() : Collections.unmodifiableList(deletedRanges);
   }
 
   /** Returns the writes that a store applies second. A null value deletes its key. */
-  public Map<Bytes, @Nullable Bytes> getPointWrites() {
-    return Collections.unmodifiableMap(pointWrites);
+  public PointWrites getPointWrites() {
+    return pointWrites;
   }
 }

@@ -1,9 +1,14 @@
 package dev.muro.storage.buffer;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.MethodHandles;
+import dev.muro.storage.PointWrites;
+import java.lang.invoke.VarHandle;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.storage.WriteBatch;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -29,6 +34,12 @@ final class Segment implements NetWrites {
   static final int NO_ENTRY = -1;
 
   private static final int HASH_MULTIPLIER = 0x9E3779B9;
+  private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+  /** A sort compares whole keys once a run has this few of them, or they agree this far. */
+  private static final int MAX_COMPARED_COUNT = 3;
+
+  private static final int MAX_WORD_OFFSET = 6 * Long.BYTES;
 
   private final List<Span> deletedRanges;
   private final long createdNanos;
@@ -118,10 +129,11 @@ final class Segment implements NetWrites {
   /** Appends the point writes of {@code batch}, and then publishes them all at once. */
   void appendWrites(WriteBatch batch) {
     int index = entryCount;
-    for (var write : batch.getPointWrites().entrySet()) {
-      Bytes key = write.getKey();
-      Bytes value = write.getValue();
-      int hash = key.hashCode() * HASH_MULTIPLIER;
+    PointWrites writes = batch.getPointWrites();
+    for (int writeIndex = 0; writeIndex < writes.size(); writeIndex++) {
+      Bytes key = writes.getKey(writeIndex);
+      Bytes value = writes.getValue(writeIndex);
+      int hash = writes.getKeyHashCode(writeIndex) * HASH_MULTIPLIER;
       int slot = findSlot(key.unwrap(), hash);
       int previousIndex = (slots.getPlain(slot) & slotMask) - 1;
       valueOffsets[index] = copyToData(key, keyOffsets[index]);
@@ -129,7 +141,7 @@ final class Segment implements NetWrites {
       deletions[index] = value == null;
       keyPrefixes[index] = computePrefix(key.unwrap());
       previousIndexes[index] = (short) previousIndex;
-      if (previousIndex == NO_ENTRY ? batch.isInserted(key) : insertedEntries.get(previousIndex)) {
+      if (previousIndex == NO_ENTRY ? writes.isInserted(writeIndex) : insertedEntries.get(previousIndex)) {
         insertedEntries.set(index);
       }
       if (previousIndex != NO_ENTRY) {
@@ -216,18 +228,37 @@ final class Segment implements NetWrites {
                 index ->
                     isNewest(index, limit) && !(deletions[index] && insertedEntries.get(index)))
             .toArray();
-    // A merge sort takes linear time for a batch that is in key order already.
-    IntArrays.mergeSort(
-        indexes,
-        (first, second) ->
-            Arrays.compareUnsigned(
-                data,
-                keyOffsets[first],
-                valueOffsets[first],
-                data,
-                keyOffsets[second],
-                valueOffsets[second]));
+    sortByKey(indexes, new long[limit], 0, indexes.length, 0);
     return indexes;
+  }
+
+  /**
+   * Sorts {@code indexes} in [{@code start}, {@code end}), whose keys agree before {@code offset}.
+   * Each level compares the keys' next 8 bytes in {@code words}, which spares it {@link #data}.
+   */
+  private void sortByKey(int[] indexes, long[] words, int start, int end, int offset) {
+    if (end - start <= MAX_COMPARED_COUNT || offset == MAX_WORD_OFFSET) {
+      IntArrays.quickSort(indexes, start, end,
+          (first, second) -> Arrays.compareUnsigned(data, keyOffsets[first], valueOffsets[first], data, keyOffsets[second], valueOffsets[second]));
+      return;
+    }
+    boolean isSorted = true;
+    for (int position = start; position < end; position++) {
+      int index = indexes[position];
+      words[index] = computePrefix(data, keyOffsets[index] + offset, valueOffsets[index]);
+      isSorted &= position == start || words[indexes[position - 1]] <= words[index];
+    }
+    if (!isSorted) {
+      LongArrays.quickSortIndirect(indexes, words, start, end);
+    }
+    for (int runStart = start, position = start + 1; position <= end; position++) {
+      if (position == end || words[indexes[position]] != words[indexes[runStart]]) {
+        if (position - runStart > 1) {
+          sortByKey(indexes, words, runStart, position, offset + Long.BYTES);
+        }
+        runStart = position;
+      }
+    }
   }
 
   /** Returns the offset after the copy. */
@@ -260,9 +291,16 @@ final class Segment implements NetWrites {
 
   /** Returns the first 8 bytes of {@code key}, as a number that never falls as the key rises. */
   private static long computePrefix(byte[] key) {
+    return computePrefix(key, 0, key.length);
+  }
+
+  private static long computePrefix(byte[] bytes, int start, int end) {
+    if (end - start >= Long.BYTES) {
+      return (long) WORD.get(bytes, start) ^ Long.MIN_VALUE;
+    }
     long prefix = 0;
-    for (int offset = 0; offset < Long.BYTES; offset++) {
-      prefix = prefix << Byte.SIZE | (offset < key.length ? key[offset] & 0xFF : 0);
+    for (int offset = start; offset < start + Long.BYTES; offset++) {
+      prefix = prefix << Byte.SIZE | (offset < end ? bytes[offset] & 0xFF : 0);
     }
     return prefix ^ Long.MIN_VALUE;
   }

@@ -1,5 +1,6 @@
 package dev.muro.storage.memory;
 
+import dev.muro.storage.PointWrites;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
 import dev.muro.common.Disk;
@@ -77,16 +78,15 @@ public final class MemoryStore implements Store {
       viewCount = new AtomicInteger();
     }
     batch.getDeletedRanges().forEach(range -> getRange(range).clear());
-    for (Map.Entry<Bytes, @Nullable Bytes> entry : batch.getPointWrites().entrySet()) {
-      Bytes value = entry.getValue();
-      Invariants.check(
-          !batch.isInserted(entry.getKey()) || !entries.containsKey(entry.getKey()),
-          "the inserted key %s is present",
-          entry.getKey());
+    PointWrites writes = batch.getPointWrites();
+    for (int index = 0; index < writes.size(); index++) {
+      Bytes key = writes.getKey(index);
+      Bytes value = writes.getValue(index);
+      Invariants.check(!writes.isInserted(index) || !entries.containsKey(key), "the inserted key %s is present", key);
       if (value == null) {
-        entries.remove(entry.getKey());
+        entries.remove(key);
       } else {
-        entries.put(entry.getKey(), value);
+        entries.put(key, value);
       }
     }
   }
