@@ -1,5 +1,9 @@
 package dev.muro.net;
 
+import java.util.ArrayList;
+import dev.muro.common.DeadlineTimer;
+import java.util.Iterator;
+import java.util.List;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
 import dev.muro.common.BytesWriter;
@@ -10,7 +14,6 @@ import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
 import dev.muro.common.SqlState;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -32,6 +35,10 @@ public final class Rpc<Q, R> {
   private static final byte RESPONSE = 1;
   private static final byte FAILURE = 2;
   private static final byte ONE_WAY = 3;
+ private static final int MAX_RETAINED_BYTES = 32 << 10;
+
+  /** A sweep visits all pending calls. So a timeout that follows another may be this late. */
+  private static final long MIN_SWEEP_INTERVAL_NANOS = 4_000_000;
 
   /** Answers requests. The future can complete on any thread. */
   @FunctionalInterface
@@ -39,21 +46,27 @@ public final class Rpc<Q, R> {
     CompletableFuture<R> handleRequest(NodeId source, Q request);
   }
 
-  private record PendingCall<R>(CompletableFuture<R> future, Cancellable timeout) {}
+  private record PendingCall<R>(CompletableFuture<R> future, NodeId destination, long timeoutNanos, long deadlineNanos) {}
 
   private final Environment environment;
   private final Transport transport;
   private final Service service;
   private final Codec<Q> requestCodec;
   private final Codec<R> responseCodec;
-  private final Map<Long, PendingCall<R>> pendingCalls = new HashMap<>();
+  private final Map<Long, PendingCall<R>> pendingCalls = new LinkedHashMap<>();
+
+  /** One timer for all calls, since nearly all are answered long before their timeouts. */
+  private final DeadlineTimer sweepTimer;
 
   /**
    * Starts at a random value, so that a response to an earlier run of this node matches no call.
    */
   private final AtomicLong nextCallId;
 
-  private volatile @Nullable Handler<Q, R> handler;
+  /** Reused for the messages that the node loop encodes. */
+ private BytesWriter loopWriter = new BytesWriter();
+
+ private volatile @Nullable Handler<Q, R> handler;
 
   /** Registers {@code service} with the transport, so a node has one Rpc per service. */
   public Rpc(
@@ -68,7 +81,8 @@ public final class Rpc<Q, R> {
     this.requestCodec = requestCodec;
     this.responseCodec = responseCodec;
     this.nextCallId = new AtomicLong(environment.random().nextLong());
-    transport.register(service, this::handleMessage);
+    this.sweepTimer = new DeadlineTimer(environment, this::failExpiredCalls);
+ transport.register(service, this::handleMessage);
   }
 
   /** Starts answering requests. Earlier ones time out. */
@@ -131,26 +145,35 @@ public final class Rpc<Q, R> {
 
   private void addPendingCall(
       long callId, NodeId destination, CompletableFuture<R> future, long timeoutNanos) {
-    Cancellable timeout =
-        environment
-            .loop()
-            .schedule(
-                timeoutNanos,
-                () -> {
-                  pendingCalls.remove(callId);
-                  future.completeExceptionally(
-                      new RpcTimeoutException(destination, service, timeoutNanos));
-                });
-    pendingCalls.put(callId, new PendingCall<>(future, timeout));
+    long nowNanos = environment.clock().getMonotonicNanos();
+    long deadlineNanos = nowNanos + Math.min(timeoutNanos, Long.MAX_VALUE - nowNanos);
+    pendingCalls.put(callId, new PendingCall<>(future, destination, timeoutNanos, deadlineNanos));
+    sweepTimer.requestRunBy(deadlineNanos);
+  }
+
+  private void failExpiredCalls() {
+    long nowNanos = environment.clock().getMonotonicNanos();
+    long nextDeadlineNanos = Long.MAX_VALUE;
+    List<PendingCall<R>> expiredCalls = new ArrayList<>();
+    for (Iterator<PendingCall<R>> calls = pendingCalls.values().iterator(); calls.hasNext(); ) {
+      PendingCall<R> call = calls.next();
+      if (call.deadlineNanos() <= nowNanos) {
+        expiredCalls.add(call);
+        calls.remove();
+      } else {
+        nextDeadlineNanos = Math.min(nextDeadlineNanos, call.deadlineNanos());
+      }
+    }
+    sweepTimer.requestRunBy(
+        Math.max(nextDeadlineNanos, nowNanos + (expiredCalls.isEmpty() ? 0 : MIN_SWEEP_INTERVAL_NANOS)));
+    for (PendingCall<R> call : expiredCalls) {
+      call.future().completeExceptionally(new RpcTimeoutException(call.destination(), service, call.timeoutNanos()));
+    }
   }
 
   private @Nullable CompletableFuture<R> removePendingCall(long callId) {
     PendingCall<R> call = pendingCalls.remove(callId);
-    if (call == null) {
-      return null;
-    }
-    call.timeout().cancel();
-    return call.future();
+    return call == null ? null : call.future();
   }
 
   /** Any exception but a MuroException escapes to the loop, as a broken invariant. */
@@ -169,15 +192,10 @@ public final class Rpc<Q, R> {
     long callId = reader.readLong();
     switch (kind) {
       case ONE_WAY -> Futures.logFailure(invokeHandler(source, requestCodec.read(reader)));
-      case REQUEST ->
-          environment
-              .loop()
-              .detach(
-                  invokeHandler(source, requestCodec.read(reader))
-                      .thenApply(
-                          response -> encodeMessage(RESPONSE, callId, responseCodec, response))
-                      .exceptionally(failure -> encodeFailure(callId, Futures.unwrap(failure)))
-                      .thenAccept(reply -> transport.send(source, service, trafficClass, reply)));
+      case REQUEST -> environment.loop().onComplete(
+          invokeHandler(source, requestCodec.read(reader)),
+          (response, failure) -> transport.send(source, service, trafficClass,
+              failure == null ? encodeResponse(callId, response) : encodeFailure(callId, Futures.unwrap(failure))));
       case RESPONSE, FAILURE -> {
         CompletableFuture<R> future = removePendingCall(callId);
         if (future != null && kind == RESPONSE) {
@@ -192,9 +210,13 @@ public final class Rpc<Q, R> {
     }
   }
 
-  private static <T> Bytes encodeMessage(byte kind, long callId, Codec<T> codec, T value) {
-    BytesWriter writer = new BytesWriter(256).writeByte(kind).writeLong(callId);
-    codec.write(writer, value);
+  private <T> Bytes encodeMessage(byte kind, long callId, Codec<T> codec, T value) {
+    BytesWriter writer = environment.loop().isInLoop() ? loopWriter : new BytesWriter(256);
+    writer.clear();
+    codec.write(writer.writeByte(kind).writeLong(callId), value);
+    if (writer.size() > MAX_RETAINED_BYTES && environment.loop().isInLoop()) {
+      loopWriter = new BytesWriter();
+    }
     if (writer.size() > Transport.MAX_MESSAGE_BYTES) {
       throw new MuroException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -204,6 +226,14 @@ public final class Rpc<Q, R> {
               + Transport.MAX_MESSAGE_BYTES);
     }
     return writer.toBytes();
+  }
+
+  private Bytes encodeResponse(long callId, R response) {
+    try {
+      return encodeMessage(RESPONSE, callId, responseCodec, response);
+    } catch (RuntimeException e) {
+      return encodeFailure(callId, e);
+    }
   }
 
   private Bytes encodeFailure(long callId, Throwable failure) {

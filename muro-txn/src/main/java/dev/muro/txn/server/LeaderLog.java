@@ -76,7 +76,10 @@ final class LeaderLog {
   private final BufferedEncoder<Command> encoder = new BufferedEncoder<>(GroupState.COMMAND_CODEC);
   private final PendingWrites pendingWrites;
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
-  private final WrittenKeys<Entry> writtenKeys = new WrittenKeys<>();
+  private final WrittenKeys<Entry> visibleKeys = new WrittenKeys<>();
+
+  /** Separate, because they are rarely searched, and so rarely indexed. */
+  private final WrittenKeys<Entry> preparedKeys = new WrittenKeys<>();
 
   /** One for each of {@link #entries}, in the same order. */
   private final ArrayDeque<WrittenKeys.Registration<Entry>> registrations = new ArrayDeque<>();
@@ -229,8 +232,13 @@ final class LeaderLog {
             unacknowledged,
             call,
             reply));
-    registrations.addLast(writtenKeys.addWrites(entries.getLast(), writes, !stagedSpans.isEmpty()));
+    Entry entry = entries.getLast();
+    registrations.addLast(getKeyIndex(entry).addWrites(entry, writes, !stagedSpans.isEmpty()));
     return true;
+  }
+
+  private WrittenKeys<Entry> getKeyIndex(Entry entry) {
+    return entry.visible() ? visibleKeys : preparedKeys;
   }
 
   /** Returns the index of the last entry appended here, or 0. */
@@ -278,7 +286,7 @@ final class LeaderLog {
     while (!entries.isEmpty() && isApplied(entries.getFirst().index())) {
       Entry entry = entries.removeFirst();
       unappliedBytes -= entry.sizeBytes();
-      writtenKeys.removeWrites(registrations.removeFirst());
+      getKeyIndex(entry).removeWrites(registrations.removeFirst());
       if (entry.call() != null && entry.reply() != null) {
         entry.call().sendReply(entry.reply());
       }
@@ -295,9 +303,8 @@ final class LeaderLog {
             .sendReply(entry.unacknowledged() ? new Response.Unknown() : group.createNotLeader());
       }
     }
-    entries.clear();
-    registrations.forEach(writtenKeys::removeWrites);
-    registrations.clear();
+    entries.forEach(entry -> getKeyIndex(entry).removeWrites(registrations.removeFirst()));
+ entries.clear();
   }
 
   /** Returns the lowest timestamp of an unapplied commit or prepare, or Long.MAX_VALUE. */
@@ -315,11 +322,13 @@ final class LeaderLog {
   /** Returns whether an unapplied commit or prepare up to {@code timestamp} writes there. */
   boolean hasUnacknowledgedWrite(List<KeyRange> ranges, long timestamp) {
     // This spares a read of a hot key its candidates, since most reads are below all of them.
-    if (timestamp < findLowestUnacknowledgedTimestamp()) {
-      return false;
-    }
+    return timestamp >= findLowestUnacknowledgedTimestamp()
+        && (hasUnacknowledgedWrite(visibleKeys, ranges, timestamp) || hasUnacknowledgedWrite(preparedKeys, ranges, timestamp));
+  }
+
+  private boolean hasUnacknowledgedWrite(WrittenKeys<Entry> keyIndex, List<KeyRange> ranges, long timestamp) {
     for (KeyRange range : ranges) {
-      for (Entry entry : writtenKeys.findCandidates(range)) {
+      for (Entry entry : keyIndex.findCandidates(range)) {
         if (entry.unacknowledged()
             && entry.timestamp() <= timestamp
             && !isApplied(entry.index())
@@ -338,7 +347,7 @@ final class LeaderLog {
     NavigableMap<Bytes, Write> newest = null;
     long index = 0;
     long timestamp = 0;
-    for (Entry entry : writtenKeys.findCandidates(range)) {
+    for (Entry entry : visibleKeys.findCandidates(range)) {
       if (isApplied(entry.index())) {
         break;
       }

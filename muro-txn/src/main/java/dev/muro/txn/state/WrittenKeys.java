@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It is a hash table of the keys, and of their prefixes of the lengths that recent spans of the
  * same key space had in common. So a key or a span costs one lookup, and a removal none.
+ * Keys are indexed only when a search follows, so a follower pays for none.
  *
  * @param <T> the type of a transaction
  */
@@ -84,15 +85,16 @@ public final class WrittenKeys<T> {
   private long lastSequence;
   private long lastResetSequence;
 
+ /** The transactions above this sequence number are only in {@link #ALL_BUCKET}. */
+ private long indexedSequence;
+
   /** Adds {@code transaction}. If it {@code hasStagedWrites}, it is a candidate for any range. */
   public Registration<T> addWrites(T transaction, List<Write> writes, boolean hasStagedWrites) {
-    if (nodeCount > buckets.size() / 2) {
-      rebuildTable();
-    }
+    
     Registration<T> registration =
         new Registration<>(transaction, writes, hasStagedWrites, ++lastSequence);
-    linkNodes(registration);
-    return registration;
+    if (!writes.isEmpty() || hasStagedWrites) { linkNode(registration, 0, ALL_BUCKET); }
+ return registration;
   }
 
   public void removeWrites(Registration<T> registration) {
@@ -120,6 +122,9 @@ public final class WrittenKeys<T> {
   public Iterable<T> findCandidates(KeyRange range) {
     if (nodeCount == 0) {
       return List.of();
+    }
+    if (indexedSequence < lastSequence) {
+      indexNewTransactions();
     }
     byte[] start = range.start().unwrap();
     Bytes end = range.end();
@@ -152,11 +157,21 @@ public final class WrittenKeys<T> {
         : () -> new CandidateIterator<>(first, hash, unindexed);
   }
 
-  private void linkNodes(Registration<T> owner) {
-    if (owner.writes.isEmpty() && !owner.hasStagedWrites) {
-      return;
+  private void indexNewTransactions() {
+    Node<T> oldest = null;
+    for (Node<T> node = buckets.get(ALL_BUCKET); node != null && node.owner.sequence > indexedSequence; node = node.older) {
+      oldest = node;
     }
-    linkNode(owner, 0, ALL_BUCKET);
+    for (Node<T> node = oldest; node != null; node = node.newer) {
+      linkKeys(node.owner);
+    }
+    indexedSequence = lastSequence;
+    if (nodeCount > buckets.size() / 2) {
+      rebuildTable();
+    }
+  }
+
+  private void linkKeys(Registration<T> owner) {
     if (owner.writes.size() > MAX_INDEXED_WRITES || owner.hasStagedWrites) {
       linkNode(owner, 0, UNINDEXED_BUCKET);
       return;
@@ -216,7 +231,8 @@ public final class WrittenKeys<T> {
     nodeCount = 0;
     for (Registration<T> registration : registrations.reversed()) {
       registration.lastNode = null;
-      linkNodes(registration);
+ linkNode(registration, 0, ALL_BUCKET);
+ linkKeys(registration);
     }
   }
 
