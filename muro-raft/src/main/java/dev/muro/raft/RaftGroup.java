@@ -23,12 +23,13 @@ public interface RaftGroup {
    * Appends {@code command} to the log. A command within the size limit is accepted whenever {@link
    * #isLeader()} is true.
    */
-  Proposal propose(Bytes command, Urgency urgency);
+  Proposal propose(Bytes command);
 
-  /** Proposes an urgent {@code command}. */
-  default Proposal propose(Bytes command) {
-    return propose(command, Urgency.URGENT);
-  }
+  /**
+   * Like {@link #propose}, for a caller that follows the applied index instead of an outcome.
+   * Returns the entry's index, or 0 if nothing was appended.
+   */
+  long appendCommand(Bytes command, Urgency urgency);
 
   /**
    * Returns whether this replica accepts proposals: the state machine has been told that it leads

@@ -62,10 +62,8 @@ public interface Replica {
    * Appends {@code command} to the log. The outcome of an accepted proposal completes after the
    * command's batch is written to the store.
    */
-  Proposal propose(Bytes command, Urgency urgency);
+  Proposal propose(Bytes command);
 
-  /** Proposes an urgent {@code command}. */
-  default Proposal propose(Bytes command) {
-    return propose(command, Urgency.URGENT);
-  }
+  /** See {@link dev.muro.raft.RaftGroup#appendCommand}. */
+  long appendCommand(Bytes command, Urgency urgency);
 }

@@ -255,15 +255,18 @@ final class HostedGroup implements RaftGroup {
   }
 
   @Override
-  public Proposal propose(Bytes command, Urgency urgency) {
+  public Proposal propose(Bytes command) {
+    long index = appendCommand(command, Urgency.URGENT);
+    if (index == 0) {
+      return new Proposal.Rejected(isLeader() ? Proposal.Reason.TOO_LARGE : Proposal.Reason.NOT_LEADER);
+    }
+    return trackProposal(index);
+  }
+
+  @Override
+  public long appendCommand(Bytes command, Urgency urgency) {
     Leader leader = getActiveLeader();
-    if (leader == null) {
-      return new Proposal.Rejected(Proposal.Reason.NOT_LEADER);
-    }
-    if (command.length() > MAX_COMMAND_BYTES) {
-      return new Proposal.Rejected(Proposal.Reason.TOO_LARGE);
-    }
-    return trackProposal(leader.append(new Payload.Command(command), urgency));
+    return leader == null || command.length() > MAX_COMMAND_BYTES ? 0 : leader.append(new Payload.Command(command), urgency);
   }
 
   private Proposal trackProposal(long index) {

@@ -99,7 +99,7 @@ final class BatchingTest {
   @Test
   void deferrableEntriesAreBatchedAndCommitWithoutAnUrgentOne() {
     for (int count = 0; count < ENTRY_COUNT; count++) {
-      leader.propose(ChainMachine.encodeWrite(-count, ENTRY_BYTES), Urgency.DEFERRABLE);
+      leader.appendCommand(ChainMachine.encodeWrite(-count, ENTRY_BYTES), Urgency.DEFERRABLE);
       cluster.runFor(ENTRY_INTERVAL);
     }
     cluster.runFor(ofMillis(30));

@@ -37,7 +37,7 @@ final class BurstSimulationTest {
       if (random.nextBoolean()) {
         run.getCluster().proposeWrite(leader, 0);
       } else {
-        leader.propose(ChainMachine.encodeWrite(random.nextLong(), 0), Urgency.DEFERRABLE);
+        leader.appendCommand(ChainMachine.encodeWrite(random.nextLong(), 0), Urgency.DEFERRABLE);
       }
     }
   }

@@ -54,7 +54,10 @@ final class Segment implements NetWrites {
 
   private final int[] valueOffsets;
   private final boolean[] deletions;
-  private final long[] keyPrefixes;
+  
+/** The first two words of each key, which spare most comparisons a read of {@link #data}. */
+ private final long[] keyPrefixes;
+
 
   /** The index of the preceding entry with the same key, or {@link #NO_ENTRY}. */
   private final short[] previousIndexes;
@@ -85,7 +88,7 @@ final class Segment implements NetWrites {
     keyOffsets = new int[capacity + 1];
     valueOffsets = new int[capacity];
     deletions = new boolean[capacity];
-    keyPrefixes = new long[capacity];
+    keyPrefixes = new long[2 * capacity];
     previousIndexes = new short[capacity];
     nextIndexes = new short[capacity];
     appendWrites(first);
@@ -139,7 +142,8 @@ final class Segment implements NetWrites {
       valueOffsets[index] = copyToData(key, keyOffsets[index]);
       keyOffsets[index + 1] = copyToData(value == null ? Bytes.EMPTY : value, valueOffsets[index]);
       deletions[index] = value == null;
-      keyPrefixes[index] = computePrefix(key.unwrap());
+      keyPrefixes[2 * index] = computePrefix(key, 0);
+ keyPrefixes[2 * index + 1] = computePrefix(key, Long.BYTES);
       previousIndexes[index] = (short) previousIndex;
       if (previousIndex == NO_ENTRY ? writes.isInserted(writeIndex) : insertedEntries.get(previousIndex)) {
         insertedEntries.set(index);
@@ -181,18 +185,23 @@ final class Segment implements NetWrites {
       visitSortedRange(sortedIndexes, range, visitor);
       return;
     }
-    long firstPrefix = computePrefix(range.start().unwrap());
-    long lastPrefix = computePrefix(range.end().unwrap());
+    long firstPrefix = computePrefix(range.start(), 0);
+    long lastPrefix = computePrefix(range.end(), 0);
+    boolean isNarrow = firstPrefix == lastPrefix;
+    long firstWord = isNarrow ? computePrefix(range.start(), Long.BYTES) : Long.MIN_VALUE;
+    long lastWord = isNarrow ? computePrefix(range.end(), Long.BYTES) : Long.MAX_VALUE;
     for (int index = 0; index < limit; index++) {
-      long prefix = keyPrefixes[index];
-      if (prefix >= firstPrefix
-          && prefix <= lastPrefix
-          && isNewest(index, limit)
+      if (isBetween(keyPrefixes[2 * index + 1], firstWord, lastWord) && isBetween(keyPrefixes[2 * index], firstPrefix, lastPrefix) && isNewest(index, limit)
           && compareKey(index, range.start().unwrap()) >= 0
           && compareKey(index, range.end().unwrap()) < 0) {
         visitor.accept(index);
       }
     }
+  }
+
+  /** One comparison instead of two, so that its branch is predictable in a narrow range. */
+  private static boolean isBetween(long word, long first, long last) {
+    return Long.compareUnsigned(word - first, last - first) <= 0;
   }
 
   private void visitSortedRange(int[] sorted, Span range, IntConsumer visitor) {
@@ -289,10 +298,8 @@ final class Segment implements NetWrites {
     }
   }
 
-  /** Returns the first 8 bytes of {@code key}, as a number that never falls as the key rises. */
-  private static long computePrefix(byte[] key) {
-    return computePrefix(key, 0, key.length);
-  }
+  /** Returns the 8 bytes of {@code key} at {@code offset}, as a number in their order. */
+ private static long computePrefix(Bytes key, int offset) { return computePrefix(key.unwrap(), offset, key.length()); }
 
   private static long computePrefix(byte[] bytes, int start, int end) {
     if (end - start >= Long.BYTES) {

@@ -208,10 +208,9 @@ final class LeaderLog {
     Bytes encoded = encoder.encode(command);
     // A resolution takes effect at this leader when it is appended.
     Urgency urgency = command instanceof Command.Resolve ? Urgency.DEFERRABLE : Urgency.URGENT;
-    if (!(group.replica().propose(encoded, urgency) instanceof Proposal.Accepted accepted)) {
-      return false;
-    }
-    lastIndex = accepted.index();
+    long index = group.replica().appendCommand(encoded, urgency);
+ if (index == 0) { return false; }
+ lastIndex = index;
     pendingWrites.addEntry(lastIndex, command);
     unappliedBytes += encoded.length();
     List<StagedSpan> stagedSpans =
