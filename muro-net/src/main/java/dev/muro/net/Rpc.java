@@ -1,20 +1,19 @@
 package dev.muro.net;
 
-import java.util.ArrayList;
-import dev.muro.common.DeadlineTimer;
-import java.util.Iterator;
-import java.util.List;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
 import dev.muro.common.BytesWriter;
-import dev.muro.common.Cancellable;
 import dev.muro.common.Codec;
+import dev.muro.common.DeadlineTimer;
 import dev.muro.common.Environment;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
 import dev.muro.common.SqlState;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -36,7 +35,7 @@ public final class Rpc<Q, R> {
   private static final byte RESPONSE = 1;
   private static final byte FAILURE = 2;
   private static final byte ONE_WAY = 3;
- private static final int MAX_RETAINED_BYTES = 32 << 10;
+  private static final int MAX_RETAINED_BYTES = 32 << 10;
 
   /** A sweep visits all pending calls. So a timeout that follows another may be this late. */
   private static final long MIN_SWEEP_INTERVAL_NANOS = 4_000_000;
@@ -47,7 +46,8 @@ public final class Rpc<Q, R> {
     CompletableFuture<R> handleRequest(NodeId source, Q request);
   }
 
-  private record PendingCall<R>(CompletableFuture<R> future, NodeId destination, long timeoutNanos, long deadlineNanos) {}
+  private record PendingCall<R>(
+      CompletableFuture<R> future, NodeId destination, long timeoutNanos, long deadlineNanos) {}
 
   private final Environment environment;
   private final Transport transport;
@@ -65,9 +65,9 @@ public final class Rpc<Q, R> {
   private final AtomicLong nextCallId;
 
   /** Reused for the messages that the node loop encodes. */
- private BytesWriter loopWriter = new BytesWriter();
+  private BytesWriter loopWriter = new BytesWriter();
 
- private volatile @Nullable Handler<Q, R> handler;
+  private volatile @Nullable Handler<Q, R> handler;
 
   /** Registers {@code service} with the transport, so a node has one Rpc per service. */
   public Rpc(
@@ -83,7 +83,7 @@ public final class Rpc<Q, R> {
     this.responseCodec = responseCodec;
     this.nextCallId = new AtomicLong(environment.random().nextLong());
     this.sweepTimer = new DeadlineTimer(environment, this::failExpiredCalls);
- transport.register(service, this::handleMessage);
+    transport.register(service, this::handleMessage);
   }
 
   /** Starts answering requests. Earlier ones time out. */
@@ -166,9 +166,12 @@ public final class Rpc<Q, R> {
       }
     }
     sweepTimer.requestRunBy(
-        Math.max(nextDeadlineNanos, nowNanos + (expiredCalls.isEmpty() ? 0 : MIN_SWEEP_INTERVAL_NANOS)));
+        Math.max(
+            nextDeadlineNanos, nowNanos + (expiredCalls.isEmpty() ? 0 : MIN_SWEEP_INTERVAL_NANOS)));
     for (PendingCall<R> call : expiredCalls) {
-      call.future().completeExceptionally(new RpcTimeoutException(call.destination(), service, call.timeoutNanos()));
+      call.future()
+          .completeExceptionally(
+              new RpcTimeoutException(call.destination(), service, call.timeoutNanos()));
     }
   }
 
@@ -193,10 +196,19 @@ public final class Rpc<Q, R> {
     long callId = reader.readLong();
     switch (kind) {
       case ONE_WAY -> Futures.logFailure(invokeHandler(source, requestCodec.read(reader)));
-      case REQUEST -> environment.loop().onComplete(
-          invokeHandler(source, requestCodec.read(reader)),
-          (response, failure) -> transport.send(source, service, trafficClass,
-              failure == null ? encodeResponse(callId, response) : encodeFailure(callId, Futures.unwrap(failure))));
+      case REQUEST ->
+          environment
+              .loop()
+              .onComplete(
+                  invokeHandler(source, requestCodec.read(reader)),
+                  (response, failure) ->
+                      transport.send(
+                          source,
+                          service,
+                          trafficClass,
+                          failure == null
+                              ? encodeResponse(callId, response)
+                              : encodeFailure(callId, Futures.unwrap(failure))));
       case RESPONSE, FAILURE -> {
         CompletableFuture<R> future = removePendingCall(callId);
         if (future != null && kind == RESPONSE) {

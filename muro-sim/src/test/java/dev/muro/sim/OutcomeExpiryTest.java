@@ -1,27 +1,28 @@
 package dev.muro.sim;
 
-import dev.muro.sim.bank.BankKeys;
-import dev.muro.common.Bytes;
-import dev.muro.common.Codec;
-import java.util.concurrent.CompletableFuture;
-import dev.muro.storage.Direction;
-import java.time.Duration;
-import dev.muro.replica.GroupAdmin;
-import dev.muro.common.GroupId;
-import java.util.List;
-import dev.muro.txn.routing.NodeServices;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.muro.txn.protocol.Request;
-import dev.muro.net.Service;
-import dev.muro.common.Span;
-import dev.muro.storage.StoreIterator;
-import dev.muro.storage.StoreKeys;
-import org.junit.jupiter.params.provider.ValueSource;
 import static dev.muro.sim.BankFixture.FAR_ACCOUNT;
 import static dev.muro.sim.BankFixture.FAR_LEADER;
 import static dev.muro.sim.BankFixture.HOME_ACCOUNT;
 import static dev.muro.sim.BankFixture.HOME_LEADER;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.muro.common.Bytes;
+import dev.muro.common.Codec;
+import dev.muro.common.GroupId;
+import dev.muro.common.Span;
+import dev.muro.net.Service;
+import dev.muro.replica.GroupAdmin;
+import dev.muro.sim.bank.BankKeys;
+import dev.muro.storage.Direction;
+import dev.muro.storage.StoreIterator;
+import dev.muro.storage.StoreKeys;
+import dev.muro.txn.protocol.Request;
+import dev.muro.txn.routing.NodeServices;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OutcomeExpiryTest {
   private static final int OUTCOME_SECTION = 3;
@@ -38,12 +39,17 @@ class OutcomeExpiryTest {
     cluster.await(admin.split(fixture.homeGroup, GroupAdmin.ANY_GENERATION, List.of(pair)));
     cluster.runFor(Duration.ofSeconds(2));
     GroupId owner = cluster.getLayout(HOME_LEADER).locateKey(pair.start()).getGroupId();
-    CompletableFuture<Long> transfer = fixture.bank.runTransfer(HOME_LEADER, HOME_ACCOUNT, FAR_ACCOUNT);
+    CompletableFuture<Long> transfer =
+        fixture.bank.runTransfer(HOME_LEADER, HOME_ACCOUNT, FAR_ACCOUNT);
     // The far participant has the prepare after 120 ms, and never gets the gateway's outcome.
     cluster.runFor(Duration.ofMillis(130));
-    cluster.getNetwork().setMessageFilter(
-        (_, destination, service, message) ->
-            service == Service.TXN && destination.equals(FAR_LEADER) && !asksForOldestPrepare(message));
+    cluster
+        .getNetwork()
+        .setMessageFilter(
+            (_, destination, service, message) ->
+                service == Service.TXN
+                    && destination.equals(FAR_LEADER)
+                    && !asksForOldestPrepare(message));
     cluster.await(transfer);
     if (isMerged) {
       cluster.await(admin.merge(fixture.homeGroup, owner));
@@ -62,12 +68,16 @@ class OutcomeExpiryTest {
   /** A request starts with a zero byte and the identifier of its call. */
   private static boolean asksForOldestPrepare(Bytes message) {
     return message.get(0) == 0
-        && Codec.of(NodeServices.ClockedRequest.class).decode(message.slice(1 + Long.BYTES, message.length())).request() instanceof Request.GetOldestPrepare;
+        && Codec.of(NodeServices.ClockedRequest.class)
+                .decode(message.slice(1 + Long.BYTES, message.length()))
+                .request()
+            instanceof Request.GetOldestPrepare;
   }
 
   private boolean hasRecords(GroupId group, int section) {
     Span range = StoreKeys.getGroupRange(group, Span.ofPrefix(Bytes.of(section)));
-    try (StoreIterator records = cluster.getStore(HOME_LEADER).openIterator(range, Direction.FORWARD)) {
+    try (StoreIterator records =
+        cluster.getStore(HOME_LEADER).openIterator(range, Direction.FORWARD)) {
       return records.next();
     }
   }

@@ -245,10 +245,10 @@ class TransactionSemanticsTest {
         .isEqualTo(before);
     snapshot.close();
     cluster.runFor(Duration.ofSeconds(90));
- // The old version is a patch, which the next write of its key drops.
- cluster.await(fixture.bank.runTransfer(HOME_LEADER, HOME_ACCOUNT, HOME_ACCOUNT + 1));
+    // The old version is a patch, which the next write of its key drops.
+    cluster.await(fixture.bank.runTransfer(HOME_LEADER, HOME_ACCOUNT, HOME_ACCOUNT + 1));
 
- assertThat(Mvcc.get(cluster.getStore(HOME_LEADER), key, snapshot.getTimestamp()).value())
+    assertThat(Mvcc.get(cluster.getStore(HOME_LEADER), key, snapshot.getTimestamp()).value())
         .isNull();
     var lateRead =
         client.openSnapshotAt(VERSION, snapshot.getTimestamp()).read(getAccount(HOME_ACCOUNT));

@@ -1,14 +1,13 @@
 package dev.muro.storage;
 
-import java.util.Arrays;
 import dev.muro.common.Bytes;
-import dev.muro.raft.log.Entry;
-import java.util.Iterator;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
 import java.util.AbstractMap;
 import java.util.AbstractSet;
+import java.util.Arrays;
+import java.util.Iterator;
 import java.util.NoSuchElementException;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The point writes of a {@link WriteBatch}, indexed in the order of each key's first write. A null
@@ -49,7 +48,9 @@ public final class PointWrites extends AbstractMap<Bytes, @Nullable Bytes> {
     return keyHashCodes[index];
   }
 
-  /** Returns true only if the key at {@code index} is absent once the batch's ranges are deleted. */
+  /**
+   * Returns true only if the key at {@code index} is absent once the batch's ranges are deleted.
+   */
   public boolean isInserted(int index) {
     return insertions[index];
   }

@@ -4,11 +4,7 @@ import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +34,9 @@ public final class WriteBatch {
 
   private void addWrite(Bytes key, @Nullable Bytes value, boolean isInsertion) {
     Bytes replaced = pointWrites.addWrite(key, value, isInsertion);
-    sizeBytes += (value == null ? 0 : value.length()) + (replaced == null ? key.length() : -replaced.length());
+    sizeBytes +=
+        (value == null ? 0 : value.length())
+            + (replaced == null ? key.length() : -replaced.length());
   }
 
   /**
@@ -88,7 +86,8 @@ public final class WriteBatch {
   /** Returns the value that {@code key} will have once this batch is written. */
   public @Nullable Bytes get(Bytes key) {
     int index = pointWrites.findIndex(key);
- if (index != PointWrites.ABSENT) { return pointWrites.getValue(index);
+    if (index != PointWrites.ABSENT) {
+      return pointWrites.getValue(index);
     }
     return isInDeletedRange(key) ? null : base.get(key);
   }

@@ -258,7 +258,8 @@ final class HostedGroup implements RaftGroup {
   public Proposal propose(Bytes command) {
     long index = appendCommand(command, Urgency.URGENT);
     if (index == 0) {
-      return new Proposal.Rejected(isLeader() ? Proposal.Reason.TOO_LARGE : Proposal.Reason.NOT_LEADER);
+      return new Proposal.Rejected(
+          isLeader() ? Proposal.Reason.TOO_LARGE : Proposal.Reason.NOT_LEADER);
     }
     return trackProposal(index);
   }
@@ -266,7 +267,9 @@ final class HostedGroup implements RaftGroup {
   @Override
   public long appendCommand(Bytes command, Urgency urgency) {
     Leader leader = getActiveLeader();
-    return leader == null || command.length() > MAX_COMMAND_BYTES ? 0 : leader.append(new Payload.Command(command), urgency);
+    return leader == null || command.length() > MAX_COMMAND_BYTES
+        ? 0
+        : leader.append(new Payload.Command(command), urgency);
   }
 
   private Proposal trackProposal(long index) {

@@ -377,12 +377,16 @@ final class HostedReplica implements Replica, StateMachine {
 
   @Override
   public Proposal propose(Bytes command) {
-    return isFrozen() ? new Proposal.Rejected(Proposal.Reason.NOT_LEADER) : proposeCommand(new Command.Application(command));
+    return isFrozen()
+        ? new Proposal.Rejected(Proposal.Reason.NOT_LEADER)
+        : proposeCommand(new Command.Application(command));
   }
 
   @Override
   public long appendCommand(Bytes command, Urgency urgency) {
-    return isFrozen() ? 0 : getRaftGroup().appendCommand(encoder.encode(new Command.Application(command)), urgency);
+    return isFrozen()
+        ? 0
+        : getRaftGroup().appendCommand(encoder.encode(new Command.Application(command)), urgency);
   }
 
   /** Proposes {@code command}, and serves nothing from now on unless it turns out to be void. */

@@ -1,14 +1,14 @@
 package dev.muro.storage.buffer;
 
-import java.nio.ByteOrder;
-import java.lang.invoke.MethodHandles;
-import dev.muro.storage.PointWrites;
-import java.lang.invoke.VarHandle;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
+import dev.muro.storage.PointWrites;
 import dev.muro.storage.WriteBatch;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -34,7 +34,8 @@ final class Segment implements NetWrites {
   static final int NO_ENTRY = -1;
 
   private static final int HASH_MULTIPLIER = 0x9E3779B9;
-  private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   /** A sort compares whole keys once a run has this few of them, or they agree this far. */
   private static final int MAX_COMPARED_COUNT = 3;
@@ -54,10 +55,9 @@ final class Segment implements NetWrites {
 
   private final int[] valueOffsets;
   private final boolean[] deletions;
-  
-/** The first two words of each key, which spare most comparisons a read of {@link #data}. */
- private final long[] keyPrefixes;
 
+  /** The first two words of each key, which spare most comparisons a read of {@link #data}. */
+  private final long[] keyPrefixes;
 
   /** The index of the preceding entry with the same key, or {@link #NO_ENTRY}. */
   private final short[] previousIndexes;
@@ -143,9 +143,11 @@ final class Segment implements NetWrites {
       keyOffsets[index + 1] = copyToData(value == null ? Bytes.EMPTY : value, valueOffsets[index]);
       deletions[index] = value == null;
       keyPrefixes[2 * index] = computePrefix(key, 0);
- keyPrefixes[2 * index + 1] = computePrefix(key, Long.BYTES);
+      keyPrefixes[2 * index + 1] = computePrefix(key, Long.BYTES);
       previousIndexes[index] = (short) previousIndex;
-      if (previousIndex == NO_ENTRY ? writes.isInserted(writeIndex) : insertedEntries.get(previousIndex)) {
+      if (previousIndex == NO_ENTRY
+          ? writes.isInserted(writeIndex)
+          : insertedEntries.get(previousIndex)) {
         insertedEntries.set(index);
       }
       if (previousIndex != NO_ENTRY) {
@@ -191,7 +193,9 @@ final class Segment implements NetWrites {
     long firstWord = isNarrow ? computePrefix(range.start(), Long.BYTES) : Long.MIN_VALUE;
     long lastWord = isNarrow ? computePrefix(range.end(), Long.BYTES) : Long.MAX_VALUE;
     for (int index = 0; index < limit; index++) {
-      if (isBetween(keyPrefixes[2 * index + 1], firstWord, lastWord) && isBetween(keyPrefixes[2 * index], firstPrefix, lastPrefix) && isNewest(index, limit)
+      if (isBetween(keyPrefixes[2 * index + 1], firstWord, lastWord)
+          && isBetween(keyPrefixes[2 * index], firstPrefix, lastPrefix)
+          && isNewest(index, limit)
           && compareKey(index, range.start().unwrap()) >= 0
           && compareKey(index, range.end().unwrap()) < 0) {
         visitor.accept(index);
@@ -247,8 +251,18 @@ final class Segment implements NetWrites {
    */
   private void sortByKey(int[] indexes, long[] words, int start, int end, int offset) {
     if (end - start <= MAX_COMPARED_COUNT || offset == MAX_WORD_OFFSET) {
-      IntArrays.quickSort(indexes, start, end,
-          (first, second) -> Arrays.compareUnsigned(data, keyOffsets[first], valueOffsets[first], data, keyOffsets[second], valueOffsets[second]));
+      IntArrays.quickSort(
+          indexes,
+          start,
+          end,
+          (first, second) ->
+              Arrays.compareUnsigned(
+                  data,
+                  keyOffsets[first],
+                  valueOffsets[first],
+                  data,
+                  keyOffsets[second],
+                  valueOffsets[second]));
       return;
     }
     boolean isSorted = true;
@@ -299,7 +313,9 @@ final class Segment implements NetWrites {
   }
 
   /** Returns the 8 bytes of {@code key} at {@code offset}, as a number in their order. */
- private static long computePrefix(Bytes key, int offset) { return computePrefix(key.unwrap(), offset, key.length()); }
+  private static long computePrefix(Bytes key, int offset) {
+    return computePrefix(key.unwrap(), offset, key.length());
+  }
 
   private static long computePrefix(byte[] bytes, int start, int end) {
     if (end - start >= Long.BYTES) {

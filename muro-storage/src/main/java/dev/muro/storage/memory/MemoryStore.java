@@ -1,6 +1,5 @@
 package dev.muro.storage.memory;
 
-import dev.muro.storage.PointWrites;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
 import dev.muro.common.Disk;
@@ -10,6 +9,7 @@ import dev.muro.common.Span;
 import dev.muro.storage.ColdReadException;
 import dev.muro.storage.Direction;
 import dev.muro.storage.ExportRanges;
+import dev.muro.storage.PointWrites;
 import dev.muro.storage.RangeExport;
 import dev.muro.storage.RangeImport;
 import dev.muro.storage.Store;
@@ -82,7 +82,10 @@ public final class MemoryStore implements Store {
     for (int index = 0; index < writes.size(); index++) {
       Bytes key = writes.getKey(index);
       Bytes value = writes.getValue(index);
-      Invariants.check(!writes.isInserted(index) || !entries.containsKey(key), "the inserted key %s is present", key);
+      Invariants.check(
+          !writes.isInserted(index) || !entries.containsKey(key),
+          "the inserted key %s is present",
+          key);
       if (value == null) {
         entries.remove(key);
       } else {

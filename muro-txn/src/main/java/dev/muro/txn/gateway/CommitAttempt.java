@@ -183,10 +183,17 @@ final class CommitAttempt {
     Map<GroupId, Long> undecidedNanos = new HashMap<>(4);
     voteNanos.forEach((voter, nanos) -> undecidedNanos.put(voter, nowNanos - nanos));
     if (timestamp == Request.Resolve.ABORTED || !staged.isEmpty()) {
-      gateway.resolver().resolveCommit(id, timestamp, participants, undecidedNanos, () -> resolution.complete(null));
+      gateway
+          .resolver()
+          .resolveCommit(
+              id, timestamp, participants, undecidedNanos, () -> resolution.complete(null));
     } else {
       for (GroupId participant : participants) {
-        gateway.resolver().announceCommit(new Request.Resolve(participant, id, timestamp, undecidedNanos.getOrDefault(participant, 0L)));
+        gateway
+            .resolver()
+            .announceCommit(
+                new Request.Resolve(
+                    participant, id, timestamp, undecidedNanos.getOrDefault(participant, 0L)));
       }
     }
     listener.accept(group, outcome);

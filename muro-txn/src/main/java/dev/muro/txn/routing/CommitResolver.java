@@ -1,14 +1,13 @@
 package dev.muro.txn.routing;
 
-import java.util.function.Consumer;
 import dev.muro.common.GroupId;
 import dev.muro.txn.protocol.CommitId;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** Finishes multi-group commits. Any number of nodes may do so for the same commit at once. */
 public final class CommitResolver {
@@ -63,7 +62,9 @@ public final class CommitResolver {
           CallOptions.DEFAULT,
           answer -> {
             answers.add(answer);
-            if (answers.size() == participants.size()) { onFinished.run(); }
+            if (answers.size() == participants.size()) {
+              onFinished.run();
+            }
           });
     }
   }

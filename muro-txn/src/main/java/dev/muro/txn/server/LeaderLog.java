@@ -3,7 +3,6 @@ package dev.muro.txn.server;
 import dev.muro.common.BufferedEncoder;
 import dev.muro.common.Bytes;
 import dev.muro.common.Invariants;
-import dev.muro.raft.Proposal;
 import dev.muro.raft.RaftGroup;
 import dev.muro.raft.Urgency;
 import dev.muro.storage.mvcc.Mvcc;
@@ -209,8 +208,10 @@ final class LeaderLog {
     // A resolution takes effect at this leader when it is appended.
     Urgency urgency = command instanceof Command.Resolve ? Urgency.DEFERRABLE : Urgency.URGENT;
     long index = group.replica().appendCommand(encoded, urgency);
- if (index == 0) { return false; }
- lastIndex = index;
+    if (index == 0) {
+      return false;
+    }
+    lastIndex = index;
     pendingWrites.addEntry(lastIndex, command);
     unappliedBytes += encoded.length();
     List<StagedSpan> stagedSpans =
@@ -303,7 +304,7 @@ final class LeaderLog {
       }
     }
     entries.forEach(entry -> getKeyIndex(entry).removeWrites(registrations.removeFirst()));
- entries.clear();
+    entries.clear();
   }
 
   /** Returns the lowest timestamp of an unapplied commit or prepare, or Long.MAX_VALUE. */
@@ -322,10 +323,12 @@ final class LeaderLog {
   boolean hasUnacknowledgedWrite(List<KeyRange> ranges, long timestamp) {
     // This spares a read of a hot key its candidates, since most reads are below all of them.
     return timestamp >= findLowestUnacknowledgedTimestamp()
-        && (hasUnacknowledgedWrite(visibleKeys, ranges, timestamp) || hasUnacknowledgedWrite(preparedKeys, ranges, timestamp));
+        && (hasUnacknowledgedWrite(visibleKeys, ranges, timestamp)
+            || hasUnacknowledgedWrite(preparedKeys, ranges, timestamp));
   }
 
-  private boolean hasUnacknowledgedWrite(WrittenKeys<Entry> keyIndex, List<KeyRange> ranges, long timestamp) {
+  private boolean hasUnacknowledgedWrite(
+      WrittenKeys<Entry> keyIndex, List<KeyRange> ranges, long timestamp) {
     for (KeyRange range : ranges) {
       for (Entry entry : keyIndex.findCandidates(range)) {
         if (entry.unacknowledged()

@@ -1,14 +1,11 @@
 package dev.muro.txn.server;
 
-import org.jspecify.annotations.Nullable;
 import dev.muro.txn.clock.HybridClock;
-import dev.muro.txn.protocol.CommitId;
 import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.state.Command;
 import dev.muro.txn.state.GroupLimits;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps a leader's replicated {@link GroupLimits} moving, on idle groups too. */
 final class LimitAdvancer {
@@ -30,11 +27,11 @@ final class LimitAdvancer {
   private final LeaderLog log;
   private final ReadLeaseGranter leases;
   private final LocalCopy copy;
-  
-/** The last round, until its result is appended. */
- private @Nullable OutcomeExpiry expiry;
 
- private boolean isExpiryDue;
+  /** The last round, until its result is appended. */
+  private @Nullable OutcomeExpiry expiry;
+
+  private boolean isExpiryDue;
   private long appendedCeiling;
   private long appendedHorizon;
   private long lastHorizonNanos;
@@ -82,8 +79,7 @@ final class LimitAdvancer {
     boolean due =
         appendedCeiling < clock.getPhysicalTime() + MIN_CEILING_LEAD_NANOS
             || appendedCeiling < clock.getTimestamp() + LOGICAL_LEAD_NANOS / 2
-            || appendedLeasesEnabled != areLeasesNeeded()
-            ;
+            || appendedLeasesEnabled != areLeasesNeeded();
     if (due && log.hasCapacity()) {
       appendAdvance();
     }
@@ -121,7 +117,7 @@ final class LimitAdvancer {
     long horizon = horizonDue ? group.retention().getExpiredTimestamp() : appendedHorizon;
     long threshold = Math.min(group.retention().getCollectionThreshold(), computeClosedTimestamp());
     boolean leasesEnabled = areLeasesNeeded();
- long resolvedHorizon = expiry == null ? 0 : expiry.getResolvedHorizon();
+    long resolvedHorizon = expiry == null ? 0 : expiry.getResolvedHorizon();
     if (!log.appendCommand(
         new Command.Advance(
             ceiling,
@@ -129,15 +125,18 @@ final class LimitAdvancer {
             horizon,
             leasesEnabled,
             copy.getClosedTimestamp(),
-            expiry == null ? List.of() : expiry.listForgottenIds(), resolvedHorizon))) {
+            expiry == null ? List.of() : expiry.listForgottenIds(),
+            resolvedHorizon))) {
       return;
     }
-    if (resolvedHorizon > 0) { expiry = null; }
+    if (resolvedHorizon > 0) {
+      expiry = null;
+    }
     appendedCeiling = Math.max(appendedCeiling, ceiling);
     appendedHorizon = Math.max(appendedHorizon, horizon);
     if (horizonDue) {
       lastHorizonNanos = nowNanos;
- isExpiryDue = appendedHorizon > 0;
+      isExpiryDue = appendedHorizon > 0;
     }
     if (leasesEnabled != appendedLeasesEnabled) {
       appendedLeasesEnabled = leasesEnabled;

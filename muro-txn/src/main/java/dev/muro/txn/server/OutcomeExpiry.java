@@ -1,11 +1,12 @@
 package dev.muro.txn.server;
 
-import dev.muro.txn.protocol.CommitId;
 import dev.muro.common.GroupId;
+import dev.muro.txn.protocol.CommitId;
+import dev.muro.txn.protocol.Response;
 import dev.muro.txn.state.GroupState;
 import java.util.List;
-import dev.muro.txn.protocol.Response;
 import java.util.Set;
+
 /**
  * One round in which a leader learns which outcomes no participant needs any more.
  *

@@ -15,7 +15,6 @@ import dev.muro.txn.protocol.TransactionId;
 import dev.muro.txn.protocol.Write;
 import dev.muro.txn.routing.NodeServices;
 import dev.muro.txn.state.Command;
-import dev.muro.txn.state.GroupState;
 import dev.muro.txn.state.UnresolvedPrepare;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -43,8 +42,6 @@ final class PrepareTracker {
    * slow loses little, since its commit takes the locks again.
    */
   private static final long PROBE_TIMEOUT_NANOS = 400 * Timeouts.MILLISECOND;
-
-  
 
   private static final class OpenPrepare {
     final Command.Prepare command;
@@ -76,8 +73,6 @@ final class PrepareTracker {
 
   /** The refusals that are appended but whose question has not been answered yet. */
   private final Map<CommitId, Long> refusalIndexes = new LinkedHashMap<>();
-
-  
 
   /** Creates a tracker that holds the locks of the prepares of earlier terms. */
   PrepareTracker(GroupContext group, LeaderGate gate, LeaderLog log, Runnable wakeListener) {
@@ -292,7 +287,7 @@ final class PrepareTracker {
       }
     }
     silentByGateway.forEach(this::probeGateway);
-    }
+  }
 
   private void woundHolder(LockHolder holder) {
     woundPrepare(holder.getContender().id());
@@ -348,6 +343,4 @@ final class PrepareTracker {
               () -> prepare.recovering = false);
     }
   }
-
-  
 }

@@ -74,7 +74,8 @@ public sealed interface Command {
       long outcomeHorizon,
       boolean readLeasesEnabled,
       long closedTimestamp,
-      List<CommitId> forgotten, @AddedField long resolvedHorizon)
+      List<CommitId> forgotten,
+      @AddedField long resolvedHorizon)
       implements Command {}
 
   /** Raises the minimum schema version of some keys. */

@@ -3,13 +3,14 @@ package dev.muro.txn.state;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
 import dev.muro.common.GroupId;
+import dev.muro.storage.WriteBatch;
+import dev.muro.txn.protocol.Timeouts;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.function.LongFunction;
 import java.util.Map;
 import java.util.Set;
-import dev.muro.txn.protocol.Timeouts;
-import dev.muro.storage.WriteBatch;
+import java.util.function.LongFunction;
+
 /**
  * The other participants of the commits whose outcomes a group has. Any of them may still ask for
  * such an outcome. Each partner has one record, which changes every few seconds at most.
@@ -27,7 +28,9 @@ final class CommitPartners {
 
   CommitPartners(LongFunction<Bytes> recordKeyEncoder, List<Bytes> storedRecords) {
     this.recordKeyEncoder = recordKeyEncoder;
-    storedRecords.stream().map(CODEC::decode).forEach(stored -> partners.put(stored.groupId(), stored));
+    storedRecords.stream()
+        .map(CODEC::decode)
+        .forEach(stored -> partners.put(stored.groupId(), stored));
   }
 
   Set<GroupId> getGroupIds() {

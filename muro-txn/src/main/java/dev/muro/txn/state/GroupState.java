@@ -126,8 +126,10 @@ public final class GroupState {
             encodeSectionKey(groupId, STAGED_CHUNK));
     readSection(STAGED_BOUNDS)
         .forEach(value -> stagedWrites.addBounds(StagedWrites.BOUNDS_CODEC.decode(value)));
-    partners = new CommitPartners(number -> encodeNumberedKey(groupId, PARTNER, number), readSection(PARTNER));
- readSection(REFUSAL).forEach(value -> refusals.add(ID_CODEC.decode(value)));
+    partners =
+        new CommitPartners(
+            number -> encodeNumberedKey(groupId, PARTNER, number), readSection(PARTNER));
+    readSection(REFUSAL).forEach(value -> refusals.add(ID_CODEC.decode(value)));
     for (Bytes value : readSection(RETAINED_OUTCOME)) {
       RetainedOutcome outcome = RETAINED_CODEC.decode(value);
       retainedOutcomes.put(outcome.id(), outcome);
@@ -174,7 +176,10 @@ public final class GroupState {
 
   /** Returns the lowest start timestamp of an unresolved prepare, or Long.MAX_VALUE. */
   public long findOldestPrepareStart() {
-    return prepares.keySet().stream().mapToLong(CommitId::startTimestamp).min().orElse(Long.MAX_VALUE);
+    return prepares.keySet().stream()
+        .mapToLong(CommitId::startTimestamp)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** Returns the groups that may still ask for an outcome that this group has. */
@@ -261,7 +266,8 @@ public final class GroupState {
    * and the moved spans have no unresolved prepare or read lease.
    */
   public void seedSplit(GroupId newGroupId, WriteBatch batch) {
-    GroupLimits inherited = limits.applyAdvance(new Command.Advance(0, 0, 0, false, 0, List.of(), 0));
+    GroupLimits inherited =
+        limits.applyAdvance(new Command.Advance(0, 0, 0, false, 0, List.of(), 0));
     batch.put(encodeSectionKey(newGroupId, LIMITS), LIMITS_CODEC.encode(inherited));
     batch.put(encodeSectionKey(newGroupId, FENCES), SchemaFences.CODEC.encode(fences));
   }
@@ -282,7 +288,9 @@ public final class GroupState {
     // A resolved horizon that was determined before this merge must expire nothing of the source.
     partners.inheritFrom(source.partners, limits.outcomeHorizon(), batch);
     for (MergedGroup inherited : source.mergedGroups) {
-      MergedGroup merged = new MergedGroup(inherited.groupId(), Math.max(inherited.ceiling(), limits.outcomeHorizon()));
+      MergedGroup merged =
+          new MergedGroup(
+              inherited.groupId(), Math.max(inherited.ceiling(), limits.outcomeHorizon()));
       mergedGroups.add(merged);
       batch.put(encodeMergedGroupKey(merged), MERGED_CODEC.encode(merged));
     }
@@ -353,7 +361,7 @@ public final class GroupState {
 
   private void applyWrites(CommitId id, long timestamp, List<Write> writes, WriteBatch batch) {
     writeVersions(timestamp, writes, batch);
-    
+
     batch.put(
         encodeCommitKey(OUTCOME, id),
         Bytes.wrap(ByteBuffer.allocate(Long.BYTES).putLong(timestamp).array()));
@@ -408,7 +416,8 @@ public final class GroupState {
       partners.expireBelow(resolvedHorizon, batch);
     }
     long horizon = advance.outcomeHorizon();
-    if (horizon > limits.outcomeHorizon() && refusals.removeIf(id -> id.startTimestamp() < horizon)) {
+    if (horizon > limits.outcomeHorizon()
+        && refusals.removeIf(id -> id.startTimestamp() < horizon)) {
       batch.deleteRange(getCommitRange(REFUSAL, 0, horizon));
     }
     for (CommitId id : advance.forgotten()) {

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * each transaction's writes, whose cost would rise with the backlog that it causes.
  *
  * <p>It is a hash table of the keys, and of their prefixes of the lengths that recent spans of the
- * same key space had in common. So a key or a span costs one lookup, and a removal none.
- * Keys are indexed only when a search follows, so a follower pays for none.
+ * same key space had in common. So a key or a span costs one lookup, and a removal none. Keys are
+ * indexed only when a search follows, so a follower pays for none.
  *
  * @param <T> the type of a transaction
  */
@@ -85,16 +85,18 @@ public final class WrittenKeys<T> {
   private long lastSequence;
   private long lastResetSequence;
 
- /** The transactions above this sequence number are only in {@link #ALL_BUCKET}. */
- private long indexedSequence;
+  /** The transactions above this sequence number are only in {@link #ALL_BUCKET}. */
+  private long indexedSequence;
 
   /** Adds {@code transaction}. If it {@code hasStagedWrites}, it is a candidate for any range. */
   public Registration<T> addWrites(T transaction, List<Write> writes, boolean hasStagedWrites) {
-    
+
     Registration<T> registration =
         new Registration<>(transaction, writes, hasStagedWrites, ++lastSequence);
-    if (!writes.isEmpty() || hasStagedWrites) { linkNode(registration, 0, ALL_BUCKET); }
- return registration;
+    if (!writes.isEmpty() || hasStagedWrites) {
+      linkNode(registration, 0, ALL_BUCKET);
+    }
+    return registration;
   }
 
   public void removeWrites(Registration<T> registration) {
@@ -159,7 +161,9 @@ public final class WrittenKeys<T> {
 
   private void indexNewTransactions() {
     Node<T> oldest = null;
-    for (Node<T> node = buckets.get(ALL_BUCKET); node != null && node.owner.sequence > indexedSequence; node = node.older) {
+    for (Node<T> node = buckets.get(ALL_BUCKET);
+        node != null && node.owner.sequence > indexedSequence;
+        node = node.older) {
       oldest = node;
     }
     for (Node<T> node = oldest; node != null; node = node.newer) {
@@ -231,8 +235,8 @@ public final class WrittenKeys<T> {
     nodeCount = 0;
     for (Registration<T> registration : registrations.reversed()) {
       registration.lastNode = null;
- linkNode(registration, 0, ALL_BUCKET);
- linkKeys(registration);
+      linkNode(registration, 0, ALL_BUCKET);
+      linkKeys(registration);
     }
   }
 
