@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -229,6 +230,54 @@ class MirrorTest {
     cluster.runFor(Duration.ofSeconds(2));
     assertThat(cluster.await(bank.readAccount(HOME_NEIGHBOR, QUIET_ACCOUNT)).version()).isOne();
     fillMirror(read);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void frequentReadsLoadTheirNeighborsDuringWrites(boolean scans) {
+    IntFunction<List<ReadRequest>> reads =
+        account ->
+            List.of(
+                scans
+                    ? new ReadRequest.Scan(Span.ofPrefix(encodeAccountKey(account)), true, 3, 4096)
+                    : new ReadRequest.Get(encodeAccountKey(account)));
+    for (int count = 0; count < 5; count++) {
+      cluster.await(bank.runDeferredTransfer(HOME_LEADER, 2, 3));
+    }
+    for (int count = 0; count < 120; count++) {
+      var _ = bank.runDeferredTransfer(HOME_LEADER, 4, 5);
+      cluster.runFor(Duration.ofMillis(3));
+      for (int readCount = 0; count == 10 && readCount < 600; readCount++) {
+        var _ = readAt(HOME_NEIGHBOR, reads.apply(HOME_ACCOUNT));
+      }
+    }
+    cluster.runFor(Duration.ofMillis(100));
+
+    for (int account = 1; account < 8; account++) {
+      CompletableFuture<List<ReadResult>> read = readAt(HOME_NEIGHBOR, reads.apply(account));
+      // Their entries were stale before they could be sent. A write adds only a point entry.
+      assertThat(read.isDone())
+          .as("account %d", account)
+          .isEqualTo(!scans || (account != 4 && account != 5));
+      assertThat(cluster.await(read))
+          .isEqualTo(cluster.await(readAt(HOME_LEADER, reads.apply(account))));
+    }
+  }
+
+  @Test
+  void scanThatWasFilledBeforeItsFirstLookupFollowsWrites() {
+    List<ReadRequest> round =
+        List.of(
+            new ReadRequest.Get(encodeAccountKey(HOME_ACCOUNT + 2)),
+            new ReadRequest.Scan(Span.ofPrefix(encodeAccountKey(HOME_ACCOUNT)), false, 10, 4096));
+    cluster.await(readAt(HOME_NEIGHBOR, round));
+    cluster.runFor(Duration.ofMillis(200));
+
+    cluster.await(transferAt(HOME_LEADER));
+    cluster.runFor(Duration.ofMillis(10));
+
+    List<ReadResult> expected = cluster.await(readAt(HOME_LEADER, round));
+    assertThat(readAt(HOME_NEIGHBOR, round)).isCompletedWithValue(expected);
   }
 
   private CompletableFuture<Long> transferAt(NodeId gateway) {

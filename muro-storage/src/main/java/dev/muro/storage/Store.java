@@ -3,6 +3,7 @@ package dev.muro.storage;
 import dev.muro.common.Span;
 import dev.muro.storage.cache.RowCache;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The ordered key-value store that holds the applied state of all replicas on a node.
@@ -39,6 +40,11 @@ public interface Store extends StoreReader, AutoCloseable {
    */
   default boolean hasCapacity(int batchBytes) {
     return true;
+  }
+
+  /** Returns the cache through which this store reads, or null if it has none. */
+  default @Nullable RowCache getRowCache() {
+    return null;
   }
 
   /** See {@link RowCache#createRemoteCache}. */

@@ -1,10 +1,12 @@
 package dev.muro.table;
 
+import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
 import dev.muro.txn.api.Escrow;
 import dev.muro.txn.api.ValueTransformer;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.KeyCodec;
 import dev.muro.types.RowCodec;
 import java.util.HashMap;
 import java.util.Map;
@@ -47,6 +49,17 @@ public final class RowTransformer implements ValueTransformer {
     reader.readBytes();
     RowCodec.readRow(reader);
     return RowOperation.appendExpected(operation, RowOperation.readExpected(reader));
+  }
+
+  @Override
+  public int findPrefixLength(Bytes key, Bytes example) {
+    int length = StorageKeys.KEY_SPACE_BYTES;
+    for (int offset = length;
+        offset < example.length() && length < key.length();
+        offset = KeyCodec.skipValue(example, offset)) {
+      length = KeyCodec.skipValue(key, length);
+    }
+    return length;
   }
 
   @Override

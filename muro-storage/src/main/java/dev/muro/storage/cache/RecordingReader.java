@@ -22,9 +22,7 @@ public final class RecordingReader implements StoreReader {
   @Override
   public @Nullable Bytes get(Bytes key) {
     Bytes value = source.get(key);
-    if (RowCache.isCacheable(key)) {
-      recordEntry(RowCache.POINT_KIND, key, value == null ? Bytes.EMPTY : value);
-    }
+    recordEntry(RowCache.POINT_KIND, key, value == null ? Bytes.EMPTY : value);
     return value;
   }
 
@@ -45,8 +43,9 @@ public final class RecordingReader implements StoreReader {
   }
 
   private void recordEntry(int kind, Bytes key, Bytes value) {
-    if (key.length() + value.length() <= RingTable.MAX_ENTRY_BYTES) {
-      listener.accept(new CacheEntry(kind, key, value));
+    CacheEntry entry = new CacheEntry(kind, key, value);
+    if (entry.isCacheable()) {
+      listener.accept(entry);
     }
   }
 }

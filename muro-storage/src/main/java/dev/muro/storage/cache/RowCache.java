@@ -4,6 +4,7 @@ import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.storage.ColdReadException;
 import dev.muro.storage.Direction;
+import dev.muro.storage.Store;
 import dev.muro.storage.StoreIterator;
 import dev.muro.storage.StoreKeys;
 import dev.muro.storage.StoreReader;
@@ -137,12 +138,8 @@ public final class RowCache implements StoreReader, AutoCloseable {
     if (!isCacheable(range)) {
       return source.openIterator(range, direction);
     }
-    int maskIndex = getMaskIndex(direction, prefix);
-    long lengthBit = 1L << prefix.length();
     // Before the store is read, so that a write which the scan misses changes its version.
-    if ((prefixLengthMasks.get(maskIndex) & lengthBit) == 0) {
-      prefixLengthMasks.updateAndGet(maskIndex, mask -> mask | lengthBit);
-    }
+    registerPrefix(direction, prefix);
     CacheKey scanKey = createKey(getKind(direction), prefix, prefix.length());
     long version = table.getVersion(scanKey);
     byte[] encoded = findEntry(scanKey, version);
@@ -154,6 +151,18 @@ public final class RowCache implements StoreReader, AutoCloseable {
             ? CachedScan.UNKNOWN
             : CachedScan.decode(encoded, prefix.unwrap(), prefix.length()),
         scan -> fillEntry(scanKey, scan.encode(prefix.length()), version));
+  }
+
+  private void registerPrefix(Direction direction, Bytes prefix) {
+    int maskIndex = getMaskIndex(direction, prefix);
+    long lengthBit = 1L << prefix.length();
+    if ((prefixLengthMasks.get(maskIndex) & lengthBit) == 0) {
+      prefixLengthMasks.updateAndGet(maskIndex, mask -> mask | lengthBit);
+    }
+  }
+
+  public long getCapacityBytes() {
+    return table.getCapacityBytes();
   }
 
   /** Returns a reader of this cache that sends its misses to {@code source}. */
@@ -180,12 +189,15 @@ public final class RowCache implements StoreReader, AutoCloseable {
 
   /** Updates a remote cache after its store has written {@code value} to {@code key}. */
   public void recordWrite(Bytes key, Bytes value) {
-    changeTable(() -> applyWrite(key, value));
+    changeTable(() -> applyWrite(key, value, /* mayAdd= */ true));
   }
 
-  /** Adds {@code entry} to a remote cache. Its store read it after the last recorded write. */
+  /** Adds {@code entry}, which must match the store as of the last recorded write of its keys. */
   public void putEntry(CacheEntry entry) {
     Bytes key = entry.key();
+    if (entry.kind() != POINT_KIND) {
+      registerPrefix(DIRECTIONS.get(entry.kind() - POINT_KIND - 1), key);
+    }
     changeTable(
         () -> {
           table.put(createKey(entry.kind(), key, key.length()), entry.value().unwrap());
@@ -237,7 +249,8 @@ public final class RowCache implements StoreReader, AutoCloseable {
     if (isClearedBy(batch)) {
       table.clear();
     }
-    batch.getPointWrites().forEach(this::applyWrite);
+    boolean mayAdd = batch.getSizeBytes() <= Store.LARGE_BATCH_BYTES;
+    batch.getPointWrites().forEach((key, value) -> applyWrite(key, value, mayAdd));
   }
 
   /** Returns whether {@code batch} deletes a range of keys that may be cached. */
@@ -250,13 +263,13 @@ public final class RowCache implements StoreReader, AutoCloseable {
     return false;
   }
 
-  private void applyWrite(Bytes key, @Nullable Bytes value) {
+  private void applyWrite(Bytes key, @Nullable Bytes value, boolean mayAdd) {
     if (!isCacheable(key)) {
       return;
     }
     CacheKey point = createKey(POINT_KIND, key, key.length());
     table.touch(point);
-    if (cachesWrites[getKeySpaceIndex(key)] || table.contains(point)) {
+    if ((mayAdd && cachesWrites[getKeySpaceIndex(key)]) || table.contains(point)) {
       table.put(point, value == null ? ABSENT : value.unwrap());
     }
     for (Direction direction : DIRECTIONS) {

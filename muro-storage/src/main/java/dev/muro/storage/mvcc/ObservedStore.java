@@ -36,6 +36,11 @@ public final class ObservedStore implements Store {
   }
 
   @Override
+  public @Nullable RowCache getRowCache() {
+    return store.getRowCache();
+  }
+
+  @Override
   public RowCache createRemoteCache() {
     return store.createRemoteCache();
   }

@@ -11,5 +11,5 @@ package dev.muro.txn.api;
 public record MirrorPolicy(int minReadsPerSecond, double minSavingRatio) {
 
   /** Below this rate, the messages of a busy group's mirror would outnumber the calls. */
-  public static final MirrorPolicy DEFAULT = new MirrorPolicy(150, 0.5);
+  public static final MirrorPolicy DEFAULT = new MirrorPolicy(100, 0.5);
 }

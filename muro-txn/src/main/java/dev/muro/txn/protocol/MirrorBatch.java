@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param scope replaces the previous scope, unless null
  * @param lease null to revoke the lease
  * @param entries the present results of the reads that missed
+ * @param loadedEntries the next entries of the requested load
+ * @param isLoading whether that load has more
  */
 public record MirrorBatch(
     boolean clearsCache,
@@ -26,7 +28,9 @@ public record MirrorBatch(
     List<Long> removedWriteIds,
     @Nullable Scope scope,
     @Nullable Lease lease,
-    List<CacheEntry> entries) {
+    List<CacheEntry> entries,
+    List<CacheEntry> loadedEntries,
+    boolean isLoading) {
 
   /** The keys and spans that one log entry writes, at or above {@code timestamp}. */
   public record PendingWrite(long id, long timestamp, List<Bytes> keys, List<KeyRange> spans) {}

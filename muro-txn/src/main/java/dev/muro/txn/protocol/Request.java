@@ -222,7 +222,12 @@ public sealed interface Request {
    *
    * @param misses the reads whose results the mirror lacks
    */
-  record PollMirror(GroupId group, long mirrorId, long receivedCount, List<ReadRequest> misses)
+  record PollMirror(
+      GroupId group,
+      long mirrorId,
+      long receivedCount,
+      List<ReadRequest> misses,
+      @Nullable CacheLoadRequest load)
       implements Request {}
 
   /** The mirror serves no more reads. */

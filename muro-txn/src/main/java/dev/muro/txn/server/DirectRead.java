@@ -33,7 +33,7 @@ final class DirectRead {
   private final DirectReads permits;
   private final List<ReadRequest> reads;
   private final long schemaVersion;
-  private final List<DirectReads.PermittedSpan> admitted = new ArrayList<>(2);
+  private final List<DirectReads.PermittedSpan> admitted;
 
   /** 0 until it is picked. */
   private long timestamp;
@@ -46,6 +46,7 @@ final class DirectRead {
   DirectRead(DirectReads permits, List<ReadRequest> reads, long schemaVersion, long timestamp) {
     this.permits = permits;
     this.reads = reads;
+    this.admitted = new ArrayList<>(reads.size());
     this.schemaVersion = schemaVersion;
     this.timestamp = timestamp;
   }
@@ -56,9 +57,11 @@ final class DirectRead {
     }
     long pickedTimestamp = 0;
     long maxTimestamp = Long.MAX_VALUE;
+    DirectReads.PermittedSpan span = null;
     for (ReadRequest read : reads) {
       KeyRange range = KeyRange.ofRead(read);
-      DirectReads.PermittedSpan span = permits.findSpan(range, usesMirrors);
+      span =
+          span != null && span.containsRange(range) ? span : permits.findSpan(range, usesMirrors);
       DirectReadPermit.Terms terms = span == null ? null : span.findTerms();
       if (span == null
           || terms == null
@@ -81,6 +84,7 @@ final class DirectRead {
         return false;
       }
     }
+    permits.getCacheLoads().recordRound(reads, admitted);
     return true;
   }
 

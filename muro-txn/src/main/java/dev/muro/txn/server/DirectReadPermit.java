@@ -2,7 +2,10 @@ package dev.muro.txn.server;
 
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.storage.StoreReader;
+import dev.muro.storage.cache.RowCache;
 import dev.muro.txn.state.SchemaFences;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +36,8 @@ final class DirectReadPermit {
   private final StoreReader store;
   private final PendingKeys pendingKeys;
   private final @Nullable Mirror mirror;
+  private final @Nullable RowCache cache;
+  private final Map<CacheLoads.Shape, Integer> sampleCounts = new HashMap<>();
 
   /** The descriptor whose spans lead to this permit; null while it is revoked. */
   private @Nullable GroupDescriptor registered;
@@ -42,13 +47,23 @@ final class DirectReadPermit {
 
   /** Creates a permit to read this node's store. */
   DirectReadPermit(GroupContext group, PendingKeys pendingKeys) {
-    this(group.directReads(), group.replica().getStore().getNonBlockingReader(), pendingKeys, null);
+    this(
+        group.directReads(),
+        group.replica().getStore().getNonBlockingReader(),
+        group.replica().getStore().getRowCache(),
+        pendingKeys,
+        null);
   }
 
   DirectReadPermit(
-      DirectReads permits, StoreReader store, PendingKeys pendingKeys, @Nullable Mirror mirror) {
+      DirectReads permits,
+      StoreReader store,
+      @Nullable RowCache cache,
+      PendingKeys pendingKeys,
+      @Nullable Mirror mirror) {
     this.permits = permits;
     this.store = store;
+    this.cache = cache;
     this.pendingKeys = pendingKeys;
     this.mirror = mirror;
   }
@@ -65,6 +80,15 @@ final class DirectReadPermit {
   /** Returns a reader that throws {@link dev.muro.storage.ColdReadException} instead of waiting. */
   StoreReader getStore() {
     return store;
+  }
+
+  @Nullable RowCache getCache() {
+    return cache;
+  }
+
+  /** Returns the counts of {@link CacheLoads}, which are confined to the node loop. */
+  Map<CacheLoads.Shape, Integer> getSampleCounts() {
+    return sampleCounts;
   }
 
   /** Returns null if the keys are in this node's store. */
@@ -95,7 +119,7 @@ final class DirectReadPermit {
   void revokeTerms() {
     if (registered != null) {
       terms = null;
-      permits.removePermit(this, epoch, registered.spans());
+      permits.removePermit(this);
       registered = null;
     }
   }

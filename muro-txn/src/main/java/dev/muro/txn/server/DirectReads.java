@@ -1,40 +1,43 @@
 package dev.muro.txn.server;
 
-import dev.muro.common.Bytes;
 import dev.muro.common.EventLoop;
 import dev.muro.common.Span;
 import dev.muro.common.WorkClass;
 import dev.muro.storage.Store;
 import dev.muro.txn.api.ReadRequest;
+import dev.muro.txn.api.ValueTransformer;
 import dev.muro.txn.clock.HybridClock;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
+import dev.muro.txn.routing.NodeServices;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A node's permits by key, and the reads that run under them. */
 final class DirectReads {
-  /** Keys up to {@code end} that {@code permit} covered in {@code epoch}. */
-  record PermittedSpan(Bytes end, DirectReadPermit permit, long epoch) {
+  /** Keys that {@code permit} covered in {@code epoch}. */
+  record PermittedSpan(Span span, DirectReadPermit permit, long epoch) {
     /** Returns the present terms, or null if the epoch is over. */
     DirectReadPermit.@Nullable Terms findTerms() {
       DirectReadPermit.Terms terms = permit.getTerms();
       return terms != null && terms.epoch() == epoch ? terms : null;
     }
+
+    boolean containsRange(KeyRange range) {
+      return range.end() == null
+          ? span.contains(range.start())
+          : span.start().compareTo(range.start()) <= 0 && range.end().compareTo(span.end()) <= 0;
+    }
   }
 
-  private final ConcurrentSkipListMap<Bytes, PermittedSpan> spansByStart =
-      new ConcurrentSkipListMap<>();
+  private final SpanIndex localSpans = new SpanIndex();
 
   /** Separate, because the mirror of a former leader may overlap a permit of this node. */
-  private final ConcurrentSkipListMap<Bytes, PermittedSpan> mirroredSpansByStart =
-      new ConcurrentSkipListMap<>();
+  private final SpanIndex mirroredSpans = new SpanIndex();
 
+  private final CacheLoads cacheLoads;
   private final Store blockingStore;
   private final EventLoop loop;
 
@@ -45,11 +48,15 @@ final class DirectReads {
 
   private long lastEpoch;
 
-  DirectReads(Store store, EventLoop loop, HybridClock clock) {
-    this.clock = clock;
-    this.blockingStore = store;
+  DirectReads(NodeServices node, Store store, ValueTransformer transformer) {
+    clock = node.getClock();
+    loop = node.getLoop();
+    blockingStore = store;
+    cacheLoads = new CacheLoads(node, store, this, transformer);
+  }
 
-    this.loop = loop;
+  CacheLoads getCacheLoads() {
+    return cacheLoads;
   }
 
   /** Raises the clock to {@code timestamp}, and lets other threads read up to the clock. */
@@ -129,36 +136,21 @@ final class DirectReads {
   }
 
   void addPermit(DirectReadPermit permit, long epoch, List<Span> spans) {
-    spans.forEach(
-        span ->
-            selectSpans(permit).put(span.start(), new PermittedSpan(span.end(), permit, epoch)));
+    selectIndex(permit)
+        .addSpans(spans.stream().map(span -> new PermittedSpan(span, permit, epoch)).toList());
   }
 
-  void removePermit(DirectReadPermit permit, long epoch, List<Span> spans) {
-    spans.forEach(
-        span ->
-            selectSpans(permit).remove(span.start(), new PermittedSpan(span.end(), permit, epoch)));
+  void removePermit(DirectReadPermit permit) {
+    selectIndex(permit).removeSpans(permit);
   }
 
-  private Map<Bytes, PermittedSpan> selectSpans(DirectReadPermit permit) {
-    return permit.getMirror() == null ? spansByStart : mirroredSpansByStart;
+  private SpanIndex selectIndex(DirectReadPermit permit) {
+    return permit.getMirror() == null ? localSpans : mirroredSpans;
   }
 
   /** Returns the span that covers all of {@code range}, or null. */
   @Nullable PermittedSpan findSpan(KeyRange range, boolean usesMirrors) {
-    PermittedSpan local = findSpan(spansByStart, range);
-    return local == null && usesMirrors ? findSpan(mirroredSpansByStart, range) : local;
-  }
-
-  private static @Nullable PermittedSpan findSpan(
-      NavigableMap<Bytes, PermittedSpan> spans, KeyRange range) {
-    Map.Entry<Bytes, PermittedSpan> entry = spans.floorEntry(range.start());
-    if (entry == null) {
-      return null;
-    }
-    Bytes end = entry.getValue().end();
-    boolean isCovered =
-        range.end() == null ? range.start().compareTo(end) < 0 : range.end().compareTo(end) <= 0;
-    return isCovered ? entry.getValue() : null;
+    PermittedSpan local = localSpans.findSpan(range);
+    return local == null && usesMirrors ? mirroredSpans.findSpan(range) : local;
   }
 }

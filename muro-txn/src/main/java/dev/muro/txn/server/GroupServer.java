@@ -109,6 +109,7 @@ final class GroupServer implements ReplicaStateMachine {
   @Override
   public void apply(long index, Bytes command, WriteBatch batch) {
     group.state().applyCommand(index, command, batch, group.node().getMonotonicNanos());
+    group.directReads().getCacheLoads().recordBatch(batch);
     if (leader != null) {
       leader.recordApplied(index, batch);
     }

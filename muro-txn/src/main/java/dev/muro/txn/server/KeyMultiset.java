@@ -129,11 +129,18 @@ final class KeyMultiset {
   }
 
   private static int findCeilingIndex(long[] words, int count, Bytes key) {
+    long firstWord = encodeWord(key.unwrap(), 0);
+    long secondWord = encodeWord(key.unwrap(), 1);
     int low = 0;
     int high = count;
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (compareSlot(words, middle, key) < 0) {
+      int order = Long.compareUnsigned(words[middle * SLOT_WORD_COUNT], firstWord);
+      order =
+          order != 0
+              ? order
+              : Long.compareUnsigned(words[middle * SLOT_WORD_COUNT + 1], secondWord);
+      if ((order != 0 ? order : compareSlot(words, middle, key)) < 0) {
         low = middle + 1;
       } else {
         high = middle;

@@ -7,6 +7,7 @@ import dev.muro.storage.Store;
 import dev.muro.storage.cache.RowCache;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.ReadRequest;
+import dev.muro.txn.protocol.CacheLoadRequest;
 import dev.muro.txn.protocol.MirrorBatch;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
@@ -55,6 +56,8 @@ final class Mirror {
   private MirrorBatch.@Nullable Scope scope;
   private long receivedCount;
   private long costNanos;
+  private @Nullable CacheLoadRequest unsentLoad;
+  private boolean isLoadSent;
   private boolean isClosed;
 
   Mirror(
@@ -71,7 +74,7 @@ final class Mirror {
     this.store = store;
     this.permits = permits;
     cache = store.createRemoteCache();
-    permit = new DirectReadPermit(permits, cache, pendingKeys, this);
+    permit = new DirectReadPermit(permits, cache, cache, pendingKeys, this);
   }
 
   /** Counts a round that was admitted here, and queues its reads if they missed. Thread-safe. */
@@ -82,7 +85,7 @@ final class Mirror {
       return;
     }
     for (ReadRequest read : reads) {
-      ReadRequest cacheable = limitToCacheable(read);
+      ReadRequest cacheable = CacheLoads.limitToCacheable(read);
       if (cacheable != null && queuedMissCount.get() < MAX_QUEUED_MISS_COUNT) {
         queuedMissCount.incrementAndGet();
         misses.add(cacheable);
@@ -90,15 +93,13 @@ final class Mirror {
     }
   }
 
-  private static @Nullable ReadRequest limitToCacheable(ReadRequest read) {
-    if (!(read instanceof ReadRequest.Scan scan)) {
-      return read;
-    }
-    int maxRows = Math.min(scan.maxRows(), RowCache.MAX_SCAN_ENTRY_COUNT);
-    return scan.span().end().equals(scan.span().start().prefixEnd())
-        ? new ReadRequest.Scan(
-            scan.span(), scan.reverse(), maxRows, scan.maxBytes(), scan.rowKeySpaceId())
-        : null;
+  /** Makes the next poll start a load. None may be running. */
+  void requestLoad(CacheLoadRequest request) {
+    unsentLoad = request;
+  }
+
+  boolean isLoading() {
+    return isLoadSent || unsentLoad != null;
   }
 
   /** Returns the CPU time that was saved since the last call, over the time that was spent. */
@@ -132,10 +133,13 @@ final class Mirror {
       reads.add(read);
     }
     queuedMissCount.addAndGet(-reads.size());
+    CacheLoadRequest load = unsentLoad;
+    unsentLoad = null;
+    isLoadSent |= load != null;
     long sentNanos = node.getMonotonicNanos();
     node.sendRequest(
         source,
-        new Request.PollMirror(groupId, id, receivedCount, reads),
+        new Request.PollMirror(groupId, id, receivedCount, reads, load),
         response -> {
           if (!isClosed && response instanceof Response.Mirrored(MirrorBatch batch)) {
             receivedCount++;
@@ -151,7 +155,7 @@ final class Mirror {
     if (batch.clearsCache()) {
       permit.revokeTerms();
       cache = store.createRemoteCache();
-      permit = new DirectReadPermit(permits, cache, pendingKeys, this);
+      permit = new DirectReadPermit(permits, cache, cache, pendingKeys, this);
     }
     for (MirrorBatch.PendingWrite write : batch.addedWrites()) {
       pendingWritesById.put(write.id(), write);
@@ -167,6 +171,8 @@ final class Mirror {
     }
     // After the lease, whose minTimestamp covers the deletions that were collected before them.
     batch.entries().forEach(cache::putEntry);
+    permits.getCacheLoads().putEntries(cache, batch.loadedEntries());
+    isLoadSent = batch.isLoading();
     costNanos +=
         BATCH_COST_NANOS + KEY_COST_NANOS * (batch.versions().size() + batch.entries().size());
   }

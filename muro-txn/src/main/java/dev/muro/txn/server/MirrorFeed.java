@@ -41,6 +41,7 @@ final class MirrorFeed {
 
   private final NodeServices node;
   private final Store store;
+  private final CacheLoads loads;
   private final boolean isUnderReadLease;
   private final Consumer<MirrorFeed> dueListener;
 
@@ -66,15 +67,21 @@ final class MirrorFeed {
 
   private @Nullable Consumer<Response> heldReply;
   private List<ReadRequest> misses = List.of();
+  private @Nullable CacheLoad load;
   private long pollNanos;
   private long dueNanos = NONE;
   private @Nullable Cancellable timer;
 
   /** {@code dueListener} must call {@link #sendBatch}. */
   MirrorFeed(
-      NodeServices node, Store store, MirrorSource source, Consumer<MirrorFeed> dueListener) {
+      NodeServices node,
+      Store store,
+      CacheLoads loads,
+      MirrorSource source,
+      Consumer<MirrorFeed> dueListener) {
     this.node = node;
     this.store = store;
+    this.loads = loads;
     this.dueListener = dueListener;
     PendingWrites pending = source.getPendingWrites();
     isUnderReadLease = pending == null;
@@ -88,6 +95,9 @@ final class MirrorFeed {
     }
     heldReply = reply;
     misses = poll.misses();
+    if (poll.load() != null && load == null) {
+      load = loads.startLoad(poll.load());
+    }
     pollNanos = node.getMonotonicNanos();
     unacknowledgedIndex = NONE;
     if (!lastBatchGrantedLease) {
@@ -95,7 +105,11 @@ final class MirrorFeed {
       leaseExpiryNanos = Long.MIN_VALUE;
     }
     boolean isIdle =
-        sentCount > 0 && addedWrites.isEmpty() && removedWriteIds.isEmpty() && misses.isEmpty();
+        sentCount > 0
+            && load == null
+            && addedWrites.isEmpty()
+            && removedWriteIds.isEmpty()
+            && misses.isEmpty();
     scheduleBatch(isIdle ? IDLE_DELAY_NANOS : BATCH_DELAY_NANOS);
     return true;
   }
@@ -186,6 +200,7 @@ final class MirrorFeed {
       lease = new MirrorBatch.Lease(terms.minTimestamp(), terms.readTimestamp(), maxTimestamp);
       leaseExpiryNanos = getRequestedExpiryNanos();
     }
+    List<CacheEntry> loaded = terms == null ? List.of() : continueLoad(terms.descriptor());
     MirrorBatch batch =
         new MirrorBatch(
             clearsCache,
@@ -194,7 +209,9 @@ final class MirrorFeed {
             removedWriteIds,
             scope,
             lease,
-            terms == null ? List.of() : readMisses(terms.descriptor()));
+            terms == null ? List.of() : readMisses(terms.descriptor()),
+            loaded,
+            load != null);
     lastBatchGrantedLease = lease != null;
     unacknowledgedIndex = unsentIndex;
     unsentIndex = NONE;
@@ -207,8 +224,27 @@ final class MirrorFeed {
     answerPoll(new Response.Mirrored(batch));
   }
 
+  private List<CacheEntry> continueLoad(GroupDescriptor descriptor) {
+    if (load == null) {
+      return List.of();
+    }
+    if (!descriptor.containsSpan(load.getSpan())) {
+      load.cancel();
+    }
+    List<CacheEntry> entries = load.takeEntries();
+    load = load.isFinished() ? null : load;
+    return entries;
+  }
+
+  void close() {
+    answerPoll(new Response.Unavailable());
+    if (load != null) {
+      load.cancel();
+    }
+  }
+
   /** Sends {@code response} if a poll is held. */
-  void answerPoll(Response response) {
+  private void answerPoll(Response response) {
     Consumer<Response> reply = heldReply;
     heldReply = null;
     cancelTimer();

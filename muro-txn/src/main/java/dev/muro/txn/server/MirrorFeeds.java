@@ -34,15 +34,22 @@ final class MirrorFeeds implements PendingWrites.Listener {
 
   private final NodeServices node;
   private final Store store;
+  private final CacheLoads loads;
   private final MirrorSource source;
   private final Runnable wakeListener;
   private final Map<Long, MirrorFeed> feedsByMirrorId = new LinkedHashMap<>();
   private long quietUntilNanos = Long.MIN_VALUE;
 
   /** {@code wakeListener} is called when a revocation may have completed. */
-  MirrorFeeds(NodeServices node, Store store, MirrorSource source, Runnable wakeListener) {
+  MirrorFeeds(
+      NodeServices node,
+      Store store,
+      CacheLoads loads,
+      MirrorSource source,
+      Runnable wakeListener) {
     this.node = node;
     this.store = store;
+    this.loads = loads;
     this.source = source;
     this.wakeListener = wakeListener;
   }
@@ -50,7 +57,7 @@ final class MirrorFeeds implements PendingWrites.Listener {
   void handlePoll(Request.PollMirror poll, Consumer<Response> reply) {
     MirrorFeed feed = feedsByMirrorId.get(poll.mirrorId());
     if (feed == null && poll.receivedCount() == 0 && feedsByMirrorId.size() < MAX_FEED_COUNT) {
-      feed = new MirrorFeed(node, store, source, this::sendBatch);
+      feed = new MirrorFeed(node, store, loads, source, this::sendBatch);
       feedsByMirrorId.put(poll.mirrorId(), feed);
     }
     if (feed == null || !feed.holdPoll(poll, reply)) {
@@ -63,7 +70,7 @@ final class MirrorFeeds implements PendingWrites.Listener {
   void removeFeed(long mirrorId) {
     MirrorFeed feed = feedsByMirrorId.remove(mirrorId);
     if (feed != null) {
-      feed.answerPoll(new Response.Unavailable());
+      feed.close();
       shortenReservation();
     }
   }
@@ -143,12 +150,16 @@ final class MirrorFeeds implements PendingWrites.Listener {
   void runTick() {
     feedsByMirrorId.values().stream()
         .filter(MirrorFeed::isAbandoned)
-        .forEach(MirrorFeed::observeReads);
+        .forEach(
+            feed -> {
+              feed.observeReads();
+              feed.close();
+            });
     feedsByMirrorId.values().removeIf(MirrorFeed::isAbandoned);
   }
 
   void close() {
-    feedsByMirrorId.values().forEach(feed -> feed.answerPoll(new Response.Unavailable()));
+    feedsByMirrorId.values().forEach(MirrorFeed::close);
     feedsByMirrorId.clear();
   }
 

@@ -16,6 +16,7 @@ final class ReadLeaseMirrors {
 
   private final NodeServices node;
   private final Store store;
+  private final CacheLoads loads;
   private final Map<GroupId, GroupServer> servers;
   private final Map<GroupId, Source> sources = new LinkedHashMap<>();
 
@@ -26,7 +27,7 @@ final class ReadLeaseMirrors {
 
     Source(GroupId groupId) {
       this.groupId = groupId;
-      feeds = new MirrorFeeds(node, store, this, revocations::wakeWaiters);
+      feeds = new MirrorFeeds(node, store, loads, this, revocations::wakeWaiters);
     }
 
     @Override
@@ -47,9 +48,11 @@ final class ReadLeaseMirrors {
     }
   }
 
-  ReadLeaseMirrors(NodeServices node, Store store, Map<GroupId, GroupServer> servers) {
+  ReadLeaseMirrors(
+      NodeServices node, Store store, CacheLoads loads, Map<GroupId, GroupServer> servers) {
     this.node = node;
     this.store = store;
+    this.loads = loads;
     this.servers = servers;
   }
 
