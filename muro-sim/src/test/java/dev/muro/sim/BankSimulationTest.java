@@ -80,6 +80,18 @@ class BankSimulationTest {
     LargeTransactionTest.assertNothingIsStaged(cluster);
   }
 
+  /** At the full rate, nothing but the clients' queue may outlast the settling time. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void stagedTransfersSettleLikeOthersOnceTheirClientsDisconnect(long seed) {
+    BankFixture fixture = new BankFixture(new KvCluster(seed, STAGE_EVERY_TRANSFER), seed);
+    runBank(fixture, seed, listFaultsWithoutDiskLoss(), true, RUN_TIME, () -> {
+      fixture.bank.cancelTransactions();
+      awaitSettling(fixture);
+    });
+    LargeTransactionTest.assertNothingIsStaged(fixture.cluster);
+  }
+
   /** At this rate no backlog builds up, so the settling time of the other scenarios applies. */
   @ParameterizedTest
   @MethodSource("listSeeds")

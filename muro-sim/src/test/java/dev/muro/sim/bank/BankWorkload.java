@@ -1,5 +1,6 @@
 package dev.muro.sim.bank;
 
+import java.util.LinkedHashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.Futures;
@@ -65,6 +66,7 @@ public final class BankWorkload {
   /** The gateway of each unfinished operation. A restarted node has another client. */
   private final List<KvClient> pendingClients = new ArrayList<>();
 
+  private final Map<KvTransaction, KvClient> transactionClients = new LinkedHashMap<>();
   private long lastTransferId;
   private boolean running;
   private long meanArrivalGapNanos = MEAN_ARRIVAL_GAP_NANOS;
@@ -111,6 +113,12 @@ public final class BankWorkload {
 
   public void stop() {
     running = false;
+  }
+
+  /** Cancels the open transactions, as their clients' disconnection would. */
+  public void cancelTransactions() {
+    transactionClients.values().retainAll(listLiveClients());
+    transactionClients.keySet().forEach(KvTransaction::cancel);
   }
 
   /** Runs one attempt of a transfer of 1 at {@code node}. */
@@ -223,6 +231,12 @@ public final class BankWorkload {
     }
   }
 
+  private KvTransaction beginTransaction(KvClient client, @Nullable KvTransaction previous) {
+    KvTransaction transaction = client.begin(VERSION, previous);
+    transactionClients.put(transaction, client);
+    return transaction;
+  }
+
   private void trackOperation(KvClient client, String kind, CompletableFuture<?> operation) {
     pendingClients.add(client);
     operation.whenComplete((_, _) -> pendingClients.remove(client));
@@ -295,7 +309,7 @@ public final class BankWorkload {
 
   private CompletableFuture<Long> retryTransfer(
       KvClient client, Transfer transfer, @Nullable KvTransaction previous, int retryCount) {
-    KvTransaction transaction = client.begin(VERSION, previous);
+    KvTransaction transaction = beginTransaction(client, previous);
     if (running && transfer.id() % 16 == 3) {
       cluster.schedule(
           random.nextLong(200_000_000),
@@ -363,7 +377,7 @@ public final class BankWorkload {
   /** A read-write transaction that writes nothing, and sometimes only confirms its reads. */
   private CompletableFuture<?> readUnderLocks(KvClient client) {
     long startNanos = cluster.getNowNanos();
-    KvTransaction transaction = client.begin(VERSION, null);
+    KvTransaction transaction = beginTransaction(client, null);
     transaction.setReadPolicy(pickPolicy());
     List<List<Integer>> rounds =
         List.of(List.of(random.nextInt(12)), List.of(12 + random.nextInt(ACCOUNT_COUNT - 12)))
@@ -384,7 +398,7 @@ public final class BankWorkload {
 
   /** A read-write transaction that shows its client a total and then rolls back. */
   private CompletableFuture<?> sumUnderLocks(KvClient client) {
-    KvTransaction transaction = client.begin(VERSION, null);
+    KvTransaction transaction = beginTransaction(client, null);
     transaction.setReadPolicy(pickPolicy());
     List<Integer> accounts = listAccounts();
     Collections.shuffle(accounts, random);
