@@ -1,5 +1,7 @@
 package dev.muro.server.schema;
 
+import java.util.SequencedMap;
+import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
@@ -39,11 +41,18 @@ final class PassWorker {
   private final Executor executor;
   private final int maxBatchRows;
 
-  /** A coordinator repeats a request that waits for a lock, and then joins its first execution. */
-  private final Map<RunPass, CompletableFuture<RewriteProtocol.Response>> runningRequests =
-      new ConcurrentHashMap<>();
+  /** A batch holds its locks for a few round trips whatever its size, so it shrinks only this far. */
+  private static final int MIN_BATCH_DIVISOR = 8;
 
-  /** Halved after a conflict, so that a batch can commit between the tellers of busy rows. */
+  private static final int MAX_ANSWER_COUNT = 256;
+
+  /**
+   * The running and the latest requests. A coordinator whose call timed out, or a second one, gets
+   * their answers instead of repeating the work.
+   */
+  private final SequencedMap<RunPass, CompletableFuture<PassProgress>> answers = new LinkedHashMap<>();
+
+  /** Halved after repeated conflicts, so that a batch can commit between the tellers of busy rows. */
   private volatile int batchRows;
 
   PassWorker(RewriteContext context, Executor executor, int maxBatchRows) {
@@ -53,11 +62,16 @@ final class PassWorker {
     this.batchRows = maxBatchRows;
   }
 
-  CompletableFuture<RewriteProtocol.Response> handleRequest(RunPass request) {
-    return runningRequests
-        .computeIfAbsent(
-            request, _ -> CompletableFuture.supplyAsync(() -> runBatches(request), executor))
-        .whenComplete((_, _) -> runningRequests.remove(request));
+  synchronized CompletableFuture<RewriteProtocol.Response> handleRequest(RunPass request) {
+    CompletableFuture<PassProgress> answer = answers.get(request);
+    if (answer == null || answer.isCompletedExceptionally() || (answer.isDone() && request.chunk().suffixes().equals(answer.resultNow().remainder()))) {
+      answer = CompletableFuture.supplyAsync(() -> runBatches(request), executor);
+      answers.putLast(request, answer);
+    }
+    if (answers.size() > MAX_ANSWER_COUNT) {
+      answers.pollFirstEntry();
+    }
+    return answer.thenApply(progress -> progress);
   }
 
   private PassProgress runBatches(RunPass request) {
@@ -109,14 +123,17 @@ final class PassWorker {
             context.client(),
             version,
             transaction -> {
-              batchRows =
-                  attemptCount[0]++ == 0
-                      ? Math.min(maxBatchRows, batchRows + batchRows / 4 + 1)
-                      : Math.max(1, batchRows / 2);
+              // A second attempt is older than most tellers, and so usually commits.
+              batchRows = switch (++attemptCount[0]) {
+                case 1 -> Math.min(maxBatchRows, batchRows + batchRows / 2 + 1);
+                case 2 -> batchRows;
+                default -> Math.max(Math.ceilDiv(maxBatchRows, MIN_BATCH_DIVISOR), batchRows / 2);
+              };
               return backfill.processBatch(
                   transaction, evaluation, new Span(suffixes.start(), end), batchRows + 1);
             });
     TableBackfill.Batch batch = committed.value();
+    LOG.debug("a batch of {} wrote {} bytes in {} attempts and {} ms", backfill.table().name(), batch.writtenBytes(), attemptCount[0], (context.getNowNanos() - startNanos) / 1_000_000);
     Bytes next = batch.remainder() == null ? end : batch.remainder().start();
     boolean isLast = next.compareTo(suffixes.end()) >= 0;
     if (!isLast) {
