@@ -85,10 +85,16 @@ class BankSimulationTest {
   @MethodSource("listSeeds")
   void stagedTransfersSettleLikeOthersOnceTheirClientsDisconnect(long seed) {
     BankFixture fixture = new BankFixture(new KvCluster(seed, STAGE_EVERY_TRANSFER), seed);
-    runBank(fixture, seed, listFaultsWithoutDiskLoss(), true, RUN_TIME, () -> {
-      fixture.bank.cancelTransactions();
-      awaitSettling(fixture);
-    });
+    runBank(
+        fixture,
+        seed,
+        listFaultsWithoutDiskLoss(),
+        true,
+        RUN_TIME,
+        () -> {
+          fixture.bank.cancelTransactions();
+          awaitSettling(fixture);
+        });
     LargeTransactionTest.assertNothingIsStaged(fixture.cluster);
   }
 

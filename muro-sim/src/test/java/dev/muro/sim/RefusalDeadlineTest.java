@@ -91,6 +91,24 @@ class RefusalDeadlineTest {
   }
 
   @Test
+  void remoteTaskInheritsTheDeadlineOfItsStatement() {
+    KvClient gateway = cluster.getClient(HOME_NEIGHBOR);
+    gateway.startStatement(() -> false);
+    KvSnapshot snapshot = cluster.await(gateway.beginFixedSnapshot(1, HOME_SPANS));
+    cluster.getNetwork().setMessageFilter((_, _, service, _) -> service == Service.TXN);
+    cluster.runFor(Duration.ofMillis(2400));
+
+    KvSnapshot remote =
+        cluster
+            .getClient(getNode(4, 0))
+            .openSnapshotAt(1, snapshot.getTimestamp(), snapshot.getStatementAge());
+    var read = readAccount(remote, HOME_ACCOUNT);
+
+    assertThat(cluster.measureDuration(read).plusMillis(2400)).isLessThan(Duration.ofSeconds(5));
+    assertThat(cluster.awaitSqlState(read).getCode()).isEqualTo("57P03");
+  }
+
+  @Test
   void statementThatWaitedForAStalledLockHolderIsRefusedInTime() {
     KvClient client = cluster.getClient(HOME_NEIGHBOR);
     stopFarGroup();

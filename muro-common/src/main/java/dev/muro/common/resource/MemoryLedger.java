@@ -19,7 +19,9 @@ import java.util.function.BooleanSupplier;
  * total, so it cannot starve the others. Thread-safe and lock-free, so the node loop may use it.
  */
 public final class MemoryLedger {
-  /** A wait fails when no waiter of its use has been served for this long, or after twice this time. */
+  /**
+   * A wait fails when no waiter of its use has been served for this long, or after twice this time.
+   */
   private static final Duration DEFAULT_STALL_TIMEOUT = Duration.ofSeconds(10);
 
   /** The first waiter polls, which spares every release a test for waiters. */
@@ -141,8 +143,9 @@ public final class MemoryLedger {
         }
         cancellationCheck.run();
         long nowNanos = System.nanoTime();
-        if (nowNanos - Math.max(startNanos, balance.lastGrantNanos) > stallTimeout.toNanos() / (mayOvertake ? 2 : 1)
-          || nowNanos - startNanos > 2 * stallTimeout.toNanos()) {
+        if (nowNanos - Math.max(startNanos, balance.lastGrantNanos)
+                > stallTimeout.toNanos() / (mayOvertake ? 2 : 1)
+            || nowNanos - startNanos > 2 * stallTimeout.toNanos()) {
           throw createRefusal(use);
         }
         LockSupport.parkNanos(isFirst ? POLL_INTERVAL_NANOS : CANCELLATION_INTERVAL_NANOS);

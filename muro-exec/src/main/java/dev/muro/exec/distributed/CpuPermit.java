@@ -4,6 +4,7 @@ import dev.muro.txn.api.KvReader;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ final class CpuPermit {
 
   private final @Nullable CpuThrottle throttle;
 
+  private final IntSupplier queryCount;
   private final LongSupplier clock;
   private long acquiredAtNanos;
 
@@ -38,7 +40,15 @@ final class CpuPermit {
   /** The time with the permit before the last pause. */
   private long settledWorkNanos;
 
-  CpuPermit(@Nullable PermitQueue permits, @Nullable CpuThrottle throttle, LongSupplier clock) {
+  /** The total time with the permit when this task last let shorter ones overtake it. */
+  private long overtakenAtWorkNanos;
+
+  CpuPermit(
+      @Nullable PermitQueue permits,
+      @Nullable CpuThrottle throttle,
+      IntSupplier queryCount,
+      LongSupplier clock) {
+    this.queryCount = queryCount;
     this.clock = clock;
     this.permits = permits;
     this.throttle = throttle;
@@ -46,12 +56,16 @@ final class CpuPermit {
 
   /** Returns a permit for the root stage. */
   static CpuPermit createUnlimited() {
-    return new CpuPermit(null, null, System::nanoTime);
+    return new CpuPermit(null, null, () -> 1, System::nanoTime);
   }
 
   void acquire() {
     if (permits != null) {
-      permits.requestPermit(clock.getAsLong(), settledWorkNanos + earlierWorkNanos).join();
+      long workNanos = settledWorkNanos + earlierWorkNanos;
+      // Otherwise a task that often waits for reads would be overtaken after each of them.
+      boolean hasUsedSlice = workNanos - overtakenAtWorkNanos > TIME_SLICE_NANOS;
+      overtakenAtWorkNanos = hasUsedSlice ? workNanos : overtakenAtWorkNanos;
+      permits.requestPermit(clock.getAsLong(), hasUsedSlice ? workNanos : 0).join();
       acquiredAtNanos = clock.getAsLong();
       resumedAtNanos = acquiredAtNanos;
     }
@@ -80,11 +94,14 @@ final class CpuPermit {
     long nowNanos = clock.getAsLong();
     // A wait for the permit is not work: tasks would otherwise pause for each other's pauses.
     long workNanos = earlierWorkNanos + nowNanos - resumedAtNanos;
-    if (throttle != null && workNanos > TIME_SLICE_NANOS) {
+    if (throttle != null && permits != null && workNanos > TIME_SLICE_NANOS) {
 
       // A longer time was mostly spent descheduled or in reads.
       LockSupport.parkNanos(
-          throttle.computePauseNanos(Math.min(workNanos, 3 * TIME_SLICE_NANOS), nowNanos));
+          throttle.computePauseNanos(
+              Math.min(workNanos, 3 * TIME_SLICE_NANOS),
+              Math.min(queryCount.getAsInt(), permits.getWaiterCount() + 1),
+              nowNanos));
       settledWorkNanos += workNanos;
       earlierWorkNanos = 0;
       resumedAtNanos = clock.getAsLong();

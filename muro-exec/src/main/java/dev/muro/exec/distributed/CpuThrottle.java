@@ -42,8 +42,11 @@ final class CpuThrottle {
     this.intervalStartCpuNanos = cpuClock.getAsLong();
   }
 
-  /** Returns how long to pause after {@code workNanos} of work. */
-  synchronized long computePauseNanos(long workNanos, long nowNanos) {
+  /**
+   * Returns how long to pause after {@code workNanos} of work, while {@code queryCount} queries
+   * compete.
+   */
+  synchronized long computePauseNanos(long workNanos, int queryCount, long nowNanos) {
     long elapsedNanos = nowNanos - intervalStartNanos;
     if (elapsedNanos >= INTERVAL_NANOS) {
       long cpuNanos = cpuClock.getAsLong();
@@ -60,6 +63,9 @@ final class CpuThrottle {
       intervalStartCpuNanos = cpuNanos;
       intervalStartQueryNanos = queryNanos;
     }
-    return (long) (pauseRatio * workNanos);
+    // Two queries share the tasks' time, and each further one adds as much again. A fixed share
+    // would
+    // let their queue grow without a bound.
+    return (long) (Math.max(0, (1 + pauseRatio) / Math.max(1, queryCount - 1) - 1) * workNanos);
   }
 }

@@ -13,7 +13,7 @@ final class PermitQueue {
   private static final int DELAY_PER_WORK = 8;
 
   /** Bounds how long newer tasks can overtake a waiting one. */
-  private static final long MAX_DELAY_NANOS = 1_000_000_000;
+  private static final long MAX_DELAY_NANOS = 200_000_000;
 
   private record Waiter(long dueNanos, CompletableFuture<Boolean> grant) {}
 
@@ -27,6 +27,10 @@ final class PermitQueue {
   PermitQueue(int permitCount) {
     this.permitCount = permitCount;
     freeCount = permitCount;
+  }
+
+  synchronized int getWaiterCount() {
+    return waiters.size();
   }
 
   synchronized int getPermitCount() {

@@ -1,6 +1,7 @@
 package dev.muro.exec.distributed;
 
 import dev.muro.exec.schedule.StageNodes;
+import dev.muro.txn.api.StatementAge;
 import java.util.Map;
 
 /**
@@ -9,4 +10,7 @@ import java.util.Map;
  * @param bufferBytes how much a node may hold of the pages of one channel
  */
 public record QuerySpecification(
-    QueryDefinition definition, Map<Integer, StageNodes> nodesByStage, long bufferBytes) {}
+    QueryDefinition definition,
+    Map<Integer, StageNodes> nodesByStage,
+    long bufferBytes,
+    StatementAge statementAge) {}

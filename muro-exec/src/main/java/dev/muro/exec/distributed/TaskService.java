@@ -181,7 +181,7 @@ public final class TaskService implements AutoCloseable {
   }
 
   CpuPermit createCpuPermit() {
-    return new CpuPermit(cpuPermits, throttle, System::nanoTime);
+    return new CpuPermit(cpuPermits, throttle, queries::size, System::nanoTime);
   }
 
   /** Runs {@code task} on a thread of its own, or fails with 53000. */
@@ -245,7 +245,8 @@ public final class TaskService implements AutoCloseable {
       Predicate<MuroException> restartPermission) {
     Schedule schedule = Schedule.create(definition.plan(), context);
     QuerySpecification specification =
-        new QuerySpecification(definition, schedule.nodesByStage(), computeBufferBytes());
+        new QuerySpecification(
+            definition, schedule.nodesByStage(), computeBufferBytes(), snapshot.getStatementAge());
     Bytes encoded = Compression.compress(SPECIFICATIONS.encode(specification));
     QueryId queryId = new QueryId(node.nodeId(), nextSequence.getAndIncrement());
     LocalQuery query =
@@ -338,7 +339,11 @@ public final class TaskService implements AutoCloseable {
             this,
             queryId,
             new QueryGraph(queryId.gateway(), specification),
-            node.kvClient().openSnapshotAt(definition.catalog().version(), definition.timestamp()));
+            node.kvClient()
+                .openSnapshotAt(
+                    definition.catalog().version(),
+                    definition.timestamp(),
+                    specification.statementAge()));
     queries.put(queryId, query);
     runForQuery(query, () -> query.startStages(start.chunksByStage()));
     scheduleTicks(query);

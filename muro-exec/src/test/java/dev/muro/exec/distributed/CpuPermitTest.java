@@ -12,7 +12,7 @@ class CpuPermitTest {
     // The throttle reads its CPU clock when it is created, and when it computes a pause.
     AtomicLong cpuClockReadCount = new AtomicLong();
     CpuThrottle throttle = new CpuThrottle(cpuClockReadCount::incrementAndGet, () -> 0, 2, 0);
-    CpuPermit permit = new CpuPermit(new PermitQueue(1), throttle, clock::get);
+    CpuPermit permit = new CpuPermit(new PermitQueue(1), throttle, () -> 1, clock::get);
     permit.acquire();
 
     clock.addAndGet(6_000_000);

@@ -2,6 +2,7 @@ package dev.muro.exec.distributed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CpuThrottleTest {
@@ -26,6 +27,17 @@ class CpuThrottleTest {
     assertThat(runForOneSecond(2.0, 1.7)).isZero();
   }
 
+  @Test
+  void eachQueryBeyondTwoAddsASixthOfTheTime() {
+    runForOneSecond(1.9, 1.0);
+
+    assertThat(
+            IntStream.of(2, 3, 4, 7, 50)
+                .mapToLong(
+                    queryCount -> throttle.computePauseNanos(WORK_NANOS, queryCount, nowNanos)))
+        .containsExactly(5 * WORK_NANOS, 2 * WORK_NANOS, WORK_NANOS, 0L, 0L);
+  }
+
   /** Returns the last pause. */
   private long runForOneSecond(double busyCoreCount, double queryCoreCount) {
     long pauseNanos = 0;
@@ -33,7 +45,7 @@ class CpuThrottleTest {
       nowNanos += INTERVAL_NANOS;
       cpuNanos += (long) (busyCoreCount * INTERVAL_NANOS);
       queryNanos += (long) (queryCoreCount * INTERVAL_NANOS);
-      pauseNanos = throttle.computePauseNanos(WORK_NANOS, nowNanos);
+      pauseNanos = throttle.computePauseNanos(WORK_NANOS, 1, nowNanos);
     }
     return pauseNanos;
   }

@@ -13,8 +13,8 @@ class PermitQueueTest {
     PermitQueue queue = new PermitQueue(1);
     assertThat(queue.requestPermit(0, 0)).isDone();
     CompletableFuture<?> longTask = queue.requestPermit(0, 60 * SECOND_NANOS);
-    CompletableFuture<?> shortTask = queue.requestPermit(SECOND_NANOS / 2, 0);
-    CompletableFuture<?> lateShortTask = queue.requestPermit(2 * SECOND_NANOS, 0);
+    CompletableFuture<?> shortTask = queue.requestPermit(SECOND_NANOS / 10, 0);
+    CompletableFuture<?> lateShortTask = queue.requestPermit(SECOND_NANOS / 4, 0);
 
     queue.releasePermit();
     assertThat(shortTask).isDone();

@@ -1,7 +1,5 @@
 package dev.muro.server.schema;
 
-import java.util.SequencedMap;
-import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
@@ -18,9 +16,9 @@ import dev.muro.txn.api.SnapshotRestartException;
 import dev.muro.txn.api.StaleSchemaException;
 import dev.muro.types.EvaluationContext;
 import java.time.Duration;
-import java.util.Map;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -41,7 +39,9 @@ final class PassWorker {
   private final Executor executor;
   private final int maxBatchRows;
 
-  /** A batch holds its locks for a few round trips whatever its size, so it shrinks only this far. */
+  /**
+   * A batch holds its locks for a few round trips whatever its size, so it shrinks only this far.
+   */
   private static final int MIN_BATCH_DIVISOR = 8;
 
   private static final int MAX_ANSWER_COUNT = 256;
@@ -50,9 +50,12 @@ final class PassWorker {
    * The running and the latest requests. A coordinator whose call timed out, or a second one, gets
    * their answers instead of repeating the work.
    */
-  private final SequencedMap<RunPass, CompletableFuture<PassProgress>> answers = new LinkedHashMap<>();
+  private final SequencedMap<RunPass, CompletableFuture<PassProgress>> answers =
+      new LinkedHashMap<>();
 
-  /** Halved after repeated conflicts, so that a batch can commit between the tellers of busy rows. */
+  /**
+   * Halved after repeated conflicts, so that a batch can commit between the tellers of busy rows.
+   */
   private volatile int batchRows;
 
   PassWorker(RewriteContext context, Executor executor, int maxBatchRows) {
@@ -64,7 +67,9 @@ final class PassWorker {
 
   synchronized CompletableFuture<RewriteProtocol.Response> handleRequest(RunPass request) {
     CompletableFuture<PassProgress> answer = answers.get(request);
-    if (answer == null || answer.isCompletedExceptionally() || (answer.isDone() && request.chunk().suffixes().equals(answer.resultNow().remainder()))) {
+    if (answer == null
+        || answer.isCompletedExceptionally()
+        || (answer.isDone() && request.chunk().suffixes().equals(answer.resultNow().remainder()))) {
       answer = CompletableFuture.supplyAsync(() -> runBatches(request), executor);
       answers.putLast(request, answer);
     }
@@ -124,16 +129,23 @@ final class PassWorker {
             version,
             transaction -> {
               // A second attempt is older than most tellers, and so usually commits.
-              batchRows = switch (++attemptCount[0]) {
-                case 1 -> Math.min(maxBatchRows, batchRows + batchRows / 2 + 1);
-                case 2 -> batchRows;
-                default -> Math.max(Math.ceilDiv(maxBatchRows, MIN_BATCH_DIVISOR), batchRows / 2);
-              };
+              batchRows =
+                  switch (++attemptCount[0]) {
+                    case 1 -> Math.min(maxBatchRows, batchRows + batchRows / 2 + 1);
+                    case 2 -> batchRows;
+                    default ->
+                        Math.max(Math.ceilDiv(maxBatchRows, MIN_BATCH_DIVISOR), batchRows / 2);
+                  };
               return backfill.processBatch(
                   transaction, evaluation, new Span(suffixes.start(), end), batchRows + 1);
             });
     TableBackfill.Batch batch = committed.value();
-    LOG.debug("a batch of {} wrote {} bytes in {} attempts and {} ms", backfill.table().name(), batch.writtenBytes(), attemptCount[0], (context.getNowNanos() - startNanos) / 1_000_000);
+    LOG.debug(
+        "a batch of {} wrote {} bytes in {} attempts and {} ms",
+        backfill.table().name(),
+        batch.writtenBytes(),
+        attemptCount[0],
+        (context.getNowNanos() - startNanos) / 1_000_000);
     Bytes next = batch.remainder() == null ? end : batch.remainder().start();
     boolean isLast = next.compareTo(suffixes.end()) >= 0;
     if (!isLast) {

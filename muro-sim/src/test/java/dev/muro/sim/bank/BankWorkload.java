@@ -1,6 +1,5 @@
 package dev.muro.sim.bank;
 
-import java.util.LinkedHashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.Futures;
@@ -23,6 +22,7 @@ import dev.muro.txn.api.SnapshotRestartException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;

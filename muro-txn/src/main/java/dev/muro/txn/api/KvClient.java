@@ -58,6 +58,11 @@ public interface KvClient {
    */
   KvSnapshot openSnapshotAt(long schemaVersion, long timestamp);
 
+  /** As above, with the rest of the deadline of another node's statement that has {@code age}. */
+  default KvSnapshot openSnapshotAt(long schemaVersion, long timestamp, StatementAge age) {
+    return openSnapshotAt(schemaVersion, timestamp);
+  }
+
   /**
    * Completes when every group that overlaps {@code spans} has a majority and no stuck prepare, so
    * that a {@link #fence} would not stall. It changes nothing, and shares the timeout of {@code

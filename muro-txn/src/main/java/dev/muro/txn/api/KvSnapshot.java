@@ -23,6 +23,11 @@ public interface KvSnapshot extends KvReader, AutoCloseable {
    */
   default void requireConfirmed(List<Span> spans) {}
 
+  /** Returns the age of the statement that reads this snapshot. */
+  default StatementAge getStatementAge() {
+    return StatementAge.NONE;
+  }
+
   /** Returns the parts of {@code span} of which this site stores a copy, one per group. */
   default List<Span> listSpansInSite(Span span) {
     return List.of(span);

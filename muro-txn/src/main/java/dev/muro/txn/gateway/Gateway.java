@@ -6,6 +6,7 @@ import dev.muro.common.SpanSets;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
+import dev.muro.txn.api.StatementAge;
 import dev.muro.txn.api.ValueTransformer;
 import dev.muro.txn.api.WorkloadObserver;
 import dev.muro.txn.api.WorkloadSample;
@@ -123,6 +124,14 @@ public final class Gateway implements KvClient {
   @Override
   public KvSnapshot openSnapshotAt(long schemaVersion, long timestamp) {
     return new FixedSnapshot(createContext(), schemaVersion, timestamp, null, List.of());
+  }
+
+  @Override
+  public KvSnapshot openSnapshotAt(long schemaVersion, long timestamp, StatementAge age) {
+    StatementDeadline deadline =
+        StatementDeadline.continueStatement(age, context.node().getMonotonicNanos());
+    return new FixedSnapshot(
+        context.withDeadline(deadline), schemaVersion, timestamp, null, List.of());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.muro.txn.routing;
 
+import dev.muro.txn.api.StatementAge;
 import dev.muro.txn.protocol.Timeouts;
 
 /** Decides whether a call that was not served makes another attempt. It has no state or clock. */
@@ -48,14 +49,6 @@ final class RetryPolicy {
       long stalledNanos, long leaderlessNanos, long remainingNanos, long leaderTimeoutNanos) {}
 
   /**
-   * The state of the call's statement.
-   *
-   * @param ageNanos 0 for a call outside a statement
-   * @param stalledNanos since any of its calls first stalled, or 0
-   */
-  record StatementState(long ageNanos, long stalledNanos) {}
-
-  /**
    * What the node knows about the call's group and the cluster.
    *
    * @param groupOutageNanos for how long all of this node's attempts at the group have failed
@@ -75,13 +68,22 @@ final class RetryPolicy {
 
   private RetryPolicy() {}
 
-  static Decision decide(CallState call, StatementState statement, ClusterState cluster) {
+  static Decision decide(CallState call, StatementAge statement, ClusterState cluster) {
     boolean isDue = statement.ageNanos() >= DEADLINE_NANOS;
     if (cluster.majorityUnreachable()
         && (call.stalledNanos()
                 >= (cluster.justRefused() ? REPEATED_REFUSAL_NANOS : MIN_TIMEOUT_NANOS)
             || (isDue && statement.ageNanos() < PROMISED_NANOS))) {
       return Decision.MAJORITY_UNREACHABLE;
+    }
+    // Ordinary waits have carried the statement past the promise, so an early refusal gains
+    // nothing.
+    if (statement.ageNanos() >= PROMISED_NANOS
+        && statement.ageNanos() - call.stalledNanos() < PROMISED_NANOS
+        && statement.stalledNanos() > call.stalledNanos()
+        && call.stalledNanos() < Timeouts.UNAVAILABLE_NANOS
+        && !cluster.anyNodeUnreachable()) {
+      return Decision.RETRY;
     }
     boolean isDegraded = cluster.isDegraded();
     if (call.remainingNanos() <= 0
@@ -116,8 +118,7 @@ final class RetryPolicy {
   /**
    * Shortens {@code timeoutNanos} so that a stalled statement's attempt ends within the promise.
    */
-  static long limitAttemptNanos(
-      long timeoutNanos, StatementState statement, long groupOutageNanos) {
+  static long limitAttemptNanos(long timeoutNanos, StatementAge statement, long groupOutageNanos) {
     boolean isStalled = statement.stalledNanos() > 0 || groupOutageNanos >= FAILOVER_NANOS;
     return isStalled && statement.ageNanos() > 0 && statement.ageNanos() < PROMISED_NANOS
         ? Math.min(

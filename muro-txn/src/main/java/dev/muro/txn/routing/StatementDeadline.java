@@ -1,12 +1,12 @@
 package dev.muro.txn.routing;
 
+import dev.muro.txn.api.StatementAge;
 import dev.muro.txn.protocol.Timeouts;
 import java.util.function.BooleanSupplier;
 
 /**
  * The one deadline and cancellation of a statement, shared by all its calls, retries and replays.
- * {@link RetryPolicy} acts on it. Except for {@link #startStatement}, it is confined to the node
- * loop.
+ * {@link RetryPolicy} acts on it. Except for its public methods, it is confined to the node loop.
  */
 public final class StatementDeadline {
   /** After the promised time, a stall ends this long after the last failed attempt. */
@@ -16,8 +16,20 @@ public final class StatementDeadline {
 
   private volatile long statementStartNanos = NEVER;
   private volatile BooleanSupplier cancelled = () -> false;
-  private long stallStartNanos;
-  private long lastFailureNanos = NEVER;
+  private volatile long stallStartNanos;
+  private volatile long lastFailureNanos = NEVER;
+
+  /** Returns the deadline of a statement that has {@code age} at {@code nowNanos}. */
+  public static StatementDeadline continueStatement(StatementAge age, long nowNanos) {
+    StatementDeadline deadline = new StatementDeadline();
+    if (age.ageNanos() > 0) {
+      deadline.statementStartNanos = nowNanos - age.ageNanos();
+    }
+    if (age.stalledNanos() > 0) {
+      deadline.recordFailedAttempt(nowNanos - age.stalledNanos(), nowNanos);
+    }
+    return deadline;
+  }
 
   /** Starts the deadline of a statement that begins at {@code nowNanos}. Thread-safe. */
   public void startStatement(long nowNanos, BooleanSupplier isCancelled) {
@@ -44,9 +56,9 @@ public final class StatementDeadline {
         Timeouts.UNAVAILABLE_NANOS - RetryPolicy.MIN_TIMEOUT_NANOS);
   }
 
-  RetryPolicy.StatementState getState(long nowNanos) {
+  public StatementAge getState(long nowNanos) {
     long startNanos = statementStartNanos;
-    return new RetryPolicy.StatementState(
+    return new StatementAge(
         startNanos == NEVER ? 0 : nowNanos - startNanos,
         isStalled(nowNanos) ? nowNanos - stallStartNanos : 0);
   }

@@ -3,6 +3,7 @@ package dev.muro.txn.routing;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.muro.txn.api.StatementAge;
 import java.util.function.IntToLongFunction;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.aggregator.ArgumentsAccessor;
@@ -38,6 +39,8 @@ class RetryPolicyTest {
       redirection after a stall, ALL,        80,   80,   520, 4300, 4300,    0,    0, RETRY
       decision after 5 s,        ALL,      2100, 2100,  1300, 5100, 2100,    0,    0, STATEMENT_OVERDUE
       outage after a lock wait,  ALL,        80,   80,  3320, 4300,    0, 4300,    0, STATEMENT_OVERDUE
+      recovery after 5 s,        ALL,       700,  700,  -100, 5150, 5150, 9000,    0, RETRY
+      no recovery after 5 s,     ALL,      3400, 3400, -2800, 7850, 7850, 9000,    0, CALL_TIMED_OUT
       late failover,             MAJORITY, 2000, 2000,  1400, 5800, 2000, 2000,    0, RETRY
       """)
   void decidesEachCase(ArgumentsAccessor row) {
@@ -50,7 +53,7 @@ class RetryPolicyTest {
                 nanos.applyAsLong(3),
                 nanos.applyAsLong(4),
                 MILLISECONDS.toNanos(1200)),
-            new RetryPolicy.StatementState(nanos.applyAsLong(5), nanos.applyAsLong(6)),
+            new StatementAge(nanos.applyAsLong(5), nanos.applyAsLong(6)),
             new RetryPolicy.ClusterState(
                 reachable.compareTo(Reachability.MINORITY) >= 0,
                 reachable == Reachability.MINORITY_AGAIN,
@@ -65,8 +68,7 @@ class RetryPolicyTest {
   void lastAttemptEndsWithinThePromise(
       long ageMillis, long stalledMillis, long outageMillis, long expectedMillis) {
     var statement =
-        new RetryPolicy.StatementState(
-            MILLISECONDS.toNanos(ageMillis), MILLISECONDS.toNanos(stalledMillis));
+        new StatementAge(MILLISECONDS.toNanos(ageMillis), MILLISECONDS.toNanos(stalledMillis));
     assertThat(
             RetryPolicy.limitAttemptNanos(
                 MILLISECONDS.toNanos(1000), statement, MILLISECONDS.toNanos(outageMillis)))
