@@ -17,6 +17,7 @@ import dev.muro.bench.outage.OutageRun;
 import dev.muro.bench.outage.OutageTimeline;
 import dev.muro.bench.report.BenchReport;
 import dev.muro.bench.report.ConvergenceDetector;
+import dev.muro.bench.report.ElectionCounters;
 import dev.muro.bench.report.EmulatorProbe;
 import dev.muro.bench.report.LayoutMonitor;
 import dev.muro.bench.report.LinkCounters;
@@ -109,6 +110,7 @@ final class TrafficRun implements AutoCloseable {
     collector = measured;
     tellers.beginMeasurement(startNanos);
     LinkCounters linksAtStart = readLinkCounters();
+ElectionCounters electionsAtStart = ElectionCounters.read(listOwnNodes());
     sleepUntil(startNanos, 0);
     localAccess.emulator().takeUsage();
     Duration cpuAtStart = ProcessMonitor.readOwnCpuTime();
@@ -144,6 +146,7 @@ final class TrafficRun implements AutoCloseable {
         new BenchReport.Resources(
             processes.summarize(plan.duration()),
             readLinkCounters().subtractEarlier(linksAtStart),
+ElectionCounters.read(listOwnNodes()).subtractEarlier(electionsAtStart),
             tellers.getDispatchLagP99Millis(),
             tellers.getSendLagP99Millis(),
             clientCores,
@@ -172,7 +175,7 @@ final class TrafficRun implements AutoCloseable {
             null,
             null,
             BenchReport.AuditTimes.summarize(executions, startNanos),
-            new BenchReport.Resources(List.of(), Map.of(), 0, 0, 0, null));
+            new BenchReport.Resources(List.of(), Map.of(), ElectionCounters.Counts.NONE, 0, 0, 0, null));
   }
 
   /** Returns null before the measurement. */
@@ -188,12 +191,12 @@ final class TrafficRun implements AutoCloseable {
   }
 
   private LinkCounters readLinkCounters() {
-    return LinkCounters.read(
-        context.cluster(),
-        plan.listClientSites().stream()
-            .flatMap(site -> context.cluster().sites().get(site).nodes().stream())
-            .toList());
-  }
+    return LinkCounters.read(context.cluster(), listOwnNodes());
+}
+
+private List<ClusterFile.Node> listOwnNodes() {
+return plan.listClientSites().stream().flatMap(site -> context.cluster().sites().get(site).nodes().stream()).toList();
+}
 
   /** The views are queries too, so only the scenarios about the layout read them often. */
   private Duration getLayoutInterval() {

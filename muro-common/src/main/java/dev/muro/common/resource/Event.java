@@ -5,6 +5,9 @@ public enum Event {
   /** A replica of this node became leader, after a failure, a transfer or a split. */
   ELECTIONS_WON,
 
+  /** Those of {@link #ELECTIONS_WON} that neither a transfer nor the creation of a group caused. */
+  UNPLANNED_ELECTIONS_WON,
+
   /** A round of a snapshot had to ask another node of the site. */
   NEIGHBOR_READS,
 

@@ -4,6 +4,7 @@ import dev.muro.common.Bytes;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
+import dev.muro.common.resource.Event;
 import dev.muro.raft.Configuration;
 import dev.muro.raft.FollowerStatus;
 import dev.muro.raft.Proposal;
@@ -536,8 +537,12 @@ final class HostedGroup implements RaftGroup {
     }
 
     @Override
-    public void scheduleFlush() {
-      HostedGroup.this.scheduleFlush();
+public void recordUnplannedElection() {
+LOG.info("{} has won an unplanned election in {} (term {})", host.getSelf(), getGroupId(), log.getTerm());
+host.countEvent(Event.UNPLANNED_ELECTIONS_WON);
+}
+
+@Override public void scheduleFlush() { HostedGroup.this.scheduleFlush();
     }
 
     @Override
