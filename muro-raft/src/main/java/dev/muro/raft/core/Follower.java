@@ -47,7 +47,9 @@ final class Follower implements RoleState {
     return leaderHint;
   }
 
-  void resetElectionDeadline(long timeoutNanos) {
+  boolean isSuccessor(NodeId node) { return node.equals(successor); }
+
+void resetElectionDeadline(long timeoutNanos) {
     electionDeadlineNanos = replica.getNowNanos() + timeoutNanos + replica.drawJitterNanos();
   }
 

@@ -2,6 +2,7 @@ package dev.muro.raft.core;
 
 import dev.muro.common.DiskSpace;
 import dev.muro.common.NodeId;
+import dev.muro.common.StandbyRule;
 import dev.muro.raft.Configuration;
 import dev.muro.raft.FollowerStatus;
 import dev.muro.raft.Urgency;
@@ -55,7 +56,14 @@ public final class Leader implements RoleState {
   private long lastUrgentIndex;
   private long syncDelayNanos;
 
-  Leader(RaftReplica replica) {
+  /** The voter that gets the leadership if it catches up before the deadline. */
+private @Nullable NodeId laggingSuccessor;
+
+private final long successorDeadlineNanos;
+
+Leader(RaftReplica replica, @Nullable NodeId laggingSuccessor) {
+this.laggingSuccessor = laggingSuccessor;
+this.successorDeadlineNanos = replica.getNowNanos() + Timing.TRANSFER_TIMEOUT_NANOS;
     this.replica = replica;
     this.log = replica.getLog();
     this.self = replica.getSelf();
@@ -272,19 +280,27 @@ public final class Leader implements RoleState {
     }
   }
 
-  /** The nearest voter has the longest log, and is where this leader's clients most likely go. */
-  private @Nullable NodeId findSuccessor() {
-    Replicator nearest = null;
-    for (NodeId voter : log.getConfiguration().voters()) {
-      Replicator candidate = replicators.get(voter);
-      if (candidate != null
-          && candidate.getStatus(0).caughtUp()
-          && (nearest == null || candidate.getRoundTripNanos() < nearest.getRoundTripNanos())) {
-        nearest = candidate;
-      }
-    }
-    return nearest == null ? null : nearest.getNode();
-  }
+  /** This leader's clients most likely go to the nearest voter's site, the first of equals. */
+private @Nullable NodeId findSuccessor() {
+Map<NodeId, Long> roundTripNanos = new LinkedHashMap<>();
+for (NodeId voter : log.getConfiguration().voters()) {
+Replicator candidate = replicators.get(voter);
+if (candidate != null && candidate.getStatus(0).caughtUp()) {
+roundTripNanos.put(voter, candidate.getRoundTripNanos());
+}
+}
+return StandbyRule.chooseStandby(roundTripNanos);
+}
+
+private void transferToSuccessor() {
+NodeId successor = laggingSuccessor;
+if (successor != null && getMatchIndex(successor) >= termStartIndex) {
+laggingSuccessor = null;
+if (transferTarget == null && replica.getNowNanos() < successorDeadlineNanos) {
+startTransfer(successor);
+}
+}
+}
 
   @Override
   public void handleTick(long nowNanos) {
@@ -327,8 +343,7 @@ public final class Leader implements RoleState {
   @Override
   public void flush() {
     advanceCommitIndex();
-    leaveJointConfiguration();
-    flushReplicators();
+    leaveJointConfiguration(); flushReplicators(); transferToSuccessor();
     if (transferTarget == null && isRemoved()) {
       log.getConfiguration().voters().stream()
           .max(Comparator.comparingLong(this::getMatchIndex))
