@@ -147,7 +147,7 @@ public final class AllocatorNode {
         groups.stream().anyMatch(group -> group.groupId().equals(GroupDescriptor.SYSTEM_GROUP));
     if (leadsSystemGroup) {
       if (global == null) {
-        global = new GlobalAllocator(environment, topology, dependencies);
+        global = new GlobalAllocator(environment, topology, dependencies, transport::isReachable);
       }
       global.tick(costModel, access);
     } else if (global != null) {

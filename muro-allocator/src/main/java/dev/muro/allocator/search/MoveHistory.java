@@ -216,7 +216,10 @@ final class MoveHistory {
     splitForRepair = value;
   }
 
-  boolean hasProvenLeader() {
+  /** Returns whether {@code leader} is not the site that was last chosen or proved right. */
+boolean isDisplacedTo(SiteId leader) { return provenLeader != null && !provenLeader.equals(leader); }
+
+boolean hasProvenLeader() {
     return provenLeader != null;
   }
 

@@ -32,6 +32,14 @@ final class PlacementPlanner {
   /** The number of copies in the mode {@code REPLICATE_HOT}. */
   private static final int HOT_COPY_COUNT = 10;
 
+/** How long a busy leader keeps an unavailable copy. If its site returns, nothing is copied. */
+private static final double BUSY_EARLY_REPAIR_SECONDS = 60;
+
+/** The same for other leaders: the time in which the displaced clients show in the utilization. */
+private static final double EARLY_REPAIR_SECONDS = 3;
+
+private static final double BUSY_UTILIZATION = 0.5;
+
   private final RoundContext round;
   private final GroupState state;
   private final PlacementSearch search;
@@ -68,7 +76,9 @@ final class PlacementPlanner {
       return;
     }
     Traffic traffic = options.getGroup().traffic();
-    if (best.target().leader().equals(current.leader()) && traffic.isSignificant()) {
+    // Until the displaced clients have arrived somewhere, the other sites' requests prove nothing.
+if (best.target().leader().equals(current.leader()) && traffic.isSignificant()
+&& (!isDisplaced() || traffic.findHomeSite().equals(Optional.of(current.leader())))) {
       history.recordProvenLeader(
           current.leader(),
           traffic.getRequestsPerSecondFrom(current.leader()),
@@ -80,7 +90,7 @@ final class PlacementPlanner {
       considerOption(
           options,
           options.considerPartialCopies(best),
-          () -> history.isConfirmed(current, nowSeconds));
+          () -> history.isConfirmed(current, nowSeconds) && !defersEarlyRepair(best.target()));
     }
   }
 
@@ -124,8 +134,8 @@ final class PlacementPlanner {
       return false;
     }
     boolean returned = history.wasUnavailable(home);
-    if (!returned
-        && !history.hasClientShift(
+    boolean displaced = isDisplaced();
+if (!returned && !displaced && !history.hasClientShift(
             current.leader(),
             traffic.getRequestsPerSecondFrom(current.leader()),
             traffic.getRequestsPerSecondFrom(home))) {
@@ -138,7 +148,9 @@ final class PlacementPlanner {
     }
     if (returned) {
       considerOption(recentOptions, best, history::isReturnConfirmed);
-    } else if (current.copies().contains(home)) {
+} else if (displaced) {
+considerOption(recentOptions, current.copies().contains(home) ? recentOptions.findBestWithoutCopying() : best, () -> true);
+} else if (current.copies().contains(home)) {
       considerOption(
           recentOptions,
           recentOptions.findBestWithoutCopying(),
@@ -149,8 +161,13 @@ final class PlacementPlanner {
     return true;
   }
 
-  /**
-   * Every commit waits for the lease holders, and revoking is free. Only the next grant backs off.
+  /** Returns whether an election has chosen the leader's site, without knowing the clients. */
+private boolean isDisplaced() {
+return round.cluster.hasSuspectVoter(state.assignment()) && history.isDisplacedTo(current.leader());
+}
+
+/**
+ * Every commit waits for the lease holders, and revoking is free. Only the next grant backs off.
    */
   private boolean revokeHarmfulLeases(GroupWorkload recent) {
     if (recent.traffic().getCommitsPerSecond() < GroupOptions.MAX_LEASED_COMMITS_PER_SECOND
@@ -327,7 +344,15 @@ final class PlacementPlanner {
     }
   }
 
-  private boolean isEarlyRepair(Placement target) {
+  /** A node that has just taken over a lost site's clients has no CPU to spare for a copy. */
+private boolean defersEarlyRepair(Placement target) {
+boolean isLeaderBusy = round.cluster.getResources(state.assignment().leader()).utilization() > BUSY_UTILIZATION;
+return isEarlyRepair(target)
+&& target.leader().equals(current.leader())
+&& history.getOpportunitySeconds() < (isLeaderBusy ? BUSY_EARLY_REPAIR_SECONDS : EARLY_REPAIR_SECONDS);
+}
+
+private boolean isEarlyRepair(Placement target) {
     return target.copies().size() == current.copies().size()
         && hasUnavailableCopy(current)
         && !hasUnavailableCopy(target);

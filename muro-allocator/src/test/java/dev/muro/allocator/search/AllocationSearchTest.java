@@ -242,7 +242,7 @@ class AllocationSearchTest extends SyntheticClusterTestBase {
     int substitute = findNearestSite(3);
 
     cluster.loseSite(new SiteId(3));
-    cluster.run(6, createShiftedLoad(3, substitute));
+    cluster.run(3, createShiftedLoad(3, substitute));
     assertThat(getRegionPlacement(3).leader()).isEqualTo(new SiteId(substitute));
     assertThat(cluster.run(60, createShiftedLoad(3, substitute))).isEmpty();
     assertThat(listRegionLeaders(3)).hasSize(GROUPS_PER_REGION);
@@ -255,8 +255,7 @@ class AllocationSearchTest extends SyntheticClusterTestBase {
     assertRegionalLayout();
   }
 
-  @Test
-  void substituteSiteWithoutACopyGetsTheLostOne() {
+  @Test void substituteSiteWithoutACopyGetsTheLostOne() {
     convergeUnderEvenLoad();
     List<SiteId> expectedCopies = new ArrayList<>(getRegionPlacement(3).copies());
     assertThat(expectedCopies).doesNotContain(new SiteId(4));
@@ -278,7 +277,7 @@ class AllocationSearchTest extends SyntheticClusterTestBase {
     sources.set(0, createTellers(1, 0, sources.getFirst().operationsPerSecond()));
 
     cluster.loseSite(new SiteId(0));
-    assertThat(cluster.run(8, sources)).hasSize(1);
+    assertThat(cluster.run(10, sources)).extracting(move -> move.decision().kind()).containsExactly(Decision.Kind.LEADER, Decision.Kind.REPLICAS);
 
     assertThat(getRegionPlacement(0).leader()).isEqualTo(new SiteId(1));
     assertThat(getRegionPlacement(0).copies()).containsExactly(toSites(1, 2, 4));
