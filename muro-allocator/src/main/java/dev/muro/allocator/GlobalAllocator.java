@@ -37,9 +37,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -62,11 +62,11 @@ final class GlobalAllocator {
   /** A node that is silent for this long gets no new copies, and its groups no decisions. */
   private static final double SUSPECT_AFTER_SECONDS = 4;
 
-/** The same for a node that the transport cannot reach either. */
-private static final double UNREACHABLE_SUSPECT_AFTER_SECONDS = 2;
+  /** The same for a node that the transport cannot reach either. */
+  private static final double UNREACHABLE_SUSPECT_AFTER_SECONDS = 2;
 
-/** After a node has become suspect, its clients are moving, so this many ticks get a round. */
-private static final int FAILOVER_TICKS = 10;
+  /** After a node has become suspect, its clients are moving, so this many ticks get a round. */
+  private static final int FAILOVER_TICKS = 10;
 
   /**
    * A node that is silent for this long has its copies replaced. A shorter time restores redundancy
@@ -113,11 +113,16 @@ private static final int FAILOVER_TICKS = 10;
   /** A node that becomes suspect starts a round at once. Initially, none has reported. */
   private Set<NodeId> lastSuspectNodes;
 
-private long lastFailoverTick;
-private final Predicate<NodeId> isReachable;
+  private long lastFailoverTick;
+  private final Predicate<NodeId> isReachable;
 
   GlobalAllocator(
-      Environment environment, ClusterTopology topology, AllocatorDependencies dependencies, Predicate<NodeId> isReachable) { this.isReachable = isReachable; this.environment = environment;
+      Environment environment,
+      ClusterTopology topology,
+      AllocatorDependencies dependencies,
+      Predicate<NodeId> isReachable) {
+    this.isReachable = isReachable;
+    this.environment = environment;
     this.topology = topology;
     this.dependencies = dependencies;
     this.startSeconds = getNowSeconds();
@@ -164,9 +169,9 @@ private final Predicate<NodeId> isReachable;
     ticksUntilRound--;
     Set<NodeId> suspectNodes = findSuspectNodes();
     if (!lastSuspectNodes.containsAll(suspectNodes)) {
-lastFailoverTick = tickCount + FAILOVER_TICKS;
-}
-boolean due = ticksUntilRound <= 0 || tickCount <= lastFailoverTick;
+      lastFailoverTick = tickCount + FAILOVER_TICKS;
+    }
+    boolean due = ticksUntilRound <= 0 || tickCount <= lastFailoverTick;
     if (due && !searching && executor.isReady()) {
       lastSuspectNodes = suspectNodes;
       ticksUntilRound = ROUND_TICKS;
@@ -394,7 +399,9 @@ boolean due = ticksUntilRound <= 0 || tickCount <= lastFailoverTick;
 
   private Set<NodeId> findSuspectNodes() {
     Set<NodeId> silentNodes = findSilentNodes(SUSPECT_AFTER_SECONDS, Double.NEGATIVE_INFINITY);
-return findSilentNodes(UNREACHABLE_SUSPECT_AFTER_SECONDS, Double.NEGATIVE_INFINITY).stream().filter(node -> silentNodes.contains(node) || !isReachable.test(node)).collect(Collectors.toUnmodifiableSet());
+    return findSilentNodes(UNREACHABLE_SUSPECT_AFTER_SECONDS, Double.NEGATIVE_INFINITY).stream()
+        .filter(node -> silentNodes.contains(node) || !isReachable.test(node))
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   /** A node that has never reported counts as last heard at {@code defaultReportSeconds}. */

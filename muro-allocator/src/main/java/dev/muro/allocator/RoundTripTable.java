@@ -1,6 +1,7 @@
 package dev.muro.allocator;
 
 import dev.muro.common.SiteId;
+import dev.muro.common.StandbyRule;
 import dev.muro.cost.Link;
 import dev.muro.cost.NetworkModel;
 import java.util.ArrayList;
@@ -8,7 +9,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import dev.muro.common.StandbyRule;
 
 /**
  * The round trips that each site has measured to every other.
@@ -17,13 +17,13 @@ import dev.muro.common.StandbyRule;
  */
 record RoundTripTable(List<List<Integer>> micros) {
   /** A higher measurement replaces an entry only if it differs by this fraction. */
-private static final double MIN_RELATIVE_INCREASE = 0.05;
+  private static final double MIN_RELATIVE_INCREASE = 0.05;
 
-/** Queueing only adds to a round trip, so a lower measurement is the more exact one. */
-private static final double MIN_RELATIVE_DECREASE = 0.01;
+  /** Queueing only adds to a round trip, so a lower measurement is the more exact one. */
+  private static final double MIN_RELATIVE_DECREASE = 0.01;
 
-/** How much farther than a site's standby every other site counts at least. */
-private static final int STANDBY_LEAD_MICROS = 100;
+  /** How much farther than a site's standby every other site counts at least. */
+  private static final int STANDBY_LEAD_MICROS = 100;
 
   static RoundTripTable createUnmeasured(int siteCount) {
     return new RoundTripTable(Collections.nCopies(siteCount, Collections.nCopies(siteCount, 0)));
@@ -35,7 +35,7 @@ private static final int STANDBY_LEAD_MICROS = 100;
     for (int i = 0; i < row.size(); i++) {
       int measured = measuredMicros.get(i);
       double minChange = measured < row.get(i) ? MIN_RELATIVE_DECREASE : MIN_RELATIVE_INCREASE;
-if (measured > 0 && Math.abs(measured - row.get(i)) > minChange * row.get(i)) {
+      if (measured > 0 && Math.abs(measured - row.get(i)) > minChange * row.get(i)) {
         row.set(i, measured);
       }
     }
@@ -50,7 +50,7 @@ if (measured > 0 && Math.abs(measured - row.get(i)) > minChange * row.get(i)) {
         NetworkModel.builder(sites)
             .setSiteInboundBytesPerSecond(configured.getSiteInboundBytesPerSecond());
     for (int from = 0; from < sites.size(); from++) {
-List<Integer> row = rankStandbyFirst(from);
+      List<Integer> row = rankStandbyFirst(from);
       for (int to = 0; to < sites.size(); to++) {
         Link link = configured.getLink(sites.get(from), sites.get(to));
         int measured = row.get(to);
@@ -60,22 +60,27 @@ List<Integer> row = rankStandbyFirst(from);
         builder.setDirectedLink(sites.get(from), sites.get(to), link);
       }
     }
-    return builder.build(); }
+    return builder.build();
+  }
 
-/** Returns the row of {@code siteIndex}, in which its {@link StandbyRule standby} is nearest. */
-private List<Integer> rankStandbyFirst(int siteIndex) {
-List<Integer> row = new ArrayList<>(micros.get(siteIndex));
-Map<Integer, Long> nanosByIndex = new TreeMap<>();
-for (int index = 0; index < row.size(); index++) {
-if (index != siteIndex && row.get(index) > 0) {
-nanosByIndex.put(index, row.get(index) * 1_000L);
-}
-}
-Integer standby = StandbyRule.chooseStandby(nanosByIndex);
-if (standby != null) {
-nanosByIndex.remove(standby);
-nanosByIndex.keySet().forEach(index -> row.set(index, Math.max(row.get(index), row.get(standby) + STANDBY_LEAD_MICROS)));
-}
-return row;
-}
+  /** Returns the row of {@code siteIndex}, in which its {@link StandbyRule standby} is nearest. */
+  private List<Integer> rankStandbyFirst(int siteIndex) {
+    List<Integer> row = new ArrayList<>(micros.get(siteIndex));
+    Map<Integer, Long> nanosByIndex = new TreeMap<>();
+    for (int index = 0; index < row.size(); index++) {
+      if (index != siteIndex && row.get(index) > 0) {
+        nanosByIndex.put(index, row.get(index) * 1_000L);
+      }
+    }
+    Integer standby = StandbyRule.chooseStandby(nanosByIndex);
+    if (standby != null) {
+      nanosByIndex.remove(standby);
+      nanosByIndex
+          .keySet()
+          .forEach(
+              index ->
+                  row.set(index, Math.max(row.get(index), row.get(standby) + STANDBY_LEAD_MICROS)));
+    }
+    return row;
+  }
 }

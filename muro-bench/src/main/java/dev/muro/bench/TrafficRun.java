@@ -110,7 +110,7 @@ final class TrafficRun implements AutoCloseable {
     collector = measured;
     tellers.beginMeasurement(startNanos);
     LinkCounters linksAtStart = readLinkCounters();
-ElectionCounters electionsAtStart = ElectionCounters.read(listOwnNodes());
+    ElectionCounters electionsAtStart = ElectionCounters.read(listOwnNodes());
     sleepUntil(startNanos, 0);
     localAccess.emulator().takeUsage();
     Duration cpuAtStart = ProcessMonitor.readOwnCpuTime();
@@ -146,7 +146,7 @@ ElectionCounters electionsAtStart = ElectionCounters.read(listOwnNodes());
         new BenchReport.Resources(
             processes.summarize(plan.duration()),
             readLinkCounters().subtractEarlier(linksAtStart),
-ElectionCounters.read(listOwnNodes()).subtractEarlier(electionsAtStart),
+            ElectionCounters.read(listOwnNodes()).subtractEarlier(electionsAtStart),
             tellers.getDispatchLagP99Millis(),
             tellers.getSendLagP99Millis(),
             clientCores,
@@ -175,7 +175,8 @@ ElectionCounters.read(listOwnNodes()).subtractEarlier(electionsAtStart),
             null,
             null,
             BenchReport.AuditTimes.summarize(executions, startNanos),
-            new BenchReport.Resources(List.of(), Map.of(), ElectionCounters.Counts.NONE, 0, 0, 0, null));
+            new BenchReport.Resources(
+                List.of(), Map.of(), ElectionCounters.Counts.NONE, 0, 0, 0, null));
   }
 
   /** Returns null before the measurement. */
@@ -192,11 +193,13 @@ ElectionCounters.read(listOwnNodes()).subtractEarlier(electionsAtStart),
 
   private LinkCounters readLinkCounters() {
     return LinkCounters.read(context.cluster(), listOwnNodes());
-}
+  }
 
-private List<ClusterFile.Node> listOwnNodes() {
-return plan.listClientSites().stream().flatMap(site -> context.cluster().sites().get(site).nodes().stream()).toList();
-}
+  private List<ClusterFile.Node> listOwnNodes() {
+    return plan.listClientSites().stream()
+        .flatMap(site -> context.cluster().sites().get(site).nodes().stream())
+        .toList();
+  }
 
   /** The views are queries too, so only the scenarios about the layout read them often. */
   private Duration getLayoutInterval() {
@@ -228,6 +231,8 @@ return plan.listClientSites().stream().flatMap(site -> context.cluster().sites()
             options.createOutagePlan(context.cluster(), plan.schedule()),
             timeline,
             findFaultInjector(),
+            plan.hasClientsAt(plan.schedule().hotSiteIndex())
+                || plan.hasClientsAt(plan.substituteSite()),
             setup.output());
     run.start();
     return run;

@@ -21,7 +21,8 @@ public final class StandbyRule {
     }
     K standby = null;
     for (Map.Entry<K, Long> entry : roundTripNanos.entrySet()) {
-      if (entry.getValue() - shortestNanos < TOLERANCE_NANOS && (standby == null || entry.getKey().compareTo(standby) < 0)) {
+      if (entry.getValue() - shortestNanos < TOLERANCE_NANOS
+          && (standby == null || entry.getKey().compareTo(standby) < 0)) {
         standby = entry.getKey();
       }
     }

@@ -50,7 +50,8 @@ class HttpEndpointsTest extends ClusterTestBase {
       assertThat(parseSample(after, series)).as(name).isGreaterThan(parseSample(before, series));
     }
     assertThat(parseSample(after, "muro_elections_won_total")).isPositive();
-    assertThat(parseSample(after, "muro_unplanned_elections_won_total")).isEqualTo(parseSample(before, "muro_unplanned_elections_won_total"));
+    assertThat(parseSample(after, "muro_unplanned_elections_won_total"))
+        .isEqualTo(parseSample(before, "muro_unplanned_elections_won_total"));
   }
 
   @Test

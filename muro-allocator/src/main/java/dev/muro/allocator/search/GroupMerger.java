@@ -127,7 +127,7 @@ final class GroupMerger {
   private boolean isQuiet(GroupState group, double seconds) {
     return round.isMovable(group)
         && !round.cluster.hasSuspectVoter(group.assignment())
-&& !round.cluster.getResources(group.assignment().leader()).isSaturated()
+        && !round.cluster.getResources(group.assignment().leader()).isSaturated()
         && round.histories.getHistory(group).getQuietSeconds() >= seconds;
   }
 

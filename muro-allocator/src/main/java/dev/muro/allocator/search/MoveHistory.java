@@ -217,9 +217,11 @@ final class MoveHistory {
   }
 
   /** Returns whether {@code leader} is not the site that was last chosen or proved right. */
-boolean isDisplacedTo(SiteId leader) { return provenLeader != null && !provenLeader.equals(leader); }
+  boolean isDisplacedTo(SiteId leader) {
+    return provenLeader != null && !provenLeader.equals(leader);
+  }
 
-boolean hasProvenLeader() {
+  boolean hasProvenLeader() {
     return provenLeader != null;
   }
 

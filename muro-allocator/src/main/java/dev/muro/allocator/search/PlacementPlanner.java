@@ -32,13 +32,15 @@ final class PlacementPlanner {
   /** The number of copies in the mode {@code REPLICATE_HOT}. */
   private static final int HOT_COPY_COUNT = 10;
 
-/** How long a busy leader keeps an unavailable copy. If its site returns, nothing is copied. */
-private static final double BUSY_EARLY_REPAIR_SECONDS = 60;
+  /** How long a busy leader keeps an unavailable copy. If its site returns, nothing is copied. */
+  private static final double BUSY_EARLY_REPAIR_SECONDS = 60;
 
-/** The same for other leaders: the time in which the displaced clients show in the utilization. */
-private static final double EARLY_REPAIR_SECONDS = 3;
+  /**
+   * The same for other leaders: the time in which the displaced clients show in the utilization.
+   */
+  private static final double EARLY_REPAIR_SECONDS = 3;
 
-private static final double BUSY_UTILIZATION = 0.5;
+  private static final double BUSY_UTILIZATION = 0.5;
 
   private final RoundContext round;
   private final GroupState state;
@@ -77,8 +79,9 @@ private static final double BUSY_UTILIZATION = 0.5;
     }
     Traffic traffic = options.getGroup().traffic();
     // Until the displaced clients have arrived somewhere, the other sites' requests prove nothing.
-if (best.target().leader().equals(current.leader()) && traffic.isSignificant()
-&& (!isDisplaced() || traffic.findHomeSite().equals(Optional.of(current.leader())))) {
+    if (best.target().leader().equals(current.leader())
+        && traffic.isSignificant()
+        && (!isDisplaced() || traffic.findHomeSite().equals(Optional.of(current.leader())))) {
       history.recordProvenLeader(
           current.leader(),
           traffic.getRequestsPerSecondFrom(current.leader()),
@@ -135,7 +138,9 @@ if (best.target().leader().equals(current.leader()) && traffic.isSignificant()
     }
     boolean returned = history.wasUnavailable(home);
     boolean displaced = isDisplaced();
-if (!returned && !displaced && !history.hasClientShift(
+    if (!returned
+        && !displaced
+        && !history.hasClientShift(
             current.leader(),
             traffic.getRequestsPerSecondFrom(current.leader()),
             traffic.getRequestsPerSecondFrom(home))) {
@@ -148,9 +153,12 @@ if (!returned && !displaced && !history.hasClientShift(
     }
     if (returned) {
       considerOption(recentOptions, best, history::isReturnConfirmed);
-} else if (displaced) {
-considerOption(recentOptions, current.copies().contains(home) ? recentOptions.findBestWithoutCopying() : best, () -> true);
-} else if (current.copies().contains(home)) {
+    } else if (displaced) {
+      considerOption(
+          recentOptions,
+          current.copies().contains(home) ? recentOptions.findBestWithoutCopying() : best,
+          () -> true);
+    } else if (current.copies().contains(home)) {
       considerOption(
           recentOptions,
           recentOptions.findBestWithoutCopying(),
@@ -162,12 +170,13 @@ considerOption(recentOptions, current.copies().contains(home) ? recentOptions.fi
   }
 
   /** Returns whether an election has chosen the leader's site, without knowing the clients. */
-private boolean isDisplaced() {
-return round.cluster.hasSuspectVoter(state.assignment()) && history.isDisplacedTo(current.leader());
-}
+  private boolean isDisplaced() {
+    return round.cluster.hasSuspectVoter(state.assignment())
+        && history.isDisplacedTo(current.leader());
+  }
 
-/**
- * Every commit waits for the lease holders, and revoking is free. Only the next grant backs off.
+  /**
+   * Every commit waits for the lease holders, and revoking is free. Only the next grant backs off.
    */
   private boolean revokeHarmfulLeases(GroupWorkload recent) {
     if (recent.traffic().getCommitsPerSecond() < GroupOptions.MAX_LEASED_COMMITS_PER_SECOND
@@ -345,14 +354,16 @@ return round.cluster.hasSuspectVoter(state.assignment()) && history.isDisplacedT
   }
 
   /** A node that has just taken over a lost site's clients has no CPU to spare for a copy. */
-private boolean defersEarlyRepair(Placement target) {
-boolean isLeaderBusy = round.cluster.getResources(state.assignment().leader()).utilization() > BUSY_UTILIZATION;
-return isEarlyRepair(target)
-&& target.leader().equals(current.leader())
-&& history.getOpportunitySeconds() < (isLeaderBusy ? BUSY_EARLY_REPAIR_SECONDS : EARLY_REPAIR_SECONDS);
-}
+  private boolean defersEarlyRepair(Placement target) {
+    boolean isLeaderBusy =
+        round.cluster.getResources(state.assignment().leader()).utilization() > BUSY_UTILIZATION;
+    return isEarlyRepair(target)
+        && target.leader().equals(current.leader())
+        && history.getOpportunitySeconds()
+            < (isLeaderBusy ? BUSY_EARLY_REPAIR_SECONDS : EARLY_REPAIR_SECONDS);
+  }
 
-private boolean isEarlyRepair(Placement target) {
+  private boolean isEarlyRepair(Placement target) {
     return target.copies().size() == current.copies().size()
         && hasUnavailableCopy(current)
         && !hasUnavailableCopy(target);

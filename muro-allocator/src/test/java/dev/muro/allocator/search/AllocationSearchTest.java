@@ -255,7 +255,8 @@ class AllocationSearchTest extends SyntheticClusterTestBase {
     assertRegionalLayout();
   }
 
-  @Test void substituteSiteWithoutACopyGetsTheLostOne() {
+  @Test
+  void substituteSiteWithoutACopyGetsTheLostOne() {
     convergeUnderEvenLoad();
     List<SiteId> expectedCopies = new ArrayList<>(getRegionPlacement(3).copies());
     assertThat(expectedCopies).doesNotContain(new SiteId(4));
@@ -277,7 +278,9 @@ class AllocationSearchTest extends SyntheticClusterTestBase {
     sources.set(0, createTellers(1, 0, sources.getFirst().operationsPerSecond()));
 
     cluster.loseSite(new SiteId(0));
-    assertThat(cluster.run(10, sources)).extracting(move -> move.decision().kind()).containsExactly(Decision.Kind.LEADER, Decision.Kind.REPLICAS);
+    assertThat(cluster.run(10, sources))
+        .extracting(move -> move.decision().kind())
+        .containsExactly(Decision.Kind.LEADER, Decision.Kind.REPLICAS);
 
     assertThat(getRegionPlacement(0).leader()).isEqualTo(new SiteId(1));
     assertThat(getRegionPlacement(0).copies()).containsExactly(toSites(1, 2, 4));

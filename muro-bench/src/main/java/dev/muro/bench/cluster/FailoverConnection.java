@@ -188,8 +188,8 @@ public final class FailoverConnection implements AutoCloseable {
     }
   }
 
-  void abortIfConnectedTo(int siteIndex) {
-    if (candidates.get(candidateIndex).siteIndex() == siteIndex) {
+  void abortIfRemoved() {
+    if (isRemoved(candidates.get(candidateIndex))) {
       abort();
     }
   }
@@ -207,7 +207,7 @@ public final class FailoverConnection implements AutoCloseable {
   }
 
   private boolean isRemoved(Candidate candidate) {
-    return candidate.siteIndex() == routing.getFailedSiteIndex();
+    return routing.isRemoved(candidate.siteIndex(), candidate.node());
   }
 
   private Optional<Connection> tryConnectToPreferredNode() {

@@ -6,22 +6,48 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** The clients' load balancer: it keeps all connections away from a failed site. Thread-safe. */
+/**
+ * The clients' load balancer: it keeps all connections away from a failed site or node.
+ * Thread-safe.
+ */
 public final class SiteRouting {
   /** The value of {@link #getFailedSiteIndex} while every site is in service. */
   public static final int NO_SITE = -1;
 
   private final Set<FailoverConnection> connections = ConcurrentHashMap.newKeySet();
+  private final Set<ClusterFile.Node> failedNodes = ConcurrentHashMap.newKeySet();
   private volatile int failedSiteIndex = NO_SITE;
+  private volatile long lastAnswerNanos;
 
   public int getFailedSiteIndex() {
     return failedSiteIndex;
   }
 
   /** Breaks the connections to {@code siteIndex}, and allows no new ones. */
-  public void removeSite(int siteIndex) {
+  public void removeSite(int siteIndex, long answerNanos) {
+    lastAnswerNanos = answerNanos;
     failedSiteIndex = siteIndex;
-    connections.forEach(connection -> connection.abortIfConnectedTo(siteIndex));
+    connections.forEach(FailoverConnection::abortIfRemoved);
+  }
+
+  /**
+   * Returns whether {@code siteIndex} is removed, and gave its last answer before {@code nanos}.
+   */
+  public boolean hadFailedAt(int siteIndex, long nanos) {
+    return siteIndex == failedSiteIndex && nanos - lastAnswerNanos > 0;
+  }
+
+  /** Breaks and prevents the connections to {@code node}, or allows them again. */
+  public void setNodeFailed(ClusterFile.Node node, boolean hasFailed) {
+    if (!hasFailed) {
+      failedNodes.remove(node);
+    } else if (failedNodes.add(node)) {
+      connections.forEach(FailoverConnection::abortIfRemoved);
+    }
+  }
+
+  boolean isRemoved(int siteIndex, ClusterFile.Node node) {
+    return siteIndex == failedSiteIndex || failedNodes.contains(node);
   }
 
   /** Breaks one connection, whatever it is doing. */

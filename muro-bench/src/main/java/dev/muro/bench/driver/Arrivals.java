@@ -1,6 +1,5 @@
 package dev.muro.bench.driver;
 
-import dev.muro.bench.cluster.SiteRouting;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -19,14 +18,14 @@ final class Arrivals {
   }
 
   private final TrafficPlan plan;
-  private final SiteRouting routing;
+
   private final Workload workload;
   private final SplittableRandom random;
   private volatile @Nullable Long measurementStartNanos;
 
   Arrivals(RunContext context, TrafficPlan plan) {
     this.plan = plan;
-    routing = context.routing();
+
     workload = new Workload(context, plan);
     random = new SplittableRandom(~context.bank().getParameters().seed());
   }
@@ -47,8 +46,7 @@ final class Arrivals {
       nanos += (long) (random.nextExponential() * 1e9 / workload.getRate(getElapsedNanos(nanos)));
       long elapsedNanos = getElapsedNanos(nanos);
       OperationGenerator.Draw draw = workload.drawOperation(elapsedNanos);
-      boolean isDisplaced = draw.clientSite() == routing.getFailedSiteIndex();
-      if (plan.hasClientsAt(isDisplaced ? plan.substituteSite() : draw.clientSite())) {
+      if (plan.hasClientsAt(draw.clientSite()) || plan.hasStandbyClientsOf(draw.clientSite())) {
         return new Request(draw, nanos, elapsedNanos >= 0);
       }
     }

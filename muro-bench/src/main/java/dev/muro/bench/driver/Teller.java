@@ -9,6 +9,7 @@ import dev.muro.bench.cluster.FailureKind;
 import java.sql.SQLException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /** Runs operations on one connection, with retries, and records each update's outcome. */
@@ -35,8 +36,9 @@ final class Teller {
     this.updateIds = updateIds;
   }
 
-  /** Returns whether the operation got a definite answer. No attempt starts after the deadline. */
-  boolean runOperation(Operation operation, long deadlineNanos) throws InterruptedException {
+  /** Returns whether the operation got a definite answer. Each attempt needs {@code mayAttempt}. */
+  boolean runOperation(Operation operation, BooleanSupplier mayAttempt)
+      throws InterruptedException {
     boolean isUpdate =
         operation instanceof Operation.Transfer
             || operation instanceof Operation.AddressChange
@@ -44,9 +46,7 @@ final class Teller {
     long updateId = isUpdate ? updateIds.getAsLong() : 0;
     long startNanos = System.nanoTime();
     OutcomeTracker tracker = new OutcomeTracker(operation instanceof Operation.Transfer);
-    for (int attemptCount = 1;
-        !tracker.isFinished() && System.nanoTime() - deadlineNanos < 0;
-        attemptCount++) {
+    for (int attemptCount = 1; !tracker.isFinished() && mayAttempt.getAsBoolean(); attemptCount++) {
       boolean sent = false;
       try {
         connection.getConnection();

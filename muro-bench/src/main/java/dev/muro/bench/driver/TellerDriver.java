@@ -61,6 +61,7 @@ public final class TellerDriver implements AutoCloseable {
   private final List<Thread> tellerThreads = new ArrayList<>();
   private final List<ClientLoop> loops = new ArrayList<>();
   private final Arrivals arrivals;
+  private final RequestHandover handover;
 
   /** This and the next field are confined to the first loop. */
   private @Nullable Request nextRequest;
@@ -85,6 +86,7 @@ public final class TellerDriver implements AutoCloseable {
     this.plan = plan;
     this.listener = listener;
     this.arrivals = new Arrivals(context, plan);
+    this.handover = new RequestHandover(context.routing(), this::queueRequest);
     this.lastUpdateId = new AtomicLong(Math.max(maxUpdateId, Bank.getMicrosBeforeHistoryEnd(0)));
   }
 
@@ -204,14 +206,27 @@ public final class TellerDriver implements AutoCloseable {
     if (request.measured()) {
       dispatchLagMicros.recordValue(lagNanos / 1_000);
     }
+    if (plan.hasStandbyClientsOf(request.draw().clientSite())) {
+      handover.addRequest(request);
+    } else if (!isHandedOver(request)) {
+      queueRequest(request);
+    }
+    return 0;
+  }
+
+  /** Returns whether the substitute site's generator sends and reports {@code request} instead. */
+  private boolean isHandedOver(Request request) {
+    return !plan.hasClientsAt(plan.substituteSite()) && handover.isDisplaced(request);
+  }
+
+  private void queueRequest(Request request) {
     List<RequestQueue<Request>> pool =
         queues.get(
             new PoolSizes.Key(request.draw().clientSite(), request.draw().operationClass().pool));
     if (pool == null
         || !pool.get(ThreadLocalRandom.current().nextInt(pool.size())).offer(request)) {
-      completeRequest(request, lastArrivalNanos, false);
+      completeRequest(request, request.intendedNanos(), false);
     }
-    return 0;
   }
 
   private void recordCompletions() {
@@ -243,7 +258,11 @@ public final class TellerDriver implements AutoCloseable {
       while ((serving || !queue.isEmpty()) && !Thread.currentThread().isInterrupted()) {
         request = queue.poll(FAILBACK_INTERVAL, request != null);
         if (request != null) {
-          completeRequest(request, System.nanoTime(), runRequest(teller, request));
+          long sendNanos = System.nanoTime();
+          boolean answered = runRequest(teller, request);
+          if (answered || !isHandedOver(request)) {
+            completeRequest(request, sendNanos, answered);
+          }
         }
         if (serving && System.nanoTime() - nextFailbackNanos > 0) {
           connection.returnToPreferredNode();
@@ -257,12 +276,16 @@ public final class TellerDriver implements AutoCloseable {
 
   private boolean runRequest(Teller teller, Request request) throws InterruptedException {
     // Like a pool's acquisition timeout: otherwise a backlog sends only requests about to expire.
-    if (System.nanoTime() - request.intendedNanos() > request.getTimeoutNanos() / 2) {
+    if (System.nanoTime() - request.intendedNanos() > request.getTimeoutNanos() / 2
+        || isHandedOver(request)) {
       return false;
     }
     try {
       return teller.runOperation(
-          request.draw().operation(), request.intendedNanos() + request.getTimeoutNanos());
+          request.draw().operation(),
+          () ->
+              System.nanoTime() - request.intendedNanos() < request.getTimeoutNanos()
+                  && !isHandedOver(request));
     } catch (RuntimeException e) {
       // Such as NULL in a NOT NULL column, or money with more than two decimals.
       context

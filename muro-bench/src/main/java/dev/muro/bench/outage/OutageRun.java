@@ -1,5 +1,6 @@
 package dev.muro.bench.outage;
 
+import dev.muro.bench.cluster.ClusterFile;
 import dev.muro.bench.cluster.SiteRouting;
 import dev.muro.bench.driver.RunContext;
 import java.io.IOException;
@@ -14,8 +15,16 @@ import org.jspecify.annotations.Nullable;
  * health check, as behind a load balancer. So the fault can also come from outside.
  */
 public final class OutageRun implements AutoCloseable {
-  /** The clients leave a site whose health check has not succeeded for this long. */
-  private static final Duration FAILURE_THRESHOLD = Duration.ofSeconds(1);
+  /** The clients leave a node, or a site, that has answered nothing for this long. */
+  private static final Duration SILENCE_THRESHOLD = Duration.ofSeconds(1);
+
+  /** They also leave a site that has read no account for this long. A failover takes less. */
+  private static final Duration READ_FAILURE_THRESHOLD = Duration.ofMillis(1_500);
+
+  private static final Duration PROBE_INTERVAL = Duration.ofMillis(100);
+
+  /** For a generator whose clients stay where they are. Forty of them would be a load. */
+  private static final Duration OBSERVER_PROBE_INTERVAL = Duration.ofMillis(400);
 
   /** They return once it has succeeded for this long. */
   private static final Duration RECOVERY_THRESHOLD = Duration.ofSeconds(3);
@@ -34,18 +43,23 @@ public final class OutageRun implements AutoCloseable {
   private final @Nullable FaultInjector injector;
   private final PrintStream output;
   private final String siteName;
-  private final SiteHealthCheck healthCheck;
+  private final SiteHealthCheck livenessCheck;
+  private final SiteHealthCheck readCheck;
   private final OutageTimeline timeline;
   private final CountDownLatch stopRequested = new CountDownLatch(1);
   private final Thread faultThread = Thread.ofPlatform().daemon().unstarted(this::runFault);
   private final Thread routingThread = Thread.ofPlatform().daemon().unstarted(this::routeClients);
 
-  /** Without an {@code injector}, the fault is dated by the health check's last success. */
+  /**
+   * Without an {@code injector}, the fault is dated by the health check's last success. {@code
+   * movesClients} is true if this process runs the site's clients at any time.
+   */
   public OutageRun(
       RunContext context,
       Plan plan,
       OutageTimeline timeline,
       @Nullable FaultInjector injector,
+      boolean movesClients,
       PrintStream output) {
     this.context = context;
     this.plan = plan;
@@ -56,13 +70,21 @@ public final class OutageRun implements AutoCloseable {
         context
             .bank()
             .getAccountId(context.bank().getFirstAccountOfRegion(plan.siteIndex() + 1) - 1);
-    healthCheck = new SiteHealthCheck(context.cluster(), plan.siteIndex(), accountId);
+    Duration interval = movesClients ? PROBE_INTERVAL : OBSERVER_PROBE_INTERVAL;
+    livenessCheck = new SiteHealthCheck(context.cluster(), plan.siteIndex(), "SELECT 1", interval);
+    readCheck =
+        new SiteHealthCheck(
+            context.cluster(),
+            plan.siteIndex(),
+            "SELECT balance FROM accounts WHERE account_id = " + accountId,
+            interval);
     this.timeline = timeline;
   }
 
   /** Starts the plan's clock. */
   public void start() {
-    healthCheck.start();
+    livenessCheck.start();
+    readCheck.start();
     routingThread.start();
     faultThread.start();
   }
@@ -77,7 +99,8 @@ public final class OutageRun implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-    healthCheck.close();
+    livenessCheck.close();
+    readCheck.close();
   }
 
   private void runFault() {
@@ -106,22 +129,34 @@ public final class OutageRun implements AutoCloseable {
     }
   }
 
+  private void updateFailedNodes(long nowNanos) {
+    // The clients of a lost site must not first try its other nodes.
+    if (nowNanos - livenessCheck.getLastAnswerNanos() < SILENCE_THRESHOLD.toNanos() / 2) {
+      for (ClusterFile.Node node : context.cluster().sites().get(plan.siteIndex()).nodes()) {
+        long silentNanos = nowNanos - livenessCheck.getLastAnswerNanos(node);
+        context.routing().setNodeFailed(node, silentNanos > SILENCE_THRESHOLD.toNanos());
+      }
+    }
+  }
+
   private void routeClients() {
     SiteRouting routing = context.routing();
     long lastFailureNanos = 0;
     try {
       while (!stopRequested.await(ROUTING_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) {
-        long lastSuccessNanos = healthCheck.getLastSuccessNanos();
+        long lastSuccessNanos = readCheck.getLastAnswerNanos();
         long nowNanos = System.nanoTime();
+        updateFailedNodes(nowNanos);
         boolean inService = routing.getFailedSiteIndex() == SiteRouting.NO_SITE;
-        if (nowNanos - lastSuccessNanos > FAILURE_THRESHOLD.toNanos()) {
+        if (nowNanos - lastSuccessNanos > READ_FAILURE_THRESHOLD.toNanos()
+            || nowNanos - livenessCheck.getLastAnswerNanos() > SILENCE_THRESHOLD.toNanos()) {
           lastFailureNanos = nowNanos;
           if (inService) {
             if (injector == null) {
               timeline.recordFault(lastSuccessNanos);
             }
             timeline.recordFailover(nowNanos);
-            routing.removeSite(plan.siteIndex());
+            routing.removeSite(plan.siteIndex(), lastSuccessNanos);
             output.printf("outage   the clients of %s reconnect to the nearest site%n", siteName);
           }
         } else if (!inService && nowNanos - lastFailureNanos > RECOVERY_THRESHOLD.toNanos()) {

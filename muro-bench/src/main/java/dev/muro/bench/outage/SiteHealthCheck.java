@@ -5,25 +5,31 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 
-/** Reads one of a site's own accounts through each of its nodes, ten times a second. */
+/** Repeats one query at each node of a site. */
 final class SiteHealthCheck implements AutoCloseable {
-  private static final Duration PROBE_INTERVAL = Duration.ofMillis(100);
-  private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(2);
+  private static final String OVERLOADED_SQL_STATE = "53000";
 
   private final ClusterFile cluster;
-  private final long accountId;
+  private final String query;
+  private final Duration interval;
   private final List<Thread> threads;
-  private volatile long lastSuccessNanos = System.nanoTime();
+  private final Map<ClusterFile.Node, Long> answerNanos = new ConcurrentHashMap<>();
 
-  SiteHealthCheck(ClusterFile cluster, int siteIndex, long accountId) {
+  SiteHealthCheck(ClusterFile cluster, int siteIndex, String query, Duration interval) {
     this.cluster = cluster;
-    this.accountId = accountId;
+    this.query = query;
+    this.interval = interval;
+    List<ClusterFile.Node> nodes = cluster.sites().get(siteIndex).nodes();
+    nodes.forEach(node -> answerNanos.put(node, System.nanoTime()));
     threads =
-        cluster.sites().get(siteIndex).nodes().stream()
-            .map(node -> Thread.ofVirtual().unstarted(() -> probeNode(node)))
-            .toList();
+        nodes.stream().map(node -> Thread.ofVirtual().unstarted(() -> probeNode(node))).toList();
   }
 
   void start() {
@@ -31,8 +37,12 @@ final class SiteHealthCheck implements AutoCloseable {
   }
 
   /** Returns when any node last answered. */
-  long getLastSuccessNanos() {
-    return lastSuccessNanos;
+  long getLastAnswerNanos() {
+    return Collections.max(answerNanos.values());
+  }
+
+  long getLastAnswerNanos(ClusterFile.Node node) {
+    return Objects.requireNonNull(answerNanos.get(node));
   }
 
   @Override
@@ -44,7 +54,7 @@ final class SiteHealthCheck implements AutoCloseable {
     try {
       while (true) {
         probeUntilFailure(node);
-        Thread.sleep(PROBE_INTERVAL);
+        Thread.sleep(interval);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -53,16 +63,25 @@ final class SiteHealthCheck implements AutoCloseable {
 
   private void probeUntilFailure(ClusterFile.Node node) throws InterruptedException {
     try (Connection connection = cluster.connect(node, SOCKET_TIMEOUT);
-        PreparedStatement statement =
-            connection.prepareStatement("SELECT balance FROM accounts WHERE account_id = ?")) {
-      statement.setLong(1, accountId);
+        PreparedStatement statement = connection.prepareStatement(query)) {
       while (true) {
-        statement.executeQuery().close();
-        lastSuccessNanos = System.nanoTime();
-        Thread.sleep(PROBE_INTERVAL);
+        sendProbe(statement);
+        answerNanos.put(node, System.nanoTime());
+        Thread.sleep(interval);
       }
     } catch (SQLException e) {
-      // The failure shows in lastSuccessNanos, which no longer advances.
+      // The failure shows in answerNanos, which no longer advances.
+    }
+  }
+
+  /** An overloaded node still serves most of its clients. */
+  private static void sendProbe(PreparedStatement statement) throws SQLException {
+    try {
+      statement.executeQuery().close();
+    } catch (SQLException e) {
+      if (!OVERLOADED_SQL_STATE.equals(e.getSQLState())) {
+        throw e;
+      }
     }
   }
 }

@@ -140,7 +140,9 @@ public record BenchReport(
   /** {@code nodes} lists local processes only; {@code wideAreaBytes} is by traffic class. */
   public record Resources(
       List<NodeUsage> nodes,
-      Map<String, Long> wideAreaBytes, ElectionCounters.Counts elections, double clientDispatchLagP99Ms,
+      Map<String, Long> wideAreaBytes,
+      ElectionCounters.Counts elections,
+      double clientDispatchLagP99Ms,
       double clientSendLagP99Ms,
       double clientCores,
       EmulatorProbe.@Nullable Usage emulator) {
@@ -151,7 +153,9 @@ public record BenchReport(
           (trafficClass, count) -> bytes.merge(trafficClass, count, Long::sum));
       return new Resources(
           Stream.concat(nodes.stream(), other.nodes.stream()).toList(),
-          bytes, elections.add(other.elections), Math.max(clientDispatchLagP99Ms, other.clientDispatchLagP99Ms),
+          bytes,
+          elections.add(other.elections),
+          Math.max(clientDispatchLagP99Ms, other.clientDispatchLagP99Ms),
           Math.max(clientSendLagP99Ms, other.clientSendLagP99Ms),
           Math.max(clientCores, other.clientCores),
           emulator == null

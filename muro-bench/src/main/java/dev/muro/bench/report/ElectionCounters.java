@@ -22,7 +22,10 @@ public final class ElectionCounters {
     public static final Counts NONE = new Counts(0, 0, 0);
 
     Counts add(Counts other) {
-      return new Counts(nodeCount + other.nodeCount, plannedCount + other.plannedCount, unplannedCount + other.unplannedCount);
+      return new Counts(
+          nodeCount + other.nodeCount,
+          plannedCount + other.plannedCount,
+          unplannedCount + other.unplannedCount);
     }
   }
 
@@ -58,7 +61,10 @@ public final class ElectionCounters {
 
   private void readNode(ClusterFile.Node node) {
     try {
-      URLConnection connection = new URI("http", null, node.host(), node.httpPort(), "/metrics", null, null).toURL().openConnection();
+      URLConnection connection =
+          new URI("http", null, node.host(), node.httpPort(), "/metrics", null, null)
+              .toURL()
+              .openConnection();
       connection.setConnectTimeout(TIMEOUT_MILLIS);
       connection.setReadTimeout(TIMEOUT_MILLIS);
       try (InputStream input = connection.getInputStream()) {
@@ -70,11 +76,20 @@ public final class ElectionCounters {
   }
 
   void addReading(String nodeName, String metricsText) throws IOException {
-    readingsByNode.put(nodeName, new Reading(parseCounter(metricsText, "muro_elections_won_total"), parseCounter(metricsText, "muro_unplanned_elections_won_total")));
+    readingsByNode.put(
+        nodeName,
+        new Reading(
+            parseCounter(metricsText, "muro_elections_won_total"),
+            parseCounter(metricsText, "muro_unplanned_elections_won_total")));
   }
 
   private static long parseCounter(String metricsText, String name) throws IOException {
-    String line = metricsText.lines().filter(candidate -> candidate.startsWith(name + " ")).findFirst().orElseThrow(() -> new IOException("/metrics lacks " + name));
+    String line =
+        metricsText
+            .lines()
+            .filter(candidate -> candidate.startsWith(name + " "))
+            .findFirst()
+            .orElseThrow(() -> new IOException("/metrics lacks " + name));
     return (long) Double.parseDouble(line.substring(name.length()));
   }
 }

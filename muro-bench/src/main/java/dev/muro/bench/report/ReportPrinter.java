@@ -329,10 +329,13 @@ public final class ReportPrinter {
               .collect(Collectors.joining(", ")));
     }
     ElectionCounters.Counts elections = resources.elections();
-if (elections.nodeCount() > 0) {
-printLine("Leader changes at %d nodes: %d unplanned elections; %d by transfers and splits", elections.nodeCount(), elections.unplannedCount(), elections.plannedCount());
-}
-printLine( "The client: %.2f cores; p99 of its own lag, included in the latencies: timer %.2f ms, until sending %.2f ms",
+    if (elections.nodeCount() > 0) {
+      printLine(
+          "Leader changes at %d nodes: %d unplanned elections; %d by transfers and splits",
+          elections.nodeCount(), elections.unplannedCount(), elections.plannedCount());
+    }
+    printLine(
+        "The client: %.2f cores; p99 of its own lag, included in the latencies: timer %.2f ms, until sending %.2f ms",
         resources.clientCores(),
         resources.clientDispatchLagP99Ms(),
         resources.clientSendLagP99Ms());

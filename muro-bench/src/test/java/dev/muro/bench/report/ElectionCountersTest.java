@@ -26,6 +26,7 @@ class ElectionCountersTest {
         # TYPE muro_elections_won_total counter
         muro_elections_won_total %d.0
         muro_unplanned_elections_won_total %d.0
-        """.formatted(totalCount, unplannedCount);
+        """
+        .formatted(totalCount, unplannedCount);
   }
 }

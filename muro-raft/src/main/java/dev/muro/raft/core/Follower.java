@@ -47,9 +47,11 @@ final class Follower implements RoleState {
     return leaderHint;
   }
 
-  boolean isSuccessor(NodeId node) { return node.equals(successor); }
+  boolean isSuccessor(NodeId node) {
+    return node.equals(successor);
+  }
 
-void resetElectionDeadline(long timeoutNanos) {
+  void resetElectionDeadline(long timeoutNanos) {
     electionDeadlineNanos = replica.getNowNanos() + timeoutNanos + replica.drawJitterNanos();
   }
 

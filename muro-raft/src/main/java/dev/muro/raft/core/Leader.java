@@ -57,13 +57,13 @@ public final class Leader implements RoleState {
   private long syncDelayNanos;
 
   /** The voter that gets the leadership if it catches up before the deadline. */
-private @Nullable NodeId laggingSuccessor;
+  private @Nullable NodeId laggingSuccessor;
 
-private final long successorDeadlineNanos;
+  private final long successorDeadlineNanos;
 
-Leader(RaftReplica replica, @Nullable NodeId laggingSuccessor) {
-this.laggingSuccessor = laggingSuccessor;
-this.successorDeadlineNanos = replica.getNowNanos() + Timing.TRANSFER_TIMEOUT_NANOS;
+  Leader(RaftReplica replica, @Nullable NodeId laggingSuccessor) {
+    this.laggingSuccessor = laggingSuccessor;
+    this.successorDeadlineNanos = replica.getNowNanos() + Timing.TRANSFER_TIMEOUT_NANOS;
     this.replica = replica;
     this.log = replica.getLog();
     this.self = replica.getSelf();
@@ -281,26 +281,26 @@ this.successorDeadlineNanos = replica.getNowNanos() + Timing.TRANSFER_TIMEOUT_NA
   }
 
   /** This leader's clients most likely go to the nearest voter's site, the first of equals. */
-private @Nullable NodeId findSuccessor() {
-Map<NodeId, Long> roundTripNanos = new LinkedHashMap<>();
-for (NodeId voter : log.getConfiguration().voters()) {
-Replicator candidate = replicators.get(voter);
-if (candidate != null && candidate.getStatus(0).caughtUp()) {
-roundTripNanos.put(voter, candidate.getRoundTripNanos());
-}
-}
-return StandbyRule.chooseStandby(roundTripNanos);
-}
+  private @Nullable NodeId findSuccessor() {
+    Map<NodeId, Long> roundTripNanos = new LinkedHashMap<>();
+    for (NodeId voter : log.getConfiguration().voters()) {
+      Replicator candidate = replicators.get(voter);
+      if (candidate != null && candidate.getStatus(0).caughtUp()) {
+        roundTripNanos.put(voter, candidate.getRoundTripNanos());
+      }
+    }
+    return StandbyRule.chooseStandby(roundTripNanos);
+  }
 
-private void transferToSuccessor() {
-NodeId successor = laggingSuccessor;
-if (successor != null && getMatchIndex(successor) >= termStartIndex) {
-laggingSuccessor = null;
-if (transferTarget == null && replica.getNowNanos() < successorDeadlineNanos) {
-startTransfer(successor);
-}
-}
-}
+  private void transferToSuccessor() {
+    NodeId successor = laggingSuccessor;
+    if (successor != null && getMatchIndex(successor) >= termStartIndex) {
+      laggingSuccessor = null;
+      if (transferTarget == null && replica.getNowNanos() < successorDeadlineNanos) {
+        startTransfer(successor);
+      }
+    }
+  }
 
   @Override
   public void handleTick(long nowNanos) {
@@ -343,7 +343,9 @@ startTransfer(successor);
   @Override
   public void flush() {
     advanceCommitIndex();
-    leaveJointConfiguration(); flushReplicators(); transferToSuccessor();
+    leaveJointConfiguration();
+    flushReplicators();
+    transferToSuccessor();
     if (transferTarget == null && isRemoved()) {
       log.getConfiguration().voters().stream()
           .max(Comparator.comparingLong(this::getMatchIndex))

@@ -537,12 +537,18 @@ final class HostedGroup implements RaftGroup {
     }
 
     @Override
-public void recordUnplannedElection() {
-LOG.info("{} has won an unplanned election in {} (term {})", host.getSelf(), getGroupId(), log.getTerm());
-host.countEvent(Event.UNPLANNED_ELECTIONS_WON);
-}
+    public void recordUnplannedElection() {
+      LOG.info(
+          "{} has won an unplanned election in {} (term {})",
+          host.getSelf(),
+          getGroupId(),
+          log.getTerm());
+      host.countEvent(Event.UNPLANNED_ELECTIONS_WON);
+    }
 
-@Override public void scheduleFlush() { HostedGroup.this.scheduleFlush();
+    @Override
+    public void scheduleFlush() {
+      HostedGroup.this.scheduleFlush();
     }
 
     @Override

@@ -91,30 +91,34 @@ final class RaftScenarioTest {
     cluster.crashNode(A);
     cluster.commitWrite(ROOT, TIMEOUT);
 
-    assertThat(cluster.findLeaseHolder(ROOT)).isEqualTo(C); }
+    assertThat(cluster.findLeaseHolder(ROOT)).isEqualTo(C);
+  }
 
-@ParameterizedTest
-@ValueSource(longs = {1, 2, 3, 4})
-void successorWithAShorterLogTakesOverFromTheWinner(long seed) {
-cluster = new TestCluster(seed, 5, 3, TestCluster.SMALL_LOG);
-ClusterTopology topology = cluster.getSimulation().getTopology();
-cluster.getNetwork().setMaxJitter(Duration.ZERO);
-// The difference is within the tolerance, so B is the successor.
-cluster.getNetwork().setRoundTrip(topology.getSiteOf(A), topology.getSiteOf(B), Duration.ofNanos(20_200_000));
-cluster.getNetwork().setRoundTrip(topology.getSiteOf(A), topology.getSiteOf(C), ofMillis(20));
-cluster.getNetwork().setRoundTrip(topology.getSiteOf(B), topology.getSiteOf(C), ofMillis(27));
-cluster.commitWrite(ROOT, TIMEOUT);
-cluster.runFor(ofSeconds(1));
-cluster.getNetwork().blockDirection(A, B);
-cluster.commitWrite(ROOT, TIMEOUT);
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void successorWithAShorterLogTakesOverFromTheWinner(long seed) {
+    cluster = new TestCluster(seed, 5, 3, TestCluster.SMALL_LOG);
+    ClusterTopology topology = cluster.getSimulation().getTopology();
+    cluster.getNetwork().setMaxJitter(Duration.ZERO);
+    // The difference is within the tolerance, so B is the successor.
+    cluster
+        .getNetwork()
+        .setRoundTrip(topology.getSiteOf(A), topology.getSiteOf(B), Duration.ofNanos(20_200_000));
+    cluster.getNetwork().setRoundTrip(topology.getSiteOf(A), topology.getSiteOf(C), ofMillis(20));
+    cluster.getNetwork().setRoundTrip(topology.getSiteOf(B), topology.getSiteOf(C), ofMillis(27));
+    cluster.commitWrite(ROOT, TIMEOUT);
+    cluster.runFor(ofSeconds(1));
+    cluster.getNetwork().blockDirection(A, B);
+    cluster.commitWrite(ROOT, TIMEOUT);
 
-cluster.crashNode(A);
-cluster.runFor(ofMillis(1250));
+    cluster.crashNode(A);
+    cluster.runFor(ofMillis(1250));
 
-assertThat(cluster.findLeaseHolder(ROOT)).isEqualTo(B);
-}
+    assertThat(cluster.findLeaseHolder(ROOT)).isEqualTo(B);
+  }
 
-@Test void isolatedReplicaAppliesItsCommittedEntriesAfterARestart() {
+  @Test
+  void isolatedReplicaAppliesItsCommittedEntriesAfterARestart() {
     startCluster(1, 3, RaftOptions.DEFAULT);
     long committedIndex = getGroup(B).getAppliedIndex();
     cluster.commitWrite(ROOT, TIMEOUT);
