@@ -121,6 +121,13 @@ public final class StatementPlan {
     return !physical.isShort() && output != Output.EXPLAIN && !readSpans.isEmpty();
   }
 
+  /**
+   * Returns whether it may have FOR SHARE, so that its reads must keep their rows from changing.
+   */
+  public boolean sharesLocks() {
+    return effects.sharesLocks();
+  }
+
   /** Returns all keys that a query may read, for which its snapshot must be fresh. */
   public List<Span> getReadSpans() {
     return readSpans;

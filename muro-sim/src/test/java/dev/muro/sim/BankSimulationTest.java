@@ -142,6 +142,43 @@ class BankSimulationTest {
     assertThat(mirroredCount.get()).isGreaterThan(100);
   }
 
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void leasedReadsOfWritersSurviveFaults(long seed) {
+    BankFixture fixture = new BankFixture(seed);
+    fixture.bank.divideArrivalRate(8);
+    SplittableRandom random = new SplittableRandom(seed);
+    List<NodeId> nodes = fixture.cluster.getNodeIds();
+    for (int count = 0; count < 1500; count++) {
+      NodeId node = nodes.get(random.nextInt(nodes.size()));
+      int quiet = random.nextInt(BankWorkload.FIRST_QUIET_ACCOUNT, BankWorkload.ACCOUNT_COUNT);
+      int from = random.nextInt(BankWorkload.FIRST_QUIET_ACCOUNT);
+      int draw = random.nextInt(20);
+      fixture.cluster.schedule(
+          random.nextLong(RUN_TIME.toNanos()),
+          () -> {
+            if (!fixture.cluster.isRunning(node)) {
+              return;
+            }
+            if (draw == 0) {
+              fixture.bank.runTransfer(
+                  node, quiet, from % 2 == 0 ? quiet ^ 1 : from, 1, Transfer.Method.DELTA);
+            } else if (draw < 10) {
+              fixture.bank.readAccount(node, quiet);
+            } else {
+              fixture.bank.runWitnessedTransfer(node, from, from ^ 1, quiet, Transfer.Method.DELTA);
+            }
+          });
+    }
+    runBank(
+        fixture,
+        seed,
+        listFaultsWithoutDiskLoss(),
+        seed % 4 < 2,
+        RUN_TIME,
+        () -> awaitSettling(fixture));
+  }
+
   @Test
   void sameSeedGivesSameTrace() {
     Supplier<Long> run =

@@ -7,7 +7,9 @@ import dev.muro.txn.api.WorkloadObserver;
 import dev.muro.txn.api.WorkloadSample;
 import dev.muro.types.KeyCodec;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
@@ -89,12 +91,17 @@ public final class WorkloadSampler implements WorkloadObserver {
 
   private static List<KeyAccess> listAccesses(WorkloadSample sample) {
     List<KeyAccess> accesses = new ArrayList<>();
-    KeyAccess.Kind readKind =
-        sample.readOnly() ? KeyAccess.Kind.SNAPSHOT_READ : KeyAccess.Kind.LOCKING_READ;
+    Set<Integer> writtenKeySpaces = new HashSet<>();
+    sample.writtenKeys().forEach(key -> writtenKeySpaces.add(StorageKeys.getKeySpaceId(key)));
     for (int round = 0; round < sample.readRounds().size(); round++) {
       WorkloadSample.ReadRound reads = sample.readRounds().get(round);
       List<Bytes> keys = new ArrayList<>(reads.keys());
       reads.spans().forEach(span -> keys.add(span.start()));
+      // A read lease also serves a writer's reads of other tables.
+      boolean needsLeader =
+          keys.stream().map(StorageKeys::getKeySpaceId).anyMatch(writtenKeySpaces::contains);
+      KeyAccess.Kind readKind =
+          needsLeader ? KeyAccess.Kind.LOCKING_READ : KeyAccess.Kind.SNAPSHOT_READ;
       addAccesses(accesses, keys, readKind, round, reads.resultBytes());
     }
     addAccesses(

@@ -43,6 +43,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A transaction that locks what it reads and buffers what it writes. */
 final class ReadWriteTransaction extends AbstractTransaction {
+  /** Later replays lock what they read, so that writers of leased rows cannot starve them. */
+  private static final int MAX_LEASED_ATTEMPT_COUNT = 2;
+
+  private final int attemptCount;
+
   /** The attempt whose lock priority this one inherits. */
   private final @Nullable KvTransaction previousAttempt;
 
@@ -78,6 +83,10 @@ final class ReadWriteTransaction extends AbstractTransaction {
 
   ReadWriteTransaction(EngineServices services, TransactionOptions options) {
     super(services, options);
+    attemptCount =
+        options.previousAttempt() instanceof ReadWriteTransaction previous
+            ? previous.attemptCount + 1
+            : 1;
     previousAttempt =
         options.previousAttempt() instanceof ReadWriteTransaction previous
             ? previous.transaction
@@ -118,6 +127,8 @@ final class ReadWriteTransaction extends AbstractTransaction {
         readPolicies.endQuery();
         return execute(prepared, context);
       }
+      current.setLeasedReads(
+          attemptCount <= MAX_LEASED_ATTEMPT_COUNT && schemaChanges == null && !plan.sharesLocks());
       // A transaction with schema changes has locked the catalog, and may have views of its own.
       if (schemaChanges == null && statement.hasUnfencedViews(plan)) {
         services.catalogStore().readVersion(current);
@@ -278,6 +289,7 @@ final class ReadWriteTransaction extends AbstractTransaction {
           services.client().begin(statement.getSchema().catalog().version(), previousAttempt);
     }
     transaction.setReadPolicy(policy);
+    transaction.setLeasedReads(false);
     updateRegistration(registration -> registration.recordRelations(statement.getRelationNames()));
     if (policy == ReadPolicy.LOCK) {
       recordLocks();

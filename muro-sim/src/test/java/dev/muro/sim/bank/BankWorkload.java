@@ -144,6 +144,15 @@ public final class BankWorkload {
         .run(cluster.getClient(node).begin(VERSION, null), history, cluster::getNowNanos);
   }
 
+  /** Runs one attempt of a transfer of 1 that may read or check {@code witness} under a lease. */
+  public CompletableFuture<Long> runWitnessedTransfer(
+      NodeId node, int from, int to, int witness, Transfer.Method method) {
+    KvTransaction transaction = cluster.getClient(node).begin(VERSION, null);
+    transaction.setLeasedReads(true);
+    return new Transfer(++lastTransferId, from, to, 1, witness, false, List.of(from, to), method)
+        .run(transaction, history, cluster::getNowNanos);
+  }
+
   /** Runs a transfer of 1 at {@code node}, and retries it after each 40001. */
   public CompletableFuture<Long> runTransferWithRetries(
       NodeId node, int from, int to, boolean interactive) {
@@ -310,6 +319,7 @@ public final class BankWorkload {
   private CompletableFuture<Long> retryTransfer(
       KvClient client, Transfer transfer, @Nullable KvTransaction previous, int retryCount) {
     KvTransaction transaction = beginTransaction(client, previous);
+    transaction.setLeasedReads(previous == null);
     if (running && transfer.id() % 16 == 3) {
       cluster.schedule(
           random.nextLong(200_000_000),
@@ -379,6 +389,7 @@ public final class BankWorkload {
     long startNanos = cluster.getNowNanos();
     KvTransaction transaction = beginTransaction(client, null);
     transaction.setReadPolicy(pickPolicy());
+    transaction.setLeasedReads(true);
     List<List<Integer>> rounds =
         List.of(List.of(random.nextInt(12)), List.of(12 + random.nextInt(ACCOUNT_COUNT - 12)))
             .subList(0, 1 + random.nextInt(2));
@@ -400,6 +411,7 @@ public final class BankWorkload {
   private CompletableFuture<?> sumUnderLocks(KvClient client) {
     KvTransaction transaction = beginTransaction(client, null);
     transaction.setReadPolicy(pickPolicy());
+    transaction.setLeasedReads(true);
     List<Integer> accounts = listAccounts();
     Collections.shuffle(accounts, random);
     return readRounds(

@@ -301,8 +301,11 @@ final class BindContext {
                     });
   }
 
-  void recordRowLocking() {
+  void recordRowLocking(boolean exclusive) {
     locksRows = true;
+    if (!exclusive) {
+      routineUsage.recordShareLock();
+    }
   }
 
   boolean locksRows() {

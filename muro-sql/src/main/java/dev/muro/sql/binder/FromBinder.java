@@ -111,10 +111,10 @@ final class FromBinder {
     if (systemRelation != null) {
       return createSource(systemRelation.from(), alias, systemRelation.getOutputNames());
     }
-    // FOR SHARE needs no flag on the scan: every read of a read-write transaction is share-locked.
+    // FOR SHARE needs no flag on the scan: every read of its statement is share-locked.
     Query.Locking lock = findLocking(alias);
     if (lock != null) {
-      context.recordRowLocking();
+      context.recordRowLocking(lock.exclusive());
     }
     context.getNamedRelations().add(item.name().name());
     ViewDescriptor userView = context.getRelations().findView(item.name());

@@ -27,6 +27,7 @@ final class RoutineUsage {
   private final Set<Span> readSpans = new LinkedHashSet<>();
   private boolean needsGateway;
   private boolean writesRows;
+  private boolean sharesLocks;
 
   RoutineUsage(RelationResolver relations) {
     this.relations = relations;
@@ -34,6 +35,10 @@ final class RoutineUsage {
 
   void recordGatewayCall() {
     needsGateway = true;
+  }
+
+  void recordShareLock() {
+    sharesLocks = true;
   }
 
   boolean writesRows() {
@@ -61,18 +66,20 @@ final class RoutineUsage {
         readSpans.addAll(table.listSpans());
       }
     }
+    boolean hasForShare = words.containsAll(List.of("for", "share"));
+    sharesLocks |= hasForShare;
     boolean writes =
         routine.volatility() == Volatility.VOLATILE
-            && (!Collections.disjoint(words, WRITING_KEYWORDS)
-                || words.containsAll(List.of("for", "share")));
+            && (!Collections.disjoint(words, WRITING_KEYWORDS) || hasForShare);
     needsGateway = true;
     writesRows |= writes;
     return writes;
   }
 
   FunctionEffects getEffects() {
-    return needsGateway
-        ? new FunctionEffects(true, writesRows, List.copyOf(readSpans), relations.systemViews())
+    return needsGateway || sharesLocks
+        ? new FunctionEffects(
+            needsGateway, writesRows, sharesLocks, List.copyOf(readSpans), relations.systemViews())
         : FunctionEffects.NONE;
   }
 

@@ -8,11 +8,16 @@ import java.util.List;
  *
  * @param needsGateway whether one uses the session, a sequence or a routine
  * @param writesRows whether a routine may write or lock rows
+ * @param sharesLocks whether the statement or a routine may have FOR SHARE
  * @param readSpans the keys that routines may read
  * @param systemViews the views that the statements of routines are bound with
  */
 public record FunctionEffects(
-    boolean needsGateway, boolean writesRows, List<Span> readSpans, List<SystemView> systemViews) {
+    boolean needsGateway,
+    boolean writesRows,
+    boolean sharesLocks,
+    List<Span> readSpans,
+    List<SystemView> systemViews) {
   public static final FunctionEffects NONE =
-      new FunctionEffects(false, false, List.of(), List.of());
+      new FunctionEffects(false, false, false, List.of(), List.of());
 }

@@ -148,6 +148,12 @@ public interface KvTransaction extends KvReader {
   default void setReadPolicy(ReadPolicy policy) {}
 
   /**
+   * Sets whether a read lease in this site may serve later shared reads and presence checks, and
+   * validate them at the commit. They then lock nothing, so a change fails the commit with 40001.
+   */
+  default void setLeasedReads(boolean isAllowed) {}
+
+  /**
    * Returns the snapshot of {@link ReadPolicy#SNAPSHOT}, and counts all of {@code spans} as read.
    * The transaction closes the snapshot when it ends.
    */

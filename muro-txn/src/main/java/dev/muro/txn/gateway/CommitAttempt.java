@@ -8,7 +8,6 @@ import dev.muro.txn.protocol.Contender;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.routing.CallOptions;
-import dev.muro.txn.routing.KeyOwnership;
 import dev.muro.txn.state.SortedWrites;
 import java.util.HashMap;
 import java.util.List;
@@ -37,6 +36,7 @@ final class CommitAttempt {
   private final Map<GroupId, Response.Staged> staged;
   private final CompletableFuture<Void> resolution = new CompletableFuture<>();
   private final long readTimestamp;
+  private final long maxTimestamp;
   private final Map<GroupId, Long> voteNanos = new HashMap<>(4);
   private long commitTimestamp;
   private int pendingCount;
@@ -51,14 +51,18 @@ final class CommitAttempt {
       Contender contender,
       long readTimestamp,
       CommitPart whole,
+      Map<GroupId, CommitPart> parts,
+      long maxTimestamp,
       Map<GroupId, Response.Staged> staged) {
+    this.parts = parts;
+    this.maxTimestamp = maxTimestamp;
     this.staged = staged;
     this.readTimestamp = readTimestamp;
     this.gateway = gateway;
     this.schemaVersion = schemaVersion;
     this.contender = contender;
     id = new CommitId(gateway.node().getClock().nextTimestamp(), contender.id());
-    parts = KeyOwnership.partitionCommit(gateway.node().getLayout(), whole);
+
     staged
         .keySet()
         .forEach(
@@ -109,6 +113,7 @@ final class CommitAttempt {
                         contender.priority(),
                         contender.lockTimeoutNanos(),
                         readTimestamp,
+                        maxTimestamp,
                         participants,
                         part,
                         staged.get(group)),

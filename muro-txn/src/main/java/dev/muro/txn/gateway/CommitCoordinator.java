@@ -1,5 +1,7 @@
 package dev.muro.txn.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.common.Bytes;
 import dev.muro.common.Futures;
 import dev.muro.common.GroupId;
@@ -9,6 +11,7 @@ import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.protocol.Write;
+import dev.muro.txn.routing.KeyOwnership;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * Created -> Voting      the usual start
  *         -> Locking     the transaction has spilled writes
+ *         -> Validating  it only read some groups, and may use their read leases
+ * Validating -> Voting   without the groups that a lease has validated
  * Locking -> Staging     it has spilled writes
  *         -> Voting      otherwise
  * Staging -> Voting      all chunks are replicated
@@ -42,6 +47,8 @@ final class CommitCoordinator {
 
   /** Waits for the locks without a prepare, which would block snapshot reads. */
   private record Locking() implements State {}
+
+  private record Validating() implements State {}
 
   private record Staging(StagingAttempt attempt) implements State {}
 
@@ -74,16 +81,20 @@ final class CommitCoordinator {
     this.cancelled = cancelled;
   }
 
-  /** Starts the commit and returns its timestamp. */
-  CompletableFuture<Long> start() {
-    startAttempt();
+  /** Starts the commit and returns its timestamp. Only its first attempt {@code usesLeases}. */
+  CompletableFuture<Long> start(boolean usesLeases) {
+    if (usesLeases && spill == null && !whole.writes().isEmpty()) {
+      enterValidating();
+    } else {
+      startAttempt();
+    }
     return result;
   }
 
   /** Ends the current wait. Call it after {@code cancelled} has become true. */
   void handleCancellation() {
     switch (state) {
-      case Locking _ -> finishWithFailure(LockingSession.createCancellation());
+      case Locking _, Validating _ -> finishWithFailure(LockingSession.createCancellation());
       case Staging(StagingAttempt attempt) -> attempt.cancel();
       case Voting(CommitAttempt attempt) -> attempt.cancel();
       case Created _, Finished _ -> {}
@@ -97,6 +108,26 @@ final class CommitCoordinator {
       // A commit that is blocked after its staging would have to repeat that.
       enterLocking();
     }
+  }
+
+  private void enterValidating() {
+    Map<GroupId, CommitPart> parts =
+        KeyOwnership.partitionCommit(gateway.node().getLayout(), whole);
+    if (parts.size() == 1 || parts.values().stream().noneMatch(part -> part.writes().isEmpty())) {
+      enterVoting(parts, Long.MAX_VALUE, Map.of());
+      return;
+    }
+    state = new Validating();
+    gateway
+        .node()
+        .getLoop()
+        .onComplete(
+            new LeasedReads(gateway.node(), owner.getSchemaVersion()).removeValidParts(parts),
+            (maxTimestamp, _) -> {
+              if (state instanceof Validating) {
+                enterVoting(parts, requireNonNull(maxTimestamp), Map.of());
+              }
+            });
   }
 
   private void enterLocking() {
@@ -148,6 +179,12 @@ final class CommitCoordinator {
   }
 
   private void enterVoting(Map<GroupId, Response.Staged> staged) {
+    enterVoting(
+        KeyOwnership.partitionCommit(gateway.node().getLayout(), whole), Long.MAX_VALUE, staged);
+  }
+
+  private void enterVoting(
+      Map<GroupId, CommitPart> parts, long maxTimestamp, Map<GroupId, Response.Staged> staged) {
     if (cancelled.getAsBoolean()) {
       finishWithFailure(LockingSession.createCancellation());
       return;
@@ -159,6 +196,8 @@ final class CommitCoordinator {
             owner.getContender(),
             readSet.getNewestTimestamp(),
             whole,
+            parts,
+            maxTimestamp,
             staged);
     state = new Voting(attempt);
     attempt.start(

@@ -4,6 +4,7 @@ import dev.muro.common.Bytes;
 import dev.muro.common.Futures;
 import dev.muro.common.GroupId;
 import dev.muro.common.MuroException;
+import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.replica.GroupRoute;
@@ -20,7 +21,9 @@ import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.protocol.Write;
 import dev.muro.txn.routing.CallOptions;
 import dev.muro.txn.routing.KeyOwnership;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -39,6 +42,7 @@ final class LockingSession {
   private final ReadSet readSet;
   private final TransactionSnapshot snapshot;
   private volatile ReadPolicy policy = ReadPolicy.LOCK;
+  private volatile boolean usesLeases;
   private long readCount;
   private @Nullable SampleRecorder recorder;
   private @Nullable CommitCoordinator coordinator;
@@ -81,6 +85,11 @@ final class LockingSession {
     policy = newPolicy;
   }
 
+  /** Thread-safe. */
+  void setLeasedReads(boolean isAllowed) {
+    usesLeases = isAllowed;
+  }
+
   CompletableFuture<KvSnapshot> shareSnapshot(List<Span> spans) {
     return enqueueRead(() -> snapshot.share(spans));
   }
@@ -112,8 +121,26 @@ final class LockingSession {
                         .toList(),
                     List.of());
           }
-          return owner.tryLockPart(part, readSet.getNewestTimestamp(), () -> cancelled);
+          return usesLeases && !part.conditions().isEmpty()
+              ? lockUnleasedParts(part)
+              : owner.tryLockPart(part, readSet.getNewestTimestamp(), () -> cancelled);
         });
+  }
+
+  private CompletableFuture<Boolean> lockUnleasedParts(CommitPart whole) {
+    Map<GroupId, CommitPart> parts =
+        KeyOwnership.partitionCommit(gateway.node().getLayout(), whole);
+    return new LeasedReads(gateway.node(), owner.getSchemaVersion())
+        .removeValidParts(parts)
+        .thenCompose(
+            _ -> {
+              List<Condition> conditions = new ArrayList<>();
+              parts.values().forEach(part -> conditions.addAll(part.conditions()));
+              return owner.tryLockPart(
+                  new CommitPart(whole.writes(), conditions, whole.reads()),
+                  readSet.getNewestTimestamp(),
+                  () -> cancelled);
+            });
   }
 
   CompletableFuture<Void> confirmReads() {
@@ -151,7 +178,7 @@ final class LockingSession {
       return CompletableFuture.completedFuture(readSet.getNewestTimestamp());
     }
     coordinator = new CommitCoordinator(gateway, owner, readSet, whole, spill, () -> cancelled);
-    return coordinator.start();
+    return coordinator.start(usesLeases);
   }
 
   /** Releases the locks and fails the pending read, or cancels the commit. Thread-safe. */
@@ -226,7 +253,10 @@ final class LockingSession {
         ReadFanOut.readAll(
             gateway.node(),
             requests,
-            (route, reads, _) -> readGroup(route, reads, forUpdate, waits));
+            (route, reads, _) ->
+                usesLeases && !exclusive && current == ReadPolicy.LOCK
+                    ? readUnderLease(route, reads)
+                    : readGroup(route, reads, forUpdate, waits));
     return waits
         ? locked
         : locked.exceptionallyCompose(
@@ -237,6 +267,30 @@ final class LockingSession {
                     : CompletableFuture.failedFuture(failure));
   }
 
+  /** Reads at a lease holder in this site if that can serve {@code reads}, and else with locks. */
+  private CompletableFuture<List<ReadResult>> readUnderLease(
+      GroupRoute route, List<ReadRequest> reads) {
+    LeasedReads leased = new LeasedReads(gateway.node(), owner.getSchemaVersion());
+    NodeId holder = leased.findHolder(route);
+    if (holder == null || hasManyReads()) {
+      return readGroup(route, reads, false, true);
+    }
+    return leased
+        .readRows(holder, route.getGroupId(), reads)
+        .thenCompose(
+            rows -> {
+              if (rows.isEmpty()) {
+                return readGroup(route, reads, false, true);
+              }
+              readSet.recordRows(ReadSet.listReadRanges(reads, rows.get().results()), rows.get());
+              return CompletableFuture.completedFuture(rows.get().results());
+            });
+  }
+
+  private boolean hasManyReads() {
+    return readSet.listReads().size() >= gateway.spillArea().getLimits().keyLockCount();
+  }
+
   private CompletableFuture<List<ReadResult>> readGroup(
       GroupRoute route, List<ReadRequest> reads, boolean exclusive, boolean waits) {
     if (cancelled) {
@@ -244,9 +298,9 @@ final class LockingSession {
     }
     GroupId group = route.getGroupId();
     List<Span> coveringSpans =
-        readSet.listReads().size() < gateway.spillArea().getLimits().keyLockCount()
-            ? List.of()
-            : KeyOwnership.coverRanges(route.descriptor(), KeyRange.ofReads(reads));
+        hasManyReads()
+            ? KeyOwnership.coverRanges(route.descriptor(), KeyRange.ofReads(reads))
+            : List.of();
     owner.getLockedGroups().add(group);
     Request.LockedRead request =
         new Request.LockedRead(

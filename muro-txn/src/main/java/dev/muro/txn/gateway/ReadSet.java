@@ -4,7 +4,6 @@ import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
-import dev.muro.replica.GroupDescriptor;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
 import dev.muro.txn.protocol.CommitPart;
@@ -64,21 +63,25 @@ final class ReadSet {
   }
 
   void recordLockedRead(Request.LockedRead request, Response.LockedRows rows) {
+    recordRows(
+        request.coveringSpans().isEmpty()
+            ? listReadRanges(request.reads(), rows.results())
+            : KeyRange.ofSpans(request.coveringSpans()),
+        rows);
+  }
+
+  /** Records that {@code rows} is the content of {@code ranges}. */
+  void recordRows(List<KeyRange> ranges, Response.LockedRows rows) {
     if (rows.stamp().dependencyIndex() != 0) {
       dependencies.add(rows.stamp());
     }
     validity.recordRead(rows.stamp(), rows.generation(), rows.newestTimestamp());
-    addRanges(
-        request.coveringSpans().isEmpty()
-            ? listReadRanges(request.reads(), rows.results())
-            : KeyRange.ofSpans(request.coveringSpans()),
-        rows.stamp());
+    addRanges(ranges, rows.stamp());
   }
 
   /** Records reads at the transaction's snapshot. Too many are replaced by their key spaces. */
   void recordSnapshotRead(List<KeyRange> ranges, long timestamp) {
-    // No leader has the term 0, so each validates these reads by their versions.
-    ReadStamp stamp = new ReadStamp(GroupDescriptor.SYSTEM_GROUP, 0, 0, timestamp, 0);
+    ReadStamp stamp = ReadStamp.ofSnapshotRead(timestamp);
     validity.recordRead(stamp, 0, timestamp);
     boolean isLarge = sizeBytes > MAX_SIZE_BYTES / 4;
     addRanges(

@@ -251,6 +251,11 @@ final class Transaction implements KvTransaction {
   }
 
   @Override
+  public void setLeasedReads(boolean isAllowed) {
+    session.setLeasedReads(isAllowed);
+  }
+
+  @Override
   public CompletableFuture<KvSnapshot> shareSnapshot(List<Span> spans) {
     started = true;
     return ended.get()

@@ -1,6 +1,7 @@
 package dev.muro.txn.protocol;
 
 import dev.muro.common.GroupId;
+import dev.muro.replica.GroupDescriptor;
 
 /**
  * What a leader needs in order to validate a locked read at commit.
@@ -12,4 +13,22 @@ import dev.muro.common.GroupId;
  *     valid only in the same group and term
  */
 public record ReadStamp(
-    GroupId group, long term, long grantId, long timestamp, long dependencyIndex) {}
+    GroupId group, long term, long grantId, long timestamp, long dependencyIndex) {
+  /** No leader has this term, so each validates a read with it by its versions. */
+  private static final long NO_TERM = 0;
+
+  /** Returns the stamp of a read from a snapshot at {@code timestamp}. */
+  public static ReadStamp ofSnapshotRead(long timestamp) {
+    return new ReadStamp(GroupDescriptor.SYSTEM_GROUP, NO_TERM, 0, timestamp, 0);
+  }
+
+  /** Returns the stamp of a leased read. Its own {@code grantId} keeps it from extending others. */
+  public static ReadStamp ofLeasedRead(GroupId group, long timestamp) {
+    return new ReadStamp(group, NO_TERM, timestamp, timestamp, 0);
+  }
+
+  /** Returns whether the read took a lock at a leader. */
+  public boolean isLocked() {
+    return term != NO_TERM;
+  }
+}

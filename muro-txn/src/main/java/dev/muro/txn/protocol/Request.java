@@ -74,6 +74,7 @@ public sealed interface Request {
    *
    * @param participants all groups of a multi-group commit, this one included; otherwise empty
    * @param readTimestamp at or above every version that the transaction has read in any group
+   * @param maxTimestamp the end of its leased reads. A group that would exceed it refuses
    * @param staged the answer to all of the transaction's {@code Stage} requests to this group, if
    *     any
    */
@@ -84,6 +85,7 @@ public sealed interface Request {
       long priority,
       long lockTimeoutNanos,
       long readTimestamp,
+      long maxTimestamp,
       List<GroupId> participants,
       CommitPart part,
       Response.@Nullable Staged staged)
@@ -156,8 +158,8 @@ public sealed interface Request {
   /** A replica's node asks the leader of {@code groups} for closed timestamps and read leases. */
   record Poll(long incarnation, List<GroupId> groups) implements Request {}
 
-  /** A leader takes a follower's read lease back. */
-  record RevokeReadLease(GroupId group) implements Request {}
+  /** A leader takes back a read lease for {@code keys}, or for all keys if there are none. */
+  record RevokeReadLease(GroupId group, List<Bytes> keys) implements Request {}
 
   /** A leader asks a gateway which of {@code transactions} it is still running. */
   record ProbeTransactions(List<TransactionId> transactions) implements Request {}
@@ -232,4 +234,15 @@ public sealed interface Request {
 
   /** The mirror serves no more reads. */
   record CloseMirror(GroupId group, long mirrorId) implements Request {}
+
+  /**
+   * Reads the newest versions at the holder of a read lease, for {@code LockedRows}. It takes no
+   * lock, but its stamp lies in the future, and every later write is above that.
+   */
+  record LeasedRead(GroupId group, long schemaVersion, List<ReadRequest> reads) implements ToGroup {
+    @Override
+    public List<KeyRange> listRanges() {
+      return KeyRange.ofReads(reads);
+    }
+  }
 }

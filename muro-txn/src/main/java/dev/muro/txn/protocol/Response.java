@@ -6,6 +6,7 @@ import dev.muro.replica.GroupRoute;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.ReadResult;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The answer to a {@link Request}. Append new types at the end. */
 public sealed interface Response {
@@ -56,9 +57,13 @@ public sealed interface Response {
    * Every write at or below {@code timestamp} is applied at {@code index}, and every commit that
    * was acknowledged before the request was sent is committed or prepared there.
    *
-   * @param leaseBound if positive, grants a read lease for timestamps up to this value
+   * @param lease the read lease that it grants, if any
    */
-  record Closed(GroupId group, long timestamp, long index, long leaseBound) implements Response {}
+  record Closed(GroupId group, long timestamp, long index, @Nullable ReadLease lease)
+      implements Response {}
+
+  /** The right to serve timestamps up to {@code bound}, for all keys but {@code excludedKeys}. */
+  record ReadLease(long bound, List<Bytes> excludedKeys) {}
 
   /** Answers {@code Poll} for the groups whose lease the node holds. */
   record Polled(List<Closed> groups) implements Response {}

@@ -34,6 +34,9 @@ public final class Timeouts {
    */
   public static final long MIRROR_LEASE_NANOS = 250 * MILLISECOND;
 
+  /** How far ahead of the clock a transaction's leased read is valid. A writer waits that out. */
+  public static final long LEASED_READ_NANOS = 200 * MILLISECOND;
+
   /** How long old versions and commit outcomes are kept when nothing pins them. */
   public static final long RETENTION_NANOS = 60_000 * MILLISECOND;
 

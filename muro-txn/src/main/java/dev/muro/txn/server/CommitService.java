@@ -168,18 +168,25 @@ final class CommitService {
       call.sendReply(rejection);
       return false;
     }
-    boolean writes = !request.part().writes().isEmpty() || request.staged() != null;
+
     BooleanSupplier admissible =
         () ->
             log.hasCapacity(request.part().writes())
                 && !gate.overlapsDrain(ranges)
-                && (!writes || leases.revokeLeases())
+                && revokeLeases(request)
                 && (!request.appendsEntry() || gate.coversEarlierReads());
     if (admissible.getAsBoolean()) {
       return true;
     }
     holdCommit(request, call, admissible);
     return false;
+  }
+
+  private boolean revokeLeases(Request.Commit request) {
+    List<Write> writes = request.part().writes();
+    return request.staged() == null
+        ? writes.isEmpty() || leases.excludeKeys(writes)
+        : leases.revokeLeases();
   }
 
   private void holdCommit(Request.Commit request, Call call, BooleanSupplier admissible) {
@@ -241,10 +248,15 @@ final class CommitService {
       }
     } else if (!request.appendsEntry()) {
       replyValidated(request, holder, call);
-    } else if (request.participants().isEmpty()) {
-      appendCommit(request, writes, results, holder, call);
     } else {
-      appendPrepare(request, writes, partLocks, holder, call);
+      long timestamp = node.getClock().nextTimestamp();
+      if (timestamp > request.maxTimestamp()) {
+        waiter.replyWithoutEntry(new Response.Refused(), 0, 0, holder, call);
+      } else if (request.participants().isEmpty()) {
+        appendCommit(request, timestamp, writes, results, holder, call);
+      } else {
+        appendPrepare(request, timestamp, writes, partLocks, holder, call);
+      }
     }
   }
 
@@ -267,11 +279,11 @@ final class CommitService {
   /** {@code results} has the new values in place of deltas, or is null for packed writes. */
   private void appendCommit(
       Request.Commit request,
+      long timestamp,
       List<Write> writes,
       @Nullable List<Write> results,
       LockHolder holder,
       Call call) {
-    long timestamp = node.getClock().nextTimestamp();
     if (results != null) {
       writes.replaceAll(
           write ->
@@ -295,11 +307,11 @@ final class CommitService {
 
   private void appendPrepare(
       Request.Commit request,
+      long timestamp,
       List<Write> writes,
       PartLocks partLocks,
       LockHolder holder,
       Call call) {
-    long timestamp = node.getClock().nextTimestamp();
     Command.Prepare prepare =
         new Command.Prepare(
             request.id(),

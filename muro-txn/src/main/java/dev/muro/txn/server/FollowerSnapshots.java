@@ -22,9 +22,11 @@ final class FollowerSnapshots {
 
   /** Serves {@code request} in {@code mode}, which is not {@code STALE}, or redirects it. */
   void readSnapshot(Request.SnapshotRead request, SnapshotMode mode, Call call) {
-    long leaseBound = copy.getLeaseBound();
+    long leaseBound = copy.getLeaseHolder().getBound(request.listRanges());
     long timestamp =
-        mode == SnapshotMode.PICK ? copy.pickTimestamp(leaseBound) : request.timestamp();
+        mode == SnapshotMode.PICK
+            ? copy.getLeaseHolder().pickTimestamp(leaseBound)
+            : request.timestamp();
     boolean leased = leaseBound > 0 && timestamp <= leaseBound;
     if (leased || (mode == SnapshotMode.EXACT && timestamp <= copy.getClosedTimestamp())) {
       executeReads(request, mode, timestamp, call);
@@ -75,16 +77,21 @@ final class FollowerSnapshots {
     } else {
       // A revocation's answer carries this clock, so the next write is ordered after this read.
       group.node().getClock().observeTimestamp(timestamp);
-      executor.executeReads(request, mode, timestamp, List.of(), call, () -> replyUncertain(call));
+      executor.executeReads(
+          request, mode, timestamp, List.of(), call, () -> replyUncertain(request, call));
     }
   }
 
-  private void replyUncertain(Call call) {
-    long leaseBound = copy.getLeaseBound();
+  private void replyUncertain(Request.SnapshotRead request, Call call) {
+    boolean coversAllKeys = copy.getLeaseHolder().getBound(group.listOwnedRanges()) > 0;
+    long leaseBound = copy.getLeaseHolder().getBound(request.listRanges());
     call.sendReply(
         leaseBound > 0
             ? new Response.Uncertain(
-                copy.pickTimestamp(leaseBound), group.replica().getDescriptor().generation())
+                copy.getLeaseHolder().pickTimestamp(leaseBound),
+                coversAllKeys
+                    ? group.replica().getDescriptor().generation()
+                    : Response.Uncertain.UNSETTLED)
             : group.createNotLeader());
   }
 }

@@ -81,6 +81,8 @@ final class GroupServer implements ReplicaStateMachine {
     } else if (request instanceof Request.GetStaleBounds probe) {
       Response bounds = copy.findStaleBounds(probe.maxStalenessNanos());
       call.sendReply(bounds == null ? new Response.Unavailable() : bounds);
+    } else if (request instanceof Request.LeasedRead read) {
+      call.sendReply(copy.getLeaseHolder().readRows(read));
     } else if (leader != null && leader.hasLease()) {
       leader.handleRequest(request, call);
     } else {
@@ -127,7 +129,7 @@ final class GroupServer implements ReplicaStateMachine {
 
   @Override
   public void onLeadershipGained(long term) {
-    copy.revokeLease();
+    copy.getLeaseHolder().dropLease();
     Leader started = new Leader(group, copy, term, this::scheduleWake);
     leader = started;
     group.node().getControls().metrics().countEvent(Event.ELECTIONS_WON);

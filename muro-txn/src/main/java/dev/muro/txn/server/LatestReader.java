@@ -28,7 +28,7 @@ final class LatestReader {
       new Response.Conflict("a row that it read was changed concurrently");
 
   /** The bytes that the scans of one request may read, since they run on the node loop. */
-  private static final int MAX_SCAN_BYTES = 256 << 10;
+  static final int MAX_SCAN_BYTES = 256 << 10;
 
   /**
    * Spans with more rows than this, in all, are not validated again; their transaction retries

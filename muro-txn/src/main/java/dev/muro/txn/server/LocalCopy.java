@@ -3,7 +3,6 @@ package dev.muro.txn.server;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.routing.NodeServices;
-import dev.muro.txn.state.GroupLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -29,11 +28,9 @@ final class LocalCopy {
   /** A poll's answer that becomes a sample when its index is applied and its prepares resolved. */
   private record PendingSample(long sentNanos, long index) {}
 
-  private record ReadLease(long sentNanos, long index, long bound) {}
-
   private final GroupContext group;
   private final NodeServices node;
-  private final DirectReadPermit permit;
+  private final ReadLeaseHolder leaseHolder;
 
   /** Oldest first. Old samples are thinned, so that they reach far back. */
   private final List<FreshnessSample> samples = new ArrayList<>();
@@ -41,34 +38,24 @@ final class LocalCopy {
   private long closedTimestamp;
   private Response.@Nullable Closed pendingClosed;
   private @Nullable PendingSample pendingSample;
-  private @Nullable ReadLease lease;
-
-  /** A poll's lease is void if a revocation arrived after the poll was sent. */
-  private long revocationCount;
 
   private boolean discarded;
 
   LocalCopy(GroupContext group) {
     this.group = group;
     this.node = group.node();
-    this.permit = new DirectReadPermit(group, new PendingKeys());
+    this.leaseHolder = new ReadLeaseHolder(group);
   }
 
   /** Returns the handler for the answer to a poll that is sent now. */
   Consumer<Response.Closed> startPoll() {
     long sentNanos = node.getMonotonicNanos();
-    long revocationCountAtSend = revocationCount;
+    Consumer<Response.Closed> leaseHandler = leaseHolder.startPoll();
     return answer -> {
       if (pendingSample == null) {
         pendingSample = new PendingSample(sentNanos, answer.index());
       }
-      if (answer.leaseBound() > 0 && revocationCount == revocationCountAtSend) {
-        if (getLeaseBound() == 0) {
-          // Writes may have passed between the two leases.
-          permit.revokeTerms();
-        }
-        lease = new ReadLease(sentNanos, answer.index(), answer.leaseBound());
-      }
+      leaseHandler.accept(answer);
       recordClosed(answer);
     };
   }
@@ -85,7 +72,7 @@ final class LocalCopy {
 
   /** Puts into effect what waited for the applied index. */
   void catchUp() {
-    updatePermit();
+    leaseHolder.catchUp();
     long appliedIndex = group.replica().getAppliedIndex();
     if (pendingClosed != null && appliedIndex >= pendingClosed.index()) {
       closedTimestamp = Math.max(closedTimestamp, pendingClosed.timestamp());
@@ -139,24 +126,15 @@ final class LocalCopy {
   /** Marks the replica as closed: the store may no longer hold its keys. */
   void discard() {
     discarded = true;
-    revokeLease();
+    leaseHolder.close();
   }
 
   boolean isDiscarded() {
     return discarded;
   }
 
-  void revokeLease() {
-    revocationCount++;
-    lease = null;
-    permit.revokeTerms();
-  }
-
-  /** Returns the highest timestamp that a valid read lease covers, or 0 without one. */
-  long getLeaseBound() {
-    return lease != null && isUnexpired(lease) && group.replica().getAppliedIndex() >= lease.index()
-        ? lease.bound()
-        : 0;
+  ReadLeaseHolder getLeaseHolder() {
+    return leaseHolder;
   }
 
   /** Returns whether {@code timestamp} has every commit that is older than the given staleness. */
@@ -187,49 +165,5 @@ final class LocalCopy {
     long nowNanos = node.getMonotonicUpperBoundNanos(sample.sentNanos());
     // The limit keeps the margin from overflowing after extreme jumps of the wall clock.
     return Timeouts.addDriftMargin(Math.min(nowNanos, Long.MAX_VALUE / 2) - sample.sentNanos());
-  }
-
-  /** Returns a fresh timestamp under a read lease that covers {@code leaseBound}. */
-  long pickTimestamp(long leaseBound) {
-    GroupLimits limits = group.getLimits();
-    return Math.max(
-        Math.max(limits.lastCommitTimestamp(), limits.collectionThreshold()),
-        Math.min(node.getClock().getTimestamp(), leaseBound));
-  }
-
-  /** Returns the terms of direct reads under the read lease, or null without one. */
-  DirectReadPermit.@Nullable Terms refreshTerms() {
-    updatePermit();
-    return permit.getTerms();
-  }
-
-  /** Returns whether the read lease lasts until {@code untilNanos}, unless it is revoked. */
-  boolean isLeasedUntil(long untilNanos) {
-    return lease != null && untilNanos <= node.getMonotonicNanos() + getRemainingNanos(lease);
-  }
-
-  private void updatePermit() {
-    ReadLease held = lease;
-    if (held == null || discarded || getLeaseBound() == 0) {
-      permit.revokeTerms();
-    } else {
-      permit.publishTerms(
-          group.replica().getDescriptor(),
-          group.state().getFences(),
-          group.getLimits().collectionThreshold(),
-          pickTimestamp(held.bound()),
-          held.bound(),
-          () -> isUnexpired(held));
-    }
-  }
-
-  /** Thread-safe. */
-  private boolean isUnexpired(ReadLease held) {
-    return getRemainingNanos(held) > 0;
-  }
-
-  private long getRemainingNanos(ReadLease held) {
-    long expiryNanos = held.sentNanos() + Timeouts.READ_LEASE_NANOS;
-    return expiryNanos - Math.min(expiryNanos, node.getMonotonicUpperBoundNanos(held.sentNanos()));
   }
 }

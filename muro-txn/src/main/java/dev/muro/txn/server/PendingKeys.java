@@ -43,4 +43,9 @@ final class PendingKeys {
     return keys.mayOverlapRange(range, Math.max(timestamp, votedTimestamp))
         || (!spans.isEmpty() && spans.stream().anyMatch(range::overlaps));
   }
+
+  /** Like {@link #blocksRead} for writes at any timestamp. */
+  boolean overlapsRange(KeyRange range) {
+    return blocksRead(range, Long.MAX_VALUE);
+  }
 }

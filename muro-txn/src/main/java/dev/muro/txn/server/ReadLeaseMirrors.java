@@ -33,13 +33,13 @@ final class ReadLeaseMirrors {
     @Override
     public DirectReadPermit.@Nullable Terms refreshTerms() {
       GroupServer server = servers.get(groupId);
-      return server == null ? null : server.getCopy().refreshTerms();
+      return server == null ? null : server.getCopy().getLeaseHolder().refreshTerms();
     }
 
     @Override
     public boolean reserveLease(long untilNanos) {
       GroupServer server = servers.get(groupId);
-      return server != null && server.getCopy().isLeasedUntil(untilNanos);
+      return server != null && server.getCopy().getLeaseHolder().isLeasedUntil(untilNanos);
     }
 
     @Override
