@@ -82,6 +82,11 @@ public final class BytesWriter {
     return size;
   }
 
+  /** Returns the array whose first {@link #size} bytes were written, until the next write. */
+  public byte[] getBuffer() {
+    return buffer;
+  }
+
   public void clear() {
     size = 0;
   }

@@ -35,8 +35,11 @@ public final class ReadShipper {
     @Nullable List<@Nullable Object[]> readRows(KvSnapshot snapshot, KeyHints hints);
   }
 
-  /** The period at which a waiting session checks for cancellation and for a new leader. */
-  private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  /**
+   * The period at which a waiting session checks for cancellation and for a new leader. It exceeds
+   * most round trips, since each check wakes two threads.
+   */
+  private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** A request to a deposed leader gets this long to finish; after a transfer it still answers. */
   private static final long DEPOSED_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);

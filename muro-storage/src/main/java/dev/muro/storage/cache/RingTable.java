@@ -3,12 +3,15 @@ package dev.muro.storage.cache;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_SHORT_UNALIGNED;
 
+import dev.muro.common.Span;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.util.Arrays;
+import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +26,16 @@ final class RingTable implements AutoCloseable {
   /** The largest sum of a key's and its value's length. */
   static final int MAX_ENTRY_BYTES = 8192;
 
-  /** The kind, the key's length and the value's length. */
-  private static final int HEADER_BYTES = Integer.BYTES + 2 * Short.BYTES;
+  /** An entry's header is its kind, its key's length, its value's length, and the room for that. */
+  private static final int KEY_LENGTH_OFFSET = Integer.BYTES;
+
+  private static final int VALUE_LENGTH_OFFSET = KEY_LENGTH_OFFSET + Short.BYTES;
+  private static final int VALUE_CAPACITY_OFFSET = VALUE_LENGTH_OFFSET + Short.BYTES;
+  private static final int HEADER_BYTES = VALUE_CAPACITY_OFFSET + Short.BYTES;
+
+  private static final int MAX_CLEARED_RANGE_COUNT = 512;
+  private static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
   private static final int BUCKET_BYTES = 64;
   private static final int RING_BYTES_PER_BUCKET = 512;
@@ -46,6 +57,7 @@ final class RingTable implements AutoCloseable {
 
   private volatile long tail = 1;
   private volatile long clearCount;
+  private volatile ClearedRanges clearedRanges = ClearedRanges.NONE;
 
   RingTable(long maxBytes) {
     capacityBytes = Math.max(16L * MAX_ENTRY_BYTES, maxBytes);
@@ -82,6 +94,20 @@ final class RingTable implements AutoCloseable {
   }
 
   /**
+   * Copies the key's value to {@code buffer}, and returns its length or -1. For the writer only.
+   */
+  int copyValue(CacheKey key, byte[] buffer) {
+    long slot = findSlot(key);
+    if (slot < 0) {
+      return -1;
+    }
+    long offset = getPosition(slot) % capacityBytes;
+    int length = getValueLength(offset);
+    MemorySegment.copy(ring, JAVA_BYTE, offset + HEADER_BYTES + key.length(), buffer, 0, length);
+    return length;
+  }
+
+  /**
    * Returns whether the key is in the oldest quarter. Appending such hits again approximates LRU.
    */
   boolean isOld(CacheKey key) {
@@ -100,22 +126,34 @@ final class RingTable implements AutoCloseable {
 
   /** Sets the key's value, or removes the key if the entry is too large. */
   void put(CacheKey key, byte[] value) {
+    put(key, value, value.length);
+  }
+
+  /** As above, with the first {@code length} bytes of {@code value}. */
+  void put(CacheKey key, byte[] value, int length) {
     long slot = findSlot(key);
     long position = slot < 0 ? 0 : getPosition(slot);
     addToVersion(key, 1);
-    if (key.length() + value.length > MAX_ENTRY_BYTES) {
+    if (key.length() + length > MAX_ENTRY_BYTES) {
       if (slot >= 0) {
         buckets.set(JAVA_LONG, slot, 0);
       }
     } else if (slot >= 0
         && !isOldPosition(position)
-        && getValueLength(position % capacityBytes) == value.length) {
-      writeValue(position % capacityBytes, key, value);
+        && length
+            <= ring.get(JAVA_SHORT_UNALIGNED, position % capacityBytes + VALUE_CAPACITY_OFFSET)) {
+      writeValue(position % capacityBytes, key, value, length);
     } else {
+      // Without room to grow, each update of a hot entry would evict as many bytes of others.
+      boolean hasGrown = slot >= 0 && length > getValueLength(position % capacityBytes);
+      int capacity =
+          Math.min(hasGrown ? length + length / 2 : length, MAX_ENTRY_BYTES - key.length());
+      long appended = appendKey(key, capacity);
+      writeValue(appended % capacityBytes, key, value, length);
       buckets.set(
           JAVA_LONG,
           slot < 0 ? findOldestSlot(key) : slot,
-          (key.hash() & ~POSITION_MASK) | appendEntry(key, value));
+          (key.hash() & ~POSITION_MASK) | appended);
     }
     addToVersion(key, 1);
   }
@@ -124,7 +162,18 @@ final class RingTable implements AutoCloseable {
   @SuppressWarnings("NonAtomicVolatileUpdate") // One thread at a time changes the table.
   void clear() {
     tail = head;
+    clearedRanges = ClearedRanges.NONE;
     clearCount = clearCount + 1;
+  }
+
+  /** Removes the entries whose keys are in {@code range} or a prefix of a key in it. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // One thread at a time changes the table.
+  void clearRange(Span range) {
+    clearedRanges = clearedRanges.addRange(range, head, tail);
+    clearCount = clearCount + 1;
+    if (clearedRanges.getRangeCount() > MAX_CLEARED_RANGE_COUNT) {
+      clear();
+    }
   }
 
   /** Frees the memory. Later calls throw {@link IllegalStateException}. */
@@ -147,7 +196,8 @@ final class RingTable implements AutoCloseable {
       long position = content & POSITION_MASK;
       if ((content ^ key.hash()) >>> POSITION_BITS == 0
           && position >= tail
-          && hasKey(position % capacityBytes, key)) {
+          && hasKey(position % capacityBytes, key)
+          && !clearedRanges.isCleared(key, position)) {
         return slot;
       }
     }
@@ -157,13 +207,24 @@ final class RingTable implements AutoCloseable {
   private boolean hasKey(long offset, CacheKey key) {
     int length = key.length();
     if (ring.get(JAVA_INT_UNALIGNED, offset) != key.kind()
-        || ring.get(JAVA_SHORT_UNALIGNED, offset + Integer.BYTES) != length
+        || ring.get(JAVA_SHORT_UNALIGNED, offset + KEY_LENGTH_OFFSET) != length
         || length > MAX_ENTRY_BYTES) {
       return false;
     }
-    byte[] stored = new byte[length];
-    MemorySegment.copy(ring, JAVA_BYTE, offset + HEADER_BYTES, stored, 0, length);
-    return Arrays.equals(stored, 0, length, key.bytes().unwrap(), 0, length);
+    byte[] bytes = key.bytes().unwrap();
+    int index = 0;
+    for (; index + Long.BYTES <= length; index += Long.BYTES) {
+      if (ring.get(JAVA_LONG_UNALIGNED, offset + HEADER_BYTES + index)
+          != (long) WORD.get(bytes, index)) {
+        return false;
+      }
+    }
+    for (; index < length; index++) {
+      if (ring.get(JAVA_BYTE, offset + HEADER_BYTES + index) != bytes[index]) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private long findOldestSlot(CacheKey key) {
@@ -176,9 +237,9 @@ final class RingTable implements AutoCloseable {
   }
 
   /** Returns the position of the new entry. */
-  private long appendEntry(CacheKey key, byte[] value) {
+  private long appendKey(CacheKey key, int valueCapacity) {
     long position = head;
-    long end = position + HEADER_BYTES + key.length() + value.length;
+    long end = position + HEADER_BYTES + key.length() + valueCapacity;
     head = end;
     if (end - capacityBytes > tail) {
       tail = end - capacityBytes;
@@ -192,17 +253,16 @@ final class RingTable implements AutoCloseable {
     }
     long offset = position % capacityBytes;
     ring.set(JAVA_INT_UNALIGNED, offset, key.kind());
-    ring.set(JAVA_SHORT_UNALIGNED, offset + Integer.BYTES, (short) key.length());
-    ring.set(JAVA_SHORT_UNALIGNED, offset + Integer.BYTES + Short.BYTES, (short) value.length);
+    ring.set(JAVA_SHORT_UNALIGNED, offset + KEY_LENGTH_OFFSET, (short) key.length());
+    ring.set(JAVA_SHORT_UNALIGNED, offset + VALUE_CAPACITY_OFFSET, (short) valueCapacity);
     MemorySegment.copy(
         key.bytes().unwrap(), 0, ring, JAVA_BYTE, offset + HEADER_BYTES, key.length());
-    writeValue(offset, key, value);
     return position;
   }
 
-  private void writeValue(long offset, CacheKey key, byte[] value) {
-    MemorySegment.copy(
-        value, 0, ring, JAVA_BYTE, offset + HEADER_BYTES + key.length(), value.length);
+  private void writeValue(long offset, CacheKey key, byte[] value, int length) {
+    ring.set(JAVA_SHORT_UNALIGNED, offset + VALUE_LENGTH_OFFSET, (short) length);
+    MemorySegment.copy(value, 0, ring, JAVA_BYTE, offset + HEADER_BYTES + key.length(), length);
   }
 
   private boolean isOldPosition(long position) {
@@ -210,7 +270,7 @@ final class RingTable implements AutoCloseable {
   }
 
   private int getValueLength(long offset) {
-    return ring.get(JAVA_SHORT_UNALIGNED, offset + Integer.BYTES + Short.BYTES);
+    return ring.get(JAVA_SHORT_UNALIGNED, offset + VALUE_LENGTH_OFFSET);
   }
 
   private long getPosition(long slot) {

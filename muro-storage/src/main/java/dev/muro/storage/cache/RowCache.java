@@ -71,6 +71,14 @@ public final class RowCache implements StoreReader, AutoCloseable {
   /** Added to each kind, so that caches can share a table. */
   private final int kindOffset;
 
+  private final ScanUpdater scanUpdater = new ScanUpdater();
+
+  /**
+   * Indexed like {@link #prefixLengthMasks}: the most entries that a scan has read, or 0 until one
+   * has stopped early. Writes extend no scan beyond it.
+   */
+  private final int[] scanLimits = new int[DIRECTIONS.size() * LENGTH_MASK_COUNT];
+
   private final AtomicInteger remoteCacheCount = new AtomicInteger();
 
   /** By the low byte of the key space, whether a written key is cached before it is read. */
@@ -196,19 +204,25 @@ public final class RowCache implements StoreReader, AutoCloseable {
   public void putEntry(CacheEntry entry) {
     Bytes key = entry.key();
     if (entry.kind() != POINT_KIND) {
-      registerPrefix(DIRECTIONS.get(entry.kind() - POINT_KIND - 1), key);
+      registerPrefix(getDirection(entry.kind()), key);
     }
     changeTable(
         () -> {
-          table.put(createKey(entry.kind(), key, key.length()), entry.value().unwrap());
+          addEntry(createKey(entry.kind(), key, key.length()), entry.value().unwrap());
           // Otherwise each row that is inserted under a cached index scan would cost a miss.
           cachesWrites[getKeySpaceIndex(key)] |= entry.kind() == POINT_KIND;
         });
   }
 
-  /** Empties the cache after the store was changed by anything but a batch. */
-  public void clear() {
-    changeTable(table::clear);
+  /** Drops {@code ranges} after they were changed in the store by anything but a batch. */
+  public void clearRanges(List<Span> ranges) {
+    changeTable(() -> ranges.forEach(this::clearRange));
+  }
+
+  private void clearRange(Span range) {
+    if (range.overlaps(CACHED_SECTION)) {
+      table.clearRange(range);
+    }
   }
 
   @Override
@@ -237,7 +251,7 @@ public final class RowCache implements StoreReader, AutoCloseable {
     if (lock.tryLock()) {
       try {
         if (table.getVersion(key) == versionBeforeRead) {
-          table.put(key, value);
+          addEntry(key, value);
         }
       } finally {
         lock.unlock();
@@ -245,10 +259,20 @@ public final class RowCache implements StoreReader, AutoCloseable {
     }
   }
 
-  private void applyBatch(WriteBatch batch) {
-    if (isClearedBy(batch)) {
-      table.clear();
+  private void addEntry(CacheKey key, byte[] value) {
+    table.put(key, value);
+    int kind = key.kind() - kindOffset;
+    if (kind == POINT_KIND) {
+      return;
     }
+    int index = getMaskIndex(getDirection(kind), key.bytes());
+    if (scanLimits[index] > 0 || !ScanUpdater.isComplete(value)) {
+      scanLimits[index] = Math.max(scanLimits[index], ScanUpdater.countEntries(value));
+    }
+  }
+
+  private void applyBatch(WriteBatch batch) {
+    batch.getDeletedRanges().forEach(this::clearRange);
     boolean mayAdd = batch.getSizeBytes() <= Store.LARGE_BATCH_BYTES;
     batch.getPointWrites().forEach((key, value) -> applyWrite(key, value, mayAdd));
   }
@@ -286,12 +310,9 @@ public final class RowCache implements StoreReader, AutoCloseable {
       }
       CacheKey scanKey = createKey(getKind(direction), key, length);
       table.touch(scanKey);
-      byte[] encoded = table.get(scanKey, table.getVersion(scanKey));
-      byte[] updated =
-          encoded == null ? null : CachedScan.applyWrite(encoded, length, direction, key, value);
-      if (updated != null) {
-        table.put(scanKey, updated);
-      }
+      int limit = scanLimits[getMaskIndex(direction, key)];
+      scanUpdater.applyWrite(
+          table, scanKey, direction, value, limit == 0 ? MAX_SCAN_ENTRY_COUNT : limit);
     }
   }
 
@@ -317,6 +338,10 @@ public final class RowCache implements StoreReader, AutoCloseable {
 
   private static int getKeySpaceIndex(Bytes key) {
     return key.get(KEY_SPACE_END - 1) & 0xFF;
+  }
+
+  private static Direction getDirection(int kind) {
+    return DIRECTIONS.get(kind - POINT_KIND - 1);
   }
 
   static int getKind(Direction direction) {

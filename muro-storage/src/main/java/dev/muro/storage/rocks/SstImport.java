@@ -82,7 +82,8 @@ final class SstImport implements RangeImport {
         () -> {
           for (Path path : TransferFiles.listSorted(transferDirectory)) {
             if (store.get(encodeIntentKey(path)) != null) {
-              store.ingestFiles(TransferFiles.listSorted(path));
+              // Nothing is cached yet.
+              store.ingestFiles(TransferFiles.listSorted(path), List.of());
             } else if (String.valueOf(path.getFileName()).startsWith(DIRECTORY_PREFIX)) {
               continue;
             }
@@ -235,7 +236,8 @@ final class SstImport implements RangeImport {
   @Override
   public void commit(List<Span> clearedRanges) {
     writeIntent(clearedRanges);
-    store.runNative("import", () -> store.ingestFiles(TransferFiles.listSorted(directory)));
+    store.runNative(
+        "import", () -> store.ingestFiles(TransferFiles.listSorted(directory), clearedRanges));
     intentWritten = false;
     discard();
   }

@@ -75,6 +75,28 @@ final class RowCacheTest {
   }
 
   @Test
+  void rowsOutliveOtherRangesDeletionsAndUpdatesOfAHotScan() {
+    try (Store store = RocksStore.open(directory);
+        RowCache cache = new RowCache(countReads(store), 0)) {
+      cache.get(createKey(7));
+      cache.get(createKey(9));
+      scanPrefix(cache, createKey(5), Direction.REVERSE, 10);
+
+      for (int step = 0; step < 2000; step++) {
+        WriteBatch batch = store.createBatch();
+        batch.deleteRange(Span.ofPrefix(createKey(8)));
+        batch.put(createKey(5, step >> 8, step & 0xFF), Bytes.wrap(new byte[20 + step % 7]));
+        cache.recordWrite(batch);
+      }
+
+      cache.get(createKey(7));
+      cache.get(createKey(9));
+      assertThat(scanPrefix(cache, createKey(5), Direction.REVERSE, 10)).hasSize(20);
+      assertThat(storeReadCount).isEqualTo(3);
+    }
+  }
+
+  @Test
   void scanThatOverlapsAWriteIsNotCached() {
     try (Store store = RocksStore.open(directory)) {
       try (StoreIterator iterator =
@@ -164,7 +186,7 @@ final class RowCacheTest {
 
   private static void writeRandomBatch(Store store, SplittableRandom random) {
     WriteBatch batch = store.createBatch();
-    if (random.nextInt(500) == 0) {
+    if (random.nextInt(50) == 0) {
       batch.deleteRange(Span.ofPrefix(generateKey(random)));
     }
     for (int count = random.nextInt(4); count >= 0; count--) {
