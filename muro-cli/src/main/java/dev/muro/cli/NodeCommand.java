@@ -1,6 +1,7 @@
 package dev.muro.cli;
 
 import dev.muro.cli.cluster.JvmOptions;
+import dev.muro.common.MemoryPages;
 import dev.muro.common.PriorityGovernor;
 import dev.muro.server.MuroNode;
 import dev.muro.server.NodeConfig;
@@ -28,6 +29,7 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    MemoryPages.populateHeap();
     MuroNode node = MuroNode.start(NodeConfig.read(configFile), ProcessRestarter.prepareRestart());
     if (!Boolean.getBoolean(JvmOptions.SHARED_CORES_PROPERTY) && !PriorityGovernor.start()) {
       LoggerFactory.getLogger(NodeCommand.class)

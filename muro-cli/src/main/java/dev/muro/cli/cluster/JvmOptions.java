@@ -37,9 +37,9 @@ public final class JvmOptions {
           // The performance counters are a mapped file, whose writeback can stall a safepoint.
           "-XX:+PerfDisableSharedMem");
 
-  /** A teller's thread would pay for the first touch of each page. See journal/tail-latency.md. */
+  /** Collections are seconds apart, so what survives one of them is long-lived. */
   private static final List<String> CONCURRENT_COLLECTOR =
-      List.of("-XX:+UseZGC", "-XX:+AlwaysPreTouch", "-Xlog:pagesize=off");
+      List.of("-XX:+UseZGC", "-Xlog:pagesize=off");
 
   /**
    * Under a backlog G1 would shrink the young generation and collect many times a second.

@@ -1,6 +1,7 @@
 package dev.muro.storage.cache;
 
 import dev.muro.common.CLibrary;
+import dev.muro.common.MemoryPages;
 import dev.muro.common.ThreadClass;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -15,9 +16,7 @@ final class CacheMemory {
   /** The smallest caches, as of simulated nodes, are on the heap and need not be closed. */
   private static final long MAX_HEAP_BYTES = 256 << 10;
 
-  private static final int ADVISE_HUGE_PAGES = 14;
-  private static final int ADVISE_POPULATE_WRITE = 23;
-  private static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
+  
 
   private CacheMemory() {}
 
@@ -32,9 +31,7 @@ final class CacheMemory {
       throw new OutOfMemoryError("cannot allocate " + sizeBytes + " bytes for the row cache");
     }
     long aligned = Math.ceilDiv(address, HUGE_PAGE_BYTES) * HUGE_PAGE_BYTES;
-    if (IS_LINUX) {
-      CLibrary.callFunction("madvise", aligned, sizeBytes, ADVISE_HUGE_PAGES);
-    }
+    MemoryPages.requestHugePages(aligned, sizeBytes);
     return MemorySegment.ofAddress(aligned)
         .reinterpret(sizeBytes, arena, _ -> CLibrary.callFunction("free", address));
   }
@@ -43,14 +40,6 @@ final class CacheMemory {
    * Makes {@code pages} resident in the background, since a huge page's fault takes milliseconds.
    */
   static void populatePages(MemorySegment pages) {
-    if (IS_LINUX) {
-      ThreadClass.BACKGROUND
-          .createFactory("cache-pages-")
-          .newThread(
-              () ->
-                  CLibrary.callFunction(
-                      "madvise", pages.address(), pages.byteSize(), ADVISE_POPULATE_WRITE))
-          .start();
-    }
+    ThreadClass.BACKGROUND.createFactory("cache-pages-").newThread(() -> MemoryPages.populatePages(pages.address(), pages.byteSize())).start();
   }
 }
