@@ -153,6 +153,22 @@ final class TlsConnection implements ClientConnection {
   }
 
   @Override
+  public void serveInput(Runnable handler) {
+    Runnable drainer =
+        () -> {
+          while (plaintext.hasRemaining() || ciphertext.hasRemaining()) {
+            handler.run();
+          }
+        };
+    drainer.run();
+    socket.serveInput(
+        () -> {
+          handler.run();
+          drainer.run();
+        });
+  }
+
+  @Override
   public void setDisconnectListener(Runnable listener) {
     socket.setDisconnectListener(listener);
   }

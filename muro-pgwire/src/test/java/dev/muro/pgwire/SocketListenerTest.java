@@ -93,15 +93,12 @@ final class SocketListenerTest {
   private void echo(ClientConnection connection) {
     byte[] buffer = new byte[16];
     try {
-      while (true) {
-        connection.write(buffer, connection.read(buffer, 0, 16, ClientConnection.NO_TIMEOUT));
+      connection.serveInput(() -> { connection.write(buffer, connection.read(buffer, 0, 16, ClientConnection.NO_TIMEOUT));
         while (buffer[0] == SPIN && spinning) {
           Thread.onSpinWait();
         }
         if (buffer[0] == SLEEP) {
-          LockSupport.parkNanos(1_000_000);
-        }
-      }
+          LockSupport.parkNanos(1_000_000); } });
     } catch (ConnectionClosedException _) {
       // The client has disconnected.
     }

@@ -16,6 +16,6 @@ public enum Timing {
   ADMISSION_WAIT,
   /** The lateness of a periodic timer on the node loop. */
   NODE_LOOP_DELAY,
-  /** The time from a session's wake-up until it runs. */
+  /** The time from a session's wake-up until it runs, for a sample of them. */
   SESSION_LOOP_DELAY
 }

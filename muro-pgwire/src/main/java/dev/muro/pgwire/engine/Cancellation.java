@@ -4,10 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.MuroException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The thread-safe signal that stops a session's running statement. Threads are not interrupted. */
-public final class Cancellation {
+public final class Cancellation implements BooleanSupplier {
   private record Signal(@Nullable MuroException cause, boolean permanent) {
     static final Signal CLEAR = new Signal(null, false);
   }
@@ -15,7 +16,12 @@ public final class Cancellation {
   private final AtomicReference<Signal> signal = new AtomicReference<>(Signal.CLEAR);
   private volatile @Nullable Runnable listener;
 
-  public boolean isCancelled() {
+  @Override
+  public boolean getAsBoolean() {
+ return isCancelled();
+ }
+
+ public boolean isCancelled() {
     return getCause() != null;
   }
 
@@ -70,6 +76,6 @@ public final class Cancellation {
   /** Clears the listener, and the signal unless it is permanent. */
   public void reset() {
     listener = null;
-    signal.updateAndGet(current -> current.permanent() ? current : Signal.CLEAR);
+ if (getCause() != null) { signal.updateAndGet(current -> current.permanent() ? current : Signal.CLEAR); }
   }
 }

@@ -8,7 +8,9 @@ import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,8 @@ final class ChannelConnection implements ClientConnection {
 
   private final SocketChannel channel;
   private final ChannelInput input;
+  private final SessionWorkers workers;
+  private final RunTimeDebt debt;
   private final SessionLoop loop;
   private final SelectionKey key;
 
@@ -50,9 +54,14 @@ final class ChannelConnection implements ClientConnection {
   private volatile Runnable disconnectListener = () -> {};
   private boolean mayHaveInput;
 
-  ChannelConnection(SocketChannel channel, SessionLoop loop) throws IOException {
+  /** Set while no thread serves the connection. Whoever takes it queues it. */
+  private final AtomicReference<@Nullable Runnable> workerStarter = new AtomicReference<>();
+
+  ChannelConnection(SocketChannel channel, SessionWorkers workers, RunTimeDebt debt) throws IOException {
     this.channel = channel;
-    this.loop = loop;
+    this.workers = workers;
+ this.debt = debt;
+ this.loop = workers.getLoop();
     channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
     channel.setOption(StandardSocketOptions.SO_KEEPALIVE, true);
     channel.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
@@ -107,6 +116,59 @@ final class ChannelConnection implements ClientConnection {
   }
 
   @Override
+  public void serveInput(Runnable handler) {
+    InputJob job = new InputJob(handler);
+    job.awaitInput();
+    Throwable failure = job.failure.join();
+    if (failure instanceof Error error) {
+      throw error;
+    }
+    throw (RuntimeException) failure;
+  }
+
+  /** Runs the handler of {@link #serveInput} once, on a worker. */
+  private final class InputJob implements Runnable {
+    private final Runnable handler;
+    private final Runnable starter = () -> workers.startJob(debt, this);
+    private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+
+    InputJob(Runnable handler) {
+      this.handler = handler;
+    }
+
+    @Override
+    public void run() {
+      try {
+        mayHaveInput = true;
+        handler.run();
+      } catch (RuntimeException | Error e) {
+        failure.complete(e);
+        return;
+      }
+      awaitInput();
+    }
+
+    /** Arranges the next run, which may begin before this returns. */
+    void awaitInput() {
+      boolean isReadable = mayHaveInput;
+      requestInterest(SelectionKey.OP_READ);
+      workerStarter.set(starter);
+      // Tested after the starter is set, since the loop may be reading ahead or closing.
+      if (isReadable || closed || input.hasBufferedResult()) {
+        startWorkerIfIdle();
+      }
+    }
+  }
+
+  private boolean startWorkerIfIdle() {
+    Runnable starter = workerStarter.getAndSet(null);
+    if (starter != null) {
+      workers.submitTask(debt, starter);
+    }
+    return starter != null;
+  }
+
+  @Override
   public InetAddress getClientAddress() {
     return channel.socket().getInetAddress();
   }
@@ -149,6 +211,7 @@ final class ChannelConnection implements ClientConnection {
       LOGGER.debug("Closing the connection {} failed", channel, exception);
     }
     LockSupport.unpark(waiter);
+    startWorkerIfIdle();
   }
 
   /** Synchronized, because a carrier that the standby replaced may still be running this. */
@@ -198,9 +261,13 @@ final class ChannelConnection implements ClientConnection {
 
   /** Readiness that nobody waits for would be reported by every poll, unless it is consumed. */
   private void handleReadiness() {
-    if (waiter == null) {
+    if (startWorkerIfIdle()) {
+ return;
+ }
+ if (waiter == null) {
       pollDisconnect();
       registerInterest(input.canReadAhead() ? SelectionKey.OP_READ : 0);
+      startWorkerIfIdle();
     }
     // Read again: a thread that began to wait meanwhile may have seen the old interest.
     Thread thread = waiter;

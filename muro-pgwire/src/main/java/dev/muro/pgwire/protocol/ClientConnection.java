@@ -26,6 +26,12 @@ public interface ClientConnection {
    */
   void write(byte[] source, int length);
 
+  /**
+   * Calls {@code handler} whenever input may have arrived, until it throws, and rethrows that. The
+   * calls can be on different threads, one at a time.
+   */
+  void serveInput(Runnable handler);
+
   /** Sets the action for a client that disconnects while no read waits. It must not block. */
   void setDisconnectListener(Runnable listener);
 

@@ -92,6 +92,22 @@ public final class MessageReader {
     return message;
   }
 
+  /** As {@link ClientConnection#serveInput}, for a handler that reads from this reader. */
+  public void serveMessages(Runnable handler) {
+    drainBuffer(handler);
+    connection.serveInput(
+        () -> {
+          handler.run();
+          drainBuffer(handler);
+        });
+  }
+
+  private void drainBuffer(Runnable handler) {
+    while (hasBufferedBytes() || refusedMessage != null) {
+      handler.run();
+    }
+  }
+
   public boolean hasBufferedBytes() {
     return position < limit;
   }

@@ -18,11 +18,12 @@ import dev.muro.sql.ast.Statement;
 import dev.muro.types.SqlType;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Serves the queries of one authenticated client, batch by batch, on the calling thread. */
+/** Serves the queries of one authenticated client, batch by batch. */
 public final class Session {
   private static final Logger LOGGER = LoggerFactory.getLogger(Session.class);
   private static final Object[] NO_PARAMETERS = new Object[0];
@@ -35,6 +36,7 @@ public final class Session {
   private final MessageWriter writer;
   private final Batch batch;
   private final SessionObjects objects = new SessionObjects();
+  private final LongSupplier retainedSize = objects::compactStatements;
   private final TransactionController transactions;
   private final PortalExecutor executor;
 
@@ -82,14 +84,7 @@ public final class Session {
     try {
       writeReadyForQuery();
       writer.flush();
-      while (true) {
-        awaitBatch();
-        batch.readSteps();
-        engine.startBatch(executor.getCancellation());
-        executor.getCancellation().reset();
-        runBatch();
-        reader.getMemory().endBatch(objects::compactStatements);
-      }
+      reader.serveMessages(this::serveTransaction);
     } catch (ConnectionClosedException closed) {
       throwIfTerminated();
       throw closed;
@@ -97,6 +92,18 @@ public final class Session {
       executor.endStatement();
       transactions.abort();
     }
+  }
+
+  /** Runs batches until no transaction is open, so that a transaction stays on one thread. */
+  private void serveTransaction() {
+    do {
+      awaitBatch();
+      batch.readSteps();
+      engine.startBatch(executor.getCancellation());
+      executor.getCancellation().reset();
+      runBatch();
+      reader.getMemory().endBatch(retainedSize);
+    } while (transactions.hasEngineTransaction() || transactions.getState().status() != SessionState.Status.NO_BLOCK);
   }
 
   private void throwIfTerminated() {

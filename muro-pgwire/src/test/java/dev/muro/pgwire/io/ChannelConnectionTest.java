@@ -3,6 +3,8 @@ package dev.muro.pgwire.io;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.pgwire.protocol.ConnectionClosedException;
+import dev.muro.common.resource.Metrics;
+import java.util.concurrent.ForkJoinPool;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -11,6 +13,7 @@ import java.nio.channels.Pipe;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -24,7 +27,7 @@ final class ChannelConnectionTest {
   @Test
   void lateRegistrationForReadingDoesNotBlockALaterWrite() throws Exception {
     Pipe pipe = Pipe.open();
-    try (SessionLoop loop = new SessionLoop();
+    try (SessionWorkers workers = new SessionWorkers(ForkJoinPool.commonPool(), Metrics.NONE);
         Pipe.SourceChannel source = pipe.source();
         Pipe.SinkChannel sink = pipe.sink();
         ServerSocketChannel server =
@@ -33,7 +36,8 @@ final class ChannelConnectionTest {
         Socket client =
             new Socket(InetAddress.getLoopbackAddress(), server.socket().getLocalPort());
         SocketChannel channel = server.accept()) {
-      ChannelConnection connection = new ChannelConnection(channel, loop);
+      SessionLoop loop = workers.getLoop();
+      ChannelConnection connection = new ChannelConnection(channel, workers, new RunTimeDebt());
       CompletableFuture<Void> loopBlocked = new CompletableFuture<>();
       CompletableFuture<Void> loopReleased = new CompletableFuture<>();
       SelectionKey pipeKey =

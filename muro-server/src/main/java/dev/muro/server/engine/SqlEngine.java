@@ -68,7 +68,7 @@ public final class SqlEngine implements Engine {
 
   @Override
   public void startBatch(Cancellation cancellation) {
-    services.client().startStatement(cancellation::isCancelled);
+    services.client().startStatement(cancellation);
   }
 
   @Override

@@ -81,9 +81,9 @@ public final class Gateway implements KvClient {
   @Override
   public void startStatement(BooleanSupplier isCancelled) {
     StatementDeadline deadline = sessionDeadlines.get();
-    if (deadline == null) {
-      deadline = new StatementDeadline();
-      sessionDeadlines.set(deadline);
+    if (deadline == null || !deadline.hasCancellation(isCancelled)) {
+ deadline = new StatementDeadline();
+ sessionDeadlines.set(deadline);
     }
     deadline.startStatement(context.node().getMonotonicNanos(), isCancelled);
   }

@@ -37,6 +37,11 @@ public final class StatementDeadline {
     cancelled = isCancelled;
   }
 
+  /** Returns whether the last statement was started with {@code isCancelled}. Thread-safe. */
+  public boolean hasCancellation(BooleanSupplier isCancelled) {
+    return cancelled.equals(isCancelled);
+  }
+
   boolean isCancelled() {
     return cancelled.getAsBoolean();
   }

@@ -1,0 +1,117 @@
+package dev.muro.pgwire.io;
+
+import dev.muro.common.resource.Metrics;
+import dev.muro.common.resource.Timing;
+import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The virtual threads that serve the requests of one loop's idle sessions. The most recently used
+ * one takes the next request, so its stack is in the processor's cache however many sessions there
+ * are. A session uses at most one, so the limit on connections bounds their number. Thread-safe.
+ */
+final class SessionWorkers implements AutoCloseable {
+  private static final int MAX_IDLE_COUNT = 256;
+
+  /** The queueing delay of one task in this many is measured. */
+  private static final int DELAY_SAMPLING_INTERVAL = 8;
+
+  private final SessionLoop loop = new SessionLoop();
+  private final Executor pool;
+  private final Metrics metrics;
+  private final Deque<Worker> idleWorkers = new ConcurrentLinkedDeque<>();
+  private final AtomicInteger idleCount = new AtomicInteger();
+  private volatile boolean closed;
+
+  SessionWorkers(Executor pool, Metrics metrics) {
+    this.pool = pool;
+    this.metrics = metrics;
+  }
+
+  SessionLoop getLoop() {
+    return loop;
+  }
+
+  /** Queues {@code task} on the loop, or on the pool if {@code debt} would delay the loop. */
+  void submitTask(RunTimeDebt debt, Runnable task) {
+    Runnable queued =
+        ThreadLocalRandom.current().nextInt(DELAY_SAMPLING_INTERVAL) == 0
+            ? measureDelay(task)
+            : task;
+    if (debt.isAboveLimit() || closed) {
+      pool.execute(queued);
+    } else {
+      loop.submitTask(queued);
+    }
+  }
+
+  private Runnable measureDelay(Runnable task) {
+    long submittedNanos = System.nanoTime();
+    return () -> {
+      metrics.recordDuration(Timing.SESSION_LOOP_DELAY, System.nanoTime() - submittedNanos);
+      task.run();
+    };
+  }
+
+  /**
+   * Runs {@code job} on a worker, which the calling platform thread carries until it first waits.
+   * The job must not throw.
+   */
+  void startJob(RunTimeDebt debt, Runnable job) {
+    Worker worker = idleWorkers.pollFirst();
+    if (worker == null) {
+      new Worker(debt, job).startThread();
+    } else {
+      idleCount.decrementAndGet();
+      worker.scheduler.setDebt(debt);
+      worker.job = job;
+      worker.scheduler.resumeOnCaller();
+    }
+  }
+
+  /** Ends the loop and the workers. Call it after the last session has ended. */
+  @Override
+  public void close() {
+    closed = true;
+    idleWorkers.forEach(worker -> worker.scheduler.resumeOnCaller());
+    loop.submitTask(loop::close);
+  }
+
+  private final class Worker {
+    private final SessionScheduler scheduler;
+
+    /** Null while the worker is idle. */
+    private volatile @Nullable Runnable job;
+
+    Worker(RunTimeDebt debt, Runnable firstJob) {
+      scheduler = new SessionScheduler(SessionWorkers.this, pool, debt);
+      job = firstJob;
+    }
+
+    void startThread() {
+      scheduler.startThread("sql-worker", this::runJobs);
+    }
+
+    private void runJobs() {
+      while (!closed) {
+        Runnable current = job;
+        if (current == null) {
+          LockSupport.park();
+          continue;
+        }
+        current.run();
+        job = null;
+        if (idleCount.get() >= MAX_IDLE_COUNT) {
+          return;
+        }
+        idleCount.incrementAndGet();
+        idleWorkers.addFirst(this);
+      }
+    }
+  }
+}
