@@ -44,6 +44,12 @@ public record IndexDescriptor(
    */
   static final int FIRST_EXPRESSION_COLUMN = -2;
 
+  /** Copies the lists that every statement reads, since a decoded list has more indirections. */
+  public IndexDescriptor {
+    columns = List.copyOf(columns);
+    descending = List.copyOf(descending);
+  }
+
   /** Where an index is stored. */
   public enum Kind {
     /** Holds the rows. */

@@ -2,9 +2,9 @@ package dev.muro.catalog;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
-import dev.muro.common.BytesWriter;
 import dev.muro.common.Span;
 import dev.muro.types.KeyCodec;
+import java.nio.ByteBuffer;
 
 /** A storage key is a four-byte key space identifier followed by a suffix of encoded values. */
 public final class StorageKeys {
@@ -17,10 +17,10 @@ public final class StorageKeys {
 
   /** Returns the key of {@code suffix} in the key space {@code keySpaceId}. */
   public static Bytes createKey(int keySpaceId, Bytes suffix) {
-    return new BytesWriter(KEY_SPACE_BYTES + suffix.length())
-        .writeInt(keySpaceId)
-        .writeRaw(suffix)
-        .toBytes();
+    byte[] key = new byte[KEY_SPACE_BYTES + suffix.length()];
+    ByteBuffer.wrap(key).putInt(keySpaceId);
+    System.arraycopy(suffix.unwrap(), 0, key, KEY_SPACE_BYTES, suffix.length());
+    return Bytes.wrap(key);
   }
 
   /** Returns the key space of {@code key}. */

@@ -39,6 +39,14 @@ public record TableDescriptor(
     TableLayout layout,
     @Nullable Shadow shadow) {
 
+  /** Copies the lists that every statement reads, since a decoded list has more indirections. */
+  public TableDescriptor {
+    columns = List.copyOf(columns);
+    primaryKey = List.copyOf(primaryKey);
+    indexes = List.copyOf(indexes);
+    checks = List.copyOf(checks);
+  }
+
   public IndexDescriptor getClusteredIndex() {
     return indexes.getFirst();
   }

@@ -1,9 +1,15 @@
 package dev.muro.common;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** Builds a byte string. Fixed-width numbers are big-endian. */
 public final class BytesWriter {
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+
   private byte[] buffer;
   private int size;
 
@@ -26,7 +32,10 @@ public final class BytesWriter {
   }
 
   public BytesWriter writeInt(int value) {
-    return writeByte(value >>> 24).writeByte(value >>> 16).writeByte(value >>> 8).writeByte(value);
+    reserveCapacity(Integer.BYTES);
+    INT.set(buffer, size, value);
+    size += Integer.BYTES;
+    return this;
   }
 
   public BytesWriter writeLong(long value) {

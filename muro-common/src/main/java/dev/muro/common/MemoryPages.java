@@ -44,7 +44,7 @@ public final class MemoryPages {
     while (mapping.find()) {
       long address = Long.parseLong(mapping.group(1), 16);
       long sizeBytes = Long.parseLong(mapping.group(2), 16) - address;
-      if (!Boolean.getBoolean("nohuge")) adviseRange(address, sizeBytes, ADVISE_COLLAPSE);
+      adviseRange(address, sizeBytes, ADVISE_COLLAPSE);
       populatePages(address, sizeBytes);
     }
   }

@@ -1,9 +1,7 @@
 package dev.muro.exec;
 
 import dev.muro.exec.operator.Operator;
-import dev.muro.exec.operator.RowBatch;
 import dev.muro.exec.operator.RowIterator;
-import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +16,11 @@ public final class ResultCursor implements AutoCloseable {
 
   /** Creates a cursor over {@code rows} that runs {@code release} once when it is closed. */
   public ResultCursor(Operator rows, long affectedRowCount, Runnable release) {
-    this.rows = new RowIterator(rows);
+    this(new RowIterator(rows), affectedRowCount, release);
+  }
+
+  private ResultCursor(RowIterator rows, long affectedRowCount, Runnable release) {
+    this.rows = rows;
     this.affectedRowCount = affectedRowCount;
     this.release = release;
   }
@@ -26,9 +28,7 @@ public final class ResultCursor implements AutoCloseable {
   /** Returns a cursor over {@code rows}. */
   public static ResultCursor ofRows(
       List<@Nullable Object[]> rows, long affectedRowCount, Runnable release) {
-    Iterator<RowBatch> batches = List.of(new RowBatch(rows)).iterator();
-    return new ResultCursor(
-        () -> batches.hasNext() ? batches.next() : null, affectedRowCount, release);
+    return new ResultCursor(RowIterator.ofRows(rows), affectedRowCount, release);
   }
 
   /** Blocks for the next row, or returns null. The end of the rows and a failure close it. */

@@ -93,12 +93,16 @@ final class SocketListenerTest {
   private void echo(ClientConnection connection) {
     byte[] buffer = new byte[16];
     try {
-      connection.serveInput(() -> { connection.write(buffer, connection.read(buffer, 0, 16, ClientConnection.NO_TIMEOUT));
-        while (buffer[0] == SPIN && spinning) {
-          Thread.onSpinWait();
-        }
-        if (buffer[0] == SLEEP) {
-          LockSupport.parkNanos(1_000_000); } });
+      connection.serveInput(
+          () -> {
+            connection.write(buffer, connection.read(buffer, 0, 16, ClientConnection.NO_TIMEOUT));
+            while (buffer[0] == SPIN && spinning) {
+              Thread.onSpinWait();
+            }
+            if (buffer[0] == SLEEP) {
+              LockSupport.parkNanos(1_000_000);
+            }
+          });
     } catch (ConnectionClosedException _) {
       // The client has disconnected.
     }

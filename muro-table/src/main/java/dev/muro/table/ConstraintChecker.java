@@ -184,9 +184,13 @@ final class ConstraintChecker {
   }
 
   static List<List<Object>> selectKeys(List<@Nullable Object[]> rows, List<Integer> columns) {
-    return rows.stream()
-        .map(row -> IndexKeys.selectValues(row, columns))
-        .filter(values -> !values.contains(null))
-        .toList();
+    List<List<Object>> keys = new ArrayList<>(rows.size());
+    for (@Nullable Object[] row : rows) {
+      List<Object> values = IndexKeys.selectValues(row, columns);
+      if (!values.contains(null)) {
+        keys.add(values);
+      }
+    }
+    return keys;
   }
 }

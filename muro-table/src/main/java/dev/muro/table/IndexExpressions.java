@@ -5,8 +5,7 @@ import dev.muro.types.EvaluationContext;
 import dev.muro.types.expr.Evaluator;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.ExpressionCompiler;
-import java.util.ArrayList;
-import java.util.Iterator;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -32,15 +31,17 @@ final class IndexExpressions {
   }
 
   static List<@Nullable Object> computeKey(IndexDescriptor index, @Nullable Object[] row) {
-    List<@Nullable Object> values = new ArrayList<>(index.columns().size());
-    Iterator<Expression> expressions = index.expressions().iterator();
-    for (int column : index.columns()) {
-      values.add(
+    @Nullable Object[] values = new Object[index.columns().size()];
+    int expressionIndex = 0;
+    for (int position = 0; position < values.length; position++) {
+      int column = index.columns().get(position);
+      values[position] =
           column >= 0
               ? row[column]
-              : getEvaluator(expressions.next()).evaluate(row, EvaluationContext.EMPTY));
+              : getEvaluator(index.expressions().get(expressionIndex++))
+                  .evaluate(row, EvaluationContext.EMPTY);
     }
-    return values;
+    return Arrays.asList(values);
   }
 
   private static Evaluator getEvaluator(Expression expression) {

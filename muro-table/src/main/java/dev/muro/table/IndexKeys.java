@@ -15,11 +15,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes the keys and spans of indexes. */
 final class IndexKeys {
+  private static final int TYPICAL_KEY_BYTES = 36;
+
   private IndexKeys() {}
 
   /** Returns the key prefix of {@code values}, the leading columns of {@code index}. */
   static Bytes encodePrefix(IndexDescriptor index, Bytes parentSuffix, List<?> values) {
-    BytesWriter writer = new BytesWriter().writeInt(index.keySpaceId());
+    BytesWriter writer = new BytesWriter(TYPICAL_KEY_BYTES).writeInt(index.keySpaceId());
     if (index.requiredEqualityColumns() > 0) {
       writer.writeRaw(parentSuffix);
     }

@@ -240,7 +240,9 @@ public final class TableWriter {
       // This share-locks the values of the referenced rows too, and so waits for their updates.
       return checker.resolveReferences(table, key, rows);
     }
-    return predictedKeys.stream().map(StorageKeys::getSuffix).toList();
+    List<Bytes> suffixes = new ArrayList<>(predictedKeys);
+    suffixes.replaceAll(StorageKeys::getSuffix);
+    return suffixes;
   }
 
   /** Returns the probable keys of the referenced rows, or null unless all are predicted. */
@@ -278,6 +280,32 @@ public final class TableWriter {
 
   private void replaceEntries(
       TableDescriptor table, List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows) {
+    if (oldRows.isEmpty() && newRows.size() == 1 && defersChecks() && !table.isBeingRewritten()) {
+      insertEntries(table, newRows.getFirst());
+    } else {
+      replaceIndexEntries(table, oldRows, newRows);
+    }
+    if (table.layout().isFragmented()) {
+      replaceParts(table, oldRows, newRows);
+    }
+  }
+
+  /** The entries of one new row can collide only with stored ones, which the commit checks. */
+  private void insertEntries(TableDescriptor table, @Nullable Object[] row) {
+    for (IndexDescriptor index : table.indexes()) {
+      if (IndexExpressions.hasEntry(index, row)) {
+        KeyValue entry = RowEncoder.encodeEntry(table, index, row);
+        if (index.unique()) {
+          transaction.putIfAbsent(entry.key(), entry.value());
+        } else {
+          transaction.putAbsent(entry.key(), entry.value());
+        }
+      }
+    }
+  }
+
+  private void replaceIndexEntries(
+      TableDescriptor table, List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows) {
     Map<Bytes, Bytes> newUniqueEntries = new LinkedHashMap<>();
     for (IndexDescriptor index : table.indexes()) {
       Map<Bytes, Bytes> oldEntries = encodeEntries(table, index, oldRows);
@@ -295,9 +323,6 @@ public final class TableWriter {
       oldEntries.keySet().forEach(transaction::delete);
     }
     putUniqueEntries(newUniqueEntries);
-    if (table.layout().isFragmented()) {
-      replaceParts(table, oldRows, newRows);
-    }
   }
 
   /** Writes only the parts that change. A group that was not loaded is NULL in both rows. */

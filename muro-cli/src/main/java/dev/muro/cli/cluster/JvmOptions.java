@@ -37,7 +37,6 @@ public final class JvmOptions {
           // The performance counters are a mapped file, whose writeback can stall a safepoint.
           "-XX:+PerfDisableSharedMem");
 
-  /** Collections are seconds apart, so what survives one of them is long-lived. */
   private static final List<String> CONCURRENT_COLLECTOR =
       List.of("-XX:+UseZGC", "-Xlog:pagesize=off");
 

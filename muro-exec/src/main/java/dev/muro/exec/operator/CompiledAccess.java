@@ -38,7 +38,7 @@ final class CompiledAccess {
       return List.of();
     }
     List<IndexRange> ranges = new ArrayList<>(keys.size());
-    Set<Object> seenKeys = new HashSet<>();
+    Set<Object> seenKeys = keys.size() == 1 && arrayKeyIndex < 0 ? Set.of() : new HashSet<>();
     for (RowProjector key : keys) {
       @Nullable Object[] values = key.project(row, context);
       if (Rows.containsNull(values)) {

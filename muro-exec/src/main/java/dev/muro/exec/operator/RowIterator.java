@@ -5,13 +5,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads an operator row by row. */
 public final class RowIterator {
+  private static final RowBatch NO_ROWS = new RowBatch();
+
   private final Operator input;
-  private RowBatch batch = new RowBatch(List.of());
+  private RowBatch batch = NO_ROWS;
   private int position;
 
   /** Creates an iterator that has read nothing yet. */
   public RowIterator(Operator input) {
     this.input = input;
+  }
+
+  /** Returns an iterator over {@code rows}. */
+  public static RowIterator ofRows(List<@Nullable Object[]> rows) {
+    RowIterator iterator = new RowIterator(() -> null);
+    iterator.batch = new RowBatch(rows);
+    return iterator;
   }
 
   /** Returns whether a row remains; blocks for the next batch if necessary. */

@@ -18,10 +18,10 @@ public final class Cancellation implements BooleanSupplier {
 
   @Override
   public boolean getAsBoolean() {
- return isCancelled();
- }
+    return isCancelled();
+  }
 
- public boolean isCancelled() {
+  public boolean isCancelled() {
     return getCause() != null;
   }
 
@@ -76,6 +76,8 @@ public final class Cancellation implements BooleanSupplier {
   /** Clears the listener, and the signal unless it is permanent. */
   public void reset() {
     listener = null;
- if (getCause() != null) { signal.updateAndGet(current -> current.permanent() ? current : Signal.CLEAR); }
+    if (getCause() != null) {
+      signal.updateAndGet(current -> current.permanent() ? current : Signal.CLEAR);
+    }
   }
 }

@@ -57,11 +57,12 @@ final class ChannelConnection implements ClientConnection {
   /** Set while no thread serves the connection. Whoever takes it queues it. */
   private final AtomicReference<@Nullable Runnable> workerStarter = new AtomicReference<>();
 
-  ChannelConnection(SocketChannel channel, SessionWorkers workers, RunTimeDebt debt) throws IOException {
+  ChannelConnection(SocketChannel channel, SessionWorkers workers, RunTimeDebt debt)
+      throws IOException {
     this.channel = channel;
     this.workers = workers;
- this.debt = debt;
- this.loop = workers.getLoop();
+    this.debt = debt;
+    this.loop = workers.getLoop();
     channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
     channel.setOption(StandardSocketOptions.SO_KEEPALIVE, true);
     channel.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
@@ -129,11 +130,12 @@ final class ChannelConnection implements ClientConnection {
   /** Runs the handler of {@link #serveInput} once, on a worker. */
   private final class InputJob implements Runnable {
     private final Runnable handler;
-    private final Runnable starter = () -> workers.startJob(debt, this);
+    private final Runnable starter;
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
 
     InputJob(Runnable handler) {
       this.handler = handler;
+      starter = () -> workers.startJob(debt, this);
     }
 
     @Override
@@ -262,9 +264,9 @@ final class ChannelConnection implements ClientConnection {
   /** Readiness that nobody waits for would be reported by every poll, unless it is consumed. */
   private void handleReadiness() {
     if (startWorkerIfIdle()) {
- return;
- }
- if (waiter == null) {
+      return;
+    }
+    if (waiter == null) {
       pollDisconnect();
       registerInterest(input.canReadAhead() ? SelectionKey.OP_READ : 0);
       startWorkerIfIdle();

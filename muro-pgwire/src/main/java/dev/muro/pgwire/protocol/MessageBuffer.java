@@ -12,6 +12,9 @@ final class MessageBuffer {
   static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
   private static final int INITIAL_BYTES = 2048;
   private static final int MAX_RETAINED_BYTES = 32 * 1024;
 
@@ -38,7 +41,15 @@ final class MessageBuffer {
   }
 
   MessageBuffer putShort(int value) {
-    return putByte(value >> Byte.SIZE).putByte(value);
+    return putInteger(value, Short.BYTES);
+  }
+
+  /** Appends the low {@code byteCount} bytes of {@code value}. */
+  MessageBuffer putInteger(long value, int byteCount) {
+    reserveSpace(Long.BYTES);
+    LONG.set(bytes, position, value << (Long.SIZE - byteCount * Byte.SIZE));
+    position += byteCount;
+    return this;
   }
 
   MessageBuffer putInt(int value) {

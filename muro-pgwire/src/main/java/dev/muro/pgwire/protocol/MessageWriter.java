@@ -119,6 +119,11 @@ public final class MessageWriter {
       Object value = row[index];
       if (value == null) {
         buffer.putInt(-1);
+      } else if (value instanceof Long integer
+          && formats.isBinary(index)
+          && columns.get(index).type().kind().isInteger()) {
+        int byteCount = columns.get(index).type().kind().getLengthBytes();
+        buffer.putInt(byteCount).putInteger(integer, byteCount);
       } else {
         byte[] bytes =
             formats.isBinary(index)

@@ -3,10 +3,10 @@ package dev.muro.pgwire.session;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A session's prepared statements or portals by name, with an undo log for replays. */
@@ -15,7 +15,11 @@ final class NameTable<T> {
   private final int maxSize;
   private final SqlState undefinedState;
   private final SqlState duplicateState;
-  private final Map<String, T> entries = new HashMap<>();
+  private final Map<String, T> namedEntries = new HashMap<>();
+
+  /** Most clients replace this entry with each statement. */
+  private @Nullable T unnamedEntry;
+
   private final List<Change<T>> undoLog = new ArrayList<>();
   private boolean isRecording;
 
@@ -27,11 +31,11 @@ final class NameTable<T> {
   }
 
   @Nullable T find(String name) {
-    return entries.get(name);
+    return name.isEmpty() ? unnamedEntry : namedEntries.get(name);
   }
 
   T get(String name) {
-    T entry = entries.get(name);
+    T entry = find(name);
     if (entry == null) {
       throw new MuroException(undefinedState, objectName + " \"" + name + "\" does not exist");
     }
@@ -39,35 +43,48 @@ final class NameTable<T> {
   }
 
   List<String> listNames() {
-    return List.copyOf(entries.keySet());
+    List<String> names = new ArrayList<>();
+    visitEntries((name, _) -> names.add(name));
+    return names;
   }
 
-  Collection<T> getEntries() {
-    return entries.values();
+  List<T> listEntries() {
+    List<T> entries = new ArrayList<>();
+    visitEntries((_, entry) -> entries.add(entry));
+    return entries;
+  }
+
+  void visitEntries(BiConsumer<String, T> visitor) {
+    if (unnamedEntry != null) {
+      visitor.accept("", unnamedEntry);
+    }
+    namedEntries.forEach(visitor);
   }
 
   /** Adds an entry. Only the empty name may be in use, and its entry is replaced. */
   void add(String name, T entry) {
-    if (!name.isEmpty() && entries.containsKey(name)) {
+    if (!name.isEmpty() && namedEntries.containsKey(name)) {
       throw new MuroException(duplicateState, objectName + " \"" + name + "\" already exists");
     }
-    if (!name.isEmpty() && entries.size() >= maxSize) {
+    if (!name.isEmpty() && namedEntries.size() >= maxSize) {
       throw new MuroException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a session may have at most " + maxSize + " " + objectName + "s");
     }
-    recordChange(name, entries.put(name, entry));
+    // Sessions use the same names, whose shared copy stays in the processor's cache.
+    recordChange(name, replaceEntry(name.isEmpty() ? name : name.intern(), entry));
   }
 
   void remove(String name) {
-    recordChange(name, entries.remove(name));
+    recordChange(name, replaceEntry(name, null));
   }
 
   void clear() {
     if (isRecording) {
-      entries.forEach(this::recordChange);
+      visitEntries(this::recordChange);
     }
-    entries.clear();
+    unnamedEntry = null;
+    namedEntries.clear();
   }
 
   /** Forgets the undo log, and starts or stops recording changes. */
@@ -79,9 +96,19 @@ final class NameTable<T> {
   /** Restores the entries that existed when recording started. */
   void undoChanges() {
     for (Change<T> change : undoLog.reversed()) {
-      entries.compute(change.name(), (_, _) -> change.previousEntry());
+      replaceEntry(change.name(), change.previousEntry());
     }
     undoLog.clear();
+  }
+
+  /** Returns the previous entry. */
+  private @Nullable T replaceEntry(String name, @Nullable T entry) {
+    if (!name.isEmpty()) {
+      return entry == null ? namedEntries.remove(name) : namedEntries.put(name, entry);
+    }
+    T previous = unnamedEntry;
+    unnamedEntry = entry;
+    return previous;
   }
 
   private void recordChange(String name, @Nullable T previousEntry) {

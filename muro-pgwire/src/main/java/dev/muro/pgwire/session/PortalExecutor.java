@@ -118,15 +118,14 @@ final class PortalExecutor {
     if (!TransactionLookahead.isRowChange(syntax)) {
       transactions.verifyDeferredWrites();
     }
+    Instant transactionTime = transactions.getStartTime();
+    Instant statementTime = services.readClock();
     tracker.recordStatement(
-        transactions.getState(),
-        transactions.getStartTime(),
-        services.readClock(),
-        portal.getStatement().getText());
+        transactions.getState(), transactionTime, statementTime, portal.getStatement().getText());
     timer.startStatement(transactions.getState().settings().getStatementTimeoutMillis());
     String commandTag;
     try {
-      commandTag = runStatement(portal, syntax, maxRowCount, isSimpleQuery);
+      commandTag = runStatement(portal, syntax, statementTime, maxRowCount, isSimpleQuery);
     } finally {
       cancellation.setListener(null);
     }
@@ -144,11 +143,15 @@ final class PortalExecutor {
 
   /** Returns the command tag, or null if the portal is suspended. */
   private @Nullable String runStatement(
-      Portal portal, Statement syntax, int maxRowCount, boolean describesRows) {
+      Portal portal,
+      Statement syntax,
+      Instant statementTime,
+      int maxRowCount,
+      boolean describesRows) {
     List<ResultColumn> columns = portal.getStatement().getResultColumns().orElse(null);
     StatementResult result = portal.getResult();
     if (result == null) {
-      result = startStatement(portal, syntax);
+      result = startStatement(portal, syntax, statementTime);
       portal.replaceResult(result);
     } else if (columns == null) {
       throw new MuroException(
@@ -196,7 +199,7 @@ final class PortalExecutor {
     return rowCount;
   }
 
-  private StatementResult startStatement(Portal portal, Statement syntax) {
+  private StatementResult startStatement(Portal portal, Statement syntax, Instant statementTime) {
     if (syntax instanceof Statement.SessionStatement sessionStatement) {
       return commands.execute(sessionStatement);
     }
@@ -207,7 +210,7 @@ final class PortalExecutor {
     EngineTransaction transaction =
         transactions.getOrBeginTransaction(portal.getStatement(), prepared);
     StatementContext context =
-        new Context(createContext(portal.getParameters(), services.readClock()).attach(functions));
+        new Context(createContext(portal.getParameters(), statementTime).attach(functions));
     if (syntax instanceof Statement.CopyFrom copy) {
       CopySink sink = transaction.beginCopy(prepared, context);
       return StatementResult.ofTag(

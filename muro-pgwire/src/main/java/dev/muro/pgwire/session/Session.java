@@ -103,7 +103,8 @@ public final class Session {
       executor.getCancellation().reset();
       runBatch();
       reader.getMemory().endBatch(retainedSize);
-    } while (transactions.hasEngineTransaction() || transactions.getState().status() != SessionState.Status.NO_BLOCK);
+    } while (transactions.hasEngineTransaction()
+        || transactions.getState().status() != SessionState.Status.NO_BLOCK);
   }
 
   private void throwIfTerminated() {

@@ -26,8 +26,8 @@ final class SessionObjects {
 
   /** Compacts the statements. Returns their estimated heap, with the portals' parameters. */
   long compactStatements() {
-    return statements.getEntries().stream().mapToLong(ClientStatement::compact).sum()
-        + portals.getEntries().stream()
+    return statements.listEntries().stream().mapToLong(ClientStatement::compact).sum()
+        + portals.listEntries().stream()
             .flatMap(portal -> Arrays.stream(portal.getParameters()))
             .mapToLong(Values::estimateHeapBytes)
             .sum();
@@ -53,7 +53,7 @@ final class SessionObjects {
   }
 
   List<Portal> listPortals() {
-    return List.copyOf(portals.getEntries());
+    return portals.listEntries();
   }
 
   void retainPortals(List<Portal> retained) {
@@ -63,9 +63,7 @@ final class SessionObjects {
   }
 
   void removeAllPortals() {
-    for (Portal portal : portals.getEntries()) {
-      portal.replaceResult(null);
-    }
+    portals.visitEntries((_, portal) -> portal.replaceResult(null));
     portals.clear();
   }
 

@@ -2,9 +2,8 @@ package dev.muro.pgwire.io;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.muro.pgwire.protocol.ConnectionClosedException;
 import dev.muro.common.resource.Metrics;
-import java.util.concurrent.ForkJoinPool;
+import dev.muro.pgwire.protocol.ConnectionClosedException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -13,8 +12,8 @@ import java.nio.channels.Pipe;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
-import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 

@@ -16,8 +16,6 @@ final class CacheMemory {
   /** The smallest caches, as of simulated nodes, are on the heap and need not be closed. */
   private static final long MAX_HEAP_BYTES = 256 << 10;
 
-  
-
   private CacheMemory() {}
 
   /** Returns {@code sizeBytes} that are freed with {@code arena}. */
@@ -40,6 +38,9 @@ final class CacheMemory {
    * Makes {@code pages} resident in the background, since a huge page's fault takes milliseconds.
    */
   static void populatePages(MemorySegment pages) {
-    ThreadClass.BACKGROUND.createFactory("cache-pages-").newThread(() -> MemoryPages.populatePages(pages.address(), pages.byteSize())).start();
+    ThreadClass.BACKGROUND
+        .createFactory("cache-pages-")
+        .newThread(() -> MemoryPages.populatePages(pages.address(), pages.byteSize()))
+        .start();
   }
 }

@@ -15,7 +15,8 @@ public interface KvClient {
   /**
    * Starts the deadline for 57P03 of the calling thread's next statement. It covers all
    * transactions and snapshots that the thread begins from its first call on. Without it, each has
-   * its own. Snapshot reads stop waiting once {@code isCancelled} is true. It also identifies the session: what the thread began with another one keeps its deadline.
+   * its own. Snapshot reads stop waiting once {@code isCancelled} is true. It also identifies the
+   * session: what the thread began with another one keeps its deadline.
    */
   default void startStatement(BooleanSupplier isCancelled) {}
 

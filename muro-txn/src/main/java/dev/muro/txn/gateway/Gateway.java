@@ -82,8 +82,8 @@ public final class Gateway implements KvClient {
   public void startStatement(BooleanSupplier isCancelled) {
     StatementDeadline deadline = sessionDeadlines.get();
     if (deadline == null || !deadline.hasCancellation(isCancelled)) {
- deadline = new StatementDeadline();
- sessionDeadlines.set(deadline);
+      deadline = new StatementDeadline();
+      sessionDeadlines.set(deadline);
     }
     deadline.startStatement(context.node().getMonotonicNanos(), isCancelled);
   }

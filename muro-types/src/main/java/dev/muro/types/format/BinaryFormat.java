@@ -36,6 +36,7 @@ public final class BinaryFormat {
   private static final short NUMERIC_NEGATIVE = 0x4000;
   private static final int NUMERIC_BASE = 10_000;
 
+  private static final int GROUPS_PER_LONG = 4;
   private static final char JSONB_VERSION = 1;
 
   private BinaryFormat() {}
@@ -160,30 +161,42 @@ public final class BinaryFormat {
 
   private static byte[] encodeNumeric(BigDecimal value) {
     int weight = Numerics.getWeight(value);
-    // Unlike BigInteger, BigDecimal prints a value that fits a long without long division.
-    String digits = value.abs().scaleByPowerOfTen(value.scale()).toPlainString();
-    int significantCount = digits.length();
-    while (significantCount > 0 && digits.charAt(significantCount - 1) == '0') {
-      significantCount--;
+    // Groups align at the decimal point, and trailing zero groups are omitted.
+    int fractionGroupCount = Math.ceilDiv(value.scale(), Numerics.DIGITS_PER_GROUP);
+    short[] groups =
+        splitGroups(
+            value.scaleByPowerOfTen(fractionGroupCount * Numerics.DIGITS_PER_GROUP),
+            value.signum() == 0 ? 0 : weight + 1 + fractionGroupCount);
+    int groupCount = groups.length;
+    while (groupCount > 0 && groups[groupCount - 1] == 0) {
+      groupCount--;
     }
-    // The leading group is padded with zeros so that groups align at the decimal point.
-    int padding = Math.floorMod(value.scale() - digits.length(), Numerics.DIGITS_PER_GROUP);
-    int groupCount =
-        significantCount == 0
-            ? 0
-            : Math.ceilDiv(padding + significantCount, Numerics.DIGITS_PER_GROUP);
     ByteBuffer buffer = ByteBuffer.allocate(NUMERIC_HEADER_BYTES + groupCount * Short.BYTES);
     buffer.putShort((short) groupCount).putShort((short) weight);
     buffer.putShort(value.signum() < 0 ? NUMERIC_NEGATIVE : 0).putShort((short) value.scale());
-    for (int start = -padding; buffer.hasRemaining(); start += Numerics.DIGITS_PER_GROUP) {
-      int group = 0;
-      for (int index = start; index < start + Numerics.DIGITS_PER_GROUP; index++) {
-        boolean isDigit = index >= 0 && index < significantCount;
-        group = group * 10 + (isDigit ? digits.charAt(index) - '0' : 0);
-      }
-      buffer.putShort((short) group);
+    for (int index = 0; index < groupCount; index++) {
+      buffer.putShort(groups[index]);
     }
     return buffer.array();
+  }
+
+  /** Returns the {@code groupCount} base-10,000 digits of the magnitude of {@code integer}. */
+  private static short[] splitGroups(BigDecimal integer, int groupCount) {
+    short[] groups = new short[groupCount];
+    if (groupCount <= GROUPS_PER_LONG) {
+      long rest = Math.abs(integer.setScale(0, RoundingMode.UNNECESSARY).longValue());
+      for (int index = groupCount - 1; index >= 0; index--, rest /= NUMERIC_BASE) {
+        groups[index] = (short) (rest % NUMERIC_BASE);
+      }
+      return groups;
+    }
+    String digits = integer.abs().toPlainString();
+    for (int index = groupCount - 1, end = digits.length(); index >= 0; index--) {
+      int start = Math.max(0, end - Numerics.DIGITS_PER_GROUP);
+      groups[index] = (short) Integer.parseInt(digits, start, end, 10);
+      end = start;
+    }
+    return groups;
   }
 
   private static BigDecimal decodeNumeric(ByteBuffer buffer) {
