@@ -1,5 +1,7 @@
 package dev.muro.replica;
 
+import java.util.Queue;
+import java.util.PriorityQueue;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
@@ -26,124 +28,93 @@ public final class Layout {
   /** A span that lies within one group. */
   public record Segment(Span span, GroupRoute route) {}
 
-  /** The part of a layout that a change of leaders or voters leaves as it is. */
-  private static final class Index {
-    final Map<GroupId, Integer> indexesById = new HashMap<>();
-    final Map<GroupId, Integer> indexesByMergedId = new HashMap<>();
-    final Span[] spans;
-    final Bytes[] starts;
+  private static final Layout EMPTY = new Layout(0, List.of(), new long[0], Map.of(), SpanIndex.EMPTY);
 
-    /** For each of {@link #spans}, the index of its route. */
-    final int[] ownerIndexes;
+private final long version;
+private final List<GroupRoute> routes;
 
-    Index(List<GroupRoute> routes, List<Segment> segments) {
-      for (GroupRoute route : routes) {
-        Integer routeIndex = indexesById.size();
-        indexesById.put(route.getGroupId(), routeIndex);
-        route
-            .descriptor()
-            .mergedGroups()
-            .forEach(merged -> indexesByMergedId.put(merged, routeIndex));
-      }
-      spans = new Span[segments.size()];
-      starts = new Bytes[spans.length];
-      ownerIndexes = new int[spans.length];
-      for (int i = 0; i < spans.length; i++) {
-        spans[i] = segments.get(i).span();
-        starts[i] = spans[i].start();
-        ownerIndexes[i] = getRouteIndex(segments.get(i).route());
-      }
-    }
+/** The identifiers of {@link #routes}, which ascend. */
+private final long[] groupIds;
 
-    int getRouteIndex(GroupRoute route) {
-      return requireNonNull(indexesById.get(route.getGroupId()));
-    }
-  }
+/** For each group that was merged, the group that has its keys. */
+private final Map<GroupId, GroupId> successorIds;
 
-  private final long version;
-  private final List<GroupRoute> routes;
-  private final Index index;
+private final SpanIndex spans;
 
-  /** Creates a layout of {@code routes}, whose spans must be disjoint. */
-  public Layout(long version, Collection<GroupRoute> routes) {
-    this(version, new ArrayList<>(), new ArrayList<>(), routes);
-  }
+/** Creates a layout of {@code routes}, whose spans must be disjoint. */
+public Layout(long version, Collection<GroupRoute> routes) { this(version, EMPTY.replaceGroups(Set.of(), routes)); }
 
-  /** Takes over the first two lists. They are sorted, so sorting them again takes linear time. */
-  private Layout(
-      long version,
-      List<GroupRoute> routes,
-      List<Segment> segments,
-      Collection<GroupRoute> addedRoutes) {
-    for (GroupRoute route : addedRoutes) {
-      routes.add(route);
-      route.descriptor().spans().forEach(span -> segments.add(new Segment(span, route)));
-    }
-    routes.sort(Comparator.comparing(GroupRoute::getGroupId));
-    segments.sort(Comparator.comparing(segment -> segment.span().start()));
-    this(version, routes, new Index(routes, segments));
-  }
+private Layout(long version, Layout source) { this(version, source.routes, source.groupIds, source.successorIds, source.spans); }
 
-  private Layout(long version, List<GroupRoute> routes, Index index) {
-    this.version = version;
-    this.routes = Collections.unmodifiableList(routes);
-    this.index = index;
-  }
+private Layout(long version, List<GroupRoute> routes, long[] groupIds, Map<GroupId, GroupId> successorIds, SpanIndex spans) {
+this.version = version; this.routes = routes; this.groupIds = groupIds; this.successorIds = successorIds; this.spans = spans; }
 
-  /**
-   * Returns the next version with {@code changedRoutes}, which keep their spans and merged groups.
-   */
-  public Layout withRoutes(Collection<GroupRoute> changedRoutes) {
-    List<GroupRoute> newRoutes = new ArrayList<>(routes);
-    changedRoutes.forEach(route -> newRoutes.set(index.getRouteIndex(route), route));
-    return new Layout(version + 1, newRoutes, index);
-  }
+/** Returns the next version with {@code changedRoutes}, which keep their spans and merged groups. */
+public Layout withRoutes(Collection<GroupRoute> changedRoutes) {
+List<GroupRoute> newRoutes = new ArrayList<>(routes);
+changedRoutes.forEach(route -> newRoutes.set(findRouteIndex(route.getGroupId()), route));
+return new Layout(version + 1, newRoutes, groupIds, successorIds, spans);
+}
 
-  /** Returns the next version, in which {@code addedRoutes} own the keys of {@code removedIds}. */
-  public Layout replaceGroups(Set<GroupId> removedIds, Collection<GroupRoute> addedRoutes) {
-    List<GroupRoute> keptRoutes = new ArrayList<>(routes);
-    keptRoutes.removeIf(route -> removedIds.contains(route.getGroupId()));
-    List<Segment> keptSegments = new ArrayList<>(getSegments());
-    keptSegments.removeIf(segment -> removedIds.contains(segment.route().getGroupId()));
-    return new Layout(version + 1, keptRoutes, keptSegments, addedRoutes);
-  }
+/** Returns the next version, in which {@code addedRoutes} own the keys of {@code removedIds}. */
+public Layout replaceGroups(Set<GroupId> removedIds, Collection<GroupRoute> addedRoutes) {
+int[] newIndexes = new int[routes.size()];
+removedIds.stream().mapToInt(this::findRouteIndex).filter(index -> index >= 0).forEach(index -> newIndexes[index] = -1);
+Queue<GroupRoute> remainingRoutes = new PriorityQueue<>(Comparator.comparing(GroupRoute::getGroupId));
+remainingRoutes.addAll(addedRoutes);
+List<GroupRoute> newRoutes = new ArrayList<>(routes.size() + addedRoutes.size());
+long[] newIds = new long[routes.size() + addedRoutes.size()];
+Map<GroupId, GroupId> newSuccessorIds = new HashMap<>(successorIds);
+List<SpanIndex.Entry> addedSpans = new ArrayList<>();
+for (int index = 0; index <= routes.size(); index++) {
+while (!remainingRoutes.isEmpty() && (index == routes.size() || remainingRoutes.element().getGroupId().value() <= groupIds[index])) {
+GroupRoute route = remainingRoutes.remove();
+route.descriptor().spans().forEach(span -> addedSpans.add(new SpanIndex.Entry(span, newRoutes.size())));
+route.descriptor().mergedGroups().forEach(merged -> newSuccessorIds.put(merged, route.getGroupId()));
+newIds[newRoutes.size()] = route.getGroupId().value();
+newRoutes.add(route);
+}
+if (index < routes.size() && newIndexes[index] == 0) {
+newIndexes[index] = newRoutes.size();
+newIds[newRoutes.size()] = groupIds[index];
+newRoutes.add(routes.get(index));
+} }
+addedSpans.sort(Comparator.comparing(entry -> entry.span().start()));
+return new Layout(version + 1, newRoutes, Arrays.copyOf(newIds, newRoutes.size()), newSuccessorIds, spans.replaceSpans(newIndexes, addedSpans));
+}
 
-  /** Returns a number that rises with every change on this node, including a leader change. */
+/** Returns a number that rises with every change on this node, including a leader change. */
   public long getVersion() {
     return version;
   }
 
   /** Returns all groups, ordered by identifier. */
   public List<GroupRoute> getRoutes() {
-    return routes;
-  }
+    return Collections.unmodifiableList(routes); }
 
   /** Returns the spans of all groups, in key order. */
   public List<Segment> getSegments() {
-    return IntStream.range(0, index.spans.length).mapToObj(this::getSegment).toList();
+    return IntStream.range(0, spans.getSpanCount()).mapToObj(this::getSegment).toList();
   }
 
   private Segment getSegment(int spanIndex) {
-    return new Segment(index.spans[spanIndex], routes.get(index.ownerIndexes[spanIndex]));
+    return new Segment(spans.getSpan(spanIndex), routes.get(spans.getOwnerIndex(spanIndex)));
   }
 
   public @Nullable GroupRoute findGroup(GroupId groupId) {
-    return findRoute(index.indexesById.get(groupId));
-  }
+    int index = findRouteIndex(groupId); return index < 0 ? null : routes.get(index); }
 
-  private @Nullable GroupRoute findRoute(@Nullable Integer routeIndex) {
-    return routeIndex == null ? null : routes.get(routeIndex);
-  }
+private int findRouteIndex(GroupId groupId) { return Arrays.binarySearch(groupIds, groupId.value()); }
 
   /** Returns the group {@code groupId}, or the one that it was merged into. */
   public @Nullable GroupRoute findGroupOrSuccessor(GroupId groupId) {
     GroupRoute route = findGroup(groupId);
-    return route != null ? route : findRoute(index.indexesByMergedId.get(groupId));
+    return route != null ? route : findGroup(successorIds.getOrDefault(groupId, groupId));
   }
 
   /** Returns the group that owns {@code key}. */
   public GroupRoute locateKey(Bytes key) {
-    return routes.get(index.ownerIndexes[locateSpanIndex(key)]);
+    return routes.get(spans.getOwnerIndex(locateSpanIndex(key)));
   }
 
   /** Returns the whole span of the owning group that contains {@code key}. */
@@ -153,29 +124,28 @@ public final class Layout {
 
   private int locateSpanIndex(Bytes key) {
     int spanIndex = findFloorIndex(key);
-    Invariants.check(index.spans[spanIndex].contains(key), "no group owns key %s", key);
+    Invariants.check(spans.getSpan(spanIndex).contains(key), "no group owns key %s", key);
     return spanIndex;
   }
 
   /** Cuts {@code span} at group boundaries. The segments are in key order and not empty. */
   public List<Segment> partitionSpan(Span span) {
     List<Segment> result = new ArrayList<>(1);
-    for (int i = findFloorIndex(span.start()); i < index.spans.length; i++) {
-      Span owned = index.spans[i];
+    for (int i = findFloorIndex(span.start()); i < spans.getSpanCount(); i++) {
+      Span owned = spans.getSpan(i);
       if (owned.start().compareTo(span.end()) >= 0) {
         break;
       }
       Span common = owned.intersect(span);
       if (common != null) {
-        result.add(new Segment(common, routes.get(index.ownerIndexes[i])));
+        result.add(new Segment(common, routes.get(spans.getOwnerIndex(i))));
       }
     }
     return result;
   }
 
   private int findFloorIndex(Bytes key) {
-    int found = Arrays.binarySearch(index.starts, key);
-    return found >= 0 ? found : Math.max(0, -found - 2);
+    return Math.max(0, spans.findFloorIndex(key));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.muro.simenv;
 
+import java.util.concurrent.Executor;
 import dev.muro.common.Cancellable;
 import dev.muro.common.EventLoop;
 import dev.muro.common.WorkClass;
@@ -19,7 +20,8 @@ final class SimulatedLoop implements EventLoop {
   /** The first element is in progress. */
   private final ArrayDeque<OffloadedWork<?>> logQueue = new ArrayDeque<>();
 
-  private boolean stopped;
+  private Executor taskRunner = Runnable::run;
+private boolean stopped;
   private boolean paused;
   private boolean inOffloadedWork;
   private LongSupplier preemptionNanos = () -> 0;
@@ -52,9 +54,11 @@ final class SimulatedLoop implements EventLoop {
     preemptionNanos = delayNanos;
   }
 
-  private void runReadyTask() {
+  void setTaskRunner(Executor runner) { taskRunner = runner; }
+
+private void runReadyTask() {
     if (!stopped && !paused && !readyTasks.isEmpty()) {
-      readyTasks.remove().run();
+      taskRunner.execute(readyTasks.remove());
     }
   }
 

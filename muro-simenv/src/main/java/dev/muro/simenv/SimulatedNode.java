@@ -1,5 +1,6 @@
 package dev.muro.simenv;
 
+import java.util.concurrent.Executor;
 import dev.muro.common.Environment;
 import dev.muro.common.Invariants;
 import dev.muro.common.NodeId;
@@ -118,7 +119,10 @@ public final class SimulatedNode {
     }
   }
 
-  /** Sets the longest time that offloaded work, such as an fsync, takes. The default is 2 ms. */
+  /** Passes each task of the running process, offloaded ones too, to {@code runner}, which must run it at once. */
+public void setTaskRunner(Executor runner) { if (loop != null) { loop.setTaskRunner(runner); } }
+
+/** Sets the longest time that offloaded work, such as an fsync, takes. The default is 2 ms. */
   public void setMaxOffloadTime(Duration duration) {
     maxOffloadNanos = duration.toNanos();
   }

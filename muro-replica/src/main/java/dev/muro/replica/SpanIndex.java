@@ -1,0 +1,79 @@
+package dev.muro.replica;
+
+import dev.muro.common.Bytes;
+import dev.muro.common.Span;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Disjoint spans in key order, each with the index of its owner. Immutable. A change copies the
+ * arrays, and reads none of the spans that it keeps.
+ */
+final class SpanIndex {
+  static final SpanIndex EMPTY = new SpanIndex(0);
+
+  record Entry(Span span, int ownerIndex) {}
+
+  private final Span[] spans;
+  private final Bytes[] starts;
+  private final int[] ownerIndexes;
+  private int size;
+
+  private SpanIndex(int capacity) {
+    spans = new Span[capacity];
+    starts = new Bytes[capacity];
+    ownerIndexes = new int[capacity];
+  }
+
+  /**
+   * Returns a changed copy.
+   *
+   * @param newOwnerIndexes by present index; negative for an owner whose spans are removed
+   * @param addedEntries in key order
+   */
+  SpanIndex replaceSpans(int[] newOwnerIndexes, List<Entry> addedEntries) {
+    SpanIndex result = new SpanIndex(size + addedEntries.size());
+    int copiedCount = 0;
+    for (Entry added : addedEntries) {
+      int endIndex = findFloorIndex(added.span().start()) + 1;
+      copySpans(copiedCount, endIndex, newOwnerIndexes, result);
+      copiedCount = endIndex;
+      result.appendSpan(added.span(), added.span().start(), added.ownerIndex());
+    }
+    copySpans(copiedCount, size, newOwnerIndexes, result);
+    return result;
+  }
+
+  private void copySpans(int startIndex, int endIndex, int[] newOwnerIndexes, SpanIndex target) {
+    for (int index = startIndex; index < endIndex; index++) {
+      int ownerIndex = newOwnerIndexes[ownerIndexes[index]];
+      if (ownerIndex >= 0) {
+        target.appendSpan(spans[index], starts[index], ownerIndex);
+      }
+    }
+  }
+
+  private void appendSpan(Span span, Bytes start, int ownerIndex) {
+    spans[size] = span;
+    starts[size] = start;
+    ownerIndexes[size++] = ownerIndex;
+  }
+
+  int getSpanCount() {
+    return size;
+  }
+
+  Span getSpan(int index) {
+    return spans[index];
+  }
+
+  int getOwnerIndex(int index) {
+    return ownerIndexes[index];
+  }
+
+  /** Returns the index of the last span that starts at or before {@code key}, or -1. */
+  int findFloorIndex(Bytes key) {
+    int index = Arrays.binarySearch(starts, 0, size, key);
+    return index >= 0 ? index : -index - 2;
+  }
+}
