@@ -1,9 +1,5 @@
 package dev.muro.replica;
 
-import java.util.Queue;
-import java.util.PriorityQueue;
-import static java.util.Objects.requireNonNull;
-
 import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
 import dev.muro.common.Invariants;
@@ -16,6 +12,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -28,69 +26,105 @@ public final class Layout {
   /** A span that lies within one group. */
   public record Segment(Span span, GroupRoute route) {}
 
-  private static final Layout EMPTY = new Layout(0, List.of(), new long[0], Map.of(), SpanIndex.EMPTY);
+  private static final Layout EMPTY =
+      new Layout(0, List.of(), new long[0], Map.of(), SpanIndex.EMPTY);
 
-private final long version;
-private final List<GroupRoute> routes;
+  private final long version;
+  private final List<GroupRoute> routes;
 
-/** The identifiers of {@link #routes}, which ascend. */
-private final long[] groupIds;
+  /** The identifiers of {@link #routes}, which ascend. */
+  private final long[] groupIds;
 
-/** For each group that was merged, the group that has its keys. */
-private final Map<GroupId, GroupId> successorIds;
+  /** For each group that was merged, the group that has its keys. */
+  private final Map<GroupId, GroupId> successorIds;
 
-private final SpanIndex spans;
+  private final SpanIndex spans;
 
-/** Creates a layout of {@code routes}, whose spans must be disjoint. */
-public Layout(long version, Collection<GroupRoute> routes) { this(version, EMPTY.replaceGroups(Set.of(), routes)); }
+  /** Creates a layout of {@code routes}, whose spans must be disjoint. */
+  public Layout(long version, Collection<GroupRoute> routes) {
+    this(version, EMPTY.replaceGroups(Set.of(), routes));
+  }
 
-private Layout(long version, Layout source) { this(version, source.routes, source.groupIds, source.successorIds, source.spans); }
+  private Layout(long version, Layout source) {
+    this(version, source.routes, source.groupIds, source.successorIds, source.spans);
+  }
 
-private Layout(long version, List<GroupRoute> routes, long[] groupIds, Map<GroupId, GroupId> successorIds, SpanIndex spans) {
-this.version = version; this.routes = routes; this.groupIds = groupIds; this.successorIds = successorIds; this.spans = spans; }
+  private Layout(
+      long version,
+      List<GroupRoute> routes,
+      long[] groupIds,
+      Map<GroupId, GroupId> successorIds,
+      SpanIndex spans) {
+    this.version = version;
+    this.routes = routes;
+    this.groupIds = groupIds;
+    this.successorIds = successorIds;
+    this.spans = spans;
+  }
 
-/** Returns the next version with {@code changedRoutes}, which keep their spans and merged groups. */
-public Layout withRoutes(Collection<GroupRoute> changedRoutes) {
-List<GroupRoute> newRoutes = new ArrayList<>(routes);
-changedRoutes.forEach(route -> newRoutes.set(findRouteIndex(route.getGroupId()), route));
-return new Layout(version + 1, newRoutes, groupIds, successorIds, spans);
-}
+  /**
+   * Returns the next version with {@code changedRoutes}, which keep their spans and merged groups.
+   */
+  public Layout withRoutes(Collection<GroupRoute> changedRoutes) {
+    List<GroupRoute> newRoutes = new ArrayList<>(routes);
+    changedRoutes.forEach(route -> newRoutes.set(findRouteIndex(route.getGroupId()), route));
+    return new Layout(version + 1, newRoutes, groupIds, successorIds, spans);
+  }
 
-/** Returns the next version, in which {@code addedRoutes} own the keys of {@code removedIds}. */
-public Layout replaceGroups(Set<GroupId> removedIds, Collection<GroupRoute> addedRoutes) {
-int[] newIndexes = new int[routes.size()];
-removedIds.stream().mapToInt(this::findRouteIndex).filter(index -> index >= 0).forEach(index -> newIndexes[index] = -1);
-Queue<GroupRoute> remainingRoutes = new PriorityQueue<>(Comparator.comparing(GroupRoute::getGroupId));
-remainingRoutes.addAll(addedRoutes);
-List<GroupRoute> newRoutes = new ArrayList<>(routes.size() + addedRoutes.size());
-long[] newIds = new long[routes.size() + addedRoutes.size()];
-Map<GroupId, GroupId> newSuccessorIds = new HashMap<>(successorIds);
-List<SpanIndex.Entry> addedSpans = new ArrayList<>();
-for (int index = 0; index <= routes.size(); index++) {
-while (!remainingRoutes.isEmpty() && (index == routes.size() || remainingRoutes.element().getGroupId().value() <= groupIds[index])) {
-GroupRoute route = remainingRoutes.remove();
-route.descriptor().spans().forEach(span -> addedSpans.add(new SpanIndex.Entry(span, newRoutes.size())));
-route.descriptor().mergedGroups().forEach(merged -> newSuccessorIds.put(merged, route.getGroupId()));
-newIds[newRoutes.size()] = route.getGroupId().value();
-newRoutes.add(route);
-}
-if (index < routes.size() && newIndexes[index] == 0) {
-newIndexes[index] = newRoutes.size();
-newIds[newRoutes.size()] = groupIds[index];
-newRoutes.add(routes.get(index));
-} }
-addedSpans.sort(Comparator.comparing(entry -> entry.span().start()));
-return new Layout(version + 1, newRoutes, Arrays.copyOf(newIds, newRoutes.size()), newSuccessorIds, spans.replaceSpans(newIndexes, addedSpans));
-}
+  /** Returns the next version, in which {@code addedRoutes} own the keys of {@code removedIds}. */
+  public Layout replaceGroups(Set<GroupId> removedIds, Collection<GroupRoute> addedRoutes) {
+    int[] newIndexes = new int[routes.size()];
+    removedIds.stream()
+        .mapToInt(this::findRouteIndex)
+        .filter(index -> index >= 0)
+        .forEach(index -> newIndexes[index] = -1);
+    Queue<GroupRoute> remainingRoutes =
+        new PriorityQueue<>(Comparator.comparing(GroupRoute::getGroupId));
+    remainingRoutes.addAll(addedRoutes);
+    List<GroupRoute> newRoutes = new ArrayList<>(routes.size() + addedRoutes.size());
+    long[] newIds = new long[routes.size() + addedRoutes.size()];
+    Map<GroupId, GroupId> newSuccessorIds = new HashMap<>(successorIds);
+    List<SpanIndex.Entry> addedSpans = new ArrayList<>();
+    for (int index = 0; index <= routes.size(); index++) {
+      while (!remainingRoutes.isEmpty()
+          && (index == routes.size()
+              || remainingRoutes.element().getGroupId().value() <= groupIds[index])) {
+        GroupRoute route = remainingRoutes.remove();
+        route
+            .descriptor()
+            .spans()
+            .forEach(span -> addedSpans.add(new SpanIndex.Entry(span, newRoutes.size())));
+        route
+            .descriptor()
+            .mergedGroups()
+            .forEach(merged -> newSuccessorIds.put(merged, route.getGroupId()));
+        newIds[newRoutes.size()] = route.getGroupId().value();
+        newRoutes.add(route);
+      }
+      if (index < routes.size() && newIndexes[index] == 0) {
+        newIndexes[index] = newRoutes.size();
+        newIds[newRoutes.size()] = groupIds[index];
+        newRoutes.add(routes.get(index));
+      }
+    }
+    addedSpans.sort(Comparator.comparing(entry -> entry.span().start()));
+    return new Layout(
+        version + 1,
+        newRoutes,
+        Arrays.copyOf(newIds, newRoutes.size()),
+        newSuccessorIds,
+        spans.replaceSpans(newIndexes, addedSpans));
+  }
 
-/** Returns a number that rises with every change on this node, including a leader change. */
+  /** Returns a number that rises with every change on this node, including a leader change. */
   public long getVersion() {
     return version;
   }
 
   /** Returns all groups, ordered by identifier. */
   public List<GroupRoute> getRoutes() {
-    return Collections.unmodifiableList(routes); }
+    return Collections.unmodifiableList(routes);
+  }
 
   /** Returns the spans of all groups, in key order. */
   public List<Segment> getSegments() {
@@ -102,9 +136,13 @@ return new Layout(version + 1, newRoutes, Arrays.copyOf(newIds, newRoutes.size()
   }
 
   public @Nullable GroupRoute findGroup(GroupId groupId) {
-    int index = findRouteIndex(groupId); return index < 0 ? null : routes.get(index); }
+    int index = findRouteIndex(groupId);
+    return index < 0 ? null : routes.get(index);
+  }
 
-private int findRouteIndex(GroupId groupId) { return Arrays.binarySearch(groupIds, groupId.value()); }
+  private int findRouteIndex(GroupId groupId) {
+    return Arrays.binarySearch(groupIds, groupId.value());
+  }
 
   /** Returns the group {@code groupId}, or the one that it was merged into. */
   public @Nullable GroupRoute findGroupOrSuccessor(GroupId groupId) {

@@ -44,7 +44,7 @@ public interface Replica {
   boolean hasBulkCapacity();
 
   /**
-   * Returns whether large commits should wait, because this node is splitting or moving a group.
+   * Returns whether large commits should wait, because this node is splitting or moving the group.
    */
   boolean areLoadsPaused();
 

@@ -1,12 +1,12 @@
 package dev.muro.simenv;
 
-import java.util.concurrent.Executor;
 import dev.muro.common.Cancellable;
 import dev.muro.common.EventLoop;
 import dev.muro.common.WorkClass;
 import java.util.ArrayDeque;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +21,7 @@ final class SimulatedLoop implements EventLoop {
   private final ArrayDeque<OffloadedWork<?>> logQueue = new ArrayDeque<>();
 
   private Executor taskRunner = Runnable::run;
-private boolean stopped;
+  private boolean stopped;
   private boolean paused;
   private boolean inOffloadedWork;
   private LongSupplier preemptionNanos = () -> 0;
@@ -54,9 +54,11 @@ private boolean stopped;
     preemptionNanos = delayNanos;
   }
 
-  void setTaskRunner(Executor runner) { taskRunner = runner; }
+  void setTaskRunner(Executor runner) {
+    taskRunner = runner;
+  }
 
-private void runReadyTask() {
+  private void runReadyTask() {
     if (!stopped && !paused && !readyTasks.isEmpty()) {
       taskRunner.execute(readyTasks.remove());
     }

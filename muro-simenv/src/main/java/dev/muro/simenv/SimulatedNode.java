@@ -1,6 +1,5 @@
 package dev.muro.simenv;
 
-import java.util.concurrent.Executor;
 import dev.muro.common.Environment;
 import dev.muro.common.Invariants;
 import dev.muro.common.NodeId;
@@ -9,6 +8,7 @@ import dev.muro.net.Transport;
 import java.time.Duration;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -119,10 +119,17 @@ public final class SimulatedNode {
     }
   }
 
-  /** Passes each task of the running process, offloaded ones too, to {@code runner}, which must run it at once. */
-public void setTaskRunner(Executor runner) { if (loop != null) { loop.setTaskRunner(runner); } }
+  /**
+   * Passes each task of the running process, offloaded ones too, to {@code runner}, which must run
+   * it at once.
+   */
+  public void setTaskRunner(Executor runner) {
+    if (loop != null) {
+      loop.setTaskRunner(runner);
+    }
+  }
 
-/** Sets the longest time that offloaded work, such as an fsync, takes. The default is 2 ms. */
+  /** Sets the longest time that offloaded work, such as an fsync, takes. The default is 2 ms. */
   public void setMaxOffloadTime(Duration duration) {
     maxOffloadNanos = duration.toNanos();
   }

@@ -1,10 +1,12 @@
 package dev.muro.allocator.search;
 
+import dev.muro.allocator.workload.KeyAccess;
 import dev.muro.allocator.workload.Workload;
 import dev.muro.common.Bytes;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
 import dev.muro.common.Span;
+import dev.muro.common.SpanSets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -26,6 +28,14 @@ final class SizePlanner {
   /** A size sample resolves no more parts. */
   private static final int MAX_PART_COUNT = 16;
 
+  /** A smaller group moves within seconds once its clients are known. */
+  private static final long MIN_EXPORTED_BYTES = BulkLoadPlanner.MAX_MOVED_BYTES / 2;
+
+  /** Beyond this, the small groups of a single loader leave its site too. */
+  private static final long MAX_UNEXPORTED_BYTES = 4 * MAX_GROUP_BYTES;
+
+  private static final double ACTIVE_SECONDS = 3;
+
   private final RoundContext round;
 
   /** A node's share of all bytes. Groups without clients are cut down to it. */
@@ -33,8 +43,14 @@ final class SizePlanner {
 
   private final boolean isLoading;
 
-  /** Remote leaders halve the rate of a single loader, so its first rows stay at one site. */
-  private final boolean maySpreadAcrossSites;
+  /**
+   * Whether a single site is loading what its own nodes can hold. Commits across groups and remote
+   * leaders would each halve its rate, so its groups are split and spread only once they are large.
+   */
+  private final boolean favorsLoader;
+
+  /** The keys that a single loader has just written. A move of their groups would pause it. */
+  private final List<Bytes> activeKeys;
 
   private final Map<NodeId, Integer> ledGroupCounts = new HashMap<>();
 
@@ -43,9 +59,25 @@ final class SizePlanner {
     this.isLoading = !workload.bulkBatches().isEmpty();
     long totalBytes = round.cluster.groups().stream().mapToLong(GroupState::sizeBytes).sum();
     int nodeCount = round.topology.getNodeIds().size();
-    this.maySpreadAcrossSites =
-        totalBytes > Math.min(MAX_GROUP_BYTES, nodeCount * GroupState.MIN_SPLIT_BYTES)
-            || workload.bulkBatches().stream().map(Workload.Batch::origin).distinct().count() > 1;
+    boolean hasSeveralLoaders =
+        workload.bulkBatches().stream().map(Workload.Batch::origin).distinct().count() > 1;
+    this.activeKeys =
+        workload.bulkBatches().stream()
+            .filter(
+                batch ->
+                    !hasSeveralLoaders
+                        && round.times.nowSeconds() - batch.receivedAtSeconds() < ACTIVE_SECONDS)
+            .flatMap(batch -> batch.samples().stream())
+            .flatMap(sample -> sample.accesses().stream())
+            .map(KeyAccess::key)
+            .toList();
+    this.favorsLoader =
+        !hasSeveralLoaders
+            && round.cluster.groups().stream()
+                    .mapToLong(GroupState::sizeBytes)
+                    .filter(sizeBytes -> sizeBytes < MIN_EXPORTED_BYTES)
+                    .sum()
+                < MAX_UNEXPORTED_BYTES;
     this.shareBytes =
         Math.clamp(totalBytes / nodeCount, GroupState.MIN_SPLIT_BYTES, MAX_GROUP_BYTES);
     round.cluster.groups().stream()
@@ -70,8 +102,9 @@ final class SizePlanner {
         !hasClients
             && history.getLoaderSite() == null
             && round.alignment.findAnchor(group).isEmpty();
+    long maxLoadedBytes = Math.max(shareBytes, favorsLoader ? BulkLoadPlanner.MAX_MOVED_BYTES : 0);
     List<List<Span>> parts =
-        group.sizeBytes() > (isUnplaced && isLoading ? shareBytes : MAX_GROUP_BYTES)
+        group.sizeBytes() > (isUnplaced && isLoading ? maxLoadedBytes : MAX_GROUP_BYTES)
             ? findParts(workload)
             : List.of();
     if (!parts.isEmpty()) {
@@ -82,7 +115,12 @@ final class SizePlanner {
         round.histories.recordSplit(history, parts);
       }
       round.splitGroup(group, parts, "the group has grown to " + group.sizeBytes() + " bytes", 0);
-    } else if (isUnplaced && isLoading && history.maySpread() && !history.hasSpread()) {
+    } else if (isUnplaced
+        && isLoading
+        && history.maySpread()
+        && !history.hasSpread()
+        && activeKeys.stream()
+            .allMatch(key -> SpanSets.findContaining(group.spans(), key) == null)) {
       spreadGroup(group);
     }
   }
@@ -135,6 +173,9 @@ final class SizePlanner {
     NodeId leader = group.assignment().leader();
     SiteId leaderSite = round.topology.getSiteOf(leader);
     PlacementSearch search = round.getSearch(group);
+    // After the load, such a guess would delay the move that the first requests call for.
+    boolean maySpreadAcrossSites =
+        !favorsLoader || (group.sizeBytes() >= MIN_EXPORTED_BYTES && !activeKeys.isEmpty());
     NodeId target =
         Stream.concat(Stream.of(leaderSite), search.listByDistance(leaderSite).stream())
             .filter(site -> maySpreadAcrossSites || site.equals(leaderSite))

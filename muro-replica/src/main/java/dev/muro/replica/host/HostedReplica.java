@@ -481,7 +481,7 @@ final class HostedReplica implements Replica, StateMachine {
 
   @Override
   public boolean areLoadsPaused() {
-    return context.loadPause().isPaused();
+    return context.loadPause().isPaused(getGroupId());
   }
 
   @Override

@@ -7,12 +7,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
- * Whether the large commits of all groups wait, because this node is splitting or moving one. They
- * would fill the log and the node loop for seconds, and the change would time out behind them.
+ * The groups whose large commits wait, because this node is splitting or moving them. Those commits
+ * would fill the log for seconds, and the change would time out behind them.
  */
 final class LoadPause {
-  /** The next step of a move, or the next move, usually follows within this time. */
-  private static final long STEP_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+  /** The next step of a move follows within this time. */
+  private static final long STEP_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
   private final LongSupplier nowNanos;
   private final Map<GroupId, Long> endNanosByGroup = new HashMap<>();
@@ -21,9 +21,9 @@ final class LoadPause {
     this.nowNanos = nowNanos;
   }
 
-  boolean isPaused() {
+  boolean isPaused(GroupId groupId) {
     removeExpired();
-    return !endNanosByGroup.isEmpty();
+    return endNanosByGroup.containsKey(groupId);
   }
 
   /** Pauses for a change of {@code groupId}, for at least {@code durationNanos} from now. */

@@ -101,7 +101,7 @@ final class ReplicaSet implements HostedReplica.Host {
     GroupId childId = child.descriptor().groupId();
     Invariants.check(!isPresent(childId), "split creates the existing group %s", childId);
     LOG.info("{} splits {} from {}", context.self(), childId, parent.getGroupId());
-    context.loadPause().awaitNextStep(childId);
+
     RaftGroup parentGroup = parent.getRaftGroup();
     openAfterFlush(
         child,

@@ -1,13 +1,11 @@
 package dev.muro.sim.sql;
 
-import dev.muro.types.KeyCodec;
-import dev.muro.catalog.StorageKeys;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.muro.common.Futures;
-import dev.muro.common.NodeId;
+import dev.muro.catalog.StorageKeys;
 import dev.muro.common.ClusterTopology;
+import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.net.PeerGrid;
 import dev.muro.replica.GroupAdmin;
@@ -15,6 +13,7 @@ import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupRoute;
 import dev.muro.replica.Layout;
 import dev.muro.txn.api.StagingLimits;
+import dev.muro.types.KeyCodec;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -33,7 +32,8 @@ class ClusterSizeTest {
   private static final int DEAD_NODE_COUNT = 3;
   private static final double SLOWEST_LINK_BYTES_PER_SECOND = 100e6 / 8;
 
-  private final ClusterTopology topology = ClusterTopology.createUniform(SITE_COUNT, NODES_PER_SITE);
+  private final ClusterTopology topology =
+      ClusterTopology.createUniform(SITE_COUNT, NODES_PER_SITE);
   private final SqlCluster cluster = new SqlCluster(1, StagingLimits.DEFAULT, topology);
   private int tableId;
 
@@ -50,8 +50,11 @@ class ClusterSizeTest {
     cluster.getSimulation().runFor(Duration.ofSeconds(2));
 
     List<GroupRoute> routes = getLayout(cluster.getFirstNode()).getRoutes();
-    assertThat(routes).hasSize(GROUP_COUNT + 1).noneMatch(route -> deadNodes.contains(route.leader()));
-    assertThat(cluster.listRunningNodes()).allMatch(node -> getLayout(node).getRoutes().equals(routes));
+    assertThat(routes)
+        .hasSize(GROUP_COUNT + 1)
+        .noneMatch(route -> deadNodes.contains(route.leader()));
+    assertThat(cluster.listRunningNodes())
+        .allMatch(node -> getLayout(node).getRoutes().equals(routes));
 
     IdleCosts costs = new IdleCosts(cluster.getSimulation(), Duration.ofSeconds(10));
     System.out.println(costs.formatReport());
@@ -65,8 +68,10 @@ class ClusterSizeTest {
   private void createGroups() {
     cluster.runStatement(0, "CALL muro.pause_allocator()");
     cluster.runStatement(0, "CREATE TABLE items (id bigint PRIMARY KEY)");
-    cluster.getSimulation().runFor(Duration.ofMillis(100)); tableId = cluster.getFirstNode().getCatalog().tables().keySet().iterator().next();
-    GroupRoute whole = getLayout(cluster.getFirstNode()).findGroup(GroupDescriptor.INITIAL_USER_GROUP);
+    cluster.getSimulation().runFor(Duration.ofMillis(100));
+    tableId = cluster.getFirstNode().getCatalog().tables().keySet().iterator().next();
+    GroupRoute whole =
+        getLayout(cluster.getFirstNode()).findGroup(GroupDescriptor.INITIAL_USER_GROUP);
     cluster.await(divideGroup(requireNonNull(whole).descriptor(), 0, GROUP_COUNT));
   }
 
@@ -75,8 +80,12 @@ class ClusterSizeTest {
     GroupAdmin admin = cluster.getFirstNode().getData().replicas().getAdmin();
     List<NodeId> voters = listVoters(startId);
     boolean fitsSite = endId - startId <= GROUP_COUNT / SITE_COUNT;
-    boolean isInSite = group.voters().stream().map(topology::getSiteOf).anyMatch(topology.getSiteOf(voters.getFirst())::equals);
-    if (!group.hasVoters(voters) && (voters.equals(listVoters(endId - 1)) || (fitsSite && !isInSite))) {
+    boolean isInSite =
+        group.voters().stream()
+            .map(topology::getSiteOf)
+            .anyMatch(topology.getSiteOf(voters.getFirst())::equals);
+    if (!group.hasVoters(voters)
+        && (voters.equals(listVoters(endId - 1)) || (fitsSite && !isInSite))) {
       return admin
           .changeReplicas(group.groupId(), group.generation(), voters)
           .thenCompose(
@@ -89,7 +98,9 @@ class ClusterSizeTest {
       return CompletableFuture.completedFuture(group);
     }
     int middleId = (startId + endId) / 2;
-    Span upperHalf = StorageKeys.createSpan(tableId, new Span(KeyCodec.encode((long) middleId), KeyCodec.encode((long) endId)));
+    Span upperHalf =
+        StorageKeys.createSpan(
+            tableId, new Span(KeyCodec.encode((long) middleId), KeyCodec.encode((long) endId)));
     return admin
         .split(group.groupId(), group.generation(), List.of(upperHalf))
         .thenCompose(

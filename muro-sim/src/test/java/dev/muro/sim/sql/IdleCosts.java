@@ -92,6 +92,10 @@ final class IdleCosts {
   private String formatDistribution(String name, ToDoubleFunction<NodeCosts> measure) {
     double[] values = nodes.values().stream().mapToDouble(measure).sorted().toArray();
     return "%s: median node %.1f, maximum %.1f, first node %.1f"
-        .formatted(name, values[values.length / 2], values[values.length - 1], measure.applyAsDouble(getCosts(topology.getNodeIds().getFirst())));
+        .formatted(
+            name,
+            values[values.length / 2],
+            values[values.length - 1],
+            measure.applyAsDouble(getCosts(topology.getNodeIds().getFirst())));
   }
 }

@@ -35,10 +35,14 @@ final class SqlCluster {
   }
 
   /** Starts a cluster in which the second node of each site has {@code stagingLimits}. */
-  SqlCluster(long seed, StagingLimits stagingLimits) { this(seed, stagingLimits, ClusterTopology.createUniform(SITE_COUNT, 2)); }
+  SqlCluster(long seed, StagingLimits stagingLimits) {
+    this(seed, stagingLimits, ClusterTopology.createUniform(SITE_COUNT, 2));
+  }
 
-SqlCluster(long seed, StagingLimits stagingLimits, ClusterTopology topology) { this.stagingLimits = stagingLimits;
-    simulation = new Simulation(seed, topology); for (int site = 1; site < topology.getSites().size(); site++) {
+  SqlCluster(long seed, StagingLimits stagingLimits, ClusterTopology topology) {
+    this.stagingLimits = stagingLimits;
+    simulation = new Simulation(seed, topology);
+    for (int site = 1; site < topology.getSites().size(); site++) {
       for (int other = 0; other < site; other++) {
         Duration roundTrip = Duration.ofMillis(getRandom().nextInt(10, 81));
         simulation.getNetwork().setRoundTrip(new SiteId(site), new SiteId(other), roundTrip);

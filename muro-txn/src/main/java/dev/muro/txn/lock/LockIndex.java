@@ -1,6 +1,8 @@
 package dev.muro.txn.lock;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.Invariants;
+import dev.muro.txn.protocol.PackedWrites;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -60,6 +62,15 @@ final class LockIndex {
   private long remainingSortedInsertions;
   private final Map<LockHolder, List<KeyLock>> keyLocksByHolder = new HashMap<>();
   private final Map<LockHolder, SpanLocks> spanLocksByHolder = new LinkedHashMap<>();
+  private final Map<LockHolder, PackedWrites> packedLocksByHolder = new LinkedHashMap<>();
+
+  /** See {@link LockTable#holdWriteLocks}. */
+  void addWriteLocks(LockHolder holder, PackedWrites writes) {
+    Invariants.check(
+        packedLocksByHolder.put(holder, writes) == null,
+        "%s already holds packed write locks",
+        holder.getContender());
+  }
 
   void addLock(LockHolder holder, Lock lock) {
     if (lock.range().end() != null) {
@@ -99,6 +110,7 @@ final class LockIndex {
 
   void removeLocks(LockHolder holder) {
     spanLocksByHolder.remove(holder);
+    packedLocksByHolder.remove(holder);
     List<KeyLock> removed = keyLocksByHolder.remove(holder);
     if (removed != null) {
       removed.forEach(this::unlinkLock);
@@ -119,6 +131,7 @@ final class LockIndex {
   /** Returns whether {@code holder} has a lock that conflicts with a lock in {@code other}. */
   boolean blocksAny(LockHolder holder, LockIndex other) {
     return spanLocksByHolder.containsKey(holder)
+        || packedLocksByHolder.containsKey(holder)
         || keyLocksByHolder.getOrDefault(holder, List.of()).stream()
             .anyMatch(
                 held ->
@@ -147,7 +160,33 @@ final class LockIndex {
             conflicts.add(holder);
           }
         });
+    for (Map.Entry<LockHolder, PackedWrites> held : packedLocksByHolder.entrySet()) {
+      if (!held.getKey().equals(requester) && hasConflict(held.getValue(), locks)) {
+        conflicts.add(held.getKey());
+      }
+    }
     return conflicts;
+  }
+
+  /** Takes linear time for {@code locks} in key order, and a binary search for each other lock. */
+  private static boolean hasConflict(PackedWrites writes, List<Lock> locks) {
+    int index = 0;
+    Bytes previousKey = Bytes.EMPTY;
+    for (Lock lock : locks) {
+      Bytes key = lock.range().start();
+      index = writes.findCeilingIndex(key, key.compareTo(previousKey) >= 0 ? index : 0);
+      previousKey = key;
+      Bytes end = lock.range().end();
+      boolean overlaps =
+          index < writes.size()
+              && (end == null
+                  ? writes.compareKey(index, key) == 0
+                  : writes.compareKey(index, end) < 0);
+      if (overlaps && (lock.mode() != LockMode.PRESENCE || writes.get(index).value() == null)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private LockedKey createLockedKey(Bytes key) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
 import dev.muro.txn.protocol.Contender;
+import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.txn.protocol.TransactionId;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -121,6 +122,11 @@ public final class LockTable {
   /** Takes {@code locks}, which must have just been reported as available. */
   public void holdLocks(LockHolder holder, List<Lock> locks) {
     locks.forEach(lock -> heldLocks.addLock(holder, lock));
+  }
+
+  /** Takes the write lock of each of {@code writes}, without an object per key. Once per holder. */
+  public void holdWriteLocks(LockHolder holder, PackedWrites writes) {
+    heldLocks.addWriteLocks(holder, writes);
   }
 
   /**

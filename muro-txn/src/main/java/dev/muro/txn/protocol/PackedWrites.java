@@ -26,6 +26,7 @@ public final class PackedWrites extends AbstractList<Write> implements RandomAcc
   private static final int INSERT_FLAG = 1;
   private static final int DELETION_FLAG = 2;
   private static final int KEY_SPACE_LENGTH = 4;
+  private static final int LINEAR_SEARCH_LENGTH = 6;
 
   private final byte[] data;
 
@@ -143,6 +144,17 @@ public final class PackedWrites extends AbstractList<Write> implements RandomAcc
       }
     }
     return low;
+  }
+
+  /** As above, for a result that is at least {@code startIndex} and probably near it. */
+  public int findCeilingIndex(Bytes key, int startIndex) {
+    int endIndex = Math.min(size, startIndex + LINEAR_SEARCH_LENGTH);
+    for (int index = startIndex; index < endIndex; index++) {
+      if (compareKey(index, key) >= 0) {
+        return index;
+      }
+    }
+    return endIndex == size ? size : findCeilingIndex(key);
   }
 
   /** Compares the key at {@code index} with {@code key}, without copying it. */

@@ -11,11 +11,14 @@ public final class LoadThrottle {
   /** A commit with more writes is part of a load. */
   public static final int MAX_SMALL_WRITE_COUNT = 512;
 
-  /** Replicating, applying and resolving a commit takes this multiple of the time to admit it. */
-  private static final int GAP_FACTOR = 2;
+  /**
+   * The gap after a commit, as a share of the time that admitting it took. The loop needs it for
+   * its other work, which includes replicating and applying that commit.
+   */
+  private static final double GAP_SHARE = 0.5;
 
   /** Bounds the gap that follows a pause of the process. */
-  private static final long MAX_GAP_NANOS = Timeouts.HOLD_NANOS;
+  private static final long MAX_GAP_NANOS = 100 * Timeouts.MILLISECOND;
 
   private long nextStartNanos = Long.MIN_VALUE;
 
@@ -25,6 +28,7 @@ public final class LoadThrottle {
 
   /** Records that admitting a large commit took from {@code startNanos} to {@code endNanos}. */
   public void recordCommit(long startNanos, long endNanos) {
-    nextStartNanos = endNanos + Math.min(MAX_GAP_NANOS, GAP_FACTOR * (endNanos - startNanos));
+    nextStartNanos =
+        endNanos + Math.min(MAX_GAP_NANOS, (long) (GAP_SHARE * (double) (endNanos - startNanos)));
   }
 }

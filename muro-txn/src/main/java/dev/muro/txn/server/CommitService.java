@@ -10,6 +10,7 @@ import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
+import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.protocol.TransactionId;
 import dev.muro.txn.protocol.Write;
 import dev.muro.txn.routing.LoadThrottle;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves commits at a leader: it locks and checks a part, and appends its commit or prepare. */
 final class CommitService {
+  private static final long MAX_BLOCKING_PAUSE_NANOS = 2 * Timeouts.HOLD_NANOS;
+
   private final GroupContext group;
   private final NodeServices node;
   private final LeaderGate gate;
@@ -68,22 +71,28 @@ final class CommitService {
     List<Write> writes = request.part().writes();
     if (writes.size() <= LoadThrottle.MAX_SMALL_WRITE_COUNT) {
       commit(request, List.of(), call);
-    } else if (mayStartLoad(writes) || prepares.isRefused(request.id())) {
+    } else if (mayStartLoad(request) || prepares.isRefused(request.id())) {
       long startNanos = node.getMonotonicNanos();
       commit(request, List.of(), call);
       node.getLoadThrottle().recordCommit(startNanos, node.getMonotonicNanos());
     } else {
-      holdCommit(request, call, () -> mayStartLoad(writes));
+      holdCommit(request, call, () -> mayStartLoad(request));
     }
   }
 
-  private boolean mayStartLoad(List<Write> writes) {
-    if (group.replica().areLoadsPaused()
+  private boolean mayStartLoad(Request.Commit request) {
+    // Its locks, and the prepares of its other participants, block others for as long as it waits.
+    boolean blocksOthers = request.participants().size() > 1 || !request.part().reads().isEmpty();
+    boolean mayPause =
+        !blocksOthers
+            || node.getClock().getTimestamp() - request.id().startTimestamp()
+                < MAX_BLOCKING_PAUSE_NANOS;
+    if ((mayPause && group.replica().areLoadsPaused())
         || !node.getLoadThrottle().mayStart(node.getMonotonicNanos())) {
       log.scheduleCapacityPoll();
       return false;
     }
-    return log.hasCapacity(writes);
+    return log.hasCapacity(request.part().writes());
   }
 
   /** Ends the locks and the waiting requests of {@code transaction}, unless it has prepared. */

@@ -2,7 +2,9 @@ package dev.muro.txn.server;
 
 import dev.muro.common.Bytes;
 import dev.muro.txn.lock.Lock;
+import dev.muro.txn.lock.LockHolder;
 import dev.muro.txn.lock.LockMode;
+import dev.muro.txn.lock.LockTable;
 import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.Condition;
 import dev.muro.txn.protocol.KeyRange;
@@ -58,6 +60,20 @@ record PartLocks(
         prepare.writes(), prepare.readRanges(), prepare.presentKeys(), prepare.stagedSpans());
   }
 
+  /** Takes these locks, which must have just been reported as available. */
+  void holdLocks(LockTable table, LockHolder holder) {
+    if (writes instanceof PackedWrites packed) {
+      table.holdWriteLocks(holder, packed);
+      table.holdLocks(holder, listLocksWithoutWrites());
+    } else {
+      table.holdLocks(holder, listLocks());
+    }
+  }
+
+  private List<Lock> listLocksWithoutWrites() {
+    return new PartLocks(List.of(), readRanges, presentKeys, stagedSpans).listLocks();
+  }
+
   List<Lock> listLocks() {
     List<Lock> locks = new ArrayList<>(writes.size() + readRanges.size() + presentKeys.size());
     for (Write write : writes) {
@@ -75,7 +91,7 @@ record PartLocks(
    * packed}.
    */
   List<Lock> listCoveringLocks(PackedWrites packed) {
-    List<Lock> locks = new PartLocks(List.of(), readRanges, presentKeys, stagedSpans).listLocks();
+    List<Lock> locks = listLocksWithoutWrites();
     packed
         .splitByKeySpace()
         .forEach(

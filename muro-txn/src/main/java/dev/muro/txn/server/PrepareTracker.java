@@ -112,7 +112,7 @@ final class PrepareTracker {
     long nowNanos = node.getMonotonicNanos();
     TransactionId id = prepare.id().transaction();
     LockHolder holder = locks.openHolder(new Contender(id, prepare.priority()), nowNanos);
-    locks.holdLocks(holder, PartLocks.ofPrepare(prepare).listLocks());
+    PartLocks.ofPrepare(prepare).holdLocks(locks, holder);
     reservations.reserveDeltas(holder, prepare.writes());
     locks.markPrepared(holder);
     if (holder.getStagedSpans().isEmpty()) {

@@ -6,9 +6,12 @@ import dev.muro.common.Bytes;
 import dev.muro.common.NodeId;
 import dev.muro.txn.protocol.Contender;
 import dev.muro.txn.protocol.KeyRange;
+import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.txn.protocol.TransactionId;
+import dev.muro.txn.protocol.Write;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,6 +43,48 @@ class LockTableTest {
 
     assertThat(events).containsExactly("granted 2", "granted 1");
     assertThat(table.listHolders()).doesNotContain(younger);
+  }
+
+  @Test
+  void packedWriteLocksConflictExactlyAsKeyLocksDo() {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int round = 0; round < 2000; round++) {
+      List<Write> writes =
+          random
+              .ints(random.nextInt(1, 40), 0, 100)
+              .sorted()
+              .distinct()
+              .mapToObj(key -> new Write(Bytes.of(key), random.nextBoolean() ? null : Bytes.EMPTY))
+              .toList();
+      List<Lock> requested =
+          random
+              .ints(random.nextInt(1, 6), 0, 100)
+              .mapToObj(
+                  key ->
+                      random.nextInt(4) == 0
+                          ? new Lock(
+                              new KeyRange(Bytes.of(key), Bytes.of(key + 2)), LockMode.SHARED)
+                          : Lock.ofKey(
+                              Bytes.of(key), LockMode.ALL.get(random.nextInt(LockMode.ALL.size()))))
+              .toList();
+      LockHolder holder = acquire(1, lockKey("a", false));
+      LockHolder requester = acquire(2, lockKey("a", false));
+      LockIndex packed = new LockIndex();
+      packed.addWriteLocks(holder, PackedWrites.pack(writes));
+      LockIndex expected = new LockIndex();
+      writes.forEach(
+          write ->
+              expected.addLock(
+                  holder,
+                  Lock.ofKey(
+                      write.key(), write.value() == null ? LockMode.DELETE : LockMode.WRITE)));
+
+      assertThat(packed.findConflicts(requester, requested))
+          .isEqualTo(expected.findConflicts(requester, requested));
+      assertThat(packed.findConflicts(holder, requested)).isEmpty();
+      packed.removeLocks(holder);
+      assertThat(packed.findConflicts(requester, requested)).isEmpty();
+    }
   }
 
   @Test
