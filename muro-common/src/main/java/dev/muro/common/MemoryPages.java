@@ -11,6 +11,12 @@ import java.util.regex.Pattern;
  * other systems or if the kernel refuses it. See journal/session-thread-cost.md.
  */
 public final class MemoryPages {
+  /**
+   * Set for a node that makes its caches resident at its start. On a virtual machine, the first
+   * touch of a huge page can stop a core for milliseconds.
+   */
+  public static final String PREALLOCATION_PROPERTY = "muro.preallocates";
+
   private static final int ADVISE_HUGE_PAGES = 14;
   private static final int ADVISE_POPULATE_WRITE = 23;
   private static final int ADVISE_COLLAPSE = 25;
@@ -22,14 +28,12 @@ public final class MemoryPages {
 
   private MemoryPages() {}
 
-  /** Requests huge pages for the later faults in a private range. */
-  public static void requestHugePages(long address, long sizeBytes) {
+  /** Requests huge pages for a private range, and makes it resident if the node preallocates. */
+  public static void prepareCacheRange(long address, long sizeBytes) {
     adviseRange(address, sizeBytes, ADVISE_HUGE_PAGES);
-  }
-
-  /** Makes a range resident. On a virtual machine this can take milliseconds per MiB. */
-  public static void populatePages(long address, long sizeBytes) {
-    adviseRange(address, sizeBytes, ADVISE_POPULATE_WRITE);
+    if (Boolean.getBoolean(PREALLOCATION_PROPERTY)) {
+      adviseRange(address, sizeBytes, ADVISE_POPULATE_WRITE);
+    }
   }
 
   /**
@@ -45,7 +49,7 @@ public final class MemoryPages {
       long address = Long.parseLong(mapping.group(1), 16);
       long sizeBytes = Long.parseLong(mapping.group(2), 16) - address;
       adviseRange(address, sizeBytes, ADVISE_COLLAPSE);
-      populatePages(address, sizeBytes);
+      adviseRange(address, sizeBytes, ADVISE_POPULATE_WRITE);
     }
   }
 

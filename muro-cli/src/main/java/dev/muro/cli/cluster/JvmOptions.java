@@ -1,6 +1,7 @@
 package dev.muro.cli.cluster;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.muro.common.MemoryPages;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -38,14 +39,11 @@ public final class JvmOptions {
           "-XX:+PerfDisableSharedMem");
 
   private static final List<String> CONCURRENT_COLLECTOR =
-      List.of("-XX:+UseZGC", "-Xlog:pagesize=off");
+      List.of(
+          "-XX:+UseZGC", "-Xlog:pagesize=off", "-D" + MemoryPages.PREALLOCATION_PROPERTY + "=true");
 
-  /**
-   * Under a backlog G1 would shrink the young generation and collect many times a second.
-   * Collections are seconds apart, so what survives two of them is long-lived.
-   */
-  private static final List<String> SMALL_HEAP_COLLECTOR =
-      List.of("-XX:+UseG1GC", "-Xmn220m", "-XX:MaxTenuringThreshold=1");
+  /** Under a backlog G1 would shrink the young generation and collect many times a second. */
+  private static final List<String> SMALL_HEAP_COLLECTOR = List.of("-XX:+UseG1GC", "-Xmn220m");
 
   /** On a small machine, each process's optimizing compiler would take a core for minutes. */
   private static final String QUICK_COMPILER_ONLY = "-XX:TieredStopAtLevel=1";
@@ -129,6 +127,8 @@ public final class JvmOptions {
     }
     if (overrides.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
       options.addAll(memoryMib >= MIN_CONCURRENT_MIB ? CONCURRENT_COLLECTOR : SMALL_HEAP_COLLECTOR);
+      // Collections are seconds apart, so what survives two of them is long-lived.
+      options.add("-XX:MaxTenuringThreshold=1");
     }
     options.addAll(overrides);
     return options;

@@ -46,7 +46,7 @@ final class SessionWorkers implements AutoCloseable {
     if (debt.isAboveLimit() || closed) {
       pool.execute(queued);
     } else {
-      loop.submitTask(queued);
+      loop.submitSessionTask(queued);
     }
   }
 

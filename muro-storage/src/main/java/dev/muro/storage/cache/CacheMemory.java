@@ -2,13 +2,13 @@ package dev.muro.storage.cache;
 
 import dev.muro.common.CLibrary;
 import dev.muro.common.MemoryPages;
-import dev.muro.common.ThreadClass;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 
 /**
- * Zeroed native memory that becomes resident as it is used. On Linux it has huge pages, since a
- * lookup would otherwise spend most of its time on misses of the translation buffer.
+ * Zeroed native memory that becomes resident as it is used, unless the node preallocates. On Linux
+ * it has huge pages, since a lookup would otherwise spend most of its time on misses of the
+ * translation buffer.
  */
 final class CacheMemory {
   private static final long HUGE_PAGE_BYTES = 2 << 20;
@@ -29,18 +29,8 @@ final class CacheMemory {
       throw new OutOfMemoryError("cannot allocate " + sizeBytes + " bytes for the row cache");
     }
     long aligned = Math.ceilDiv(address, HUGE_PAGE_BYTES) * HUGE_PAGE_BYTES;
-    MemoryPages.requestHugePages(aligned, sizeBytes);
+    MemoryPages.prepareCacheRange(aligned, sizeBytes);
     return MemorySegment.ofAddress(aligned)
         .reinterpret(sizeBytes, arena, _ -> CLibrary.callFunction("free", address));
-  }
-
-  /**
-   * Makes {@code pages} resident in the background, since a huge page's fault takes milliseconds.
-   */
-  static void populatePages(MemorySegment pages) {
-    ThreadClass.BACKGROUND
-        .createFactory("cache-pages-")
-        .newThread(() -> MemoryPages.populatePages(pages.address(), pages.byteSize()))
-        .start();
   }
 }

@@ -41,7 +41,6 @@ final class RingTable implements AutoCloseable {
   private static final int RING_BYTES_PER_BUCKET = 512;
   private static final int POSITION_BITS = 54;
   private static final long POSITION_MASK = (1L << POSITION_BITS) - 1;
-  private static final long POPULATION_BYTES = 8 << 20;
 
   private final Arena arena = Arena.ofShared();
   private final long capacityBytes;
@@ -245,12 +244,7 @@ final class RingTable implements AutoCloseable {
       tail = end - capacityBytes;
       VarHandle.storeStoreFence();
     }
-    long populationStart = (end / POPULATION_BYTES + 1) * POPULATION_BYTES;
-    if (position / POPULATION_BYTES < end / POPULATION_BYTES && populationStart < capacityBytes) {
-      CacheMemory.populatePages(
-          ring.asSlice(
-              populationStart, Math.min(POPULATION_BYTES, capacityBytes - populationStart)));
-    }
+
     long offset = position % capacityBytes;
     ring.set(JAVA_INT_UNALIGNED, offset, key.kind());
     ring.set(JAVA_SHORT_UNALIGNED, offset + KEY_LENGTH_OFFSET, (short) key.length());
