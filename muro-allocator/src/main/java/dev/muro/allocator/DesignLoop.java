@@ -47,8 +47,8 @@ final class DesignLoop {
   /** The first rounds run cold code, which says little about the later ones. */
   private static final double MAX_INTERVAL_SECONDS = 60;
 
-  /** After a rewrite, this many rounds follow without a pause: the next table may depend on it. */
-  private static final int QUICK_ROUND_COUNT = 4;
+  /** After a schema change the longest pause starts at the shortest, and grows by this factor. */
+  private static final double PAUSE_GROWTH_FACTOR = 1.25;
 
   private final Environment environment;
   private final AllocatorDependencies dependencies;
@@ -58,7 +58,9 @@ final class DesignLoop {
   private Map<SampledRow.Request, SampledRow> readRows = Map.of();
   private long readRowsCatalogVersion;
   private double nextRoundSeconds;
-  private int quickRoundCount;
+  private long lastCatalogVersion;
+  private double maxPauseSeconds;
+  private boolean isReading;
   private volatile @Nullable NetworkModel measuredNetwork;
 
   DesignLoop(Environment environment, AllocatorDependencies dependencies) {
@@ -94,6 +96,7 @@ final class DesignLoop {
     double startSeconds = getNowSeconds();
     // During a failure the layout is temporary, and the nodes have more urgent work.
     if (startSeconds < nextRoundSeconds
+        || isReading
         || cluster.policy().paused()
         || !cluster.deadNodes().containsAll(cluster.suspectNodes())
         || cluster.pendingMoves().containsKey(Decision.NO_GROUP)) {
@@ -108,6 +111,11 @@ final class DesignLoop {
     Map<SampledRow.Request, SampledRow> rows =
         readRowsCatalogVersion == catalog.version() ? readRows : Map.of();
     nextRoundSeconds = Double.POSITIVE_INFINITY;
+    maxPauseSeconds =
+        catalog.version() == lastCatalogVersion && !workload.batches().isEmpty()
+            ? Math.min(MAX_INTERVAL_SECONDS, PAUSE_GROWTH_FACTOR * maxPauseSeconds)
+            : MIN_INTERVAL_SECONDS;
+    lastCatalogVersion = catalog.version();
     Futures.logFailure(
         environment
             .loop()
@@ -130,7 +138,7 @@ final class DesignLoop {
                           + Math.clamp(
                               PAUSE_FACTOR * durationSeconds,
                               MIN_INTERVAL_SECONDS,
-                              MAX_INTERVAL_SECONDS);
+                              maxPauseSeconds);
                   if (failure != null) {
                     LOG.error("the design search failed; the tables are unchanged", failure);
                     return;
@@ -142,25 +150,24 @@ final class DesignLoop {
                   if (result.expectsRewrite()) {
                     nextRoundSeconds = getNowSeconds() + MIN_INTERVAL_SECONDS;
                   }
-                  quickRoundCount =
-                      result.rewrite().isPresent()
-                          ? QUICK_ROUND_COUNT
-                          : Math.max(0, quickRoundCount - 1);
-                  if (quickRoundCount > 0) {
-                    nextRoundSeconds = 0;
-                  }
+
                   copyGains = result.copyGains();
                   result.rewrite().ifPresent(starter);
-                  readRows(catalog, result.rowsToRead(), rows.isEmpty());
+                  readRows(catalog, result, rows.isEmpty());
                 }));
   }
 
   /** Reads rows for the next round, which is due at once if they are the {@code isFirstSample}. */
-  private void readRows(Catalog catalog, List<SampledRow.Request> requests, boolean isFirstSample) {
+  private void readRows(Catalog catalog, DesignSearch.Result result, boolean isFirstSample) {
     readRows = Map.of();
+    if (result.parents() == null || result.rewrite().isPresent()) {
+      return;
+    }
+    isReading = true;
     Futures.logFailure(
-        new SampledRowReader(catalog, this::readFirstEntry)
-            .readRows(requests)
+        new SampledRowReader(result.parents(), this::readFirstEntry)
+            .readRows(result.rowsToRead())
+            .whenCompleteAsync((_, _) -> isReading = false, environment.loop())
             .thenAcceptAsync(
                 rows -> {
                   readRows = rows;

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +69,17 @@ public record Catalog(
         .filter(
             child -> Objects.requireNonNull(child.parentKey()).referencedTableId() == table.id())
         .toList();
+  }
+
+  /** Returns whether inserting or deleting a row of {@code table} can move rows of its children. */
+  public boolean movesOrphans(TableDescriptor table) {
+    for (TableDescriptor child : tables.values()) {
+      ForeignKey key = child.parentKey();
+      if (key != null && key.isInferred() && key.referencedTableId() == table.id()) {
+        return !table.isKeyedByPrimaryKey();
+      }
+    }
+    return false;
   }
 
   /** Returns the objects of {@code type}, in order of their last change. */
@@ -170,7 +182,10 @@ public record Catalog(
     return switch (change) {
       case LayoutChange.Fragment fragment ->
           applyFragmentation(getIdleTable(change.tableName()), fragment);
-      case LayoutChange.Recluster recluster -> new TableAlterer(this).reclusterTable(recluster);
+      case LayoutChange.Recluster recluster ->
+          new TableAlterer(this).reclusterTables(List.of(recluster));
+      case LayoutChange.ReclusterTables(var changes) ->
+          new TableAlterer(this).reclusterTables(changes);
     };
   }
 
@@ -385,7 +400,29 @@ public record Catalog(
    */
   public boolean canDerivePath(TableDescriptor table, ForeignKey key) {
     return new TableFactory(this).canDerivePath(table.columns(), key)
-        && Stream.iterate(getTable(key.referencedTableId()), Objects::nonNull, this::findParent)
+        && canInferPath(table, key.columns(), getTable(key.referencedTableId()));
+  }
+
+  /**
+   * Returns whether {@code columns} can hold the primary key of {@code parent}, which is not below
+   * {@code table}.
+   */
+  public boolean canInferPath(
+      TableDescriptor table, List<Integer> columns, TableDescriptor parent) {
+    return !parent.hasGeneratedKey()
+        && columns.size() == parent.primaryKey().size()
+        && Set.copyOf(columns).size() == columns.size()
+        && IntStream.range(0, columns.size())
+            .allMatch(
+                index ->
+                    table
+                        .columns()
+                        .get(columns.get(index))
+                        .type()
+                        .kind()
+                        .hasSameRepresentation(
+                            parent.columns().get(parent.primaryKey().get(index)).type().kind()))
+        && Stream.iterate(parent, Objects::nonNull, this::findParent)
             .noneMatch(ancestor -> ancestor.id() == table.id());
   }
 }

@@ -1,16 +1,32 @@
 package dev.muro.catalog;
 
+import dev.muro.common.AddedField;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reference to a unique index of another table, or of the same one.
  *
  * @param columns the referencing columns, in the order of {@code referencedColumns}
  * @param referencedColumns the columns of the referenced unique index, in its order
+ * @param isInferred whether it is no constraint and only derives a clustering path. Its values may
+ *     be NULL or reference no row
  */
 public record ForeignKey(
-    String name, List<Integer> columns, int referencedTableId, List<Integer> referencedColumns) {
+    String name,
+    List<Integer> columns,
+    int referencedTableId,
+    List<Integer> referencedColumns,
+    @AddedField boolean isInferred) {
+  /** Returns whether {@code other} pairs the same columns with the same table. */
+  public boolean hasSameReference(@Nullable ForeignKey other) {
+    return other != null
+        && columns.equals(other.columns)
+        && referencedTableId == other.referencedTableId
+        && referencedColumns.equals(other.referencedColumns);
+  }
+
   ForeignKey withTarget(int tableId) {
-    return new ForeignKey(name, columns, tableId, referencedColumns);
+    return new ForeignKey(name, columns, tableId, referencedColumns, isInferred);
   }
 }

@@ -1,5 +1,6 @@
 package dev.muro.catalog;
 
+import dev.muro.common.AddedField;
 import dev.muro.common.Bytes;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -46,8 +47,28 @@ public sealed interface LayoutChange {
    * Sets the clustering path, which copies the table, its descendants and all their indexes.
    *
    * @param parentKeyName the NOT NULL foreign key to a primary key that derives the path, or null
-   * @param leadingColumns without a parent, the NOT NULL columns that precede the primary key
+   * @param leadingColumns without {@code parentKeyName}, the columns that precede the primary key
+   * @param parentTableName the table whose primary key {@code leadingColumns} reference without a
+   *     constraint, or null
    */
-  record Recluster(String tableName, @Nullable String parentKeyName, List<Integer> leadingColumns)
-      implements LayoutChange {}
+  record Recluster(
+      String tableName,
+      @Nullable String parentKeyName,
+      List<Integer> leadingColumns,
+      @AddedField @Nullable String parentTableName)
+      implements LayoutChange {
+    /** Creates a change without an inferred parent key. */
+    public Recluster(
+        String tableName, @Nullable String parentKeyName, List<Integer> leadingColumns) {
+      this(tableName, parentKeyName, leadingColumns, null);
+    }
+  }
+
+  /** Applies {@code changes} in order, in one rewrite that copies each table once. */
+  record ReclusterTables(List<Recluster> changes) implements LayoutChange {
+    @Override
+    public String tableName() {
+      return changes.getFirst().tableName();
+    }
+  }
 }

@@ -32,7 +32,7 @@ final class TableAlterer {
             alteration.droppedConstraints());
     catalog = catalog.putTable(table);
     dropDependentKeys(table, alteration.cascade());
-    if (!hasValidPath(table)) {
+    if (!hasValidPath(table, original)) {
       setPath(catalog.getTable(table.id()), null, List.of());
     }
     table = catalog.getTable(result.name());
@@ -52,20 +52,29 @@ final class TableAlterer {
         new TableFactory(catalog).addConstraints(catalog.getTable(result.name()), result));
   }
 
-  Catalog reclusterTable(LayoutChange.Recluster change) {
+  Catalog reclusterTables(List<LayoutChange.Recluster> changes) {
+    changes.forEach(this::reclusterTable);
+    return catalog;
+  }
+
+  private void reclusterTable(LayoutChange.Recluster change) {
     TableDescriptor table = catalog.getIdleTable(change.tableName());
-    ForeignKey parentKey =
-        change.parentKeyName() == null ? null : findParentKey(table, change.parentKeyName());
-    if (parentKey != null && !change.leadingColumns().isEmpty()) {
-      throw LayoutFactory.createInvalidLayoutError(table, "a derived path has no leading columns");
-    }
     for (int column : change.leadingColumns()) {
-      if (column < 0
-          || column >= table.columns().size()
-          || !table.columns().get(column).notNull()) {
-        throw LayoutFactory.createInvalidLayoutError(
-            table, "the columns of a clustering path must be NOT NULL");
+      if (column < 0 || column >= table.columns().size() || table.columns().get(column).hidden()) {
+        throw LayoutFactory.createInvalidLayoutError(table, "there is no column " + column);
       }
+    }
+    ForeignKey parentKey = null;
+    if (change.parentKeyName() != null) {
+      parentKey = findParentKey(table, change.parentKeyName());
+      if (!change.leadingColumns().isEmpty()) {
+        throw LayoutFactory.createInvalidLayoutError(
+            table, "a derived path has no leading columns");
+      }
+    } else if (change.parentTableName() != null) {
+      parentKey =
+          inferParentKey(
+              table, change.leadingColumns(), catalog.getIdleTable(change.parentTableName()));
     }
     List<Integer> keyColumns =
         TableFactory.concatDistinct(
@@ -74,7 +83,26 @@ final class TableAlterer {
         || !keyColumns.equals(table.getClusteredIndex().columns())) {
       setPath(table, parentKey, change.leadingColumns());
     }
-    return catalog;
+  }
+
+  private ForeignKey inferParentKey(
+      TableDescriptor table, List<Integer> columns, TableDescriptor parent) {
+    if (!catalog.canInferPath(table, columns, parent)) {
+      throw LayoutFactory.createInvalidLayoutError(
+          table,
+          "the columns must match the primary key of table \"%s\", which must not be the table or one of its descendants"
+              .formatted(parent.name()));
+    }
+    // A rewrite compares paths by the names of their keys, so a name is never used again.
+    ForeignKey key =
+        new ForeignKey(
+            "$inferred_" + catalog.nextKeySpaceId(),
+            List.copyOf(columns),
+            parent.id(),
+            parent.primaryKey(),
+            true);
+    ForeignKey present = table.parentKey();
+    return present != null && present.isInferred() && key.hasSameReference(present) ? present : key;
   }
 
   private ForeignKey findParentKey(TableDescriptor table, String name) {
@@ -112,10 +140,17 @@ final class TableAlterer {
     }
   }
 
-  private static boolean hasValidPath(TableDescriptor table) {
-    return (table.parentKey() == null || table.foreignKeys().contains(table.parentKey()))
+  private static boolean hasValidPath(TableDescriptor table, TableDescriptor original) {
+    ForeignKey key = table.parentKey();
+    boolean hasValidKey =
+        key == null
+            || key.isInferred()
+            || (table.foreignKeys().contains(key)
+                && key.columns().stream()
+                    .allMatch(column -> table.columns().get(column).notNull()));
+    return hasValidKey
         && table.getClusteredIndex().columns().stream()
-            .allMatch(column -> table.columns().get(column).notNull());
+            .noneMatch(column -> isDropped(table, original, column));
   }
 
   private static boolean isDropped(TableDescriptor table, TableDescriptor original, int column) {

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id the key space of its clustered index. That is column group 0, or in a sliced table a
  *     key-only fragment whose rows have just the key columns and the slice column
- * @param parentKey the foreign key that derives its clustering path; null for a root table
+ * @param parentKey the foreign key that derives its clustering path; null for a root table. An
+ *     inferred one is not among {@code foreignKeys}
  * @param suffixDepth the number of values in a row's suffix
  * @param indexes the first is the clustered one
  * @param shadow its other form during an online rewrite, which readers ignore
@@ -106,6 +107,11 @@ public record TableDescriptor(
    */
   public boolean isBeingRewritten() {
     return shadow != null;
+  }
+
+  /** Returns whether its path derives from a key that no constraint enforces. */
+  public boolean hasInferredParent() {
+    return parentKey != null && parentKey.isInferred();
   }
 
   /** Returns whether a row's suffix is just its primary key. */

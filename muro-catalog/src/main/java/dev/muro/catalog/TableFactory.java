@@ -350,7 +350,7 @@ final class TableFactory {
       TypeKind kind = tableColumns.get(columns.getLast()).type().kind();
       checkKeyTypes(key.name(), kind, target.columns().get(referencedColumn).type().kind());
     }
-    return new ForeignKey(key.name(), List.copyOf(columns), target.id(), referenced);
+    return new ForeignKey(key.name(), List.copyOf(columns), target.id(), referenced, false);
   }
 
   private static void checkKeyTypes(String keyName, TypeKind source, TypeKind target) {

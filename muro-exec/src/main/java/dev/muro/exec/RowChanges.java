@@ -60,17 +60,25 @@ public final class RowChanges {
 
   /** Writes the changes and checks their constraints. */
   public void writeRows(TableWriter writer) {
+    writeRows(writer, false);
+  }
+
+  /** The same, where {@code mayHaveMoved} if a write to an ancestor has followed the reads. */
+  public void writeRows(TableWriter writer, boolean mayHaveMoved) {
     for (var rows = replacedRows.takeGroup(); rows != null; rows = replacedRows.takeGroup()) {
       context.host().checkCancellation();
+      List<@Nullable Object[]> oldRows = new ArrayList<>(rows.size());
+      rows.forEach(row -> oldRows.add(Arrays.copyOf(row, getRowWidth())));
+      if (mayHaveMoved) {
+        writer.assignStorageKeys(table, oldRows);
+      }
       if (assignedColumns.length == 0) {
-        writer.deleteRows(table, rows);
+        writer.deleteRows(table, oldRows);
         continue;
       }
-      List<@Nullable Object[]> oldRows = new ArrayList<>(rows.size());
       List<@Nullable Object[]> newRows = new ArrayList<>(rows.size());
-      for (@Nullable Object[] row : rows) {
-        oldRows.add(Arrays.copyOf(row, getRowWidth()));
-        newRows.add(assignValues(oldRows.getLast(), row, getRowWidth()));
+      for (int index = 0; index < rows.size(); index++) {
+        newRows.add(assignValues(oldRows.get(index), rows.get(index), getRowWidth()));
       }
       writer.updateRows(table, oldRows, newRows, loadedColumns);
     }

@@ -72,15 +72,16 @@ public final class RowModifier {
   }
 
   /**
-   * Returns whether it writes {@code other}, or may move its rows by assigning the key of an
+   * Returns whether it writes {@code other}, or may move its rows by changing the keys of an
    * ancestor.
    */
   public boolean mayChangeTable(TableDescriptor other, Catalog catalog) {
     TableDescriptor parent = catalog.findParent(other);
     return other.id() == table.id()
         || (parent != null
-            && Arrays.stream(assignedColumns)
-                .anyMatch(table.getClusteredIndex().columns()::contains)
+            && (Arrays.stream(assignedColumns)
+                    .anyMatch(table.getClusteredIndex().columns()::contains)
+                || (kind != Kind.UPDATE && catalog.movesOrphans(table)))
             && mayChangeTable(parent, catalog));
   }
 

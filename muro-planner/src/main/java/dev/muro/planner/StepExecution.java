@@ -2,6 +2,7 @@ package dev.muro.planner;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.muro.catalog.Catalog;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
 import dev.muro.exec.ModifiedRows;
@@ -113,7 +114,24 @@ final class StepExecution {
     TableWriter writer = writers.apply(modifier);
     RowChanges changes = modifier.computeChanges(source, context, writer, modified);
     return new StepResult(
-        changes.getReturnedRows(), changes.getRowCount(), () -> changes.writeRows(writer));
+        changes.getReturnedRows(),
+        changes.getRowCount(),
+        () ->
+            changes.writeRows(
+                writer, writesAncestor(modifier.getTable(), step.plan().getCatalog())));
+  }
+
+  /** Returns whether a step can move rows of {@code table} by writing one of its ancestors. */
+  private boolean writesAncestor(TableDescriptor table, Catalog catalog) {
+    for (StepPlans.Step step : plans.steps()) {
+      RowModifier other = step.plan().getModifier();
+      if (other != null
+          && other.getTable().id() != table.id()
+          && other.mayChangeTable(table, catalog)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the parameters of each update, or null if they are too many or repeat a key. */

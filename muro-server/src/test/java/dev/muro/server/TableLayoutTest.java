@@ -202,6 +202,39 @@ class TableLayoutTest extends ClusterTestBase {
   }
 
   @Test
+  void rowsUnderAnInferredParentNeedNoParentRow() throws SQLException {
+    executeSql(
+        "CREATE TABLE clients (id int PRIMARY KEY, region int)",
+        "CREATE TABLE orders (client_id int, id int PRIMARY KEY, amount int)",
+        "CREATE INDEX ON orders (client_id)",
+        "INSERT INTO clients VALUES (1, 7), (2, NULL)",
+        "INSERT INTO orders VALUES (1, 10, 0), (2, 20, 0), (3, 30, 0), (NULL, 40, 0)",
+        "ALTER TABLE clients SET (clustering_path = region)");
+    for (String removal : List.of("TRUNCATE clients", "DROP TABLE clients")) {
+      for (String statement :
+          List.of(
+              "ALTER TABLE orders SET (clustering_path = 'client_id REFERENCES clients')",
+              "INSERT INTO clients VALUES (3, 8)",
+              "UPDATE clients SET id = 4 WHERE id = 1",
+              "WITH gone AS (DELETE FROM clients WHERE id = 3 RETURNING id) UPDATE orders SET amount = amount + 1 FROM gone WHERE client_id = gone.id",
+              "INSERT INTO clients VALUES (1, 9)",
+              removal)) {
+        executeSql(statement);
+        assertThat(executeSql("SELECT id FROM orders WHERE client_id IN (1, 2, 3) ORDER BY id"))
+            .as(statement)
+            .containsExactly("10", "20", "30");
+        assertThat(executeSql("SELECT count(*), count(client_id) FROM orders"))
+            .as(statement)
+            .containsExactly("4|3");
+        assertThat(executeSql("SELECT id FROM orders WHERE client_id IS NULL"))
+            .as(statement)
+            .containsExactly("40");
+      }
+    }
+    assertThat(executeSql("SELECT amount FROM orders WHERE id = 30")).containsExactly("2");
+  }
+
+  @Test
   void copyIntoATruncatedTableMayExceedTheLimitOfATransaction() throws Exception {
     executeSql(
         "CREATE TABLE loaded (id int PRIMARY KEY, filler text)",
@@ -238,7 +271,7 @@ class TableLayoutTest extends ClusterTestBase {
             "slice_bounds = '1'",
             "slice_column = a, slice_bounds = '2, 1'",
             "column_groups = 'a; a'",
-            "clustering_path = a",
+            "clustering_path = 'a REFERENCES plain'",
             "clustering_path = plain_up_fkey",
             "clustering_path = up, slice_column = a")) {
       assertSqlState("22023", "ALTER TABLE plain SET (" + parameters + ")");

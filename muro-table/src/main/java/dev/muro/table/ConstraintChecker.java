@@ -78,14 +78,17 @@ final class ConstraintChecker {
   List<Bytes> resolveReferences(
       TableDescriptor table, ForeignKey key, List<@Nullable Object[]> rows) {
     TableDescriptor target = catalog.getTable(key.referencedTableId());
+    List<List<Object>> keys = selectKeys(rows, key.columns());
     List<Bytes> suffixes = new ArrayList<>();
-    for (Bytes suffix :
-        reader.findSuffixes(target, key.referencedColumns(), selectKeys(rows, key.columns()))) {
-      if (suffix == null) {
+    for (Bytes suffix : reader.findSuffixes(target, key.referencedColumns(), keys)) {
+      if (suffix == null && !key.isInferred()) {
         throw violations.createMissingKeyViolation(
             table, key, selectRowsWithKey(rows, key.columns()).get(suffixes.size()));
       }
-      suffixes.add(suffix);
+      suffixes.add(
+          suffix != null
+              ? suffix
+              : OrphanPaths.encodeSuffix(catalog, target, keys.get(suffixes.size())));
     }
     return suffixes;
   }
@@ -152,7 +155,7 @@ final class ConstraintChecker {
     BitSet projection = new BitSet();
     key.columns().forEach(projection::set);
     TableScan scan = new TableScan(source, source.getClusteredIndex(), projection, false, false);
-    if (key.equals(source.parentKey())) {
+    if (key.hasSameReference(source.parentKey())) {
       return reader.scanSuffixes(
           scan, targetRows.stream().map(IndexKeys::getDescendantSuffixes).toList());
     }

@@ -37,7 +37,7 @@ final class IndexKeys {
     List<@Nullable Object> values = IndexExpressions.computeKey(index, row);
     Bytes key = encodePrefix(index, parentSuffix, values);
     // NULLs are distinct in a unique index, so the primary key tells such entries apart.
-    return index.unique() && values.contains(null)
+    return index.unique() && index.kind() != IndexDescriptor.Kind.CLUSTERED && values.contains(null)
         ? key.concat(KeyCodec.encode(selectValues(row, table.primaryKey()).toArray()))
         : key;
   }

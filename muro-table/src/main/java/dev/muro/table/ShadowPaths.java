@@ -73,6 +73,9 @@ final class ShadowPaths {
           key == null
               ? Bytes.EMPTY
               : parentSuffixes.get(ConstraintChecker.encodeKey(row, key.columns()));
+      if (prefix == null && key != null && key.isInferred()) {
+        prefix = OrphanPaths.encodeSuffix(switched, key, row);
+      }
       suffixes.add(
           prefix == null
               ? null

@@ -14,6 +14,7 @@ import dev.muro.txn.api.KvTransaction;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -79,21 +80,25 @@ final class ShadowWriter {
   }
 
   /**
-   * Moves the shadow rows that descend from rows of {@code table} whose switched suffix changed.
+   * Moves the shadow rows that descend from rows of {@code table} whose switched suffix changed,
+   * and those that have lost or gained a parent row.
    */
   void moveDescendants(
       TableDescriptor table, List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows) {
-    List<@Nullable Bytes> oldSuffixes = paths.computeSuffixes(table, oldRows);
-    List<@Nullable Bytes> newSuffixes = paths.computeSuffixes(table, newRows);
-    List<Span> oldSpans = new ArrayList<>();
-    for (int position = 0; position < oldSuffixes.size(); position++) {
-      Bytes suffix = oldSuffixes.get(position);
-      if (suffix != null && !suffix.equals(newSuffixes.get(position))) {
-        oldSpans.add(Span.ofPrefix(suffix));
+    TableDescriptor form = paths.getSwitchedForm(table);
+    Catalog switched = paths.getSwitchedCatalog();
+    Set<Span> oldSpans =
+        new LinkedHashSet<>(OrphanPaths.listAdoptedSuffixes(switched, form, oldRows, newRows));
+    if (!oldRows.isEmpty() && !switched.listChildren(form).isEmpty()) {
+      Set<@Nullable Bytes> newSuffixes = new HashSet<>(paths.computeSuffixes(table, newRows));
+      for (Bytes suffix : paths.computeSuffixes(table, oldRows)) {
+        if (suffix != null && !newSuffixes.contains(suffix)) {
+          oldSpans.add(Span.ofPrefix(suffix));
+        }
       }
     }
     if (!oldSpans.isEmpty()) {
-      moveDescendants(paths.getSwitchedForm(table), oldSpans);
+      moveDescendants(form, List.copyOf(oldSpans));
     }
   }
 

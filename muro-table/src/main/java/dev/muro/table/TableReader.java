@@ -82,11 +82,12 @@ public final class TableReader {
       // An unrestricted range covers all parents, whose common suffix prefix is empty.
       parentSuffixes = Collections.nCopies(ranges.size(), Bytes.EMPTY);
     } else if (recentRows == null || parent.isKeyedByPrimaryKey()) {
-      parentSuffixes = findParentSuffixes(parent, ranges);
+      parentSuffixes = findParentSuffixes(scan.table(), parent, ranges);
     } else {
       hintedParents = new HintedParents(parent, hints);
       parentSuffixes =
-          predictParentSuffixes(parent, ranges, recentRows.collectSuffixes(parent), hintedParents);
+          predictParentSuffixes(
+              scan.table(), parent, ranges, recentRows.collectSuffixes(parent), hintedParents);
     }
     List<TableCursor.Pending> pending = new ArrayList<>(ranges.size());
     for (int rangeIndex = 0; rangeIndex < ranges.size(); rangeIndex++) {
@@ -233,7 +234,7 @@ public final class TableReader {
       TableScan scan, SortedMap<Integer, IndexRange> rangesByIndex) {
     TableDescriptor parent = Objects.requireNonNull(catalog.findParent(scan.table()), "parent");
     List<@Nullable Bytes> suffixes =
-        findParentSuffixes(parent, List.copyOf(rangesByIndex.values()));
+        findParentSuffixes(scan.table(), parent, List.copyOf(rangesByIndex.values()));
     List<TableCursor.Pending> pending = new ArrayList<>();
     int position = 0;
     for (Map.Entry<Integer, IndexRange> entry : rangesByIndex.entrySet()) {
@@ -270,7 +271,7 @@ public final class TableReader {
 
   /** Returns the suffix of each range's parent row, or null if that row is known to be absent. */
   private List<@Nullable Bytes> findParentSuffixes(
-      TableDescriptor parent, List<IndexRange> ranges) {
+      TableDescriptor table, TableDescriptor parent, List<IndexRange> ranges) {
     List<List<Object>> keys =
         ranges.stream()
             .map(range -> range.values().subList(0, parent.primaryKey().size()))
@@ -278,7 +279,13 @@ public final class TableReader {
     if (parent.isKeyedByPrimaryKey()) {
       return keys.stream().map(key -> KeyCodec.encode(key.toArray())).toList();
     }
-    return findSuffixes(parent, parent.primaryKey(), keys);
+    List<@Nullable Bytes> suffixes = findSuffixes(parent, parent.primaryKey(), keys);
+    for (int index = 0; table.hasInferredParent() && index < keys.size(); index++) {
+      if (suffixes.get(index) == null) {
+        suffixes.set(index, OrphanPaths.encodeSuffix(catalog, parent, keys.get(index)));
+      }
+    }
+    return suffixes;
   }
 
   /**
@@ -322,6 +329,7 @@ public final class TableReader {
 
   /** As {@link #findParentSuffixes}, but reads only the parents that are not known or hinted. */
   private List<@Nullable Bytes> predictParentSuffixes(
+      TableDescriptor table,
       TableDescriptor parent,
       List<IndexRange> ranges,
       Map<Bytes, Bytes> knownSuffixes,
@@ -340,7 +348,7 @@ public final class TableReader {
     }
     if (!unknownIndexes.isEmpty()) {
       List<@Nullable Bytes> found =
-          findParentSuffixes(parent, unknownIndexes.stream().map(ranges::get).toList());
+          findParentSuffixes(table, parent, unknownIndexes.stream().map(ranges::get).toList());
       for (int position = 0; position < found.size(); position++) {
         suffixes.set(unknownIndexes.get(position), found.get(position));
       }

@@ -23,11 +23,14 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,7 +112,7 @@ public final class TableWriter {
         resolveReferences(table, key, rows);
       }
     }
-    replaceShadowRows(table, List.of(), rows);
+    replaceDependentRows(table, List.of(), rows);
   }
 
   /** Replaces each of {@code oldRows} with the corresponding one of {@code newRows}. */
@@ -138,19 +141,28 @@ public final class TableWriter {
       }
     }
     checker.checkUnreferenced(table, oldRows, newRows);
-    Map<TableDescriptor, List<@Nullable Object[]>> movedRows = new LinkedHashMap<>(0);
-    moveChildren(table, oldRows, newRows, movedRows);
-    replaceShadowRows(table, oldRows, newRows);
-    if (table.shadow() != null || !selectMoved(oldRows, newRows).isEmpty()) {
-      moveShadowRows(table, oldRows, newRows, movedRows);
-    }
+    replaceDependentRows(table, oldRows, newRows);
   }
 
   /** Deletes {@code rows}. */
   public void deleteRows(TableDescriptor table, List<@Nullable Object[]> rows) {
     replaceEntries(table, rows, List.of());
     checker.checkUnreferenced(table, rows, List.of());
-    replaceShadowRows(table, rows, List.of());
+    replaceDependentRows(table, rows, List.of());
+  }
+
+  /** Adapts the descendants and the shadows to an insertion, an update or a deletion. */
+  private void replaceDependentRows(
+      TableDescriptor table, List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows) {
+    Map<TableDescriptor, List<@Nullable Object[]>> movedRows = new LinkedHashMap<>(0);
+    boolean changesKeys = oldRows.isEmpty() || !selectMoved(oldRows, newRows).isEmpty();
+    if (changesKeys) {
+      moveChildren(table, oldRows, newRows, movedRows);
+    }
+    replaceShadowRows(table, oldRows, newRows);
+    if (table.shadow() != null || changesKeys) {
+      moveShadowRows(table, oldRows, newRows, movedRows);
+    }
   }
 
   ShadowWriter getShadowWriter(Shadow shadow) {
@@ -171,23 +183,23 @@ public final class TableWriter {
     }
   }
 
-  /**
-   * Adapts the shadows with another path to an update, which has moved {@code movedDescendants}.
-   */
+  /** Adapts the shadows with another path to a write, which has moved {@code movedDescendants}. */
   private void moveShadowRows(
       TableDescriptor table,
       List<@Nullable Object[]> oldRows,
       List<@Nullable Object[]> newRows,
       Map<TableDescriptor, List<@Nullable Object[]>> movedDescendants) {
-    catalog.tables().values().stream()
-        .map(TableDescriptor::shadow)
-        .filter(
-            shadow ->
-                shadow != null && shadow.changesPath() && shadow.mode() != Shadow.Mode.UNMAINTAINED)
-        .map(this::getShadowWriter)
-        .distinct()
-        .forEach(writer -> writer.moveDescendants(table, oldRows, newRows));
-    movedDescendants.put(table, selectMoved(newRows, oldRows));
+    Set<ShadowWriter> writers = new LinkedHashSet<>(0);
+    for (TableDescriptor other : catalog.tables().values()) {
+      Shadow shadow = other.shadow();
+      if (shadow != null && shadow.changesPath() && shadow.mode() != Shadow.Mode.UNMAINTAINED) {
+        writers.add(getShadowWriter(shadow));
+      }
+    }
+    writers.forEach(writer -> writer.moveDescendants(table, oldRows, newRows));
+    if (!oldRows.isEmpty()) {
+      movedDescendants.put(table, selectMoved(newRows, oldRows));
+    }
     // A row may have moved from ahead of the backfill to behind it.
     movedDescendants.forEach(
         (moved, rows) -> {
@@ -245,6 +257,24 @@ public final class TableWriter {
     return suffixes;
   }
 
+  /** Returns the suffix under which each of {@code rows} lies. */
+  private List<Bytes> resolveParents(
+      TableDescriptor table, ForeignKey key, List<@Nullable Object[]> rows) {
+    if (!key.isInferred()) {
+      return resolveReferences(table, key, rows);
+    }
+    if (catalog.getTable(key.referencedTableId()).isKeyedByPrimaryKey()) {
+      return rows.stream().map(row -> OrphanPaths.encodeSuffix(catalog, key, row)).toList();
+    }
+    Iterator<Bytes> referenced = resolveReferences(table, key, rows).iterator();
+    List<Bytes> suffixes = new ArrayList<>(rows.size());
+    for (@Nullable Object[] row : rows) {
+      boolean hasNull = IndexKeys.selectValues(row, key.columns()).contains(null);
+      suffixes.add(hasNull ? OrphanPaths.encodeSuffix(catalog, key, row) : referenced.next());
+    }
+    return suffixes;
+  }
+
   /** Returns the probable keys of the referenced rows, or null unless all are predicted. */
   private @Nullable List<Bytes> predictReferences(ForeignKey key, List<@Nullable Object[]> rows) {
     TableDescriptor target = catalog.getTable(key.referencedTableId());
@@ -265,11 +295,12 @@ public final class TableWriter {
     return keys;
   }
 
-  private void assignStorageKeys(TableDescriptor table, List<@Nullable Object[]> rows) {
+  /** Sets the storage key of each of {@code rows} from the present suffix of its parent row. */
+  public void assignStorageKeys(TableDescriptor table, List<@Nullable Object[]> rows) {
     List<Bytes> parentSuffixes =
         table.parentKey() == null || rows.isEmpty()
             ? Collections.nCopies(rows.size(), Bytes.EMPTY)
-            : resolveReferences(table, table.parentKey(), rows);
+            : resolveParents(table, table.parentKey(), rows);
     for (int position = 0; position < rows.size(); position++) {
       @Nullable Object[] row = rows.get(position);
       row[row.length - 1] =
@@ -372,20 +403,28 @@ public final class TableWriter {
   }
 
   /**
-   * Moves the children of each row whose suffix changed under the new suffix of their parent, and
-   * adds them to {@code movedRows}.
+   * Moves the children whose parent row has moved, appeared or vanished, and adds them to {@code
+   * movedRows}.
    */
   private void moveChildren(
       TableDescriptor table,
       List<@Nullable Object[]> oldRows,
       List<@Nullable Object[]> newRows,
       Map<TableDescriptor, List<@Nullable Object[]>> movedRows) {
-    List<@Nullable Object[]> vacated = selectMoved(oldRows, newRows);
-    if (vacated.isEmpty()) {
+    boolean isUpdate = !oldRows.isEmpty() && !newRows.isEmpty();
+    if (!isUpdate && !catalog.movesOrphans(table)) {
       return;
     }
-    List<Span> oldSpans = vacated.stream().map(IndexKeys::getDescendantSuffixes).toList();
+    List<Span> oldSpans =
+        Stream.concat(
+                selectMoved(oldRows, newRows).stream().map(IndexKeys::getDescendantSuffixes),
+                OrphanPaths.listAdoptedSuffixes(catalog, table, oldRows, newRows).stream())
+            .distinct()
+            .toList();
     for (TableDescriptor child : catalog.listChildren(table)) {
+      if (!isUpdate && !child.hasInferredParent()) {
+        continue;
+      }
       List<@Nullable Object[]> children =
           reader.scanSuffixes(TableScan.ofWholeRows(child, true), oldSpans).readAllRows();
       List<@Nullable Object[]> moved = children.stream().map(Object[]::clone).toList();
@@ -400,9 +439,15 @@ public final class TableWriter {
     }
   }
 
-  /** Returns those of {@code rows} whose counterpart in {@code others} has another storage key. */
+  /**
+   * Returns those of {@code rows} without a counterpart in {@code others} that has their storage
+   * key.
+   */
   private static List<@Nullable Object[]> selectMoved(
       List<@Nullable Object[]> rows, List<@Nullable Object[]> others) {
+    if (others.isEmpty()) {
+      return rows;
+    }
     List<@Nullable Object[]> moved = new ArrayList<>(0);
     for (int position = 0; position < rows.size(); position++) {
       if (!IndexKeys.getStorageKey(rows.get(position))

@@ -63,7 +63,9 @@ class RandomRewriteTest {
     random.setSeed(seed);
     writeRandomRows(300);
     for (int step = 0; step < 25; step++) {
-      Catalog target = catalog.applyLayoutChange(createRandomChange());
+      Catalog target =
+          catalog.applyLayoutChange(
+              random.nextInt(3) == 0 ? createRandomPaths() : createRandomChange());
       if (!Rewrites.listChangedTables(catalog, target).isEmpty()) {
         runRewrite(target, random.nextInt(4) == 0);
         checkNoLeftovers();
@@ -108,6 +110,23 @@ class RandomRewriteTest {
         writeRandomRows(4);
       }
     }
+  }
+
+  /** Returns paths for several tables by any column, which may be NULL or reference no row. */
+  private LayoutChange createRandomPaths() {
+    return new LayoutChange.ReclusterTables(
+        random
+            .ints(random.nextInt(1, 5), 0, TABLE_NAMES.size())
+            .mapToObj(
+                index ->
+                    new LayoutChange.Recluster(
+                        TABLE_NAMES.get(index),
+                        null,
+                        List.of(random.nextInt(5)),
+                        index == 0 || random.nextInt(4) == 0
+                            ? null
+                            : TABLE_NAMES.get(random.nextInt(index))))
+            .toList());
   }
 
   private LayoutChange createRandomChange() {

@@ -1,28 +1,27 @@
 package dev.muro.allocator.design;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.muro.catalog.ForeignKey;
-import dev.muro.catalog.LayoutChange;
+import dev.muro.allocator.workload.KeyAccess;
+import dev.muro.allocator.workload.OperationSample;
+import dev.muro.allocator.workload.Workload;
+import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
 import dev.muro.common.SiteId;
-import dev.muro.cost.Cost;
 import dev.muro.cost.Objective;
-import dev.muro.cost.RowCosts;
 import dev.muro.planner.physical.PlanningEnvironment;
-import dev.muro.planner.statistics.TableStatistics;
 import dev.muro.replica.GroupRoute;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,79 +34,61 @@ import org.jspecify.annotations.Nullable;
  * same site used. It estimates the share of requests that cutting that order could make local.
  */
 final class ClusteringSearch {
-  private static final int MIN_ROW_COUNT = 100;
+  private static final int MIN_ROW_COUNT = 60;
   private static final int MAX_ROW_COUNT = 400;
 
   /** Above this locality the keys explain the traffic, and no rows are read. */
   private static final double MAX_PRESENT_LOCALITY = 0.6;
 
-  /** Six times the standard error of a locality from the fewest rows. */
+  /** Five times the standard error of a locality from the fewest rows. */
   private static final double MIN_LOCALITY_GAIN = 0.3;
 
-  /** Within this of the best locality, the path that keeps the most tables together is taken. */
+  /** A smaller difference of localities may be chance. */
   private static final double LOCALITY_TOLERANCE = 0.05;
 
-  /** Tables with fewer remote requests are not worth a rewrite. */
-  private static final double MIN_REMOTE_SHARE = 0.4;
+  /** Indexes with fewer remote requests are not worth a rewrite. */
+  private static final double MIN_REMOTE_SHARE = 0.3;
 
-  /**
-   * The order of {@code column}, or if that is null of the keys, of the last of {@code tables}.
-   * Each of {@code keys} leads from one table to the next.
-   */
-  private record Path(
-      List<TableDescriptor> tables, List<ForeignKey> keys, @Nullable Integer column) {
-    /** Returns the position of {@code row}; rows under one row of the last table have the same. */
-    Bytes encodePosition(SampledRow row) {
-      SampledRow top = row;
-      for (ForeignKey key : keys) {
-        top = top.parents().get(key.name());
-        if (top == null) {
-          return Bytes.EMPTY;
+  /** The best {@code path} of a table, and the score per second that it would gain. */
+  record Proposal(ClusteringPath path, double gain, double locality) {}
+
+  /** The sampled requests for one index. */
+  private static final class IndexUse {
+    private final Map<Bytes, SiteId> originsByKey = new LinkedHashMap<>();
+    private double requestsPerSecond;
+    private double remoteRequestsPerSecond;
+    private @Nullable Map<Bytes, SiteId> thinned;
+    private double locality;
+
+    /** Call it only after the last access. */
+    Map<Bytes, SiteId> getThinnedKeys() {
+      if (thinned == null) {
+        thinned = new LinkedHashMap<>();
+        for (Map.Entry<Bytes, SiteId> entry :
+            SampledRowReader.selectEvenly(List.copyOf(originsByKey.entrySet()), MAX_ROW_COUNT)) {
+          thinned.put(entry.getKey(), entry.getValue());
         }
+        locality = computeLocality(thinned);
       }
-      return column == null
-          ? top.key()
-          : top.encodeColumn(tables.getLast(), column).concat(top.key());
+      return thinned;
     }
 
-    /** Returns the rewrites that lead to this path, from the top down. */
-    List<LayoutChange.Recluster> listChanges() {
-      List<LayoutChange.Recluster> changes = new ArrayList<>();
-      if (column != null) {
-        changes.add(new LayoutChange.Recluster(tables.getLast().name(), null, List.of(column)));
-      }
-      for (int i = keys.size() - 1; i >= 0; i--) {
-        if (!keys.get(i).equals(tables.get(i).parentKey())) {
-          changes.add(
-              new LayoutChange.Recluster(tables.get(i).name(), keys.get(i).name(), List.of()));
-        }
-      }
-      return changes;
+    double getLocality() {
+      return getThinnedKeys().size() < MIN_ROW_COUNT ? 1 : locality;
     }
 
-    /** Returns the number of indexes that begin with a key of this path, and so would be local. */
-    long countLocalIndexes() {
-      return IntStream.range(0, keys.size())
-          .mapToLong(
-              i ->
-                  tables.get(i).indexes().stream()
-                      .filter(index -> keys.get(i).columns().contains(index.columns().getFirst()))
-                      .count())
-          .sum();
-    }
-
-    String describeTarget() {
-      return tables.getLast().name()
-          + (column == null ? "" : "." + tables.getLast().columns().get(column).name());
+    boolean isScattered() {
+      return remoteRequestsPerSecond >= MIN_REMOTE_SHARE * requestsPerSecond
+          && getLocality() <= MAX_PRESENT_LOCALITY;
     }
   }
 
   private final PlanningEnvironment environment;
   private final Objective objective;
   private final TableDescriptor table;
-  private final Map<Bytes, SiteId> originsByKey = new LinkedHashMap<>();
-  private double requestsPerSecond;
-  private double remoteRequestsPerSecond;
+  private final Map<Integer, IndexUse> usesByKeySpace = new TreeMap<>();
+  private final Map<SampledRow, SiteId> originsByRow = new LinkedHashMap<>();
+  private final Map<ClusteringPath, Double> localities = new HashMap<>();
   private double remoteScore;
 
   ClusteringSearch(PlanningEnvironment environment, Objective objective, TableDescriptor table) {
@@ -116,152 +97,187 @@ final class ClusteringSearch {
     this.table = table;
   }
 
-  /** Counts an access from {@code origin} to {@code key} in the table's clustered index. */
-  void addAccess(SiteId origin, Bytes key, double ratePerSecond) {
+  /** Returns a search for each table, with its accesses in {@code workload}. */
+  static List<ClusteringSearch> createSearches(
+      PlanningEnvironment environment, Objective objective, Workload workload) {
+    Map<Integer, ClusteringSearch> searches = new LinkedHashMap<>();
+    for (TableDescriptor table : environment.catalog().tables().values()) {
+      ClusteringSearch search = new ClusteringSearch(environment, objective, table);
+      table.listKeySpaces().forEach(id -> searches.put(id, search));
+    }
+    for (Workload.Batch batch : workload.batches()) {
+      for (OperationSample sample : batch.samples()) {
+        // The rows that one operation reads are often neighbors, whatever their order predicts.
+        Set<Integer> seenKeySpaces = new HashSet<>();
+        for (KeyAccess access : sample.accesses()) {
+          int keySpaceId = StorageKeys.getKeySpaceId(access.key());
+          ClusteringSearch search = searches.get(keySpaceId);
+          if (search != null && seenKeySpaces.add(keySpaceId)) {
+            search.addAccess(
+                batch.origin(), access.key(), sample.weight() / workload.durationSeconds());
+          }
+        }
+      }
+    }
+    return searches.values().stream().distinct().toList();
+  }
+
+  TableDescriptor getTable() {
+    return table;
+  }
+
+  private void addAccess(SiteId origin, Bytes key, double ratePerSecond) {
+    IndexDescriptor index = findIndex(StorageKeys.getKeySpaceId(key));
+    // Hints replace the reads of such an index, and no path saves its writes.
+    if (index.kind() == IndexDescriptor.Kind.GLOBAL
+        && index.unique()
+        && index.columns().size() == 1) {
+      return;
+    }
+    IndexUse use = usesByKeySpace.computeIfAbsent(index.keySpaceId(), _ -> new IndexUse());
     GroupRoute route = environment.layout().locateKey(key);
     SiteId leader = environment.topology().getSiteOf(route.leader());
-    requestsPerSecond += ratePerSecond;
+    use.requestsPerSecond += ratePerSecond;
     if (!leader.equals(origin) && route.descriptor().readLeaseHolders().isEmpty()) {
-      remoteRequestsPerSecond += ratePerSecond;
+      use.remoteRequestsPerSecond += ratePerSecond;
       remoteScore +=
           ratePerSecond
               * objective.computeScore(environment.costModel().estimateRead(origin, leader, 1, 0));
     }
-    originsByKey.putIfAbsent(key, origin);
+    use.originsByKey.putIfAbsent(
+        StorageKeys.createKey(index.keySpaceId(), StorageKeys.getSuffix(key)), origin);
+  }
+
+  /** A column group or slice counts as the clustered index, whose suffixes it has. */
+  private IndexDescriptor findIndex(int keySpaceId) {
+    return table.indexes().stream()
+        .filter(index -> index.keySpaceId() == keySpaceId)
+        .findFirst()
+        .orElse(table.getClusteredIndex());
   }
 
   /** Returns the rows to read for the next round: none unless a better path could exist. */
   List<SampledRow.Request> listRowsToRead() {
-    if (originsByKey.size() < MIN_ROW_COUNT
-        || remoteRequestsPerSecond < MIN_REMOTE_SHARE * requestsPerSecond) {
-      return List.of();
-    }
-    // The keys are in the order of their sites' reports, so a prefix would miss sites.
-    List<Map.Entry<Bytes, SiteId>> all = List.copyOf(originsByKey.entrySet());
-    int count = Math.min(MAX_ROW_COUNT, all.size());
-    Map<Bytes, SiteId> thinned = new LinkedHashMap<>();
-    IntStream.range(0, count)
-        .mapToObj(i -> all.get((int) ((long) i * all.size() / count)))
-        .forEach(entry -> thinned.put(entry.getKey(), entry.getValue()));
-    return computeLocality(thinned) > MAX_PRESENT_LOCALITY
-        ? List.of()
-        : thinned.entrySet().stream()
-            .map(entry -> new SampledRow.Request(entry.getKey(), entry.getValue()))
-            .toList();
+    return usesByKeySpace.values().stream()
+        .filter(IndexUse::isScattered)
+        .max(Comparator.comparingInt(use -> use.originsByKey.size()))
+        .stream()
+        .flatMap(use -> use.getThinnedKeys().entrySet().stream())
+        .map(entry -> new SampledRow.Request(entry.getKey(), entry.getValue()))
+        .toList();
   }
 
   /**
-   * Returns the first rewrite towards the best path by {@code readRows}, which may include rows of
-   * other tables. Its price is that of all the path's rewrites.
+   * Returns the best path by {@code readRows}, which may include rows of other tables. Call it
+   * once.
    */
-  Optional<RewriteOption> findBest(
+  Optional<Proposal> findBest(
       Map<SampledRow.Request, SampledRow> readRows, double insertsPerSecond) {
-    Map<SampledRow.Request, SampledRow> sample = new LinkedHashMap<>(readRows);
-    sample.values().removeIf(row -> StorageKeys.getKeySpaceId(row.key()) != table.id());
-    if (sample.size() < MIN_ROW_COUNT || listRowsToRead().isEmpty()) {
+    readRows.forEach(
+        (request, row) -> {
+          if (StorageKeys.getKeySpaceId(row.key()) == table.id()) {
+            originsByRow.put(row, request.origin());
+          }
+        });
+    OptionalDouble presentLocality =
+        usesByKeySpace.values().stream()
+            .filter(IndexUse::isScattered)
+            .mapToDouble(IndexUse::getLocality)
+            .min();
+    if (originsByRow.size() < MIN_ROW_COUNT || presentLocality.isEmpty()) {
       return Optional.empty();
     }
-    Path present = new Path(List.of(table), List.of(), null);
-    double presentLocality = computeLocality(sample, present);
-    List<Map.Entry<Path, Double>> localities =
-        listPaths(present).map(path -> Map.entry(path, computeLocality(sample, path))).toList();
-    double bestLocality = localities.stream().mapToDouble(Map.Entry::getValue).max().orElseThrow();
-    double minLocality =
-        Math.max(presentLocality + MIN_LOCALITY_GAIN, bestLocality - LOCALITY_TOLERANCE);
-    double scorePerRequest = remoteScore / remoteRequestsPerSecond;
-    return localities.stream()
-        .filter(entry -> entry.getValue() >= minLocality)
-        .map(Map.Entry::getKey)
-        .filter(path -> !path.listChanges().isEmpty())
+    List<ClusteringPath> paths =
+        listPaths(ClusteringPath.of(table))
+            .filter(path -> getLocality(path) >= presentLocality.getAsDouble() + MIN_LOCALITY_GAIN)
+            .toList();
+    double tolerance = LOCALITY_TOLERANCE * sumUses(use -> use.requestsPerSecond);
+    double bestRate = paths.stream().mapToDouble(this::computeLocalizedRate).max().orElse(0);
+    double scorePerRequest = remoteScore / sumUses(use -> use.remoteRequestsPerSecond);
+    return paths.stream()
+        .filter(
+            path ->
+                path.needsRewrite()
+                    && computeLocalizedRate(path) >= Math.max(2 * tolerance, bestRate - tolerance))
+        // Among equals, keep the most tables together by declared keys.
         .max(
-            Comparator.comparingLong(Path::countLocalIndexes)
+            Comparator.<ClusteringPath>comparingLong(ClusteringPath::countLocalIndexes)
+                .thenComparingLong(path -> -path.countInferredKeys())
                 .thenComparing(path -> path.column() == null)
                 .thenComparingInt(path -> path.keys().size()))
         .map(
-            path -> {
-              double gain =
-                  scorePerRequest
-                      * ((bestLocality - presentLocality) * requestsPerSecond
-                          - (addsGlobalIndex(path) ? insertsPerSecond : 0));
-              return createOption(path, gain, bestLocality);
-            })
-        .filter(option -> option.gain() > 0);
+            path ->
+                new Proposal(
+                    path,
+                    scorePerRequest
+                        * (computeLocalizedRate(path)
+                            - (addsGlobalIndex(path) ? insertsPerSecond : 0)),
+                    getLocality(path)))
+        .filter(proposal -> proposal.gain() > 0);
+  }
+
+  /**
+   * Returns the requests per second that {@code path} would make local, less those that it would
+   * make remote.
+   */
+  private double computeLocalizedRate(ClusteringPath path) {
+    double rate = 0;
+    for (Map.Entry<Integer, IndexUse> entry : usesByKeySpace.entrySet()) {
+      IndexDescriptor index = findIndex(entry.getKey());
+      IndexUse use = entry.getValue();
+      if (index.kind() == IndexDescriptor.Kind.CLUSTERED
+          || path.listLeadingColumns().contains(index.columns().getFirst())) {
+        rate += use.requestsPerSecond * (getLocality(path) - use.getLocality());
+      } else if (index.kind() == IndexDescriptor.Kind.LOCAL) {
+        rate -= use.requestsPerSecond * use.getLocality();
+      }
+    }
+    return rate;
+  }
+
+  private double sumUses(ToDoubleFunction<IndexUse> valueOf) {
+    return usesByKeySpace.values().stream().mapToDouble(valueOf).sum();
   }
 
   /** Returns whether the primary key would need a global index, which every insert must reach. */
-  private boolean addsGlobalIndex(Path path) {
-    List<Integer> leading =
-        path.keys().isEmpty()
-            ? List.of(requireNonNull(path.column()))
-            : path.keys().getFirst().columns();
-    return table.isKeyedByPrimaryKey() && !table.primaryKey().containsAll(leading);
-  }
-
-  private RewriteOption createOption(Path path, double gain, double locality) {
-    List<LayoutChange.Recluster> changes = path.listChanges();
-    String reason =
-        String.format(
-            Locale.ROOT,
-            "%s: cluster by %s, which predicts the site of %.0f%% of the requests for %s",
-            changes.getFirst().tableName(),
-            path.describeTarget(),
-            100 * locality,
-            table.name());
-    double price =
-        changes.stream()
-            .mapToDouble(change -> computePrice(environment.catalog().getTable(change.tableName())))
-            .sum();
-    return new RewriteOption(changes.getFirst(), gain, price, reason);
+  private boolean addsGlobalIndex(ClusteringPath path) {
+    return table.isKeyedByPrimaryKey()
+        && !table.primaryKey().containsAll(path.listLeadingColumns());
   }
 
   /** Returns {@code start}, which has no column, and all paths that continue it. */
-  private Stream<Path> listPaths(Path start) {
-    TableDescriptor top = start.tables().getLast();
-    Stream<Path> byColumn =
-        top.listStoredColumns(top.id()).stream()
-            .filter(
-                column ->
-                    top.columns().get(column).notNull() && !top.columns().get(column).hidden())
-            .map(column -> new Path(start.tables(), start.keys(), column));
-    Stream<Path> byParent =
-        SampledRowReader.listParentKeys(environment.catalog(), top).stream()
-            .filter(
-                key ->
-                    start.keys().size() < SampledRowReader.MAX_DEPTH
-                        && start.tables().stream()
-                            .noneMatch(visited -> visited.id() == key.referencedTableId()))
+  private Stream<ClusteringPath> listPaths(ClusteringPath start) {
+    Stream<ClusteringPath> byColumn =
+        SampledRow.listVisibleColumns(start.tables().getLast()).stream().map(start::withColumn);
+    Stream<ClusteringPath> byParent =
+        originsByRow.keySet().stream()
+            .flatMap(row -> Stream.ofNullable(start.findAncestor(row)))
+            .flatMap(ancestor -> ancestor.parents().keySet().stream())
+            .distinct()
             .flatMap(
                 key ->
                     listPaths(
-                        new Path(
-                            Stream.concat(
-                                    start.tables().stream(),
-                                    Stream.of(
-                                        environment.catalog().getTable(key.referencedTableId())))
-                                .toList(),
-                            Stream.concat(start.keys().stream(), Stream.of(key)).toList(),
-                            null)));
+                            start.withParent(
+                                key, environment.catalog().getTable(key.referencedTableId())))
+                        // Values can match an unrelated table, which then predicts no more than
+                        // they do.
+                        .filter(
+                            path ->
+                                !key.isInferred()
+                                    || getLocality(path)
+                                        > getLocality(start.withColumn(key.columns().getFirst()))
+                                            + LOCALITY_TOLERANCE));
     return Stream.concat(Stream.of(start), Stream.concat(byColumn, byParent));
   }
 
-  private double computePrice(TableDescriptor copied) {
-    TableStatistics statistics = environment.statistics().getStatistics(copied);
-    RowCosts costs = new RowCosts(environment.costModel().units());
-    double rowBytes = statistics.storedBytes() / Math.max(1, statistics.rowCount());
-    Cost row =
-        costs
-            .estimateRead(1, rowBytes)
-            .then(costs.estimateWrite(copied.indexes().size(), rowBytes));
-    return objective.computeScore(row.times(statistics.rowCount()))
-        + environment.catalog().listChildren(copied).stream().mapToDouble(this::computePrice).sum();
-  }
-
-  private static double computeLocality(Map<SampledRow.Request, SampledRow> sample, Path path) {
-    Map<Bytes, SiteId> origins = new HashMap<>();
-    sample.forEach(
-        (request, row) ->
-            origins.putIfAbsent(path.encodePosition(row).concat(row.key()), request.origin()));
-    return computeLocality(origins);
+  private double getLocality(ClusteringPath path) {
+    return localities.computeIfAbsent(
+        path,
+        _ -> {
+          Map<Bytes, SiteId> origins = new HashMap<>();
+          originsByRow.forEach((row, origin) -> origins.put(path.encodePosition(row), origin));
+          return computeLocality(origins);
+        });
   }
 
   private static double computeLocality(Map<Bytes, SiteId> originsByPosition) {

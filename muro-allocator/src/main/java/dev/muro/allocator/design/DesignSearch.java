@@ -8,11 +8,9 @@ import dev.muro.allocator.search.Decision;
 import dev.muro.allocator.workload.KeyAccess;
 import dev.muro.allocator.workload.OperationSample;
 import dev.muro.allocator.workload.Workload;
-import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
-import dev.muro.common.Bytes;
 import dev.muro.common.SiteId;
 import dev.muro.cost.Demand;
 import dev.muro.cost.Objective;
@@ -21,15 +19,16 @@ import dev.muro.planner.physical.PlanningEnvironment;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The slow part of the search, which runs the planner. It decides on rewrites, and tells the
@@ -71,23 +70,32 @@ public final class DesignSearch {
       Map<SampledRow.Request, SampledRow> readRows,
       double nowSeconds) {}
 
-  /** The output of one round. {@code expectsRewrite} if one has paid back and has yet to start. */
+  /**
+   * The output of one round.
+   *
+   * @param parents the keys to follow from {@code rowsToRead}; null without any
+   * @param expectsRewrite whether one is about to pay back, and has yet to start
+   */
   public record Result(
       Optional<Decision> rewrite,
       CopyGains copyGains,
       List<SampledRow.Request> rowsToRead,
+      @Nullable ParentCandidates parents,
       boolean expectsRewrite) {}
 
-  private record Opportunity(Class<?> kind, double seconds, double forgoneScore) {}
+  private record Opportunity(double seconds, double forgoneScore) {}
 
   private record Subject(String tableName, Class<?> kind) {
+    /** All new paths form one opportunity, whose tables vary with the samples. */
     static Subject of(LayoutChange change) {
-      return new Subject(change.tableName(), change.getClass());
+      return new Subject(
+          change instanceof LayoutChange.ReclusterTables ? "" : change.tableName(),
+          change.getClass());
     }
   }
 
   private final Map<Subject, Double> backoffEndSeconds = new HashMap<>();
-  private Map<String, Opportunity> opportunities = Map.of();
+  private Map<Subject, Opportunity> opportunities = Map.of();
   private CopyGains copyGains = CopyGains.NONE;
   private double lastRoundSeconds;
 
@@ -110,19 +118,21 @@ public final class DesignSearch {
     List<SampledRow.Request> rowsToRead = new ArrayList<>();
     List<RewriteOption> options = listRewrites(input, analytics, rowsToRead);
     Optional<Decision> rewrite =
-        chooseRewrite(
-            options,
-            input.environment().catalog(),
-            elapsedSeconds,
-            input.cluster().pendingMoves().isEmpty());
+        chooseRewrite(options, elapsedSeconds, input.cluster().pendingMoves().isEmpty());
     boolean expectsRewrite =
         options.stream()
             .anyMatch(
                 option ->
                     option.price()
-                        <= Objects.requireNonNull(opportunities.get(option.change().tableName()))
-                            .forgoneScore());
-    return new Result(rewrite, copyGains, rowsToRead, expectsRewrite);
+                        <= Objects.requireNonNull(opportunities.get(Subject.of(option.change())))
+                                .forgoneScore()
+                            + option.gain() * CONFIRMATION_SECONDS);
+    return new Result(
+        rewrite,
+        copyGains,
+        rowsToRead,
+        rowsToRead.isEmpty() ? null : new ParentCandidates(input.environment()),
+        expectsRewrite);
   }
 
   private static boolean isJoint(Input input) {
@@ -179,88 +189,40 @@ public final class DesignSearch {
     PlanningEnvironment environment = input.environment();
     Objective objective = Objective.TRANSACTIONAL.withAlpha(input.cluster().policy().alpha());
     List<TableUse> allUses = TableUse.listUses(environment, input.statements());
-    Map<Integer, ClusteringSearch> clusterings = attributeAccesses(input, objective);
     List<RewriteOption> options = new ArrayList<>();
-    for (TableDescriptor table : environment.catalog().tables().values()) {
-      List<TableUse> uses = allUses.stream().filter(use -> use.tableId() == table.id()).toList();
-      boolean isUsed =
-          !uses.isEmpty()
-              || !analytics.listQueries(query -> query.readsTable(table.id())).isEmpty();
-      if (!isUsed || table.isBeingRewritten()) {
+    List<ClusteringSearch.Proposal> paths = new ArrayList<>();
+    for (ClusteringSearch clustering :
+        ClusteringSearch.createSearches(environment, objective, input.workload())) {
+      TableDescriptor table = clustering.getTable();
+      if (table.isBeingRewritten()) {
         continue;
       }
-      Optional<RewriteOption> option = Optional.empty();
-      ClusteringSearch clustering = clusterings.get(table.id());
-      if (clustering != null) {
-        rowsToRead.addAll(clustering.listRowsToRead());
-        option =
-            clustering.findBest(
-                input.readRows(),
-                uses.stream()
-                    .filter(use -> use.kind() == TableUse.Kind.INSERT)
-                    .mapToDouble(TableUse::rowsPerSecond)
-                    .sum());
-      }
-      option
-          .or(
-              () ->
-                  new FragmentationSearch(environment, analytics, objective, table, uses)
-                      .findBest(isJoint(input) ? computeNewestSliceBytes(input, table) : 0))
-          .ifPresent(options::add);
-    }
-    return combineOptions(options);
-  }
-
-  /** Returns one option per table. Several tables can gain from the same rewrite. */
-  private List<RewriteOption> combineOptions(List<RewriteOption> options) {
-    Map<LayoutChange, RewriteOption> byChange = new LinkedHashMap<>();
-    options.stream()
-        .filter(option -> !backoffEndSeconds.containsKey(Subject.of(option.change())))
-        .forEach(
-            option ->
-                byChange.merge(
-                    option.change(),
-                    option,
-                    (first, second) ->
-                        new RewriteOption(
-                            first.change(),
-                            first.gain() + second.gain(),
-                            Math.max(first.price(), second.price()),
-                            first.reason())));
-    Map<String, RewriteOption> byTable = new LinkedHashMap<>();
-    byChange.forEach(
-        (change, option) ->
-            byTable.merge(
-                change.tableName(),
-                option,
-                BinaryOperator.maxBy(Comparator.comparingDouble(RewriteOption::gain))));
-    return List.copyOf(byTable.values());
-  }
-
-  private static Map<Integer, ClusteringSearch> attributeAccesses(
-      Input input, Objective objective) {
-    Map<Integer, ClusteringSearch> searches = new HashMap<>();
-    input
-        .environment()
-        .catalog()
-        .tables()
-        .values()
-        .forEach(
-            table ->
-                searches.put(
-                    table.id(), new ClusteringSearch(input.environment(), objective, table)));
-    for (Workload.Batch batch : input.workload().batches()) {
-      for (OperationSample sample : batch.samples()) {
-        for (Bytes key : sample.accesses().stream().map(KeyAccess::key).distinct().toList()) {
-          ClusteringSearch search = searches.get(StorageKeys.getKeySpaceId(key));
-          if (search != null) {
-            search.addAccess(
-                batch.origin(), key, sample.weight() / input.workload().durationSeconds());
-          }
-        }
+      List<TableUse> uses = allUses.stream().filter(use -> use.tableId() == table.id()).toList();
+      rowsToRead.addAll(clustering.listRowsToRead());
+      clustering
+          .findBest(
+              input.readRows(),
+              uses.stream()
+                  .filter(use -> use.kind() == TableUse.Kind.INSERT)
+                  .mapToDouble(TableUse::rowsPerSecond)
+                  .sum())
+          .ifPresent(paths::add);
+      if (!uses.isEmpty()
+          || !analytics.listQueries(query -> query.readsTable(table.id())).isEmpty()) {
+        new FragmentationSearch(environment, analytics, objective, table, uses)
+            .findBest(isJoint(input) ? computeNewestSliceBytes(input, table) : 0)
+            .filter(option -> !backoffEndSeconds.containsKey(Subject.of(option.change())))
+            .ifPresent(options::add);
       }
     }
-    return searches;
+    Set<String> reclusteredTables =
+        backoffEndSeconds.keySet().stream()
+            .filter(subject -> subject.kind() == LayoutChange.Recluster.class)
+            .map(Subject::tableName)
+            .collect(Collectors.toSet());
+    PathCombiner.combinePaths(environment, objective, paths, reclusteredTables)
+        .ifPresent(options::add);
+    return options;
   }
 
   /** Returns the size of the table's last slice, divided among the sites that have clients. */
@@ -285,36 +247,41 @@ public final class DesignSearch {
    * @param mayStart false during other moves, which the placing of the new key spaces would abort
    */
   private Optional<Decision> chooseRewrite(
-      List<RewriteOption> options, Catalog catalog, double elapsedSeconds, boolean mayStart) {
-    Map<String, Opportunity> continued = new HashMap<>();
+      List<RewriteOption> options, double elapsedSeconds, boolean mayStart) {
+    Map<Subject, Opportunity> continued = new HashMap<>();
     List<RewriteOption> due = new ArrayList<>();
     for (RewriteOption option : options) {
-      Opportunity old = opportunities.get(option.change().tableName());
-      Class<?> kind = option.change().getClass();
+      Opportunity old = opportunities.get(Subject.of(option.change()));
       Opportunity next =
-          old == null || !old.kind().equals(kind)
-              ? new Opportunity(kind, 0, 0)
+          old == null
+              ? new Opportunity(0, 0)
               : new Opportunity(
-                  kind,
                   old.seconds() + elapsedSeconds,
                   old.forgoneScore() + Math.max(0, option.gain()) * elapsedSeconds);
-      continued.put(option.change().tableName(), next);
-      boolean hasPaidBack =
-          next.seconds()
-                  >= (kind == LayoutChange.Recluster.class
-                      ? PATH_CONFIRMATION_SECONDS
-                      : CONFIRMATION_SECONDS)
-              && next.forgoneScore() >= option.price();
-      if (mayStart && (hasPaidBack || continuesPath(option.change(), catalog))) {
+      continued.put(Subject.of(option.change()), next);
+      double confirmationSeconds =
+          option.change() instanceof LayoutChange.ReclusterTables
+              ? PATH_CONFIRMATION_SECONDS
+              : CONFIRMATION_SECONDS;
+      if (mayStart
+          && next.seconds() >= confirmationSeconds
+          && next.forgoneScore() >= option.price()) {
         due.add(option);
       }
     }
     opportunities = continued;
     Optional<RewriteOption> chosen =
         due.stream().max(Comparator.comparingDouble(RewriteOption::gain));
-    chosen.ifPresent(
-        option ->
-            backoffEndSeconds.put(Subject.of(option.change()), lastRoundSeconds + BACKOFF_SECONDS));
+    chosen.stream()
+        .map(RewriteOption::change)
+        .flatMap(
+            change ->
+                change instanceof LayoutChange.ReclusterTables(var changes)
+                    ? changes.stream()
+                    : Stream.of(change))
+        .forEach(
+            change ->
+                backoffEndSeconds.put(Subject.of(change), lastRoundSeconds + BACKOFF_SECONDS));
     return chosen.map(
         option ->
             new Decision(
@@ -323,17 +290,5 @@ public final class DesignSearch {
                 new Action.Rewrite(option.change()),
                 option.reason(),
                 option.gain()));
-  }
-
-  /** Returns whether {@code change} follows a parent's new path, whose price has included it. */
-  private boolean continuesPath(LayoutChange change, Catalog catalog) {
-    return change instanceof LayoutChange.Recluster recluster
-        && catalog.getTable(change.tableName()).foreignKeys().stream()
-            .filter(key -> key.name().equals(recluster.parentKeyName()))
-            .map(
-                key ->
-                    new Subject(
-                        catalog.getTable(key.referencedTableId()).name(), change.getClass()))
-            .anyMatch(backoffEndSeconds::containsKey);
   }
 }

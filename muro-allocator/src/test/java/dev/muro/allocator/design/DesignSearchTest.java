@@ -164,7 +164,9 @@ class DesignSearchTest {
 
     usesDepots = true;
     assertThat(runRounds(10))
-        .containsExactly(new LayoutChange.Recluster("devices", null, List.of(1)));
+        .containsExactly(
+            new LayoutChange.ReclusterTables(
+                List.of(new LayoutChange.Recluster("devices", null, List.of(1)))));
   }
 
   private void addStatement(String sql, boolean isAnalytic, double rate) {
@@ -227,7 +229,9 @@ class DesignSearchTest {
           .ifPresent(decision -> changes.add(((Action.Rewrite) decision.action()).change()));
       copyGains = result.copyGains();
       readRows =
-          new SampledRowReader(catalog, this::readDevice).readRows(result.rowsToRead()).join();
+          new SampledRowReader(new ParentCandidates(environment), this::readDevice)
+              .readRows(result.rowsToRead())
+              .join();
     }
     return changes;
   }

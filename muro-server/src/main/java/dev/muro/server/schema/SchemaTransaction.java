@@ -1,6 +1,7 @@
 package dev.muro.server.schema;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.Rewrites;
 import dev.muro.catalog.SchemaObjects;
 import dev.muro.catalog.Shadow;
@@ -102,6 +103,9 @@ public final class SchemaTransaction {
           context);
       return;
     }
+    if (change instanceof BoundStatement.DropTable || change instanceof BoundStatement.Truncate) {
+      detachInferredChildren(change, context);
+    }
     Catalog target =
         new CatalogEditor(
                 current.catalog(),
@@ -117,12 +121,38 @@ public final class SchemaTransaction {
   }
 
   /**
+   * Clusters by their own keys the tables that {@code change} keeps while it removes the rows of
+   * their inferred parent.
+   */
+  private void detachInferredChildren(
+      BoundStatement.SchemaChange change, StatementContext context) {
+    Catalog catalog = current.catalog();
+    Set<Integer> keptIds =
+        new CatalogEditor(catalog, tableSizes, _ -> {}).applyChange(change).tables().keySet();
+    List<LayoutChange.Recluster> changes =
+        catalog.tables().values().stream()
+            .filter(table -> table.hasInferredParent() && keptIds.contains(table.id()))
+            .filter(
+                table ->
+                    !keptIds.contains(
+                        Objects.requireNonNull(table.parentKey()).referencedTableId()))
+            .map(table -> new LayoutChange.Recluster(table.name(), null, List.of()))
+            .toList();
+    if (!changes.isEmpty()) {
+      rewriteTables(catalog.applyLayoutChange(new LayoutChange.ReclusterTables(changes)), context);
+    }
+  }
+
+  /**
    * Moves {@code table} to key spaces that a {@link BulkLoad} can fill, if this transaction has
-   * created or truncated it, and it has no rows and no foreign key. Otherwise returns null.
+   * created or truncated it, and it has no rows, no foreign key and no part in an inferred path.
+   * Otherwise returns null.
    */
   public @Nullable BulkLoad beginBulkLoad(TableDescriptor table) {
     if (original.catalog().tables().containsKey(table.id())
         || !table.foreignKeys().isEmpty()
+        || table.hasInferredParent()
+        || current.catalog().movesOrphans(table)
         || hasRows(table)) {
       return null;
     }

@@ -11,7 +11,8 @@ import java.util.stream.Stream;
 
 /**
  * A seeded chain of tables with scattered keys, of which only the first names the site of a row.
- * Names, key types, depth and the order of the DDL vary.
+ * Names, key types, depth and the order of the DDL vary, and half of the references have no
+ * constraint.
  */
 final class RandomChainSchema {
   static final int ROW_COUNT = 1500;
@@ -55,11 +56,13 @@ final class RandomChainSchema {
     Table table =
         new Table(name, keyType, Stream.generate(() -> drawKey(keyType)).limit(ROW_COUNT).toList());
     Table parent = tables.isEmpty() ? null : tables.getLast();
-    String owner = parent == null ? "int NOT NULL" : parent.keyType() + " NOT NULL";
-    if (parent != null && random.nextBoolean()) {
+    String owner =
+        (parent == null ? "int" : parent.keyType()) + (random.nextInt(3) == 0 ? "" : " NOT NULL");
+    int declaration = parent == null ? 0 : random.nextInt(4);
+    if (declaration == 1) {
       alterations.add(
           "ALTER TABLE %s ADD FOREIGN KEY (owner) REFERENCES %s".formatted(name, parent.name()));
-    } else if (parent != null) {
+    } else if (declaration == 2) {
       owner += " REFERENCES " + parent.name();
     }
     String kind = "int NOT NULL";

@@ -156,7 +156,13 @@ final class RewriteWorkload {
             .distinct()
             .mapToObj(bound -> KeyCodec.encode(bound))
             .toList();
-    return switch (random.nextInt(8)) {
+    return switch (random.nextInt(9)) {
+      case 8 ->
+          new LayoutChange.Recluster(
+              table.name(),
+              null,
+              List.of(random.nextInt(lastColumn)),
+              cluster.pickElement(TABLE_NAMES));
       case 0 ->
           new LayoutChange.Recluster(
               table.name(), null, random.nextBoolean() ? List.of() : List.of(1));

@@ -41,7 +41,7 @@ final class DataStatementBinder {
     return items.isEmpty()
         ? main
         : new BoundStatement(
-            new StepScheduler(context.getRelations().catalog(), items).scheduleSteps(main.action()),
+            new StepScheduler(items).scheduleSteps(main.action()),
             main.parameterTypes(),
             main.resultColumns());
   }

@@ -11,6 +11,7 @@ import dev.muro.types.format.TextFormat;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Binds {@code ALTER TABLE ... SET (name = 'value', ...)}, whose parameters describe a layout. */
@@ -23,6 +24,9 @@ record LayoutBinder(TableDescriptor table, Map<String, String> parameters) {
   /** PostgreSQL's storage hints, which have no meaning here. */
   private static final Pattern HINT_NAME =
       Pattern.compile("fillfactor|parallel_workers|(autovacuum|toast|vacuum)_.*");
+
+  private static final Pattern REFERENCE =
+      Pattern.compile("(.+) REFERENCES (.+)", Pattern.CASE_INSENSITIVE);
 
   LayoutChange bindChange() {
     for (String name : parameters.keySet()) {
@@ -37,6 +41,11 @@ record LayoutBinder(TableDescriptor table, Map<String, String> parameters) {
     }
     if (parameters.size() > 1) {
       throw createError("parameter \"" + CLUSTERING_PATH + "\" cannot be combined with others");
+    }
+    Matcher reference = REFERENCE.matcher(path);
+    if (reference.matches()) {
+      return new LayoutChange.Recluster(
+          table.name(), null, resolveColumns(reference.group(1)), reference.group(2).strip());
     }
     return table.foreignKeys().stream().anyMatch(key -> key.name().equals(path))
         ? new LayoutChange.Recluster(table.name(), path, List.of())

@@ -1,8 +1,6 @@
 package dev.muro.sql.binder;
 
-import dev.muro.catalog.Catalog;
 import dev.muro.catalog.TableDescriptor;
-import dev.muro.sql.SqlErrors;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.BoundStatement.Modification;
 import dev.muro.sql.plan.BoundStatement.Step;
@@ -15,12 +13,11 @@ import java.util.Map;
 
 /** Orders the evaluation and the writes of a statement with data-modifying WITH items. */
 final class StepScheduler {
-  private final Catalog catalog;
+
   private final Map<Integer, Step> unscheduledItems = new LinkedHashMap<>();
   private final List<Step> steps = new ArrayList<>();
 
-  StepScheduler(Catalog catalog, List<Step> items) {
-    this.catalog = catalog;
+  StepScheduler(List<Step> items) {
     items.forEach(item -> unscheduledItems.put(item.parameterIndex(), item));
   }
 
@@ -37,10 +34,7 @@ final class StepScheduler {
         remaining.add(index);
       }
     }
-    remaining.forEach(
-        first ->
-            remaining.forEach(
-                second -> checkKeysStay(getModification(first), getModification(second))));
+
     List<Integer> writeOrder = new ArrayList<>();
     while (!remaining.isEmpty()) {
       Integer next =
@@ -95,26 +89,5 @@ final class StepScheduler {
 
   private static boolean hasForeignKey(TableDescriptor source, TableDescriptor target) {
     return source.foreignKeys().stream().anyMatch(key -> key.referencedTableId() == target.id());
-  }
-
-  /**
-   * Fails if {@code mover} can change the storage keys under which {@code other} has read its rows.
-   */
-  private void checkKeysStay(Modification mover, Modification other) {
-    List<Integer> keyColumns = mover.table().getClusteredIndex().columns();
-    if (mover.assignments().stream()
-            .noneMatch(assignment -> keyColumns.contains(assignment.columnIndex()))
-        || (other instanceof BoundStatement.Insert && other.assignments().isEmpty())) {
-      return;
-    }
-    for (TableDescriptor ancestor = catalog.findParent(other.table());
-        ancestor != null;
-        ancestor = catalog.findParent(ancestor)) {
-      if (ancestor.id() == mover.table().id()) {
-        throw SqlErrors.createUnsupported(
-            "changing a key of table %s and rows of table %s, which is stored with it, in one statement"
-                .formatted(ancestor.name(), other.table().name()));
-      }
-    }
   }
 }
