@@ -5,7 +5,7 @@ package dev.muro.cost;
  *
  * @param scanRowSeconds stepping to one row of a large scan
  * @param scanValueSeconds decoding one value of a large scan
- * @param mergeRowSeconds advancing a path join by one input row
+ * @param mergeRowSeconds advancing a path join by one parent row, or by all its children
  * @param codeValueSeconds encoding, compressing and decoding one value of an exchange
  * @param taskSeconds starting and ending one stage on one node
  * @param taskBytes the plan and the control messages of one stage on one node

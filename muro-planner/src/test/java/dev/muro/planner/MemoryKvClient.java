@@ -1,5 +1,6 @@
 package dev.muro.planner;
 
+import dev.muro.types.KeyCodec;
 import dev.muro.common.Bytes;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Disk;
@@ -226,6 +227,12 @@ final class MemoryKvClient implements KvClient {
 
   /** Writes through, and cannot roll back. */
   private final class Transaction implements KvTransaction {
+ @Override
+ public List<Span> partitionScan(Span span) {
+   Bytes cut = span.start().concat(KeyCodec.encode(2L));
+   return List.of(new Span(span.start(), cut), new Span(cut, span.end()));
+ }
+
     @Override
     public void setSchemaVersion(long version) {}
 

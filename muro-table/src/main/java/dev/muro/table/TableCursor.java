@@ -51,14 +51,15 @@ public final class TableCursor {
   }
 
   private static final int ROUND_BYTES = 512 * 1024;
-  private static final int MIN_SCAN_BYTES = 4096;
+  private static final int LARGE_ROUND_FACTOR = 4;
+private static final int MIN_SCAN_BYTES = 4096;
   private static final int MIN_SCAN_ROWS = 8;
   private static final int PAGE_ROWS = 1024;
 
   private final TableReader reader;
   private final TableScan scan;
   private List<Pending> pending;
-  private List<Match> readyMatches;
+  private List<Match> readyMatches; private int maxRoundFactor = 1;
 
   /** The parents that the first round must verify; null after that round. */
   private @Nullable HintedParents hintedParents;
@@ -140,7 +141,10 @@ public final class TableCursor {
     return matches;
   }
 
-  /** Returns whether {@link #readNext} would return null. */
+  /** Multiplies the rows and bytes of a round, for ranges that different leaders serve. Returns this cursor. */
+ TableCursor enlargeRounds() { maxRoundFactor = LARGE_ROUND_FACTOR; return this; }
+
+ /** Returns whether {@link #readNext} would return null. */
   public boolean isFinished() {
     return pending.isEmpty() && readyMatches.isEmpty();
   }
@@ -187,8 +191,8 @@ public final class TableCursor {
   }
 
   private List<ReadRequest> buildRequests(int rowCount) {
-    int maxRows = Math.max(Math.min(rowCount, MIN_SCAN_ROWS), rowCount / pending.size());
-    int maxBytes = Math.max(MIN_SCAN_BYTES, ROUND_BYTES / pending.size());
+    int factor = Math.min(maxRoundFactor, pending.size()); int maxRows = Math.max(Math.min(rowCount, MIN_SCAN_ROWS), factor * rowCount / pending.size());
+    int maxBytes = Math.max(MIN_SCAN_BYTES, factor * ROUND_BYTES / pending.size());
     int rowKeySpaceId =
         scan.index().kind() == IndexDescriptor.Kind.CLUSTERED
                 || scan.readsParts()

@@ -41,8 +41,8 @@ final class BlockIndex {
   /** A younger block is not evicted for another, or a scan beyond the budget would hit nothing. */
   private static final long MIN_RESIDENCY_NANOS = TimeUnit.MINUTES.toNanos(2);
 
-  /** Recording and patching a change costs at least as much as building this many rows. */
-  private static final int BUILT_ROWS_PER_CHANGE = 4;
+  /** Recording and patching a change costs about as much as building this many rows. */
+  private static final int BUILT_ROWS_PER_CHANGE = 12;
 
   private final ChangeLog log;
   private final BlockLimits limits;
@@ -57,7 +57,7 @@ final class BlockIndex {
   /** By key space, the changes since a scan last looked a block up. */
   private final Int2LongOpenHashMap unscannedChangeCounts = new Int2LongOpenHashMap();
 
-  private long heapBytes;
+  private long appliedChangeCount; private long heapBytes;
   private long diskBytes;
   private long evictedAtNanos = System.nanoTime();
 
@@ -74,7 +74,10 @@ final class BlockIndex {
     return diskBytes;
   }
 
-  /** Starts to record the changes of {@code keySpaceId}. Call it before requesting a view. */
+  /** Returns how many written keys were recorded since the last call. */
+ synchronized long takeAppliedChangeCount() { long count = appliedChangeCount; appliedChangeCount = 0; return count; }
+
+ /** Starts to record the changes of {@code keySpaceId}. Call it before requesting a view. */
   synchronized void trackKeySpace(int keySpaceId) {
     applyChanges();
     if (!minSequences.containsKey(keySpaceId)) {
@@ -227,7 +230,7 @@ final class BlockIndex {
       addChange(key, sequence);
       unscannedChangeCounts.addTo(StorageKeys.getKeySpaceId(key), 1);
     }
-    taken.invalidSpans().forEach(this::invalidateSpan);
+    appliedChangeCount += taken.keys().size(); taken.invalidSpans().forEach(this::invalidateSpan);
     if (heapBytes > limits.heapBytes()) {
       // Writes outpace the refresh, as in a bulk load. Building anew is cheaper than patching.
       invalidateSpan(Span.ALL);

@@ -87,7 +87,12 @@ public final class BlockScan implements AutoCloseable {
     end = StorageKeys.createKey(request.keySpaceId(), suffixes.end());
   }
 
-  public boolean isRangeFinished() {
+  /** Omits the unread rows of the range whose suffix is below {@code suffix}. */
+ public void skipTo(Bytes suffix) {
+   position = Bytes.max(position, StorageKeys.createKey(request.keySpaceId(), suffix));
+ }
+
+ public boolean isRangeFinished() {
     return position.compareTo(end) >= 0;
   }
 

@@ -31,7 +31,10 @@ public final class ColumnStore {
   /** With the interval above, maintenance takes at most a fortieth of a core. */
   private static final long MAINTENANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-  private static final long PURGE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(20);
+  /** Keeps the search for blocks to patch in proportion to the writes. */
+private static final int LISTED_KEYS_PER_CHANGE = 3;
+
+private static final long PURGE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(20);
   private static final long MAX_UNUSED_NANOS = TimeUnit.HOURS.toNanos(24);
 
   /** Bounds the disk that a block may take from a nearly full store. */
@@ -50,11 +53,11 @@ public final class ColumnStore {
   private final AtomicLong openedBlockCount = new AtomicLong();
   private final AtomicBoolean hasLoggedFailure = new AtomicBoolean();
 
-  /** These three belong to {@link #runMaintenance}. */
+  /** These four belong to {@link #runMaintenance}. */
   private Bytes refreshPosition = Span.USER.start();
 
   private long purgedAtNanos = System.nanoTime();
-  private long purgeSequence;
+  private long purgeSequence; private long listableKeyCount;
 
   /** Creates an empty cache of {@code store}, and deletes what {@code directory} holds. */
   public ColumnStore(Store store, Path directory, BlockLimits limits) throws IOException {
@@ -117,16 +120,16 @@ public final class ColumnStore {
       purgedAtNanos = startNanos;
     }
     index.dropUnscannedKeySpaces();
-    int minChangeCount = Math.max(1, limits.blockRowCount() / (isShortOfHeap() ? 512 : 64));
+    listableKeyCount += LISTED_KEYS_PER_CHANGE * index.takeAppliedChangeCount(); int minChangeCount = Math.max(1, limits.blockRowCount() / (isShortOfHeap() ? 512 : 64));
     try (BlockLoader loader = new BlockLoader(this)) {
       do {
         BlockIndex.Lookup lookup = index.findBlock(refreshPosition, false);
-        if (lookup.changedKeys().size() >= minChangeCount) {
+        listableKeyCount = Math.max(0, listableKeyCount - 1 - lookup.changedKeys().size()); if (lookup.changedKeys().size() >= minChangeCount) {
           refreshBlock(loader);
         }
         refreshPosition = Objects.requireNonNullElse(lookup.nextStart(), Span.USER.start());
       } while (!refreshPosition.equals(Span.USER.start())
-          && System.nanoTime() - startNanos < MAINTENANCE_NANOS);
+          && listableKeyCount > 0 && System.nanoTime() - startNanos < MAINTENANCE_NANOS);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.muro.exec.operator;
 
+import dev.muro.common.Bytes;
 import dev.muro.exec.column.ColumnBatch;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +17,11 @@ public interface ColumnOperator extends Operator {
    */
   @Nullable ColumnBatch nextColumns();
 
-  @Override
-  default @Nullable RowBatch nextBatch() {
+  /** Lets a scan whose rows are read in key order omit those whose suffix is below {@code suffix}. */
+ default void allowSkipTo(Bytes suffix) {}
+
+ @Override
+ default @Nullable RowBatch nextBatch() {
     ColumnBatch batch = nextColumns();
     return batch == null ? null : new RowBatch(batch.toRows());
   }

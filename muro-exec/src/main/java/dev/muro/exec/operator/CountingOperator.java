@@ -1,5 +1,6 @@
 package dev.muro.exec.operator;
 
+import dev.muro.common.Bytes;
 import dev.muro.exec.column.ColumnBatch;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,10 @@ final class CountingOperator implements ColumnOperator {
     return batch;
   }
 
-  private void countBatch(int rowCount, long startedAtNanos) {
+  @Override
+public void allowSkipTo(Bytes suffix) { inputColumns.allowSkipTo(suffix); }
+
+private void countBatch(int rowCount, long startedAtNanos) {
     counters.add(nodeId, Counter.ROWS, rowCount);
     counters.add(nodeId, Counter.NANOS, System.nanoTime() - startedAtNanos);
   }

@@ -5,7 +5,7 @@ import dev.muro.table.TableCursor;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the ranges of an index. A single range is output in index order. */
+/** Reads the ranges of an index. A single range is output in index order if the plan needs that. */
 final class IndexSeekOperator implements Operator {
   /** Each request beyond the expected rows is this many times larger, since it costs a trip. */
   private static final int GROWTH_FACTOR = 8;
@@ -15,14 +15,18 @@ final class IndexSeekOperator implements Operator {
   private final TaskContext context;
   private final CompiledRead read;
   private final List<IndexRange> ranges;
-  private int nextRangeIndex;
+  
+/** Whether the only range is a whole table, all of whose rows are needed in any order. */
+private final boolean isUnorderedScan;
+
+private int nextRangeIndex;
   private int requestRowCount;
   private @Nullable TableCursor cursor;
   private int cursorRangeCount;
   private @Nullable FetchBudget budget;
 
   IndexSeekOperator(
-      TaskContext context, CompiledRead read, CompiledAccess access, long expectedRowCount) {
+      TaskContext context, CompiledRead read, CompiledAccess access, long expectedRowCount, boolean isUnorderedScan) { this.isUnorderedScan = isUnorderedScan;
     this.context = context;
     this.read = read;
     this.ranges = access.evaluateRanges(Rows.EMPTY, context.evaluation());
@@ -37,8 +41,7 @@ final class IndexSeekOperator implements Operator {
         int end = Math.min(ranges.size(), nextRangeIndex + FetchBudget.getMaxRangeCount(budget));
         cursorRangeCount = end - nextRangeIndex;
         budget = FetchBudget.createIfNeeded(budget, cursorRangeCount, context);
-        cursor =
-            context
+        cursor = isUnorderedScan ? context.tableReader().scanUnordered(read.getScan(context.evaluation())) : context
                 .tableReader()
                 .seek(read.getScan(context.evaluation()), ranges.subList(nextRangeIndex, end));
         nextRangeIndex = end;

@@ -1,5 +1,8 @@
 package dev.muro.exec.operator;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.VarHandle;
+import java.lang.invoke.MethodHandles;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
@@ -13,7 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class PathInput {
   private static final ColumnBatch NO_ROWS = new ColumnBatch(0);
 
-  private final ColumnOperator input;
+  private static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+private final ColumnOperator input;
   private final int keyColumn;
 
   ColumnBatch batch = NO_ROWS;
@@ -38,8 +43,16 @@ final class PathInput {
             - StorageKeys.KEY_SPACE_BYTES;
     int leftStart = Vector.getSliceOffset(leftSlice) + StorageKeys.KEY_SPACE_BYTES;
     int rightStart = Vector.getSliceOffset(rightSlice) + StorageKeys.KEY_SPACE_BYTES;
-    return Arrays.compareUnsigned(
-        left, leftStart, leftStart + length, right, rightStart, rightStart + length);
+    // Keys are a few words long, for which the library's comparison mispredicts more than it saves.
+ int offset = 0;
+ int wordLimit = Math.min(left.length - leftStart, right.length - rightStart) - Long.BYTES;
+ for (; offset < length && offset <= wordLimit; offset += Long.BYTES) {
+   int unusedBits = Byte.SIZE * Math.max(0, offset + Long.BYTES - length);
+   long leftWord = (long) LONG_VIEW.get(left, leftStart + offset) >>> unusedBits;
+   long rightWord = (long) LONG_VIEW.get(right, rightStart + offset) >>> unusedBits;
+   if (leftWord != rightWord) { return Long.compareUnsigned(leftWord, rightWord); }
+ }
+ return offset >= length ? 0 : Arrays.compareUnsigned(left, leftStart + offset, leftStart + length, right, rightStart + offset, rightStart + length);
   }
 
   /** Returns whether the batch is used up and the input may have another. */
@@ -56,8 +69,8 @@ final class PathInput {
     return compareSuffixes(keyBytes, keySlices[keyRow], otherBytes, otherSlice);
   }
 
-  /** Returns the end of the rows from {@code row} on that match {@code key}, as that row must. */
-  int findMatchEnd(byte[] key, int keyLength) {
+  /** Returns an end of the rows from {@code row} on whose comparison with a key has the sign {@code order}. */
+ int findRunEnd(byte[] key, long keySlice, int order) {
     int last = row;
     int end = batch.getRowCount();
     if (keyNulls != null) {
@@ -65,7 +78,7 @@ final class PathInput {
       return row + 1;
     }
     for (int step = 1; last + step < end; step *= 2) {
-      if (compareKey(last + step, key, keyLength) == 0) {
+      if (Integer.signum(compareKey(last + step, key, keySlice)) == order) {
         last += step;
       } else {
         end = last + step;
@@ -73,7 +86,7 @@ final class PathInput {
     }
     while (last + 1 < end) {
       int middle = (last + end) >>> 1;
-      if (compareKey(middle, key, keyLength) == 0) {
+      if (Integer.signum(compareKey(middle, key, keySlice)) == order) {
         last = middle;
       } else {
         end = middle;
@@ -82,7 +95,22 @@ final class PathInput {
     return end;
   }
 
-  /** Moves to the start of the next batch, which invalidates the current one. */
+  /** Passes rows that precede the children of the current row of {@code parents}, as the current row must. */
+ void skipToChildrenOf(PathInput parents) {
+   if (parents.isFinished) {
+     row = batch.getRowCount();
+     input.allowSkipTo(StorageKeys.ALL_SUFFIXES.end());
+     return;
+   }
+   long slice = parents.keySlices[parents.row];
+   row = findRunEnd(parents.keyBytes, slice, -1);
+   if (needsBatch()) {
+     int start = Vector.getSliceOffset(slice);
+     input.allowSkipTo(Bytes.wrap(Arrays.copyOfRange(parents.keyBytes, start + StorageKeys.KEY_SPACE_BYTES, start + Vector.getSliceLength(slice))));
+   }
+ }
+
+ /** Moves to the start of the next batch, which invalidates the current one. */
   void readBatch() {
     ColumnBatch next = input.nextColumns();
     isFinished = next == null;

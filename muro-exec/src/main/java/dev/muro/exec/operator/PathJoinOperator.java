@@ -17,7 +17,7 @@ final class PathJoinOperator implements ColumnOperator {
   private final PathInput probe;
   private final PathInput build;
   private final boolean preservesBuildSide;
-  private final JoinPairs pairs;
+  private final boolean outputsUnmatchedProbeRows; private final JoinPairs pairs;
   private final MemoryReservation memory;
 
   /** Holds the group instead of the build batch while {@code isGroupCopied}. */
@@ -38,13 +38,16 @@ final class PathJoinOperator implements ColumnOperator {
 
   private int groupKeyLength;
 
+/** Known from the first match on. */
+private boolean isProbeChild;
+
   PathJoinOperator(TaskContext context, PlanNode.PathJoin node, Operator probe, Operator build) {
     this.context = context;
     this.probe = new PathInput(probe, node.probeKeyColumn());
     this.build = new PathInput(build, node.buildKeyColumn());
     buildKeyColumn = node.buildKeyColumn();
     preservesBuildSide = node.specification().kind().preservesBuildSide();
-    pairs = new JoinPairs(node.specification(), context.evaluation());
+    outputsUnmatchedProbeRows = node.specification().kind().outputsProbeRow(false); pairs = new JoinPairs(node.specification(), context.evaluation());
     memory = new MemoryReservation(context.memory());
     groupCopy = new ColumnBatch(node.specification().buildWidth());
   }
@@ -112,7 +115,7 @@ final class PathJoinOperator implements ColumnOperator {
       }
       pairs.finishBuildRow(build.row);
     }
-    if (order > 0) {
+    if (order > 0 && isProbeChild && !outputsUnmatchedProbeRows) { probe.skipToChildrenOf(build); } else if (order > 0) {
       pairs.finishProbeRow(probe.row++);
     }
     return order != 0 || openGroup();
@@ -123,7 +126,7 @@ final class PathJoinOperator implements ColumnOperator {
     groupKeyLength =
         Math.min(
             Vector.getSliceLength(probeKey), Vector.getSliceLength(build.keySlices[build.row]));
-    if (groupKey.length < groupKeyLength) {
+    isProbeChild = Vector.getSliceLength(probeKey) > groupKeyLength; if (groupKey.length < groupKeyLength) {
       groupKey = new byte[groupKeyLength];
     }
     System.arraycopy(probe.keyBytes, Vector.getSliceOffset(probeKey), groupKey, 0, groupKeyLength);
@@ -171,7 +174,7 @@ final class PathJoinOperator implements ColumnOperator {
 
   /** Adds the candidates of the probe row, and of the following rows of the same parent. */
   private void joinGroup() {
-    int probeEnd = probe.findMatchEnd(groupKey, groupKeyLength);
+    int probeEnd = probe.findRunEnd(groupKey, groupKeyLength, 0);
     if (groupEnd - groupStart == 1 && pairs.tryAddOnlyCandidate(probe.row, probeEnd, groupStart)) {
       probe.row = probeEnd;
       return;

@@ -37,7 +37,7 @@ final class RangeScanOperator implements ColumnOperator, TaskResource {
   private final ColumnOperator rows = new RowConverter(this::readRows);
   private @Nullable TableCursor cursor;
   private Bytes cursorEnd = Bytes.EMPTY;
-  private int roundCount;
+  private int roundCount; private Bytes minSuffix = Bytes.EMPTY;
 
   /** The part of the current range that has one source, and what follows it in that range. */
   private ColumnOperator segment = rows;
@@ -69,8 +69,9 @@ final class RangeScanOperator implements ColumnOperator, TaskResource {
   public @Nullable ColumnBatch nextColumns() {
     ColumnBatch batch = segment.nextColumns();
     while (batch == null && (!remainder.isEmpty() || ranges.hasNext())) {
-      segment = openSegment(remainder.isEmpty() ? ranges.next() : remainder);
-      batch = segment.nextColumns();
+      Span range = remainder.isEmpty() ? ranges.next() : remainder;
+ remainder = new Span(Bytes.min(range.end(), Bytes.max(range.start(), minSuffix)), range.end());
+ if (!remainder.isEmpty()) { segment = openSegment(remainder); batch = segment.nextColumns(); }
     }
     if (batch == null) {
       close();
@@ -79,7 +80,10 @@ final class RangeScanOperator implements ColumnOperator, TaskResource {
   }
 
   @Override
-  public void close() {
+public void allowSkipTo(Bytes suffix) { minSuffix = suffix; slices.forEach(slice -> slice.allowSkipTo(suffix)); }
+
+@Override
+public void close() {
     context.memory().removeResource(this);
     slices.forEach(SliceScan::close);
     slices.clear();

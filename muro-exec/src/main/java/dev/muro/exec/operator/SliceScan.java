@@ -88,8 +88,11 @@ final class SliceScan implements AutoCloseable {
             inputs, parts.stream().map(Part::columns).toList(), read, slice, context.evaluation());
   }
 
-  @Override
-  public void close() {
+  /** Several column groups are not skipped, because their merger holds rows of each. */
+ void allowSkipTo(Bytes suffix) { if (isDirect) { parts.getFirst().scan().skipTo(suffix); } }
+
+ @Override
+ public void close() {
     parts.forEach(part -> part.scan().close());
   }
 

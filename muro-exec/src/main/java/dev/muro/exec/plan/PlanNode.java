@@ -1,5 +1,6 @@
 package dev.muro.exec.plan;
 
+import dev.muro.catalog.IndexDescriptor;
 import dev.muro.types.aggregate.AggregateCall;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.window.WindowCall;
@@ -50,8 +51,14 @@ public sealed interface PlanNode {
    * Reads the rows of {@code access}, whose expressions are row-independent.
    *
    * @param expectedRows how many rows the consumer is likely to read; it sizes the first request
+ * @param isOrdered whether the consumer needs the order of the index
    */
-  record IndexSeek(TableRead read, IndexAccess access, RowLimit expectedRows) implements PlanNode {}
+  record IndexSeek(TableRead read, IndexAccess access, RowLimit expectedRows, boolean isOrdered) implements PlanNode {
+ /** Returns whether all rows of the table are read, in any order. */
+ public boolean isUnorderedScan() {
+   return !isOrdered && expectedRows.equals(RowLimit.NONE) && access.index().kind() == IndexDescriptor.Kind.CLUSTERED && access.keys().equals(List.of(List.of())) && access.lowerBound() == null && access.upperBound() == null;
+ }
+}
 
   /** Reads a table's rows in the task's suffix ranges, ordered if the storage key is an output. */
   record RangeScan(TableRead read) implements PlanNode {}

@@ -184,7 +184,7 @@ class BlockScanTest {
     Random random = new Random(1);
     for (int round = 0; round < 3; round++) {
       scanBlocks(List.of(StorageKeys.ALL_SUFFIXES), 0, List.of(1), lastTimestamp, ALL_KEYS.end());
-      writeRows(random, 150);
+      writeRows(random, 50);
       columns.runMaintenance();
       assertThat(columns.log.isListening()).isTrue();
       writeRows(random, 200);

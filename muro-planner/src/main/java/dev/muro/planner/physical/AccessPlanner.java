@@ -239,7 +239,7 @@ final class AccessPlanner {
             new PlanNode.IndexSeek(
                 createRead(table, filter, outputs),
                 match.toAccess(reverse, UnaryOperator.identity()),
-                stopsEarly ? goal.limit() : RowLimit.NONE),
+                stopsEarly ? goal.limit() : RowLimit.NONE, isOrdered),
         List.of(),
         outputs,
         rows,

@@ -512,7 +512,7 @@ final class JoinPlanner {
     Cardinality outputRows = estimateRows(probe, build);
     Cost work =
         search.model.estimateMergeJoin(
-            probe.rows().expected() + build.rows().expected(), outputRows.expected());
+            probe.rows().expected(), build.rows().expected(), outputRows.expected());
     Cost remoteReads =
         new AccessPlanner(search)
             .priceScanAt(

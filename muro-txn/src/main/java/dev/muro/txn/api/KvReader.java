@@ -1,5 +1,6 @@
 package dev.muro.txn.api;
 
+import dev.muro.common.Span;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -14,4 +15,8 @@ public interface KvReader {
    * @return one result per request, in the order of the requests
    */
   CompletableFuture<List<ReadResult>> read(List<ReadRequest> requests);
+
+
+ /** Cuts {@code span} into ascending parts that different leaders can scan in one round. */
+ default List<Span> partitionScan(Span span) { return List.of(span); }
 }

@@ -1,5 +1,6 @@
 package dev.muro.txn.gateway;
 
+import dev.muro.replica.Layout;
 import dev.muro.common.Bytes;
 import dev.muro.common.Futures;
 import dev.muro.common.Invariants;
@@ -76,7 +77,12 @@ final class Transaction implements KvTransaction {
   }
 
   @Override
-  public void put(Bytes key, Bytes value) {
+ public List<Span> partitionScan(Span span) {
+   return gateway.node().getLayout().partitionSpan(span).stream().map(Layout.Segment::span).toList();
+ }
+
+ @Override
+ public void put(Bytes key, Bytes value) {
     buffer.addWrite(key, value);
     spillIfFull();
   }
