@@ -7,8 +7,8 @@ import java.util.function.LongSupplier;
  * Permits alone can't: a node may need more than its other cores. Thread-safe.
  */
 final class CpuThrottle {
-  /** Above this share of the node's cores, requests queue noticeably. */
-  private static final double TARGET_UTILIZATION = 0.65;
+  /** Tellers preempt tasks, so the rest of the cores is for the collector and compactions. */
+  private static final double TARGET_UTILIZATION = 0.8;
 
   /**
    * A query alone exceeds the target on one core, and also causes compilation and collection. So

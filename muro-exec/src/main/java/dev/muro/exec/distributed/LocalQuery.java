@@ -57,14 +57,14 @@ final class LocalQuery {
   private final Set<Integer> incompleteChannelIds = new TreeSet<>();
 
   private final MemoryAccount bufferMemory;
-  private long bufferedBytes;
+  private long bufferedBytes;  private long reportedCpuNanos;
 
   LocalQuery(TaskService service, QueryId id, QueryGraph graph, KvSnapshot snapshot) {
     this.service = service;
     this.node = service.getNode();
     this.id = id;
     this.graph = graph;
-    this.snapshot = snapshot;
+    this.snapshot = snapshot; this.reportedCpuNanos = service.readQueryCpuNanos();
     this.counters = new PlanCounters(graph.getDefinition().plan());
     this.sender = new PageSender(this, service);
     this.bufferMemory = new MemoryAccount(service.getMemoryPool());
@@ -181,20 +181,31 @@ final class LocalQuery {
   }
 
   /** Accounts for buffered pages and reports any progress. Confined to the control thread. */
-  void reportProgress() {
+  void reportProgress(long intervalNanos) {
     accountBufferedPages();
     List<StageProgress> stages =
         workers.values().stream().map(StageWorker::takeProgress).filter(Objects::nonNull).toList();
     List<Integer> completeIds =
         incompleteChannelIds.stream().filter(each -> getInbox(each).isComplete()).toList();
     completeIds.forEach(incompleteChannelIds::remove);
-    if (!stages.isEmpty() || !completeIds.isEmpty()) {
+    long availableNanos = (long) (intervalNanos * measureCpuShare());
+ // The gateway takes the silence of a partition's owner for a stall.
+ boolean runsJoin = workers.keySet().stream().anyMatch(stageId -> graph.findJoin(stageId) != null);
+ if (runsJoin || !stages.isEmpty() || !completeIds.isEmpty()) {
       sendToCoordinator(
-          new TaskRequest.Report(id, getSelf(), stages, completeIds, service.getLoad()));
+          new TaskRequest.Report(id, getSelf(), stages, completeIds, service.getLoad(), availableNanos));
     }
   }
 
-  void sendRunEnd(int stageId, OperatorRun run, List<Integer> unitIds) {
+  /** Returns the share of a core that queries got while this one had work, since the last call. */
+ private double measureCpuShare() {
+   long busyNanos = workers.values().stream().mapToLong(StageWorker::takeBusyNanos).max().orElse(0);
+   long cpuNanos = service.readQueryCpuNanos() - reportedCpuNanos;
+   reportedCpuNanos += cpuNanos;
+   return cpuNanos >= busyNanos ? 1 : (double) cpuNanos / busyNanos;
+ }
+
+ void sendRunEnd(int stageId, OperatorRun run, List<Integer> unitIds) {
     // A run that saw the query end may have missed rows.
     checkFailure();
     sendToCoordinator(

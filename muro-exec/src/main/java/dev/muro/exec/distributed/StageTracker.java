@@ -97,7 +97,9 @@ final class StageTracker {
     }
   }
 
-  void recordRunEnd(TaskRequest.RunEnd end) {
+  void recordAvailability(NodeId node, long nanos) { if (partitions != null) { partitions.recordAvailability(node, nanos); } }
+
+ void recordRunEnd(TaskRequest.RunEnd end) {
     if (gate == null) {
       countRun(end);
     } else {

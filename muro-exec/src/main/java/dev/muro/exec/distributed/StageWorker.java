@@ -40,6 +40,9 @@ final class StageWorker {
   /** Confined to the control thread. */
   private @Nullable StageProgress reportedProgress;
 
+/** Confined to the control thread. */
+private long reportedBusyNanos;
+
   StageWorker(LocalQuery query, Stage stage) {
     this.query = query;
     this.graph = query.getGraph();
@@ -75,7 +78,10 @@ final class StageWorker {
     return chunks.revokeChunks(chunkIds);
   }
 
-  /** Returns the progress, or null if there has been none since the last call. */
+  /** Returns the time since the last call in which a task was not waiting for an exchange. */
+ long takeBusyNanos() { long nanos = clock.getTotalNanos() - reportedBusyNanos; reportedBusyNanos += nanos; return nanos; }
+
+ /** Returns the progress, or null if there has been none since the last call. */
   @Nullable StageProgress takeProgress() {
     StageProgress progress =
         new StageProgress(

@@ -176,7 +176,9 @@ public final class TaskService implements AutoCloseable {
     return loadMeter.getLoad();
   }
 
-  int getCpuPermitCount() {
+  long readQueryCpuNanos() { return queryClock.readCpuNanos(); }
+
+ int getCpuPermitCount() {
     return cpuPermits.getPermitCount();
   }
 
@@ -374,7 +376,7 @@ public final class TaskService implements AutoCloseable {
   private void scheduleTick(LocalQuery query, long intervalMillis) {
     Runnable tick =
         () -> {
-          query.reportProgress();
+          query.reportProgress(TimeUnit.MILLISECONDS.toNanos(intervalMillis));
           QueryCoordinator coordinator = coordinators.get(query.getId());
           if (coordinator != null) {
             coordinator.runTick();

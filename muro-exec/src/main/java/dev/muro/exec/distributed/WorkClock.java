@@ -6,8 +6,8 @@ final class WorkClock {
   private long startedAtNanos;
   private long earlierNanos;
   private boolean isInSetup;
-  private long workBeforeSetupNanos;
-  private long lastSetupNanos;
+  private long nanosBeforeSetup;
+  private long lastSetupNanos; private long allSetupNanos;
 
   synchronized void startWork() {
     if (workingCount++ == 0) {
@@ -24,7 +24,7 @@ final class WorkClock {
   /** Counts the following time as setup instead of work, until any task takes its first chunk. */
   synchronized void beginSetup() {
     if (!isInSetup) {
-      workBeforeSetupNanos = getTotalNanos();
+      nanosBeforeSetup = getTotalNanos();
       isInSetup = true;
     }
   }
@@ -32,21 +32,22 @@ final class WorkClock {
   synchronized void endSetup() {
     if (isInSetup) {
       lastSetupNanos = getSetupNanos();
-      earlierNanos -= lastSetupNanos;
+      allSetupNanos += lastSetupNanos;
       isInSetup = false;
     }
   }
 
   /** Returns the duration of the present setup so far, or else of the last one. */
   synchronized long getSetupNanos() {
-    return isInSetup ? getTotalNanos() - workBeforeSetupNanos : lastSetupNanos;
+    return isInSetup ? getTotalNanos() - nanosBeforeSetup : lastSetupNanos;
   }
 
   synchronized long getWorkNanos() {
-    return isInSetup ? workBeforeSetupNanos : getTotalNanos();
+    return (isInSetup ? nanosBeforeSetup : getTotalNanos()) - allSetupNanos;
   }
 
-  private long getTotalNanos() {
+  /** Returns the time of work and setup. */
+synchronized long getTotalNanos() {
     return earlierNanos + (workingCount == 0 ? 0 : System.nanoTime() - startedAtNanos);
   }
 }

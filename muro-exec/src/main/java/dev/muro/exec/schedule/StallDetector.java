@@ -1,0 +1,62 @@
+package dev.muro.exec.schedule;
+
+import java.util.List;
+import java.util.Collection;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+import java.util.TreeMap;
+import java.util.Map;
+import dev.muro.common.NodeId;
+import java.util.Deque;
+/**
+ * Finds nodes that get far less CPU time than the others, or have stopped reporting. Row rates show
+ * that only after several times as long, since they differ by phase. Not thread-safe.
+ */
+final class StallDetector {
+  /** A shorter stall may be a collection pause. */
+  private static final long MIN_WINDOW_NANOS = 150_000_000;
+
+ private static final long MAX_WINDOW_NANOS = 5_000_000_000L;
+
+  /** The window is this fraction of the time that a restart would lose. */
+  private static final int ELAPSED_TIME_DIVISOR = 5;
+
+  /** The first reports of distant nodes arrive this much later than those of near ones. */
+  private static final long START_NANOS = 100_000_000;
+
+  private static final double STALL_RATIO = 3;
+
+  private record Sample(long elapsedNanos, Map<NodeId, Long> availableNanos) {}
+
+  private final Map<NodeId, Long> availableNanos = new TreeMap<>();
+  private final Deque<Sample> samples = new ArrayDeque<>();
+  private @Nullable Sample windowStart;
+
+  StallDetector(Collection<NodeId> nodes) {
+    nodes.forEach(node -> availableNanos.put(node, 0L));
+  }
+
+  /** Adds a time in which the tasks of {@code node} computed, or had nothing to compute. */
+  void recordAvailability(NodeId node, long nanos) {
+    availableNanos.computeIfPresent(node, (_, total) -> total + nanos);
+  }
+
+  /** Returns the nodes that are stalled {@code elapsedNanos} after the start. Call it regularly. */
+  List<NodeId> findStalledNodes(long elapsedNanos) {
+    if (elapsedNanos >= START_NANOS) {
+      samples.add(new Sample(elapsedNanos, new TreeMap<>(availableNanos)));
+    }
+    long windowNanos = Math.clamp(elapsedNanos / ELAPSED_TIME_DIVISOR, MIN_WINDOW_NANOS, MAX_WINDOW_NANOS);
+    while (!samples.isEmpty() && elapsedNanos - samples.element().elapsedNanos() >= windowNanos) {
+      windowStart = samples.remove();
+    }
+    if (windowStart == null) {
+      return List.of();
+    }
+    Map<NodeId, Double> gains = new TreeMap<>();
+    windowStart.availableNanos().forEach((node, nanos) -> gains.put(node, (double) (availableNanos.getOrDefault(node, 0L) - nanos)));
+    double limit = RateEstimator.findMedian(gains.values()) / STALL_RATIO;
+    gains.values().removeIf(gain -> gain >= limit);
+    return List.copyOf(gains.keySet());
+  }
+}
