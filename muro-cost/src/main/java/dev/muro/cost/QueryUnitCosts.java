@@ -21,5 +21,5 @@ public record QueryUnitCosts(
     double streamBytes) {
   /** See docs/cost-model.md for their calibration. */
   public static final QueryUnitCosts DEFAULT =
-      new QueryUnitCosts(15e-9, 5e-9, 30e-9, 60e-9, 8e-3, 2400, 100);
+      new QueryUnitCosts(15e-9, 5e-9, 30e-9, 60e-9, 8e-3, 3300, 100);
 }

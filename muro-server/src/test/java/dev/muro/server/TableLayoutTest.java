@@ -106,12 +106,7 @@ class TableLayoutTest extends ClusterTestBase {
             + ", 's3', 's1,s2,s3')");
 
     try (Connection auditor = cluster.connect(3)) {
-      // Measured round trips must not decide between the gateway and the copies.
-      TestCluster.executeSql(
-          auditor,
-          "ANALYZE deeds",
-          "SET muro.partial_aggregation = 'on'",
-          "SET muro.copy = 'nearest'");
+      TestCluster.executeSql(auditor, "ANALYZE deeds");
       assertThat(TestCluster.executeSql(auditor, "EXPLAIN SELECT count(terms) FROM deeds"))
           .anyMatch(line -> line.matches(".*Gather from s[12]-1  .*"));
     }

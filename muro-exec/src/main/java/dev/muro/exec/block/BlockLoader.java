@@ -55,8 +55,7 @@ final class BlockLoader implements AutoCloseable {
 
   /** Returns whether scanning the span is cheaper than patching, or the block should be cut. */
   boolean isWorthRebuilding(ColumnBlock block, List<Bytes> changedKeys) {
-    int blockRowCount = store.limits.blockRowCount();
-    return changedKeys.size() > blockRowCount / 4 || block.base.rowCount() > 2 * blockRowCount;
+    return isTooManyToPatch(changedKeys) || block.base.rowCount() > 2 * store.limits.blockRowCount();
   }
 
   /** Reads the first rows of {@code span} from the store. */
@@ -73,7 +72,7 @@ final class BlockLoader implements AutoCloseable {
         if (values != null) {
           appendRow(rows, columns, cursor.openKey(), values);
         }
-        if (rows.getRowCount() + newerKeys.size() >= store.limits.blockRowCount()
+        if (Math.max(rows.getRowCount(), newerKeys.size()) >= store.limits.blockRowCount()
             || rowBytes >= MAX_BLOCK_BYTES) {
           end = cursor.copyKey().successor();
           break;
@@ -81,7 +80,8 @@ final class BlockLoader implements AutoCloseable {
       }
     }
     store.builtRowCount.addAndGet(rows.getRowCount());
-    BlockFile file = store.index.makeRoom() ? store.writeFile(rows, codec, writer) : null;
+    // Below a bulk write, the next scan would rebuild the block at any timestamp.
+ BlockFile file = !isTooManyToPatch(newerKeys) && store.index.makeRoom() ? store.writeFile(rows, codec, writer) : null;
     ColumnBlock block =
         new ColumnBlock(
             new Span(span.start(), end),
@@ -175,7 +175,9 @@ final class BlockLoader implements AutoCloseable {
     reader.close();
   }
 
-  private void startReading(long timestamp) {
+  private boolean isTooManyToPatch(List<Bytes> keys) { return keys.size() > store.limits.blockRowCount() / 4; }
+
+ private void startReading(long timestamp) {
     newerKeys.clear();
     maxTimestamp = timestamp;
     rowBytes = 0;

@@ -1,5 +1,7 @@
 package dev.muro.exec.distributed;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import dev.muro.common.Futures;
 import dev.muro.common.NodeId;
 import dev.muro.common.resource.LedgerAccount;
@@ -38,7 +40,9 @@ public final class DistributedExecution implements Operator, AutoCloseable {
    */
   private static final long START_BYTES = 4 << 20;
 
-  /** The session and the coordinator race to leave the first state. */
+  private static final Logger LOG = LoggerFactory.getLogger(DistributedExecution.class);
+
+/** The session and the coordinator race to leave the first state. */
   private enum Phase {
     RESTARTABLE,
     RESTARTING,
@@ -110,7 +114,7 @@ public final class DistributedExecution implements Operator, AutoCloseable {
         lostAttemptCount++;
         excludedNodes.add(e.getNode());
       } catch (SlowNodeException e) {
-        slowRestartCount++;
+        LOG.info("restarting a query: {}", e.getMessage()); slowRestartCount++;
         excludedNodes.add(e.getNode());
       } catch (DataMovedException _) {
         moveRestartCount++;

@@ -146,13 +146,23 @@ final class AccessPlanner {
       bytes += rangeCount * (SEEK_BYTES + search.estimator.estimatePartBytes(parent, new BitSet()));
     }
     Footprint data = search.pricer.locateLeaders(table.descriptor(), table.descriptor().id());
+ Cost reads = Cost.ZERO;
+ double firstPartBytes = bytes + seekCount * SEEK_BYTES;
+ TableLayout layout = table.descriptor().layout();
+ List<Integer> groups = layout.listGroups(toColumns(table, required));
+ for (int group : groups.subList(1, isCovered ? 1 : groups.size())) {
+   double partBytes = rowCount * search.estimator.estimateGroupBytes(table.descriptor(), group);
+   Footprint leaders = search.pricer.locateLeaders(table.descriptor(), layout.getKeySpaceId(0, group));
+   reads = reads.alongside(search.pricer.priceReads(reader, leaders, roundCount, partBytes));
+   firstPartBytes -= partBytes;
+ }
     return reader
         .spreadWork(
             search
                 .model
                 .estimateSeeks(seekCount, rowCount, bytes)
                 .then(search.model.estimateHashJoin(probeRowCount, rowCount, 0)))
-        .then(search.pricer.priceReads(reader, data, roundCount, bytes + seekCount * SEEK_BYTES));
+        .then(reads.alongside(search.pricer.priceReads(reader, data, roundCount, firstPartBytes)));
   }
 
   /** Prices the rows of {@code table} that tasks at the copies of {@code host} fetch remotely. */
