@@ -36,7 +36,12 @@ public record CostModel(NetworkModel network, UnitCosts units) {
   }
 
   /** Prices merging two inputs that are both in storage key order. */
-  public Cost estimateMergeJoin(double childRowCount, double parentRowCount, double outputRowCount) { return Cost.ofCpu((parentRowCount + Math.min(childRowCount, parentRowCount)) * units.queries().mergeRowSeconds()).then(estimateRowProcessing(outputRowCount));
+  public Cost estimateMergeJoin(
+      double childRowCount, double parentRowCount, double outputRowCount) {
+    return Cost.ofCpu(
+            (parentRowCount + Math.min(childRowCount, parentRowCount))
+                * units.queries().mergeRowSeconds())
+        .then(estimateRowProcessing(outputRowCount));
   }
 
   /** Prices encoding and decoding {@code valueCount} values for an exchange. */

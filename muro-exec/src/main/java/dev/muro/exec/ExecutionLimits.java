@@ -41,6 +41,6 @@ public record ExecutionLimits(
    * fall.
    */
   public long readOtherCpuNanos() {
-    return javaCpuClock.getAsLong() - queryCpuClock.readCpuNanos();
+    return Math.max(0, javaCpuClock.getAsLong() - queryCpuClock.readCpuNanos());
   }
 }

@@ -379,7 +379,12 @@ class DistributedJoinTest {
                             stage.stageId(), 60_000_000_000L, 0, List.of(), backlogs))
             .toList();
     return new TaskRequest.Report(
-        report.queryId(), report.sender(), stages, report.completeChannelIds(), report.load(), report.availableNanos());
+        report.queryId(),
+        report.sender(),
+        stages,
+        report.completeChannelIds(),
+        report.load(),
+        report.availableNanos());
   }
 
   /** Blocks the victim's reads until the gateway has taken chunks from it. */

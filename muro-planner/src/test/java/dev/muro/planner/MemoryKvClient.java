@@ -1,6 +1,5 @@
 package dev.muro.planner;
 
-import dev.muro.types.KeyCodec;
 import dev.muro.common.Bytes;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Disk;
@@ -22,6 +21,7 @@ import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
 import dev.muro.txn.api.SnapshotRestartException;
 import dev.muro.txn.api.WorkloadSample;
+import dev.muro.types.KeyCodec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -227,11 +227,11 @@ final class MemoryKvClient implements KvClient {
 
   /** Writes through, and cannot roll back. */
   private final class Transaction implements KvTransaction {
- @Override
- public List<Span> partitionScan(Span span) {
-   Bytes cut = span.start().concat(KeyCodec.encode(2L));
-   return List.of(new Span(span.start(), cut), new Span(cut, span.end()));
- }
+    @Override
+    public List<Span> partitionScan(Span span) {
+      Bytes cut = span.start().concat(KeyCodec.encode(2L));
+      return List.of(new Span(span.start(), cut), new Span(cut, span.end()));
+    }
 
     @Override
     public void setSchemaVersion(long version) {}

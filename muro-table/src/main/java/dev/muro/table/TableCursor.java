@@ -52,14 +52,15 @@ public final class TableCursor {
 
   private static final int ROUND_BYTES = 512 * 1024;
   private static final int LARGE_ROUND_FACTOR = 4;
-private static final int MIN_SCAN_BYTES = 4096;
+  private static final int MIN_SCAN_BYTES = 4096;
   private static final int MIN_SCAN_ROWS = 8;
   private static final int PAGE_ROWS = 1024;
 
   private final TableReader reader;
   private final TableScan scan;
   private List<Pending> pending;
-  private List<Match> readyMatches; private int maxRoundFactor = 1;
+  private List<Match> readyMatches;
+  private int maxRoundFactor = 1;
 
   /** The parents that the first round must verify; null after that round. */
   private @Nullable HintedParents hintedParents;
@@ -141,10 +142,16 @@ private static final int MIN_SCAN_BYTES = 4096;
     return matches;
   }
 
-  /** Multiplies the rows and bytes of a round, for ranges that different leaders serve. Returns this cursor. */
- TableCursor enlargeRounds() { maxRoundFactor = LARGE_ROUND_FACTOR; return this; }
+  /**
+   * Multiplies the rows and bytes of a round, for ranges that different leaders serve. Returns this
+   * cursor.
+   */
+  TableCursor enlargeRounds() {
+    maxRoundFactor = LARGE_ROUND_FACTOR;
+    return this;
+  }
 
- /** Returns whether {@link #readNext} would return null. */
+  /** Returns whether {@link #readNext} would return null. */
   public boolean isFinished() {
     return pending.isEmpty() && readyMatches.isEmpty();
   }
@@ -191,7 +198,8 @@ private static final int MIN_SCAN_BYTES = 4096;
   }
 
   private List<ReadRequest> buildRequests(int rowCount) {
-    int factor = Math.min(maxRoundFactor, pending.size()); int maxRows = Math.max(Math.min(rowCount, MIN_SCAN_ROWS), factor * rowCount / pending.size());
+    int factor = Math.min(maxRoundFactor, pending.size());
+    int maxRows = Math.max(Math.min(rowCount, MIN_SCAN_ROWS), factor * rowCount / pending.size());
     int maxBytes = Math.max(MIN_SCAN_BYTES, factor * ROUND_BYTES / pending.size());
     int rowKeySpaceId =
         scan.index().kind() == IndexDescriptor.Kind.CLUSTERED

@@ -37,7 +37,7 @@ public final class TableReader {
 
   private static final int MAX_PARALLEL_SCANS = 64;
 
-private final Catalog catalog;
+  private final Catalog catalog;
   private final KvReader source;
   private final KeyHints hints;
 
@@ -111,19 +111,24 @@ private final Catalog catalog;
     return scanSuffixes(scan, List.of(suffixes));
   }
 
-  /** Opens a cursor over a whole clustered index, in no order. In a transaction it reads many groups in each round. */
- public TableCursor scanUnordered(TableScan scan) {
-   List<Span> parts = source.partitionScan(StorageKeys.createSpan(scan.index().keySpaceId(), StorageKeys.ALL_SUFFIXES));
-   int step = Math.ceilDiv(parts.size(), MAX_PARALLEL_SCANS);
-   List<Span> suffixSpans = new ArrayList<>();
-   for (int first = 0; first < parts.size(); first += step) {
-     Span last = parts.get(Math.min(first + step, parts.size()) - 1);
-     suffixSpans.add(StorageKeys.getSuffixes(new Span(parts.get(first).start(), last.end())));
-   }
-   return scanSuffixes(scan, suffixSpans).enlargeRounds();
- }
+  /**
+   * Opens a cursor over a whole clustered index, in no order. In a transaction it reads many groups
+   * in each round.
+   */
+  public TableCursor scanUnordered(TableScan scan) {
+    List<Span> parts =
+        source.partitionScan(
+            StorageKeys.createSpan(scan.index().keySpaceId(), StorageKeys.ALL_SUFFIXES));
+    int step = Math.ceilDiv(parts.size(), MAX_PARALLEL_SCANS);
+    List<Span> suffixSpans = new ArrayList<>();
+    for (int first = 0; first < parts.size(); first += step) {
+      Span last = parts.get(Math.min(first + step, parts.size()) - 1);
+      suffixSpans.add(StorageKeys.getSuffixes(new Span(parts.get(first).start(), last.end())));
+    }
+    return scanSuffixes(scan, suffixSpans).enlargeRounds();
+  }
 
- TableCursor scanSuffixes(TableScan scan, List<Span> suffixSpans) {
+  TableCursor scanSuffixes(TableScan scan, List<Span> suffixSpans) {
     List<TableCursor.Pending> pending = new ArrayList<>();
     for (Span suffixes : suffixSpans) {
       Span span = StorageKeys.createSpan(scan.index().keySpaceId(), suffixes);

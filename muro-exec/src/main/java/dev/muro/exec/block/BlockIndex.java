@@ -57,7 +57,8 @@ final class BlockIndex {
   /** By key space, the changes since a scan last looked a block up. */
   private final Int2LongOpenHashMap unscannedChangeCounts = new Int2LongOpenHashMap();
 
-  private long appliedChangeCount; private long heapBytes;
+  private long appliedChangeCount;
+  private long heapBytes;
   private long diskBytes;
   private long evictedAtNanos = System.nanoTime();
 
@@ -75,9 +76,13 @@ final class BlockIndex {
   }
 
   /** Returns how many written keys were recorded since the last call. */
- synchronized long takeAppliedChangeCount() { long count = appliedChangeCount; appliedChangeCount = 0; return count; }
+  synchronized long takeAppliedChangeCount() {
+    long count = appliedChangeCount;
+    appliedChangeCount = 0;
+    return count;
+  }
 
- /** Starts to record the changes of {@code keySpaceId}. Call it before requesting a view. */
+  /** Starts to record the changes of {@code keySpaceId}. Call it before requesting a view. */
   synchronized void trackKeySpace(int keySpaceId) {
     applyChanges();
     if (!minSequences.containsKey(keySpaceId)) {
@@ -230,7 +235,8 @@ final class BlockIndex {
       addChange(key, sequence);
       unscannedChangeCounts.addTo(StorageKeys.getKeySpaceId(key), 1);
     }
-    appliedChangeCount += taken.keys().size(); taken.invalidSpans().forEach(this::invalidateSpan);
+    appliedChangeCount += taken.keys().size();
+    taken.invalidSpans().forEach(this::invalidateSpan);
     if (heapBytes > limits.heapBytes()) {
       // Writes outpace the refresh, as in a bulk load. Building anew is cheaper than patching.
       invalidateSpan(Span.ALL);

@@ -55,7 +55,8 @@ final class BlockLoader implements AutoCloseable {
 
   /** Returns whether scanning the span is cheaper than patching, or the block should be cut. */
   boolean isWorthRebuilding(ColumnBlock block, List<Bytes> changedKeys) {
-    return isTooManyToPatch(changedKeys) || block.base.rowCount() > 2 * store.limits.blockRowCount();
+    return isTooManyToPatch(changedKeys)
+        || block.base.rowCount() > 2 * store.limits.blockRowCount();
   }
 
   /** Reads the first rows of {@code span} from the store. */
@@ -81,7 +82,10 @@ final class BlockLoader implements AutoCloseable {
     }
     store.builtRowCount.addAndGet(rows.getRowCount());
     // Below a bulk write, the next scan would rebuild the block at any timestamp.
- BlockFile file = !isTooManyToPatch(newerKeys) && store.index.makeRoom() ? store.writeFile(rows, codec, writer) : null;
+    BlockFile file =
+        !isTooManyToPatch(newerKeys) && store.index.makeRoom()
+            ? store.writeFile(rows, codec, writer)
+            : null;
     ColumnBlock block =
         new ColumnBlock(
             new Span(span.start(), end),
@@ -175,9 +179,11 @@ final class BlockLoader implements AutoCloseable {
     reader.close();
   }
 
-  private boolean isTooManyToPatch(List<Bytes> keys) { return keys.size() > store.limits.blockRowCount() / 4; }
+  private boolean isTooManyToPatch(List<Bytes> keys) {
+    return keys.size() > store.limits.blockRowCount() / 4;
+  }
 
- private void startReading(long timestamp) {
+  private void startReading(long timestamp) {
     newerKeys.clear();
     maxTimestamp = timestamp;
     rowBytes = 0;

@@ -88,11 +88,11 @@ public final class BlockScan implements AutoCloseable {
   }
 
   /** Omits the unread rows of the range whose suffix is below {@code suffix}. */
- public void skipTo(Bytes suffix) {
-   position = Bytes.max(position, StorageKeys.createKey(request.keySpaceId(), suffix));
- }
+  public void skipTo(Bytes suffix) {
+    position = Bytes.max(position, StorageKeys.createKey(request.keySpaceId(), suffix));
+  }
 
- public boolean isRangeFinished() {
+  public boolean isRangeFinished() {
     return position.compareTo(end) >= 0;
   }
 

@@ -32,9 +32,9 @@ public final class ColumnStore {
   private static final long MAINTENANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   /** Keeps the search for blocks to patch in proportion to the writes. */
-private static final int LISTED_KEYS_PER_CHANGE = 3;
+  private static final int LISTED_KEYS_PER_CHANGE = 3;
 
-private static final long PURGE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(20);
+  private static final long PURGE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(20);
   private static final long MAX_UNUSED_NANOS = TimeUnit.HOURS.toNanos(24);
 
   /** Bounds the disk that a block may take from a nearly full store. */
@@ -57,7 +57,8 @@ private static final long PURGE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(20);
   private Bytes refreshPosition = Span.USER.start();
 
   private long purgedAtNanos = System.nanoTime();
-  private long purgeSequence; private long listableKeyCount;
+  private long purgeSequence;
+  private long listableKeyCount;
 
   /** Creates an empty cache of {@code store}, and deletes what {@code directory} holds. */
   public ColumnStore(Store store, Path directory, BlockLimits limits) throws IOException {
@@ -120,16 +121,19 @@ private static final long PURGE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(20);
       purgedAtNanos = startNanos;
     }
     index.dropUnscannedKeySpaces();
-    listableKeyCount += LISTED_KEYS_PER_CHANGE * index.takeAppliedChangeCount(); int minChangeCount = Math.max(1, limits.blockRowCount() / (isShortOfHeap() ? 512 : 64));
+    listableKeyCount += LISTED_KEYS_PER_CHANGE * index.takeAppliedChangeCount();
+    int minChangeCount = Math.max(1, limits.blockRowCount() / (isShortOfHeap() ? 512 : 64));
     try (BlockLoader loader = new BlockLoader(this)) {
       do {
         BlockIndex.Lookup lookup = index.findBlock(refreshPosition, false);
-        listableKeyCount = Math.max(0, listableKeyCount - 1 - lookup.changedKeys().size()); if (lookup.changedKeys().size() >= minChangeCount) {
+        listableKeyCount = Math.max(0, listableKeyCount - 1 - lookup.changedKeys().size());
+        if (lookup.changedKeys().size() >= minChangeCount) {
           refreshBlock(loader);
         }
         refreshPosition = Objects.requireNonNullElse(lookup.nextStart(), Span.USER.start());
       } while (!refreshPosition.equals(Span.USER.start())
-          && listableKeyCount > 0 && System.nanoTime() - startNanos < MAINTENANCE_NANOS);
+          && listableKeyCount > 0
+          && System.nanoTime() - startNanos < MAINTENANCE_NANOS);
     }
   }
 

@@ -1,7 +1,5 @@
 package dev.muro.exec.distributed;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import dev.muro.common.Futures;
 import dev.muro.common.NodeId;
 import dev.muro.common.resource.LedgerAccount;
@@ -22,6 +20,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs one execution of a plan with exchanges, and its root stage. If an attempt cannot continue
@@ -42,7 +42,7 @@ public final class DistributedExecution implements Operator, AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(DistributedExecution.class);
 
-/** The session and the coordinator race to leave the first state. */
+  /** The session and the coordinator race to leave the first state. */
   private enum Phase {
     RESTARTABLE,
     RESTARTING,
@@ -114,7 +114,8 @@ public final class DistributedExecution implements Operator, AutoCloseable {
         lostAttemptCount++;
         excludedNodes.add(e.getNode());
       } catch (SlowNodeException e) {
-        LOG.info("restarting a query: {}", e.getMessage()); slowRestartCount++;
+        LOG.info("restarting a query: {}", e.getMessage());
+        slowRestartCount++;
         excludedNodes.add(e.getNode());
       } catch (DataMovedException _) {
         moveRestartCount++;

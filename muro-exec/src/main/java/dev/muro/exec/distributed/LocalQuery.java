@@ -57,14 +57,16 @@ final class LocalQuery {
   private final Set<Integer> incompleteChannelIds = new TreeSet<>();
 
   private final MemoryAccount bufferMemory;
-  private long bufferedBytes;  private long reportedCpuNanos;
+  private long bufferedBytes;
+  private long reportedCpuNanos;
 
   LocalQuery(TaskService service, QueryId id, QueryGraph graph, KvSnapshot snapshot) {
     this.service = service;
     this.node = service.getNode();
     this.id = id;
     this.graph = graph;
-    this.snapshot = snapshot; this.reportedCpuNanos = service.readQueryCpuNanos();
+    this.snapshot = snapshot;
+    this.reportedCpuNanos = service.readQueryCpuNanos();
     this.counters = new PlanCounters(graph.getDefinition().plan());
     this.sender = new PageSender(this, service);
     this.bufferMemory = new MemoryAccount(service.getMemoryPool());
@@ -189,23 +191,26 @@ final class LocalQuery {
         incompleteChannelIds.stream().filter(each -> getInbox(each).isComplete()).toList();
     completeIds.forEach(incompleteChannelIds::remove);
     long availableNanos = (long) (intervalNanos * measureCpuShare());
- // The gateway takes the silence of a partition's owner for a stall.
- boolean runsJoin = workers.keySet().stream().anyMatch(stageId -> graph.findJoin(stageId) != null);
- if (runsJoin || !stages.isEmpty() || !completeIds.isEmpty()) {
+    // The gateway takes the silence of a partition's owner for a stall.
+    boolean runsJoin =
+        workers.keySet().stream().anyMatch(stageId -> graph.findJoin(stageId) != null);
+    if (runsJoin || !stages.isEmpty() || !completeIds.isEmpty()) {
       sendToCoordinator(
-          new TaskRequest.Report(id, getSelf(), stages, completeIds, service.getLoad(), availableNanos));
+          new TaskRequest.Report(
+              id, getSelf(), stages, completeIds, service.getLoad(), availableNanos));
     }
   }
 
   /** Returns the share of a core that queries got while this one had work, since the last call. */
- private double measureCpuShare() {
-   long busyNanos = workers.values().stream().mapToLong(StageWorker::takeBusyNanos).max().orElse(0);
-   long cpuNanos = service.readQueryCpuNanos() - reportedCpuNanos;
-   reportedCpuNanos += cpuNanos;
-   return cpuNanos >= busyNanos ? 1 : (double) cpuNanos / busyNanos;
- }
+  private double measureCpuShare() {
+    long busyNanos =
+        workers.values().stream().mapToLong(StageWorker::takeBusyNanos).max().orElse(0);
+    long cpuNanos = service.readQueryCpuNanos() - reportedCpuNanos;
+    reportedCpuNanos += cpuNanos;
+    return cpuNanos >= busyNanos ? 1 : (double) cpuNanos / busyNanos;
+  }
 
- void sendRunEnd(int stageId, OperatorRun run, List<Integer> unitIds) {
+  void sendRunEnd(int stageId, OperatorRun run, List<Integer> unitIds) {
     // A run that saw the query end may have missed rows.
     checkFailure();
     sendToCoordinator(

@@ -118,7 +118,8 @@ final class QueryCoordinator {
     heardAtNanosByNode.replace(node, System.nanoTime());
     switch (request) {
       case TaskRequest.Report report -> {
-        context.loads().recordLoad(node, report.load()); stages.values().forEach(stage -> stage.recordAvailability(node, report.availableNanos()));
+        context.loads().recordLoad(node, report.load());
+        stages.values().forEach(stage -> stage.recordAvailability(node, report.availableNanos()));
         report.stages().forEach(each -> getStage(each.stageId()).recordProgress(node, each));
         report.completeChannelIds().forEach(id -> getIncompleteReceivers(id).remove(node));
       }

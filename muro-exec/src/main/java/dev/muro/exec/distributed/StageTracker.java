@@ -97,9 +97,13 @@ final class StageTracker {
     }
   }
 
-  void recordAvailability(NodeId node, long nanos) { if (partitions != null) { partitions.recordAvailability(node, nanos); } }
+  void recordAvailability(NodeId node, long nanos) {
+    if (partitions != null) {
+      partitions.recordAvailability(node, nanos);
+    }
+  }
 
- void recordRunEnd(TaskRequest.RunEnd end) {
+  void recordRunEnd(TaskRequest.RunEnd end) {
     if (gate == null) {
       countRun(end);
     } else {

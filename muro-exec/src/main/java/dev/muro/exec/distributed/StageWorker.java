@@ -40,8 +40,8 @@ final class StageWorker {
   /** Confined to the control thread. */
   private @Nullable StageProgress reportedProgress;
 
-/** Confined to the control thread. */
-private long reportedBusyNanos;
+  /** Confined to the control thread. */
+  private long reportedBusyNanos;
 
   StageWorker(LocalQuery query, Stage stage) {
     this.query = query;
@@ -79,9 +79,13 @@ private long reportedBusyNanos;
   }
 
   /** Returns the time since the last call in which a task was not waiting for an exchange. */
- long takeBusyNanos() { long nanos = clock.getTotalNanos() - reportedBusyNanos; reportedBusyNanos += nanos; return nanos; }
+  long takeBusyNanos() {
+    long nanos = clock.getTotalNanos() - reportedBusyNanos;
+    reportedBusyNanos += nanos;
+    return nanos;
+  }
 
- /** Returns the progress, or null if there has been none since the last call. */
+  /** Returns the progress, or null if there has been none since the last call. */
   @Nullable StageProgress takeProgress() {
     StageProgress progress =
         new StageProgress(

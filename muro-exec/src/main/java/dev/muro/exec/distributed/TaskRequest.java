@@ -77,13 +77,15 @@ public sealed interface TaskRequest {
    *
    * @param completeChannelIds the channels of which it has now received all pages
    * @param load the share of its cores that work other than queries uses
- * @param availableNanos the part of the last interval in which its tasks did not lack a core
- */ record Report(
+   * @param availableNanos the part of the last interval in which its tasks did not lack a core
+   */
+  record Report(
       QueryId queryId,
       NodeId sender,
       List<StageProgress> stages,
       List<Integer> completeChannelIds,
-      double load, long availableNanos)
+      double load,
+      long availableNanos)
       implements ToCoordinator {}
 
   /**

@@ -176,9 +176,11 @@ public final class TaskService implements AutoCloseable {
     return loadMeter.getLoad();
   }
 
-  long readQueryCpuNanos() { return queryClock.readCpuNanos(); }
+  long readQueryCpuNanos() {
+    return queryClock.readCpuNanos();
+  }
 
- int getCpuPermitCount() {
+  int getCpuPermitCount() {
     return cpuPermits.getPermitCount();
   }
 

@@ -7,7 +7,8 @@ final class WorkClock {
   private long earlierNanos;
   private boolean isInSetup;
   private long nanosBeforeSetup;
-  private long lastSetupNanos; private long allSetupNanos;
+  private long lastSetupNanos;
+  private long allSetupNanos;
 
   synchronized void startWork() {
     if (workingCount++ == 0) {
@@ -47,7 +48,7 @@ final class WorkClock {
   }
 
   /** Returns the time of work and setup. */
-synchronized long getTotalNanos() {
+  synchronized long getTotalNanos() {
     return earlierNanos + (workingCount == 0 ? 0 : System.nanoTime() - startedAtNanos);
   }
 }

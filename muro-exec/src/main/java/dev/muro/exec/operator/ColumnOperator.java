@@ -17,11 +17,13 @@ public interface ColumnOperator extends Operator {
    */
   @Nullable ColumnBatch nextColumns();
 
-  /** Lets a scan whose rows are read in key order omit those whose suffix is below {@code suffix}. */
- default void allowSkipTo(Bytes suffix) {}
+  /**
+   * Lets a scan whose rows are read in key order omit those whose suffix is below {@code suffix}.
+   */
+  default void allowSkipTo(Bytes suffix) {}
 
- @Override
- default @Nullable RowBatch nextBatch() {
+  @Override
+  default @Nullable RowBatch nextBatch() {
     ColumnBatch batch = nextColumns();
     return batch == null ? null : new RowBatch(batch.toRows());
   }

@@ -35,9 +35,11 @@ final class CountingOperator implements ColumnOperator {
   }
 
   @Override
-public void allowSkipTo(Bytes suffix) { inputColumns.allowSkipTo(suffix); }
+  public void allowSkipTo(Bytes suffix) {
+    inputColumns.allowSkipTo(suffix);
+  }
 
-private void countBatch(int rowCount, long startedAtNanos) {
+  private void countBatch(int rowCount, long startedAtNanos) {
     counters.add(nodeId, Counter.ROWS, rowCount);
     counters.add(nodeId, Counter.NANOS, System.nanoTime() - startedAtNanos);
   }

@@ -15,18 +15,23 @@ final class IndexSeekOperator implements Operator {
   private final TaskContext context;
   private final CompiledRead read;
   private final List<IndexRange> ranges;
-  
-/** Whether the only range is a whole table, all of whose rows are needed in any order. */
-private final boolean isUnorderedScan;
 
-private int nextRangeIndex;
+  /** Whether the only range is a whole table, all of whose rows are needed in any order. */
+  private final boolean isUnorderedScan;
+
+  private int nextRangeIndex;
   private int requestRowCount;
   private @Nullable TableCursor cursor;
   private int cursorRangeCount;
   private @Nullable FetchBudget budget;
 
   IndexSeekOperator(
-      TaskContext context, CompiledRead read, CompiledAccess access, long expectedRowCount, boolean isUnorderedScan) { this.isUnorderedScan = isUnorderedScan;
+      TaskContext context,
+      CompiledRead read,
+      CompiledAccess access,
+      long expectedRowCount,
+      boolean isUnorderedScan) {
+    this.isUnorderedScan = isUnorderedScan;
     this.context = context;
     this.read = read;
     this.ranges = access.evaluateRanges(Rows.EMPTY, context.evaluation());
@@ -41,9 +46,12 @@ private int nextRangeIndex;
         int end = Math.min(ranges.size(), nextRangeIndex + FetchBudget.getMaxRangeCount(budget));
         cursorRangeCount = end - nextRangeIndex;
         budget = FetchBudget.createIfNeeded(budget, cursorRangeCount, context);
-        cursor = isUnorderedScan ? context.tableReader().scanUnordered(read.getScan(context.evaluation())) : context
-                .tableReader()
-                .seek(read.getScan(context.evaluation()), ranges.subList(nextRangeIndex, end));
+        cursor =
+            isUnorderedScan
+                ? context.tableReader().scanUnordered(read.getScan(context.evaluation()))
+                : context
+                    .tableReader()
+                    .seek(read.getScan(context.evaluation()), ranges.subList(nextRangeIndex, end));
         nextRangeIndex = end;
       }
       List<TableCursor.Match> matches =

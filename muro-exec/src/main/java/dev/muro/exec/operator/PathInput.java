@@ -1,14 +1,14 @@
 package dev.muro.exec.operator;
 
-import java.nio.ByteOrder;
-import java.lang.invoke.VarHandle;
-import java.lang.invoke.MethodHandles;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
 import dev.muro.exec.column.ColumnBatch;
 import dev.muro.exec.column.Vector;
 import dev.muro.exec.column.VectorKind;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -16,9 +16,10 @@ import org.jspecify.annotations.Nullable;
 final class PathInput {
   private static final ColumnBatch NO_ROWS = new ColumnBatch(0);
 
-  private static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-private final ColumnOperator input;
+  private final ColumnOperator input;
   private final int keyColumn;
 
   ColumnBatch batch = NO_ROWS;
@@ -44,15 +45,25 @@ private final ColumnOperator input;
     int leftStart = Vector.getSliceOffset(leftSlice) + StorageKeys.KEY_SPACE_BYTES;
     int rightStart = Vector.getSliceOffset(rightSlice) + StorageKeys.KEY_SPACE_BYTES;
     // Keys are a few words long, for which the library's comparison mispredicts more than it saves.
- int offset = 0;
- int wordLimit = Math.min(left.length - leftStart, right.length - rightStart) - Long.BYTES;
- for (; offset < length && offset <= wordLimit; offset += Long.BYTES) {
-   int unusedBits = Byte.SIZE * Math.max(0, offset + Long.BYTES - length);
-   long leftWord = (long) LONG_VIEW.get(left, leftStart + offset) >>> unusedBits;
-   long rightWord = (long) LONG_VIEW.get(right, rightStart + offset) >>> unusedBits;
-   if (leftWord != rightWord) { return Long.compareUnsigned(leftWord, rightWord); }
- }
- return offset >= length ? 0 : Arrays.compareUnsigned(left, leftStart + offset, leftStart + length, right, rightStart + offset, rightStart + length);
+    int offset = 0;
+    int wordLimit = Math.min(left.length - leftStart, right.length - rightStart) - Long.BYTES;
+    for (; offset < length && offset <= wordLimit; offset += Long.BYTES) {
+      int unusedBits = Byte.SIZE * Math.max(0, offset + Long.BYTES - length);
+      long leftWord = (long) LONG_VIEW.get(left, leftStart + offset) >>> unusedBits;
+      long rightWord = (long) LONG_VIEW.get(right, rightStart + offset) >>> unusedBits;
+      if (leftWord != rightWord) {
+        return Long.compareUnsigned(leftWord, rightWord);
+      }
+    }
+    return offset >= length
+        ? 0
+        : Arrays.compareUnsigned(
+            left,
+            leftStart + offset,
+            leftStart + length,
+            right,
+            rightStart + offset,
+            rightStart + length);
   }
 
   /** Returns whether the batch is used up and the input may have another. */
@@ -69,8 +80,11 @@ private final ColumnOperator input;
     return compareSuffixes(keyBytes, keySlices[keyRow], otherBytes, otherSlice);
   }
 
-  /** Returns an end of the rows from {@code row} on whose comparison with a key has the sign {@code order}. */
- int findRunEnd(byte[] key, long keySlice, int order) {
+  /**
+   * Returns an end of the rows from {@code row} on whose comparison with a key has the sign {@code
+   * order}.
+   */
+  int findRunEnd(byte[] key, long keySlice, int order) {
     int last = row;
     int end = batch.getRowCount();
     if (keyNulls != null) {
@@ -95,22 +109,30 @@ private final ColumnOperator input;
     return end;
   }
 
-  /** Passes rows that precede the children of the current row of {@code parents}, as the current row must. */
- void skipToChildrenOf(PathInput parents) {
-   if (parents.isFinished) {
-     row = batch.getRowCount();
-     input.allowSkipTo(StorageKeys.ALL_SUFFIXES.end());
-     return;
-   }
-   long slice = parents.keySlices[parents.row];
-   row = findRunEnd(parents.keyBytes, slice, -1);
-   if (needsBatch()) {
-     int start = Vector.getSliceOffset(slice);
-     input.allowSkipTo(Bytes.wrap(Arrays.copyOfRange(parents.keyBytes, start + StorageKeys.KEY_SPACE_BYTES, start + Vector.getSliceLength(slice))));
-   }
- }
+  /**
+   * Passes rows that precede the children of the current row of {@code parents}, as the current row
+   * must.
+   */
+  void skipToChildrenOf(PathInput parents) {
+    if (parents.isFinished) {
+      row = batch.getRowCount();
+      input.allowSkipTo(StorageKeys.ALL_SUFFIXES.end());
+      return;
+    }
+    long slice = parents.keySlices[parents.row];
+    row = findRunEnd(parents.keyBytes, slice, -1);
+    if (needsBatch()) {
+      int start = Vector.getSliceOffset(slice);
+      input.allowSkipTo(
+          Bytes.wrap(
+              Arrays.copyOfRange(
+                  parents.keyBytes,
+                  start + StorageKeys.KEY_SPACE_BYTES,
+                  start + Vector.getSliceLength(slice))));
+    }
+  }
 
- /** Moves to the start of the next batch, which invalidates the current one. */
+  /** Moves to the start of the next batch, which invalidates the current one. */
   void readBatch() {
     ColumnBatch next = input.nextColumns();
     isFinished = next == null;

@@ -17,7 +17,8 @@ final class PathJoinOperator implements ColumnOperator {
   private final PathInput probe;
   private final PathInput build;
   private final boolean preservesBuildSide;
-  private final boolean outputsUnmatchedProbeRows; private final JoinPairs pairs;
+  private final boolean outputsUnmatchedProbeRows;
+  private final JoinPairs pairs;
   private final MemoryReservation memory;
 
   /** Holds the group instead of the build batch while {@code isGroupCopied}. */
@@ -38,8 +39,8 @@ final class PathJoinOperator implements ColumnOperator {
 
   private int groupKeyLength;
 
-/** Known from the first match on. */
-private boolean isProbeChild;
+  /** Known from the first match on. */
+  private boolean isProbeChild;
 
   PathJoinOperator(TaskContext context, PlanNode.PathJoin node, Operator probe, Operator build) {
     this.context = context;
@@ -47,7 +48,8 @@ private boolean isProbeChild;
     this.build = new PathInput(build, node.buildKeyColumn());
     buildKeyColumn = node.buildKeyColumn();
     preservesBuildSide = node.specification().kind().preservesBuildSide();
-    outputsUnmatchedProbeRows = node.specification().kind().outputsProbeRow(false); pairs = new JoinPairs(node.specification(), context.evaluation());
+    outputsUnmatchedProbeRows = node.specification().kind().outputsProbeRow(false);
+    pairs = new JoinPairs(node.specification(), context.evaluation());
     memory = new MemoryReservation(context.memory());
     groupCopy = new ColumnBatch(node.specification().buildWidth());
   }
@@ -115,7 +117,9 @@ private boolean isProbeChild;
       }
       pairs.finishBuildRow(build.row);
     }
-    if (order > 0 && isProbeChild && !outputsUnmatchedProbeRows) { probe.skipToChildrenOf(build); } else if (order > 0) {
+    if (order > 0 && isProbeChild && !outputsUnmatchedProbeRows) {
+      probe.skipToChildrenOf(build);
+    } else if (order > 0) {
       pairs.finishProbeRow(probe.row++);
     }
     return order != 0 || openGroup();
@@ -126,7 +130,8 @@ private boolean isProbeChild;
     groupKeyLength =
         Math.min(
             Vector.getSliceLength(probeKey), Vector.getSliceLength(build.keySlices[build.row]));
-    isProbeChild = Vector.getSliceLength(probeKey) > groupKeyLength; if (groupKey.length < groupKeyLength) {
+    isProbeChild = Vector.getSliceLength(probeKey) > groupKeyLength;
+    if (groupKey.length < groupKeyLength) {
       groupKey = new byte[groupKeyLength];
     }
     System.arraycopy(probe.keyBytes, Vector.getSliceOffset(probeKey), groupKey, 0, groupKeyLength);

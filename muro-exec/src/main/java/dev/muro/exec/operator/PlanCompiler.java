@@ -57,10 +57,15 @@ public final class PlanCompiler {
         CompiledRead read =
             new CompiledRead(node.read(), node.access().index(), node.access().reverse());
         CompiledAccess access = new CompiledAccess(node.access());
-        RowLimitEvaluator expectedRows = new RowLimitEvaluator(node.expectedRows()); boolean isUnorderedScan = node.isUnorderedScan();
+        RowLimitEvaluator expectedRows = new RowLimitEvaluator(node.expectedRows());
+        boolean isUnorderedScan = node.isUnorderedScan();
         yield context ->
             new IndexSeekOperator(
-                context, read, access, expectedRows.evaluateInputRowCount(context.evaluation()), isUnorderedScan);
+                context,
+                read,
+                access,
+                expectedRows.evaluateInputRowCount(context.evaluation()),
+                isUnorderedScan);
       }
       case PlanNode.RangeScan node -> compileScan(node.read(), TaskHost::iterateSuffixRanges);
       case PlanNode.ReplicaScan node ->

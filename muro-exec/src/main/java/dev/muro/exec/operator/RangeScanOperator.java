@@ -37,7 +37,8 @@ final class RangeScanOperator implements ColumnOperator, TaskResource {
   private final ColumnOperator rows = new RowConverter(this::readRows);
   private @Nullable TableCursor cursor;
   private Bytes cursorEnd = Bytes.EMPTY;
-  private int roundCount; private Bytes minSuffix = Bytes.EMPTY;
+  private int roundCount;
+  private Bytes minSuffix = Bytes.EMPTY;
 
   /** The part of the current range that has one source, and what follows it in that range. */
   private ColumnOperator segment = rows;
@@ -70,8 +71,12 @@ final class RangeScanOperator implements ColumnOperator, TaskResource {
     ColumnBatch batch = segment.nextColumns();
     while (batch == null && (!remainder.isEmpty() || ranges.hasNext())) {
       Span range = remainder.isEmpty() ? ranges.next() : remainder;
- remainder = new Span(Bytes.min(range.end(), Bytes.max(range.start(), minSuffix)), range.end());
- if (!remainder.isEmpty()) { segment = openSegment(remainder); batch = segment.nextColumns(); }
+      remainder =
+          new Span(Bytes.min(range.end(), Bytes.max(range.start(), minSuffix)), range.end());
+      if (!remainder.isEmpty()) {
+        segment = openSegment(remainder);
+        batch = segment.nextColumns();
+      }
     }
     if (batch == null) {
       close();
@@ -80,10 +85,13 @@ final class RangeScanOperator implements ColumnOperator, TaskResource {
   }
 
   @Override
-public void allowSkipTo(Bytes suffix) { minSuffix = suffix; slices.forEach(slice -> slice.allowSkipTo(suffix)); }
+  public void allowSkipTo(Bytes suffix) {
+    minSuffix = suffix;
+    slices.forEach(slice -> slice.allowSkipTo(suffix));
+  }
 
-@Override
-public void close() {
+  @Override
+  public void close() {
     context.memory().removeResource(this);
     slices.forEach(SliceScan::close);
     slices.clear();

@@ -89,10 +89,14 @@ final class SliceScan implements AutoCloseable {
   }
 
   /** Several column groups are not skipped, because their merger holds rows of each. */
- void allowSkipTo(Bytes suffix) { if (isDirect) { parts.getFirst().scan().skipTo(suffix); } }
+  void allowSkipTo(Bytes suffix) {
+    if (isDirect) {
+      parts.getFirst().scan().skipTo(suffix);
+    }
+  }
 
- @Override
- public void close() {
+  @Override
+  public void close() {
     parts.forEach(part -> part.scan().close());
   }
 

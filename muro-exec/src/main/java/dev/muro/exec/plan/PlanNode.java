@@ -51,14 +51,20 @@ public sealed interface PlanNode {
    * Reads the rows of {@code access}, whose expressions are row-independent.
    *
    * @param expectedRows how many rows the consumer is likely to read; it sizes the first request
- * @param isOrdered whether the consumer needs the order of the index
+   * @param isOrdered whether the consumer needs the order of the index
    */
-  record IndexSeek(TableRead read, IndexAccess access, RowLimit expectedRows, boolean isOrdered) implements PlanNode {
- /** Returns whether all rows of the table are read, in any order. */
- public boolean isUnorderedScan() {
-   return !isOrdered && expectedRows.equals(RowLimit.NONE) && access.index().kind() == IndexDescriptor.Kind.CLUSTERED && access.keys().equals(List.of(List.of())) && access.lowerBound() == null && access.upperBound() == null;
- }
-}
+  record IndexSeek(TableRead read, IndexAccess access, RowLimit expectedRows, boolean isOrdered)
+      implements PlanNode {
+    /** Returns whether all rows of the table are read, in any order. */
+    public boolean isUnorderedScan() {
+      return !isOrdered
+          && expectedRows.equals(RowLimit.NONE)
+          && access.index().kind() == IndexDescriptor.Kind.CLUSTERED
+          && access.keys().equals(List.of(List.of()))
+          && access.lowerBound() == null
+          && access.upperBound() == null;
+    }
+  }
 
   /** Reads a table's rows in the task's suffix ranges, ordered if the storage key is an output. */
   record RangeScan(TableRead read) implements PlanNode {}

@@ -51,9 +51,9 @@ public final class PartitionBalancer {
   private static final double MIN_RESTART_ROW_COUNT = 100_000;
 
   /** A stalled owner finishes a smaller share of its rows about as soon as a new attempt. */
-private static final double MIN_STALLED_SHARE = 0.15;
+  private static final double MIN_STALLED_SHARE = 0.15;
 
-/** The first chunks of a scan say too little about its output. */
+  /** The first chunks of a scan say too little about its output. */
   private static final double MIN_SENT_SHARE = 0.05;
 
   /** A node that starts to read the {@code dividedSide} of the partition of {@code owner}. */
@@ -76,12 +76,18 @@ private static final double MIN_STALLED_SHARE = 0.15;
     boolean isFinished;
     @Nullable JoinSide dividedSide;
 
-    long countReadRows() { return receivedRowCount - unreadRowCount; }
+    long countReadRows() {
+      return receivedRowCount - unreadRowCount;
+    }
 
- /** Returns the final row count, if each received probe row stands for {@code unsentRatio} more. */
- double estimateRowCount(double unsentRatio) { return receivedRowCount + (receivedRowCount - buildRowCount) * unsentRatio; }
+    /**
+     * Returns the final row count, if each received probe row stands for {@code unsentRatio} more.
+     */
+    double estimateRowCount(double unsentRatio) {
+      return receivedRowCount + (receivedRowCount - buildRowCount) * unsentRatio;
+    }
 
- double estimateRate() {
+    double estimateRate() {
       return rate.estimateRate(1, Double.POSITIVE_INFINITY);
     }
 
@@ -96,11 +102,13 @@ private static final double MIN_STALLED_SHARE = 0.15;
   private final SplittableJoin join;
   private final SchedulingContext context;
   private final Map<NodeId, Partition> partitions = new TreeMap<>();
-  private final Set<NodeId> activeHelpers = new HashSet<>(); private final StallDetector stalls;
+  private final Set<NodeId> activeHelpers = new HashSet<>();
+  private final StallDetector stalls;
 
   public PartitionBalancer(SplittableJoin join, List<NodeId> owners, SchedulingContext context) {
     this.join = join;
-    this.context = context; stalls = new StallDetector(owners);
+    this.context = context;
+    stalls = new StallDetector(owners);
     owners.forEach(owner -> partitions.put(owner, new Partition()));
   }
 
@@ -115,8 +123,7 @@ private static final double MIN_STALLED_SHARE = 0.15;
       partition.receivedRowCount = probe.receivedRowCount() + build.receivedRowCount();
       partition.isAwaitingBuildRows =
           build.unreadRowCount() == 0 && probe.unreadRowCount() == probe.receivedRowCount();
-      partition.rate.recordProgress(
-          workNanos, (double) partition.countReadRows());
+      partition.rate.recordProgress(workNanos, (double) partition.countReadRows());
       partition.isProbing = probe.unreadRowCount() < probe.receivedRowCount();
       if (!partition.isProbing) {
         partition.buildRate = partition.estimateRate();
@@ -125,9 +132,11 @@ private static final double MIN_STALLED_SHARE = 0.15;
   }
 
   /** See {@link StallDetector#recordAvailability}. */
- public void recordAvailability(NodeId node, long nanos) { stalls.recordAvailability(node, nanos); }
+  public void recordAvailability(NodeId node, long nanos) {
+    stalls.recordAvailability(node, nanos);
+  }
 
- /** Records that {@code node} has finished its own partition, or else its part of another. */
+  /** Records that {@code node} has finished its own partition, or else its part of another. */
   public void finishTask(NodeId node, boolean isOwnPartition) {
     Partition partition = partitions.get(node);
     if (!isOwnPartition) {
@@ -185,22 +194,26 @@ private static final double MIN_STALLED_SHARE = 0.15;
    * @param sentProbeShare the share of the probe side that its producers have read
    */
   public @Nullable NodeId findOwnerToAvoid(double sentProbeShare, double elapsedSeconds) {
- double unsentRatio = 1 / Math.clamp(sentProbeShare, MIN_SENT_SHARE, 1) - 1;
- for (NodeId owner : stalls.findStalledNodes((long) (elapsedSeconds * 1e9))) {
-   // Its own counts are old, and its senders may be blocked.
-   Partition partition = requireNonNull(partitions.get(owner));
-   double rowCount = computeMedianOfOthers(partition, other -> other.estimateRowCount(unsentRatio));
-   if (!partition.isFinished && rowCount - partition.countReadRows() >= Math.max(MIN_RESTART_ROW_COUNT, MIN_STALLED_SHARE * rowCount)) {
-     return owner;
-   }
- }
+    double unsentRatio = 1 / Math.clamp(sentProbeShare, MIN_SENT_SHARE, 1) - 1;
+    for (NodeId owner : stalls.findStalledNodes((long) (elapsedSeconds * 1e9))) {
+      // Its own counts are old, and its senders may be blocked.
+      Partition partition = requireNonNull(partitions.get(owner));
+      double rowCount =
+          computeMedianOfOthers(partition, other -> other.estimateRowCount(unsentRatio));
+      if (!partition.isFinished
+          && rowCount - partition.countReadRows()
+              >= Math.max(MIN_RESTART_ROW_COUNT, MIN_STALLED_SHARE * rowCount)) {
+        return owner;
+      }
+    }
     for (Map.Entry<NodeId, Partition> entry : partitions.entrySet()) {
       Partition partition = entry.getValue();
       // A heavy partition would be as heavy on any other node.
       if (partition.laggingCount < MIN_RESTART_LAGGING_COUNT || isHeavy(partition)) {
         continue;
       }
-      double remainingRowCount = partition.estimateRowCount(unsentRatio) - partition.countReadRows();
+      double remainingRowCount =
+          partition.estimateRowCount(unsentRatio) - partition.countReadRows();
       double attemptSeconds = elapsedSeconds + remainingRowCount / computeMedianRate(partition);
       if (remainingRowCount >= MIN_RESTART_ROW_COUNT
           && remainingRowCount / partition.estimateRate() > HELPER_SPEEDUP * attemptSeconds) {

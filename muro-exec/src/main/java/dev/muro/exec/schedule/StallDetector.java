@@ -1,13 +1,14 @@
 package dev.muro.exec.schedule;
 
-import java.util.List;
-import java.util.Collection;
-import java.util.ArrayDeque;
-import org.jspecify.annotations.Nullable;
-import java.util.TreeMap;
-import java.util.Map;
 import dev.muro.common.NodeId;
+import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Finds nodes that get far less CPU time than the others, or have stopped reporting. Row rates show
  * that only after several times as long, since they differ by phase. Not thread-safe.
@@ -16,7 +17,7 @@ final class StallDetector {
   /** A shorter stall may be a collection pause. */
   private static final long MIN_WINDOW_NANOS = 150_000_000;
 
- private static final long MAX_WINDOW_NANOS = 5_000_000_000L;
+  private static final long MAX_WINDOW_NANOS = 5_000_000_000L;
 
   /** The window is this fraction of the time that a restart would lose. */
   private static final int ELAPSED_TIME_DIVISOR = 5;
@@ -46,7 +47,8 @@ final class StallDetector {
     if (elapsedNanos >= START_NANOS) {
       samples.add(new Sample(elapsedNanos, new TreeMap<>(availableNanos)));
     }
-    long windowNanos = Math.clamp(elapsedNanos / ELAPSED_TIME_DIVISOR, MIN_WINDOW_NANOS, MAX_WINDOW_NANOS);
+    long windowNanos =
+        Math.clamp(elapsedNanos / ELAPSED_TIME_DIVISOR, MIN_WINDOW_NANOS, MAX_WINDOW_NANOS);
     while (!samples.isEmpty() && elapsedNanos - samples.element().elapsedNanos() >= windowNanos) {
       windowStart = samples.remove();
     }
@@ -54,7 +56,11 @@ final class StallDetector {
       return List.of();
     }
     Map<NodeId, Double> gains = new TreeMap<>();
-    windowStart.availableNanos().forEach((node, nanos) -> gains.put(node, (double) (availableNanos.getOrDefault(node, 0L) - nanos)));
+    windowStart
+        .availableNanos()
+        .forEach(
+            (node, nanos) ->
+                gains.put(node, (double) (availableNanos.getOrDefault(node, 0L) - nanos)));
     double limit = RateEstimator.findMedian(gains.values()) / STALL_RATIO;
     gains.values().removeIf(gain -> gain >= limit);
     return List.copyOf(gains.keySet());

@@ -1,12 +1,13 @@
 package dev.muro.exec.schedule;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.muro.common.ClusterTopology;
+import dev.muro.common.NodeId;
 import java.util.HashSet;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import java.util.Set;
-import dev.muro.common.NodeId;
-import dev.muro.common.ClusterTopology;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
 
 class StallDetectorTest {
   private static final long TICK_NANOS = 40_000_000;
@@ -40,7 +41,10 @@ class StallDetectorTest {
     Set<NodeId> stalledNodes = new HashSet<>();
     for (int tick = 0; tick < tickCount; tick++) {
       for (NodeId node : NODES) {
-        detector.recordAvailability(node, (long) (TICK_NANOS * (node.equals(NODES.getFirst()) ? firstNodeShare : otherNodeShare)));
+        detector.recordAvailability(
+            node,
+            (long)
+                (TICK_NANOS * (node.equals(NODES.getFirst()) ? firstNodeShare : otherNodeShare)));
       }
       elapsedNanos += TICK_NANOS;
       stalledNodes.addAll(detector.findStalledNodes(elapsedNanos));

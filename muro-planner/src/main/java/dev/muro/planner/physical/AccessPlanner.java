@@ -146,16 +146,17 @@ final class AccessPlanner {
       bytes += rangeCount * (SEEK_BYTES + search.estimator.estimatePartBytes(parent, new BitSet()));
     }
     Footprint data = search.pricer.locateLeaders(table.descriptor(), table.descriptor().id());
- Cost reads = Cost.ZERO;
- double firstPartBytes = bytes + seekCount * SEEK_BYTES;
- TableLayout layout = table.descriptor().layout();
- List<Integer> groups = layout.listGroups(toColumns(table, required));
- for (int group : groups.subList(1, isCovered ? 1 : groups.size())) {
-   double partBytes = rowCount * search.estimator.estimateGroupBytes(table.descriptor(), group);
-   Footprint leaders = search.pricer.locateLeaders(table.descriptor(), layout.getKeySpaceId(0, group));
-   reads = reads.alongside(search.pricer.priceReads(reader, leaders, roundCount, partBytes));
-   firstPartBytes -= partBytes;
- }
+    Cost reads = Cost.ZERO;
+    double firstPartBytes = bytes + seekCount * SEEK_BYTES;
+    TableLayout layout = table.descriptor().layout();
+    List<Integer> groups = layout.listGroups(toColumns(table, required));
+    for (int group : groups.subList(1, isCovered ? 1 : groups.size())) {
+      double partBytes = rowCount * search.estimator.estimateGroupBytes(table.descriptor(), group);
+      Footprint leaders =
+          search.pricer.locateLeaders(table.descriptor(), layout.getKeySpaceId(0, group));
+      reads = reads.alongside(search.pricer.priceReads(reader, leaders, roundCount, partBytes));
+      firstPartBytes -= partBytes;
+    }
     return reader
         .spreadWork(
             search
@@ -249,7 +250,8 @@ final class AccessPlanner {
             new PlanNode.IndexSeek(
                 createRead(table, filter, outputs),
                 match.toAccess(reverse, UnaryOperator.identity()),
-                stopsEarly ? goal.limit() : RowLimit.NONE, isOrdered),
+                stopsEarly ? goal.limit() : RowLimit.NONE,
+                isOrdered),
         List.of(),
         outputs,
         rows,

@@ -16,7 +16,8 @@ public interface KvReader {
    */
   CompletableFuture<List<ReadResult>> read(List<ReadRequest> requests);
 
-
- /** Cuts {@code span} into ascending parts that different leaders can scan in one round. */
- default List<Span> partitionScan(Span span) { return List.of(span); }
+  /** Cuts {@code span} into ascending parts that different leaders can scan in one round. */
+  default List<Span> partitionScan(Span span) {
+    return List.of(span);
+  }
 }

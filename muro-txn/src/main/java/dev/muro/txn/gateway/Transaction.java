@@ -1,11 +1,11 @@
 package dev.muro.txn.gateway;
 
-import dev.muro.replica.Layout;
 import dev.muro.common.Bytes;
 import dev.muro.common.Futures;
 import dev.muro.common.Invariants;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
+import dev.muro.replica.Layout;
 import dev.muro.txn.api.ConditionFailedException;
 import dev.muro.txn.api.DeferredWrites;
 import dev.muro.txn.api.DeltaDeclinedException;
@@ -77,12 +77,14 @@ final class Transaction implements KvTransaction {
   }
 
   @Override
- public List<Span> partitionScan(Span span) {
-   return gateway.node().getLayout().partitionSpan(span).stream().map(Layout.Segment::span).toList();
- }
+  public List<Span> partitionScan(Span span) {
+    return gateway.node().getLayout().partitionSpan(span).stream()
+        .map(Layout.Segment::span)
+        .toList();
+  }
 
- @Override
- public void put(Bytes key, Bytes value) {
+  @Override
+  public void put(Bytes key, Bytes value) {
     buffer.addWrite(key, value);
     spillIfFull();
   }
