@@ -19,8 +19,8 @@ import dev.muro.simenv.Simulation;
 import dev.muro.storage.Store;
 import dev.muro.storage.memory.MemoryStore;
 import dev.muro.txn.TxnNode;
+import dev.muro.txn.api.CachePolicy;
 import dev.muro.txn.api.KvClient;
-import dev.muro.txn.api.MirrorPolicy;
 import dev.muro.txn.api.StagingLimits;
 import java.time.Duration;
 import java.util.List;
@@ -105,7 +105,7 @@ final class SimulatedDatabase {
             transport,
             store,
             StagingLimits.DEFAULT,
-            MirrorPolicy.DEFAULT,
+            CachePolicy.DEFAULT,
             allocator.getObserver(),
             new DecliningTransformer());
     transactions.start(replicas.getDirectory());

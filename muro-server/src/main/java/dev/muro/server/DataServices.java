@@ -17,8 +17,8 @@ import dev.muro.server.status.StatusService;
 import dev.muro.storage.Store;
 import dev.muro.table.RowTransformer;
 import dev.muro.txn.TxnNode;
+import dev.muro.txn.api.CachePolicy;
 import dev.muro.txn.api.KvClient;
-import dev.muro.txn.api.MirrorPolicy;
 import dev.muro.txn.api.StagingLimits;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -57,7 +57,7 @@ public record DataServices(
             transport,
             store,
             stagingLimits,
-            MirrorPolicy.DEFAULT,
+            CachePolicy.DEFAULT,
             allocator.getObserver(),
             new RowTransformer());
     transactions.start(replicas.getDirectory());

@@ -20,10 +20,10 @@ import dev.muro.simenv.Simulation;
 import dev.muro.storage.Store;
 import dev.muro.storage.memory.MemoryStore;
 import dev.muro.txn.TxnNode;
+import dev.muro.txn.api.CachePolicy;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
-import dev.muro.txn.api.MirrorPolicy;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.StagingLimits;
 import dev.muro.txn.api.WorkloadObserver;
@@ -48,7 +48,7 @@ public final class KvCluster {
   private final Simulation simulation;
   private final WorkloadObserver observer;
   private final StagingLimits stagingLimits;
-  private final MirrorPolicy mirrorPolicy;
+  private final CachePolicy cachePolicy;
   private final Map<NodeId, Node> nodes = new TreeMap<>();
   private Duration detectionDelay = Duration.ZERO;
 
@@ -63,18 +63,21 @@ public final class KvCluster {
 
   /** Starts a cluster of another size, whose sites from 3 on are all distant. */
   public KvCluster(long seed, WorkloadObserver observer, int siteCount) {
-    this(seed, observer, siteCount, StagingLimits.DEFAULT, MirrorPolicy.DEFAULT);
+    this(seed, observer, siteCount, StagingLimits.DEFAULT, CachePolicy.DEFAULT);
   }
 
   /** Starts a cluster in which the second node of each site has {@code stagingLimits}. */
   public KvCluster(long seed, StagingLimits stagingLimits) {
-    this(seed, WorkloadObserver.NONE, SITE_COUNT, stagingLimits, MirrorPolicy.DEFAULT);
+    this(seed, WorkloadObserver.NONE, SITE_COUNT, stagingLimits, CachePolicy.DEFAULT);
   }
 
-  /** Like that constructor, but a node mirrors each neighbor's group that it has read once. */
+  /**
+   * Like that constructor, but a node mirrors each neighbor's group that it has read once, has a
+   * row cache, and loads a cache after eight reads.
+   */
   public static KvCluster createWithMirrors(long seed, StagingLimits stagingLimits) {
     return new KvCluster(
-        seed, WorkloadObserver.NONE, SITE_COUNT, stagingLimits, new MirrorPolicy(0, 0));
+        seed, WorkloadObserver.NONE, SITE_COUNT, stagingLimits, new CachePolicy(0, 0, 1));
   }
 
   private KvCluster(
@@ -82,8 +85,8 @@ public final class KvCluster {
       WorkloadObserver observer,
       int siteCount,
       StagingLimits stagingLimits,
-      MirrorPolicy mirrorPolicy) {
-    this.mirrorPolicy = mirrorPolicy;
+      CachePolicy cachePolicy) {
+    this.cachePolicy = cachePolicy;
     this.stagingLimits = stagingLimits;
     this.observer = observer;
     simulation = new Simulation(seed, ClusterTopology.createUniform(siteCount, 2));
@@ -234,7 +237,10 @@ public final class KvCluster {
                 () -> detectionDelay,
                 directCalls.attachNode(environment)));
     ClusterTopology topology = simulation.getTopology();
-    Store store = new MemoryStore(environment.disk());
+    MemoryStore store = new MemoryStore(environment.disk());
+    if (!cachePolicy.equals(CachePolicy.DEFAULT)) {
+      store.enableRowCache();
+    }
     ReplicaManager replicas = new ReplicaManager(environment, topology, transport, store);
     TxnNode transactions =
         new TxnNode(
@@ -243,7 +249,7 @@ public final class KvCluster {
             transport,
             store,
             environment.nodeId().value() % 2 == 0 ? stagingLimits : StagingLimits.DEFAULT,
-            mirrorPolicy,
+            cachePolicy,
             observer,
             new AccountTransformer());
     environment

@@ -18,6 +18,9 @@ import dev.muro.net.Service;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.sim.bank.BankKeys;
 import dev.muro.sim.bank.BankWorkload;
+import dev.muro.storage.Direction;
+import dev.muro.storage.cache.RowCache;
+import dev.muro.storage.mvcc.Mvcc;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadRequest;
@@ -247,7 +250,7 @@ class MirrorTest {
     for (int count = 0; count < 120; count++) {
       var _ = bank.runDeferredTransfer(HOME_LEADER, 4, 5);
       cluster.runFor(Duration.ofMillis(3));
-      for (int readCount = 0; count == 10 && readCount < 600; readCount++) {
+      for (int readCount = 0; count == 10 && readCount < 10; readCount++) {
         var _ = readAt(HOME_NEIGHBOR, reads.apply(HOME_ACCOUNT));
       }
     }
@@ -278,6 +281,35 @@ class MirrorTest {
 
     List<ReadResult> expected = cluster.await(readAt(HOME_LEADER, round));
     assertThat(readAt(HOME_NEIGHBOR, round)).isCompletedWithValue(expected);
+  }
+
+  @Test
+  void busyLeaderLoadsItsOwnAndItsStandbysCache() {
+    for (int count = 0; count < 64; count++) {
+      var _ =
+          readAt(
+              HOME_LEADER,
+              List.of(new ReadRequest.Scan(Span.ofPrefix(encodeAccountKey(0)), true, 3, 4096)));
+    }
+
+    cluster.runFor(Duration.ofMillis(400));
+
+    assertThat(List.of(HOME_LEADER, FOLLOWER, KvCluster.getNode(2, 0)))
+        .map(
+            node -> {
+              RowCache cache = cluster.getStore(node).getRowCache();
+              long appendedBytes = cache.getAppendedBytes();
+              Mvcc.scan(
+                  cache,
+                  Span.ofPrefix(encodeAccountKey(5)),
+                  Mvcc.MAX_TIMESTAMP,
+                  Direction.REVERSE,
+                  3,
+                  4096);
+              return cache.getAppendedBytes() == appendedBytes;
+            })
+        .as("whether the scan was cached")
+        .containsExactly(true, true, false);
   }
 
   private CompletableFuture<Long> transferAt(NodeId gateway) {

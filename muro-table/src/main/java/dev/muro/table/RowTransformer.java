@@ -54,12 +54,11 @@ public final class RowTransformer implements ValueTransformer {
   @Override
   public int findPrefixLength(Bytes key, Bytes example) {
     int length = StorageKeys.KEY_SPACE_BYTES;
-    for (int offset = length;
-        offset < example.length() && length < key.length();
-        offset = KeyCodec.skipValue(example, offset)) {
+    int exampleEnd = KeyCodec.skipValue(example, length);
+    for (; exampleEnd >= 0 && length >= 0; exampleEnd = KeyCodec.skipValue(example, exampleEnd)) {
       length = KeyCodec.skipValue(key, length);
     }
-    return length;
+    return length < 0 ? key.length() : length;
   }
 
   @Override

@@ -66,6 +66,10 @@ final class RingTable implements AutoCloseable {
             arena, Long.highestOneBit(capacityBytes / RING_BYTES_PER_BUCKET) * BUCKET_BYTES);
   }
 
+  long getHead() {
+    return head;
+  }
+
   long getCapacityBytes() {
     return capacityBytes;
   }

@@ -169,6 +169,11 @@ public final class RowCache implements StoreReader, AutoCloseable {
     }
   }
 
+  /** Returns the bytes ever added. An entry that is not read ends a capacity later. */
+  public long getAppendedBytes() {
+    return table.getHead();
+  }
+
   public long getCapacityBytes() {
     return table.getCapacityBytes();
   }

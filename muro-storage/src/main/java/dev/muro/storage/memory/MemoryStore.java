@@ -42,6 +42,7 @@ public final class MemoryStore implements Store {
   private static final String TEMPORARY_FILE_NAME = "store.tmp";
 
   private final Disk disk;
+  private @Nullable RowCache rowCache;
   private BooleanSupplier isColdRead = () -> false;
   private NavigableMap<Bytes, Bytes> entries = new TreeMap<>();
 
@@ -60,15 +61,43 @@ public final class MemoryStore implements Store {
     }
   }
 
+  /** Makes reads go through the smallest row cache, as they do in a real store. */
+  public void enableRowCache() {
+    rowCache = new RowCache(new UncachedReader(), 0);
+  }
+
+  private final class UncachedReader implements StoreReader {
+    @Override
+    public @Nullable Bytes get(Bytes key) {
+      synchronized (MemoryStore.this) {
+        return entries.get(key);
+      }
+    }
+
+    @Override
+    public StoreIterator openIterator(Span range, Direction direction) {
+      MapView view = openMapView();
+      return view.openIterator(range, direction, view::close);
+    }
+  }
+
+  private StoreReader getReader() {
+    return rowCache == null ? new UncachedReader() : rowCache;
+  }
+
   @Override
-  public synchronized @Nullable Bytes get(Bytes key) {
-    return entries.get(key);
+  public @Nullable RowCache getRowCache() {
+    return rowCache;
+  }
+
+  @Override
+  public @Nullable Bytes get(Bytes key) {
+    return getReader().get(key);
   }
 
   @Override
   public StoreIterator openIterator(Span range, Direction direction) {
-    MapView view = openMapView();
-    return view.openIterator(range, direction, view::close);
+    return getReader().openIterator(range, direction);
   }
 
   @Override
@@ -91,6 +120,9 @@ public final class MemoryStore implements Store {
       } else {
         entries.put(key, value);
       }
+    }
+    if (rowCache != null) {
+      rowCache.recordWrite(batch);
     }
   }
 

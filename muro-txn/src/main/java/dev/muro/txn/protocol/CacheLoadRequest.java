@@ -1,5 +1,6 @@
 package dev.muro.txn.protocol;
 
+import dev.muro.common.GroupId;
 import dev.muro.common.Span;
 import dev.muro.txn.api.ReadRequest;
 
@@ -7,4 +8,4 @@ import dev.muro.txn.api.ReadRequest;
  * Asks for the results of all reads in {@code span} that have the form of {@code example}, unless
  * the span holds more than {@code maxBytes}.
  */
-public record CacheLoadRequest(Span span, ReadRequest example, long maxBytes) {}
+public record CacheLoadRequest(GroupId group, Span span, ReadRequest example, long maxBytes) {}

@@ -232,6 +232,9 @@ public sealed interface Request {
       @Nullable CacheLoadRequest load)
       implements Request {}
 
+  /** A busy leader tells the follower that would succeed it what to cache. */
+  record LoadStandbyCache(CacheLoadRequest load) implements Request {}
+
   /** The mirror serves no more reads. */
   record CloseMirror(GroupId group, long mirrorId) implements Request {}
 

@@ -3,6 +3,7 @@ package dev.muro.txn.server;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.common.WorkClass;
+import dev.muro.replica.GroupDescriptor;
 import dev.muro.storage.Direction;
 import dev.muro.storage.Store;
 import dev.muro.storage.StoreReader;
@@ -15,7 +16,6 @@ import dev.muro.storage.mvcc.Mvcc;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ValueTransformer;
 import dev.muro.txn.protocol.CacheLoadRequest;
-import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.routing.NodeServices;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,11 +33,11 @@ final class CacheLoad {
   private static final int CHUNK_BYTES = 32 << 10;
 
   private static final int MAX_WRITTEN_KEY_COUNT = 1024;
-  private static final int MAX_FAILED_STEP_COUNT = 200;
+  private static final int MAX_VOID_CHUNK_COUNT = 200;
 
   private final NodeServices node;
   private final Store store;
-  private final DirectReads permits;
+  private final GroupServer owner;
   private final ValueTransformer transformer;
   private final CacheLoadRequest request;
 
@@ -47,30 +47,23 @@ final class CacheLoad {
   /** The store keys that are left, or null at the end. */
   private @Nullable Span remainder;
 
-  /** While its epoch lasts, only applied batches change the span. Null if the chunk is void. */
-  private DirectReads.@Nullable PermittedSpan permitted;
+  /** While it lasts, only applied batches change the span. */
+  private long generation;
+
+  private boolean isChunkVoid;
 
   private @Nullable CacheChunk chunk;
   private boolean isReading;
   private boolean isSizeChecked;
-  private int failedStepCount;
+  private int voidChunkCount;
 
-  CacheLoad(
-      NodeServices node,
-      Store store,
-      DirectReads permits,
-      ValueTransformer transformer,
-      CacheLoadRequest request) {
-    this.node = node;
-    this.store = store;
-    this.permits = permits;
-    this.transformer = transformer;
+  CacheLoad(GroupServer owner, CacheLoadRequest request) {
+    this.owner = owner;
+    node = owner.getContext().node();
+    store = owner.getContext().replica().getStore();
+    transformer = owner.getContext().transformer();
     this.request = request;
     remainder = Mvcc.getStoreRanges(request.span()).getFirst();
-  }
-
-  Span getSpan() {
-    return request.span();
   }
 
   boolean isFinished() {
@@ -83,7 +76,7 @@ final class CacheLoad {
 
   void recordBatch(WriteBatch batch) {
     Span range = remainder;
-    if (range == null || permitted == null) {
+    if (range == null || isChunkVoid) {
       return;
     }
     for (Bytes key : batch.getPointWrites().keySet()) {
@@ -92,17 +85,21 @@ final class CacheLoad {
       }
     }
     if (writtenKeys.size() > MAX_WRITTEN_KEY_COUNT || RowCache.isClearedBy(batch)) {
-      permitted = null;
+      isChunkVoid = true;
     }
   }
 
   /** Returns entries that match the store now, possibly none, and starts to read the next. */
   List<CacheEntry> takeEntries() {
     List<CacheEntry> entries = new ArrayList<>();
+    GroupDescriptor descriptor = owner.getContext().replica().getDescriptor();
+    if (owner.getCopy().isDiscarded() || !descriptor.containsSpan(request.span())) {
+      cancel();
+    }
     if (isReading || isFinished()) {
       return entries;
     }
-    if (chunk != null && permitted != null && permitted.findTerms() != null) {
+    if (chunk != null && !isChunkVoid && generation == descriptor.generation()) {
       for (CacheEntry entry : chunk.entries()) {
         Bytes written = writtenKeys.ceiling(entry.key());
         if (entry.isCacheable() && (written == null || !written.startsWith(entry.key()))) {
@@ -110,13 +107,14 @@ final class CacheLoad {
         }
       }
       remainder = chunk.remainder();
-    } else if (++failedStepCount > MAX_FAILED_STEP_COUNT) {
+    } else if (++voidChunkCount > MAX_VOID_CHUNK_COUNT) {
       cancel();
     }
     chunk = null;
     writtenKeys.clear();
-    permitted = permits.findSpan(KeyRange.ofSpan(request.span()), /* usesMirrors= */ false);
-    if (remainder != null && permitted != null) {
+    isChunkVoid = false;
+    generation = descriptor.generation();
+    if (remainder != null) {
       startChunk(remainder);
     }
     return entries;

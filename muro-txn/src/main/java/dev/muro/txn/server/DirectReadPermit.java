@@ -37,7 +37,7 @@ final class DirectReadPermit {
   private final PendingKeys pendingKeys;
   private final @Nullable Mirror mirror;
   private final @Nullable RowCache cache;
-  private final Map<CacheLoads.Shape, Integer> sampleCounts = new HashMap<>();
+  private final Map<CacheLoads.Shape, Long> sampleCounts = new HashMap<>();
 
   /** The descriptor whose spans lead to this permit; null while it is revoked. */
   private @Nullable GroupDescriptor registered;
@@ -87,7 +87,7 @@ final class DirectReadPermit {
   }
 
   /** Returns the counts of {@link CacheLoads}, which are confined to the node loop. */
-  Map<CacheLoads.Shape, Integer> getSampleCounts() {
+  Map<CacheLoads.Shape, Long> getSampleCounts() {
     return sampleCounts;
   }
 

@@ -5,7 +5,6 @@ import dev.muro.common.Span;
 import dev.muro.common.WorkClass;
 import dev.muro.storage.Store;
 import dev.muro.txn.api.ReadRequest;
-import dev.muro.txn.api.ValueTransformer;
 import dev.muro.txn.clock.HybridClock;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.Request;
@@ -48,11 +47,11 @@ final class DirectReads {
 
   private long lastEpoch;
 
-  DirectReads(NodeServices node, Store store, ValueTransformer transformer) {
+  DirectReads(NodeServices node, Store store, CacheLoads cacheLoads) {
     clock = node.getClock();
     loop = node.getLoop();
     blockingStore = store;
-    cacheLoads = new CacheLoads(node, store, this, transformer);
+    this.cacheLoads = cacheLoads;
   }
 
   CacheLoads getCacheLoads() {

@@ -200,7 +200,7 @@ final class MirrorFeed {
       lease = new MirrorBatch.Lease(terms.minTimestamp(), terms.readTimestamp(), maxTimestamp);
       leaseExpiryNanos = getRequestedExpiryNanos();
     }
-    List<CacheEntry> loaded = terms == null ? List.of() : continueLoad(terms.descriptor());
+    List<CacheEntry> loaded = terms == null ? List.of() : continueLoad();
     MirrorBatch batch =
         new MirrorBatch(
             clearsCache,
@@ -224,13 +224,11 @@ final class MirrorFeed {
     answerPoll(new Response.Mirrored(batch));
   }
 
-  private List<CacheEntry> continueLoad(GroupDescriptor descriptor) {
+  private List<CacheEntry> continueLoad() {
     if (load == null) {
       return List.of();
     }
-    if (!descriptor.containsSpan(load.getSpan())) {
-      load.cancel();
-    }
+
     List<CacheEntry> entries = load.takeEntries();
     load = load.isFinished() ? null : load;
     return entries;

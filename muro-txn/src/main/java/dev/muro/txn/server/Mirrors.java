@@ -4,7 +4,7 @@ import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.replica.GroupRoute;
 import dev.muro.storage.Store;
-import dev.muro.txn.api.MirrorPolicy;
+import dev.muro.txn.api.CachePolicy;
 import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.routing.NodeServices;
 import java.util.LinkedHashMap;
@@ -23,7 +23,7 @@ final class Mirrors {
   private static final long RETRY_INTERVAL_NANOS = 1000 * Timeouts.MILLISECOND;
 
   private final NodeServices node;
-  private final MirrorPolicy policy;
+  private final CachePolicy policy;
   private final Store store;
   private final DirectReads permits;
   private final Map<GroupId, LongAdder> callCounts = new ConcurrentSkipListMap<>();
@@ -44,7 +44,7 @@ final class Mirrors {
     }
   }
 
-  Mirrors(NodeServices node, MirrorPolicy policy, Store store, DirectReads permits) {
+  Mirrors(NodeServices node, CachePolicy policy, Store store, DirectReads permits) {
     this.node = node;
     this.policy = policy;
     this.store = store;

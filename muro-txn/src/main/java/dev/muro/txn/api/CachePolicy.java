@@ -2,14 +2,16 @@ package dev.muro.txn.api;
 
 /**
  * When a node keeps a leased cache, a mirror, of a group whose lease another node of its site
- * holds.
+ * holds, and when it loads its caches.
  *
  * @param minReadsPerSecond a mirror starts at this rate of the node's reads of the group
  * @param minSavingRatio a mirror ends if the CPU time of the calls that it saves is less than this
  *     multiple of its own
+ * @param roundsPerSample caches are loaded after a few samples of the rounds of reads. A prime
+ *     samples every round of a periodic workload
  */
-public record MirrorPolicy(int minReadsPerSecond, double minSavingRatio) {
+public record CachePolicy(int minReadsPerSecond, double minSavingRatio, int roundsPerSample) {
 
   /** Below this rate, the messages of a busy group's mirror would outnumber the calls. */
-  public static final MirrorPolicy DEFAULT = new MirrorPolicy(100, 0.5);
+  public static final CachePolicy DEFAULT = new CachePolicy(100, 0.5, 61);
 }
