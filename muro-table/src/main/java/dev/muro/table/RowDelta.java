@@ -62,19 +62,19 @@ record RowDelta(List<Entry> entries) {
     return writer;
   }
 
-  BitSet listAssignedColumns() {
-    BitSet columns = new BitSet();
-    entries.forEach(entry -> columns.set(entry.columnIndex(), entry.assigns()));
-    return columns;
-  }
+  
 
-  /** Returns the encoded {@code row} after this delta. Other columns are only copied. */
-  Bytes applyToRow(Bytes row) {
+  /** Returns the encoded {@code row} after this delta. Other columns are only copied, through {@code writer}. */
+ Bytes applyToRow(Bytes row, BytesWriter writer) {
     BytesReader reader = new BytesReader(row);
     int storedCount = reader.readVarInt();
     // A stored row may end before the columns that were added later, which are NULL.
-    int columnCount = Math.max(storedCount, listAssignedColumns().length());
-    BytesWriter writer = new BytesWriter(row.length() + Long.BYTES).writeVarInt(columnCount);
+    int columnCount = storedCount;
+    for (Entry entry : entries) {
+      columnCount = entry.assigns() ? Math.max(columnCount, entry.columnIndex() + 1) : columnCount;
+    }
+    writer.clear();
+    writer.writeVarInt(columnCount);
     int columnIndex = 0;
     int copiedLength = reader.position();
     for (Entry entry : entries) {

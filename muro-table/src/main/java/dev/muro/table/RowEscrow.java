@@ -66,6 +66,8 @@ final class RowEscrow implements Escrow {
   /** By column index, the serial position of the last committed assignment. */
   private final Map<Integer, Bytes> assignmentPositions = new TreeMap<>();
 
+  private int pendingCount;
+
   RowEscrow(Function<Bytes, RowOperation> decoder) {
     this.decoder = decoder;
   }
@@ -73,6 +75,10 @@ final class RowEscrow implements Escrow {
   @Override
   public boolean admitsDelta(Bytes value, Bytes delta) {
     RowOperation added = decoder.apply(delta);
+    if (pendingCount == 0) {
+      return added.hasExpectedValues(value)
+          && added.program().updateRow(decodeRow(value, added.program().getReadColumns()), added.arguments()) != null;
+    }
     BitSet pendingColumns = listPendingColumns();
     if (!canOverlap(added) || !satisfiesGuard(value, added)) {
       return false;
@@ -170,8 +176,7 @@ final class RowEscrow implements Escrow {
 
   private boolean holdsAtAllCorners(
       Bytes value, BitSet projection, Predicate<@Nullable Object[]> condition) {
-    @Nullable Object[] committedRow = new Object[projection.length()];
-    RowCodec.decodeInto(value, projection, committedRow);
+    @Nullable Object[] committedRow = decodeRow(value, projection);
     for (int corner = 0; corner < 1 << intervals.size(); corner++) {
       @Nullable Object[] row = createCornerRow(committedRow, corner);
       if (row == null || !condition.test(row)) {
@@ -179,6 +184,12 @@ final class RowEscrow implements Escrow {
       }
     }
     return true;
+  }
+
+  private static @Nullable Object[] decodeRow(Bytes value, BitSet projection) {
+    @Nullable Object[] row = new Object[projection.length()];
+    RowCodec.decodeInto(value, projection, row);
+    return row;
   }
 
   @Override
@@ -192,6 +203,7 @@ final class RowEscrow implements Escrow {
   }
 
   private void changePending(Bytes delta, int countChange) {
+ pendingCount += countChange;
     RowOperation operation = decoder.apply(delta);
     operation
         .expected()

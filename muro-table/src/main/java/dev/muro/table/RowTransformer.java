@@ -1,6 +1,7 @@
 package dev.muro.table;
 
 import dev.muro.catalog.StorageKeys;
+import dev.muro.common.BytesWriter;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
 import dev.muro.txn.api.Escrow;
@@ -17,6 +18,7 @@ public final class RowTransformer implements ValueTransformer {
   private static final int MAX_CACHED_PROGRAMS = 512;
 
   private final Map<Bytes, CompiledRowProgram> programs = new HashMap<>();
+ private final BytesWriter rowWriter = new BytesWriter();
 
   @Override
   public @Nullable Bytes transformValue(Bytes value, Bytes operation) {
@@ -32,7 +34,7 @@ public final class RowTransformer implements ValueTransformer {
 
   @Override
   public Bytes applyDelta(Bytes value, Bytes delta) {
-    return RowDelta.readFrom(new BytesReader(delta)).applyToRow(value);
+    return RowDelta.readFrom(new BytesReader(delta)).applyToRow(value, rowWriter);
   }
 
   @Override

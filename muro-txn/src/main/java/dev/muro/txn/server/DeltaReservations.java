@@ -1,5 +1,7 @@
 package dev.muro.txn.server;
 
+import dev.muro.txn.state.DeltaQueues;
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
@@ -32,12 +34,32 @@ final class DeltaReservations {
   /** One resolution can turn all deltas of a key into versions. This bounds their total size. */
   private static final int MAX_VERSION_BYTES_PER_KEY = 4 << 20;
 
-  private static final class KeyEscrow {
-    final Escrow escrow;
-    int pendingCount;
+  /** Most keys never have a second pending delta, so the first is added to an escrow on demand. */
+  private final class KeyEscrow {
+    private final Write firstDelta;
+    private @Nullable Escrow escrow;
+    int pendingCount = 1;
 
-    KeyEscrow(Escrow escrow) {
-      this.escrow = escrow;
+    KeyEscrow(Write firstDelta) {
+      this.firstDelta = firstDelta;
+      // The prepares of an earlier term may precede deltas that committed in that term.
+      DeltaQueues queues = group.state().getDeltaQueues();
+      if (queues.countQueued(firstDelta.key()) > 0) {
+        queues.copyQueued(firstDelta.key(), Long.MAX_VALUE).forEach((position, delta) -> getEscrow().commitDelta(delta, position));
+      }
+    }
+
+    Escrow getEscrow() {
+      if (escrow == null) {
+        escrow = group.transformer().createEscrow();
+        escrow.addDelta(firstDelta.getDelta());
+      }
+      return escrow;
+    }
+
+    /** Returns true only if {@code delta} is the one delta that this key has had pending. */
+    boolean hasOnly(Write delta) {
+      return escrow == null && firstDelta.equals(delta);
     }
   }
 
@@ -62,13 +84,13 @@ final class DeltaReservations {
     }
     return pending.pendingCount + group.state().getDeltaQueues().countQueued(delta.key())
             < Math.min(MAX_DELTAS_PER_KEY, MAX_VERSION_BYTES_PER_KEY / Math.max(1, value.length()))
-        && pending.escrow.admitsDelta(value, delta.getDelta());
+        && pending.getEscrow().admitsDelta(value, delta.getDelta());
   }
 
   /** Returns whether {@code delta}, which is not admitted, fails whatever the pending deltas do. */
   boolean declinesDelta(Write delta, Bytes value) {
     KeyEscrow pending = escrows.get(delta.key());
-    return pending == null || pending.escrow.declinesDelta(value, delta.getDelta());
+    return pending == null || pending.getEscrow().declinesDelta(value, delta.getDelta());
   }
 
   /**
@@ -82,31 +104,20 @@ final class DeltaReservations {
     for (Write write : writes) {
       KeyEscrow pending = write.isDelta() ? escrows.get(write.key()) : null;
       effective.add(
-          pending == null
-              ? write
-              : new Write(
+          pending == null || pending.hasOnly(write) ? write : new Write(
                   write.key(),
-                  pending.escrow.commitDelta(write.getDelta(), id.encodeSerialPosition(timestamp)),
+                  pending.getEscrow().commitDelta(write.getDelta(), id.encodeSerialPosition(timestamp)),
                   Write.Kind.DELTA));
     }
     return effective;
   }
 
-  /** The prepares of an earlier term may precede deltas that committed in that term. */
-  private KeyEscrow createEscrow(Bytes key) {
-    Escrow escrow = group.transformer().createEscrow();
-    group
-        .state()
-        .getDeltaQueues()
-        .copyQueued(key, Long.MAX_VALUE)
-        .forEach((position, delta) -> escrow.commitDelta(delta, position));
-    return new KeyEscrow(escrow);
-  }
+  
 
   /** Returns whether only the key's value can keep {@code delta} from being admitted. */
   boolean canOverlap(Write delta) {
     KeyEscrow pending = escrows.get(delta.key());
-    return pending == null || pending.escrow.canOverlap(delta.getDelta());
+    return pending == null || pending.getEscrow().canOverlap(delta.getDelta());
   }
 
   boolean isReserved(LockHolder holder, Write delta) {
@@ -121,9 +132,13 @@ final class DeltaReservations {
   void reserveDeltas(LockHolder holder, List<Write> writes) {
     for (Write write : writes) {
       if (write.isDelta() && !isReserved(holder, write)) {
-        KeyEscrow pending = escrows.computeIfAbsent(write.key(), this::createEscrow);
-        pending.escrow.addDelta(write.getDelta());
-        pending.pendingCount++;
+        KeyEscrow pending = escrows.get(write.key());
+        if (pending == null) {
+          escrows.put(write.key(), new KeyEscrow(write));
+        } else {
+          pending.getEscrow().addDelta(write.getDelta());
+          pending.pendingCount++;
+        }
         deltasByHolder.computeIfAbsent(holder, _ -> new LinkedHashSet<>(4)).add(write);
       }
     }
@@ -146,7 +161,7 @@ final class DeltaReservations {
     if (--pending.pendingCount == 0) {
       escrows.remove(delta.key());
     } else {
-      pending.escrow.removeDelta(delta.getDelta());
+      pending.getEscrow().removeDelta(delta.getDelta());
     }
   }
 }
