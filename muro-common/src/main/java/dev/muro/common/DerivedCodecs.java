@@ -35,7 +35,7 @@ final class DerivedCodecs {
 
   private static final Map<Class<?>, Codec<Object>> SCALARS =
       Map.of(
-          Boolean.class, createCodec(BytesWriter::writeBoolean, BytesReader::readBoolean),
+          Boolean.class, new BooleanCodec(),
           Byte.class,
               DerivedCodecs.<Byte>createCodec(BytesWriter::writeByte, BytesReader::readByte),
           Short.class,
@@ -69,10 +69,7 @@ final class DerivedCodecs {
       return instantiateCodec(custom);
     }
     if (type.isEnum()) {
-      Object[] constants = Objects.requireNonNull(type.getEnumConstants());
-      return createCodec(
-          (writer, value) -> writer.writeVarInt(((Enum<?>) value).ordinal()),
-          reader -> constants[reader.readVarInt()]);
+      return new EnumCodec(Objects.requireNonNull(type.getEnumConstants()));
     }
     if (type.isRecord()) {
       return Arrays.stream(type.getRecordComponents()).anyMatch(ExtendedRecordCodec::isAdded)
@@ -87,7 +84,7 @@ final class DerivedCodecs {
 
   private static Codec<Object> deriveComponentCodec(RecordComponent component) {
     Slot slot = Slot.of(component);
-    return slot.nullable() ? slot.toCodec() : slot.codec();
+    return slot.nullable() ? new NullableCodec(slot.codec()) : slot.codec();
   }
 
   private static Codec<Object> deriveNonNullCodec(AnnotatedType type) {
@@ -104,9 +101,7 @@ final class DerivedCodecs {
         && type.getType() instanceof ParameterizedType parameterized) {
       AnnotatedType[] arguments = generic.getAnnotatedActualTypeArguments();
       if (parameterized.getRawType() == List.class) {
-        Slot element = Slot.of(arguments[0]);
-        return createCodec(
-            element::writeAll, reader -> Collections.unmodifiableList(element.readAll(reader)));
+        return new ListCodec(Slot.of(arguments[0]));
       }
       if (parameterized.getRawType() == Set.class) {
         Slot element = Slot.of(arguments[0]);
@@ -222,9 +217,10 @@ final class DerivedCodecs {
     }
 
     void writeAll(BytesWriter writer, Collection<? extends @Nullable Object> values) {
-      writer.writeVarInt(values.size());
-      for (Object value : values) {
-        write(writer, value);
+      int count = values.size();
+      writer.writeVarInt(count);
+      if (count > 0) {
+        values.forEach(value -> write(writer, value));
       }
     }
 
@@ -255,11 +251,22 @@ final class DerivedCodecs {
 
     @Override
     public void write(BytesWriter writer, Object value) {
+      int tag = findTag(value);
+      getSubtypeCodec(tag).write(writer.writeVarInt(tag), value);
+    }
+
+    /** Comparing the classes first reads one array, instead of the metadata of each subtype. */
+    private int findTag(Object value) {
+      for (int tag = 0; tag < subtypes.length; tag++) {
+        if (subtypes[tag] == value.getClass()) {
+          return tag;
+        }
+      }
       int tag = 0;
       while (!subtypes[tag].isInstance(value)) {
         tag++;
       }
-      getSubtypeCodec(tag).write(writer.writeVarInt(tag), value);
+      return tag;
     }
 
     @Override
@@ -277,7 +284,66 @@ final class DerivedCodecs {
     }
   }
 
-  /** The most frequent component, so it avoids the shared call sites of {@link #createCodec}. */
+  // Frequent components have classes of their own, which avoid the shared call sites of createCodec.
+
+  private record ListCodec(Slot element) implements Codec<Object> {
+    @Override
+    public void write(BytesWriter writer, Object value) {
+      element.writeAll(writer, (List<?>) value);
+    }
+
+    @Override
+    public Object read(BytesReader reader) {
+      return Collections.unmodifiableList(element.readAll(reader));
+    }
+  }
+
+  @SuppressWarnings("NullAway") // Only the codecs of records use it, and they expect null.
+  private record NullableCodec(Codec<Object> codec) implements Codec<Object> {
+    @Override
+    public void write(BytesWriter writer, @Nullable Object value) {
+      writer.writeBoolean(value != null);
+      if (value != null) {
+        codec.write(writer, value);
+      }
+    }
+
+    @Override
+    public Object read(BytesReader reader) {
+      return reader.readBoolean() ? codec.read(reader) : null;
+    }
+  }
+
+  private static final class EnumCodec implements Codec<Object> {
+    private final Object[] constants;
+
+    EnumCodec(Object[] constants) {
+      this.constants = constants;
+    }
+
+    @Override
+    public void write(BytesWriter writer, Object value) {
+      writer.writeVarInt(((Enum<?>) value).ordinal());
+    }
+
+    @Override
+    public Object read(BytesReader reader) {
+      return constants[reader.readVarInt()];
+    }
+  }
+
+  private static final class BooleanCodec implements Codec<Object> {
+    @Override
+    public void write(BytesWriter writer, Object value) {
+      writer.writeBoolean((Boolean) value);
+    }
+
+    @Override
+    public Object read(BytesReader reader) {
+      return reader.readBoolean();
+    }
+  }
+
   private static final class BytesCodec implements Codec<Object> {
     @Override
     public void write(BytesWriter writer, Object value) {

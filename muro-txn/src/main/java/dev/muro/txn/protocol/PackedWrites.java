@@ -244,7 +244,7 @@ public final class PackedWrites extends AbstractList<Write> implements RandomAcc
       for (int index = 0; index < count; index++) {
         writes.add(WRITE_CODEC.read(reader));
       }
-      return Collections.unmodifiableList(writes);
+      return writes;
     }
   }
 }
