@@ -284,7 +284,8 @@ final class DerivedCodecs {
     }
   }
 
-  // Frequent components have classes of their own, which avoid the shared call sites of createCodec.
+  // Frequent components have classes of their own, which avoid the shared call sites of
+  // createCodec.
 
   private record ListCodec(Slot element) implements Codec<Object> {
     @Override

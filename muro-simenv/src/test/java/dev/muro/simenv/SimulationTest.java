@@ -9,6 +9,7 @@ import dev.muro.common.Codec;
 import dev.muro.common.DiskFile;
 import dev.muro.common.Environment;
 import dev.muro.common.EventLoop;
+import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
@@ -20,7 +21,9 @@ import dev.muro.net.Service;
 import dev.muro.net.TrafficClass;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -105,6 +108,22 @@ class SimulationTest {
       repairs.get(index).run();
       assertThat(simulation.await(sendRequest(client, SERVER, "b"), TIMEOUT)).isEqualTo("b");
     }
+  }
+
+  @Test
+  void eachOfManyCallsTimesOutShortlyAfterItsOwnTimeout() {
+    Simulation simulation = createSimulation(1);
+    Rpc<String, String> client = startEchoNode(simulation, CLIENT);
+    List<CompletableFuture<Long>> delays = new ArrayList<>();
+    for (long timeoutNanos : new Random(1).longs(200, 1, 500_000_000).toArray()) {
+      delays.add(
+          client
+              .call(SERVER, "a", TrafficClass.FOREGROUND, timeoutNanos)
+              .handle((_, _) -> simulation.getNowNanos() - timeoutNanos));
+    }
+
+    assertThat(simulation.await(Futures.collectAll(delays), TIMEOUT))
+        .allSatisfy(delayNanos -> assertThat(delayNanos).isBetween(0L, 5_000_000L));
   }
 
   @Test

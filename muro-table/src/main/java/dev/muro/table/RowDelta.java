@@ -8,7 +8,6 @@ import dev.muro.common.BytesWriter;
 import dev.muro.types.RowCodec;
 import java.math.BigDecimal;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -62,10 +61,11 @@ record RowDelta(List<Entry> entries) {
     return writer;
   }
 
-  
-
-  /** Returns the encoded {@code row} after this delta. Other columns are only copied, through {@code writer}. */
- Bytes applyToRow(Bytes row, BytesWriter writer) {
+  /**
+   * Returns the encoded {@code row} after this delta. Other columns are only copied, through {@code
+   * writer}.
+   */
+  Bytes applyToRow(Bytes row, BytesWriter writer) {
     BytesReader reader = new BytesReader(row);
     int storedCount = reader.readVarInt();
     // A stored row may end before the columns that were added later, which are NULL.

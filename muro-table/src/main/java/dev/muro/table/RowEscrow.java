@@ -77,7 +77,10 @@ final class RowEscrow implements Escrow {
     RowOperation added = decoder.apply(delta);
     if (pendingCount == 0) {
       return added.hasExpectedValues(value)
-          && added.program().updateRow(decodeRow(value, added.program().getReadColumns()), added.arguments()) != null;
+          && added
+                  .program()
+                  .updateRow(decodeRow(value, added.program().getReadColumns()), added.arguments())
+              != null;
     }
     BitSet pendingColumns = listPendingColumns();
     if (!canOverlap(added) || !satisfiesGuard(value, added)) {
@@ -203,7 +206,7 @@ final class RowEscrow implements Escrow {
   }
 
   private void changePending(Bytes delta, int countChange) {
- pendingCount += countChange;
+    pendingCount += countChange;
     RowOperation operation = decoder.apply(delta);
     operation
         .expected()

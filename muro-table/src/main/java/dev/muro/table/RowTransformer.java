@@ -1,9 +1,9 @@
 package dev.muro.table;
 
 import dev.muro.catalog.StorageKeys;
-import dev.muro.common.BytesWriter;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
+import dev.muro.common.BytesWriter;
 import dev.muro.txn.api.Escrow;
 import dev.muro.txn.api.ValueTransformer;
 import dev.muro.types.EvaluationContext;
@@ -18,7 +18,7 @@ public final class RowTransformer implements ValueTransformer {
   private static final int MAX_CACHED_PROGRAMS = 512;
 
   private final Map<Bytes, CompiledRowProgram> programs = new HashMap<>();
- private final BytesWriter rowWriter = new BytesWriter();
+  private final BytesWriter rowWriter = new BytesWriter();
 
   @Override
   public @Nullable Bytes transformValue(Bytes value, Bytes operation) {

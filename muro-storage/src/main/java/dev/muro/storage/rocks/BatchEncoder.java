@@ -33,7 +33,8 @@ final class BatchEncoder {
         writes.getDeletedRanges().stream().filter(range -> !range.isEmpty()).toList();
     // The header is a sequence number, which RocksDB assigns, and the little-endian record count.
     BytesWriter writer =
-        prepareWriter(HEADER_BYTES
+        prepareWriter(
+                HEADER_BYTES
                     + writes.getSizeBytes()
                     + RECORD_OVERHEAD_BYTES * (writes.getEntryCount() + 2))
             .writeLong(0)
@@ -54,7 +55,9 @@ final class BatchEncoder {
                     .writeRaw(data, valueOffset, endOffset - valueOffset);
               }
             });
-    return appendPadding(writer).putInt(Long.BYTES, Integer.reverseBytes(ranges.size() + writeCount)).array();
+    return appendPadding(writer)
+        .putInt(Long.BYTES, Integer.reverseBytes(ranges.size() + writeCount))
+        .array();
   }
 
   /** RocksDB copies a batch's whole array, so that is reused only for a similar size. */
@@ -74,7 +77,8 @@ final class BatchEncoder {
   private static ByteBuffer appendPadding(BytesWriter writer) {
     int offset = writer.size();
     writer.writeRaw(new byte[PADDING_HEADER_BYTES], 0, PADDING_HEADER_BYTES);
-    ByteBuffer batch = ByteBuffer.wrap(writer.getBuffer()).position(offset).put((byte) LOG_DATA_TAG);
+    ByteBuffer batch =
+        ByteBuffer.wrap(writer.getBuffer()).position(offset).put((byte) LOG_DATA_TAG);
     int length = batch.capacity() - writer.size();
     for (; batch.position() < writer.size() - 1; length >>>= 7) {
       batch.put((byte) (length | 0x80));

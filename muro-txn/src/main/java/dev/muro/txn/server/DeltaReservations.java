@@ -1,7 +1,5 @@
 package dev.muro.txn.server;
 
-import dev.muro.txn.state.DeltaQueues;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
@@ -10,12 +8,14 @@ import dev.muro.txn.lock.LockHolder;
 import dev.muro.txn.protocol.CommitId;
 import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.txn.protocol.Write;
+import dev.muro.txn.state.DeltaQueues;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A leader's pending deltas, by key and by lock holder. A holder's deltas are pending until its
@@ -45,7 +45,9 @@ final class DeltaReservations {
       // The prepares of an earlier term may precede deltas that committed in that term.
       DeltaQueues queues = group.state().getDeltaQueues();
       if (queues.countQueued(firstDelta.key()) > 0) {
-        queues.copyQueued(firstDelta.key(), Long.MAX_VALUE).forEach((position, delta) -> getEscrow().commitDelta(delta, position));
+        queues
+            .copyQueued(firstDelta.key(), Long.MAX_VALUE)
+            .forEach((position, delta) -> getEscrow().commitDelta(delta, position));
       }
     }
 
@@ -104,15 +106,17 @@ final class DeltaReservations {
     for (Write write : writes) {
       KeyEscrow pending = write.isDelta() ? escrows.get(write.key()) : null;
       effective.add(
-          pending == null || pending.hasOnly(write) ? write : new Write(
+          pending == null || pending.hasOnly(write)
+              ? write
+              : new Write(
                   write.key(),
-                  pending.getEscrow().commitDelta(write.getDelta(), id.encodeSerialPosition(timestamp)),
+                  pending
+                      .getEscrow()
+                      .commitDelta(write.getDelta(), id.encodeSerialPosition(timestamp)),
                   Write.Kind.DELTA));
     }
     return effective;
   }
-
-  
 
   /** Returns whether only the key's value can keep {@code delta} from being admitted. */
   boolean canOverlap(Write delta) {
