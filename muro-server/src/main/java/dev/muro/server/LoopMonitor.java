@@ -4,7 +4,7 @@ import dev.muro.common.Environment;
 import dev.muro.common.resource.AdmissionQueue;
 import dev.muro.common.resource.Timing;
 import java.time.Duration;
-import java.util.function.LongSupplier;
+
 
 /**
  * Measures the queueing delay of the node loop, and drives admission with it. The delay is the
@@ -14,25 +14,21 @@ final class LoopMonitor {
   private static final long IDLE_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
   private static final long BACKLOG_INTERVAL_NANOS = Duration.ofMillis(5).toNanos();
 
-  /**
-   * A late session loop endangers no lease, and a wait for admission makes a point read a quarter
-   * more expensive. So its delay counts less.
-   */
-  private static final int SESSION_DELAY_DIVISOR = 4;
+  
 
   private final Environment environment;
   private final AdmissionQueue admission;
-  private final LongSupplier sessionDelayNanos;
+  private final AdmissionQueue readAdmission;
 
-  LoopMonitor(Environment environment, LongSupplier sessionDelayNanos) {
+  LoopMonitor(Environment environment) {
     this.environment = environment;
     this.admission = environment.controls().admission();
-    this.sessionDelayNanos = sessionDelayNanos;
+    this.readAdmission = environment.controls().readAdmission();
   }
 
   void scheduleProbe() {
     long intervalNanos =
-        admission.getWaitingCount() > 0 ? BACKLOG_INTERVAL_NANOS : IDLE_INTERVAL_NANOS;
+        admission.getWaitingCount() + readAdmission.getWaitingCount() > 0 ? BACKLOG_INTERVAL_NANOS : IDLE_INTERVAL_NANOS;
     long dueNanos = environment.clock().getMonotonicNanos() + intervalNanos;
     environment.loop().schedule(intervalNanos, () -> runProbe(dueNanos));
   }
@@ -40,7 +36,8 @@ final class LoopMonitor {
   private void runProbe(long dueNanos) {
     long delayNanos = environment.clock().getMonotonicNanos() - dueNanos;
     environment.controls().metrics().recordDuration(Timing.NODE_LOOP_DELAY, delayNanos);
-    admission.runTick(Math.max(delayNanos, sessionDelayNanos.getAsLong() / SESSION_DELAY_DIVISOR));
+    admission.runTick(delayNanos);
+readAdmission.runTick(delayNanos);
     scheduleProbe();
   }
 }

@@ -7,10 +7,10 @@ import dev.muro.common.Environment;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
-import dev.muro.common.resource.AdmissionQueue;
+
 import dev.muro.common.resource.MemoryLedger;
 import dev.muro.common.resource.ResourceControls;
-import dev.muro.common.resource.Timing;
+
 import dev.muro.exec.ExecutionLimits;
 import dev.muro.exec.block.BlockLimits;
 import dev.muro.exec.block.ColumnStore;
@@ -154,8 +154,7 @@ public final class MuroNode implements AutoCloseable {
                 tls));
     PrometheusMetrics metrics = register(new PrometheusMetrics());
     ResourceControls controls =
-        new ResourceControls(
-            metrics, MemoryLedger.createForHeap(), new AdmissionQueue(System::nanoTime, metrics));
+        ResourceControls.create(metrics, MemoryLedger.createForHeap(), System::nanoTime);
     metrics.registerGauges(controls);
     Environment environment =
         new Environment(
@@ -165,7 +164,7 @@ public final class MuroNode implements AutoCloseable {
             new FileDisk(directory.getLogDirectory()),
             new SplittableRandom(),
             controls);
-    new LoopMonitor(environment, metrics.createMeanSampler(Timing.SESSION_LOOP_DELAY))
+    new LoopMonitor(environment)
         .scheduleProbe();
     Transport transport = new RelayingTransport(environment, topology, sockets);
     DataServices data =

@@ -10,6 +10,7 @@ import dev.muro.common.SqlState;
 import dev.muro.common.resource.Admission;
 import dev.muro.common.resource.AdmissionClass;
 import dev.muro.common.resource.AdmissionQueue;
+import dev.muro.common.resource.ResourceControls;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -20,13 +21,11 @@ class OverloadedLeaderTest {
 
   private final BankFixture fixture = new BankFixture(1);
   private final KvCluster cluster = fixture.cluster;
-  private final AdmissionQueue queue =
-      cluster.getSimulation().getNode(FAR_LEADER).getControls().admission();
+  private final ResourceControls controls = cluster.getSimulation().getNode(FAR_LEADER).getControls();
   private boolean overloaded = true;
 
   @Test
-  void lastingBacklogRefusesReadsAndTransfersWithoutAnEffect() {
-    runTick();
+  void lastingBacklogRefusesReadsAndTransfersWithoutAnEffect() { runTick(controls.admission()); runTick(controls.readAdmission());
     cluster.runFor(Duration.ofSeconds(2));
     assertThat(cluster.awaitSqlState(fixture.bank.readAccount(HOME_NEIGHBOR, FAR_ACCOUNT)))
         .isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
@@ -42,8 +41,14 @@ class OverloadedLeaderTest {
   }
 
   @Test
-  void briefBacklogOnlyDelaysATransfer() {
-    runTick();
+void backlogOfWritesDelaysNoRead() {
+runTick(controls.admission());
+cluster.runFor(Duration.ofSeconds(2));
+
+assertThat(cluster.measureDuration(fixture.bank.readAccount(HOME_NEIGHBOR, FAR_ACCOUNT))).isLessThan(Duration.ofMillis(100));
+}
+
+@Test void briefBacklogOnlyDelaysATransfer() { runTick(controls.admission());
     cluster.runFor(Duration.ofMillis(100));
     CompletableFuture<?> transfer = startTransfer(HOME_ACCOUNT);
     cluster.runFor(Duration.ofMillis(600));
@@ -58,11 +63,11 @@ class OverloadedLeaderTest {
     return fixture.bank.runTransfer(HOME_NEIGHBOR, sourceAccount, FAR_ACCOUNT);
   }
 
-  private void runTick() {
+  private void runTick(AdmissionQueue queue) {
     for (int index = 0; overloaded && index < 90; index++) {
       var _ =
           queue
-              .enqueueRequest(AdmissionClass.values()[index % 3])
+              .enqueueRequest(AdmissionClass.values()[index % AdmissionClass.values().length])
               .thenAccept(
                   decision -> {
                     if (!overloaded && decision instanceof Admission.Permit permit) {
@@ -73,6 +78,6 @@ class OverloadedLeaderTest {
                   });
     }
     queue.runTick(overloaded ? Duration.ofSeconds(1).toNanos() : 0);
-    cluster.getSimulation().schedule(TICK_INTERVAL, this::runTick);
+    cluster.getSimulation().schedule(TICK_INTERVAL, () -> runTick(queue));
   }
 }

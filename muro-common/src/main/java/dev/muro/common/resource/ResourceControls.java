@@ -2,8 +2,18 @@ package dev.muro.common.resource;
 
 import java.util.function.LongSupplier;
 
-/** The instruments and limits that all layers of one node share. Thread-safe. */
-public record ResourceControls(Metrics metrics, MemoryLedger memory, AdmissionQueue admission) {
+/**
+ * The instruments and limits that all layers of one node share. Thread-safe.
+ *
+ * @param admission for transactions that may write
+ * @param readAdmission for reads, which must not wait for permits that are held during commits
+ */
+public record ResourceControls(Metrics metrics, MemoryLedger memory, AdmissionQueue admission, AdmissionQueue readAdmission) {
+public static ResourceControls create(Metrics metrics, MemoryLedger memory, LongSupplier monotonicNanos) {
+return new ResourceControls(metrics, memory, new AdmissionQueue(monotonicNanos, metrics), new AdmissionQueue(monotonicNanos, metrics));
+}
+
+
   /** Returns controls that record nothing and refuse nothing. */
   public static ResourceControls createUnlimited() {
     return createUnlimited(System::nanoTime);
@@ -11,9 +21,6 @@ public record ResourceControls(Metrics metrics, MemoryLedger memory, AdmissionQu
 
   /** As above. Admission starts to limit work once its queue gets a tick. */
   public static ResourceControls createUnlimited(LongSupplier monotonicNanos) {
-    return new ResourceControls(
-        Metrics.NONE,
-        new MemoryLedger(Long.MAX_VALUE / 4),
-        new AdmissionQueue(monotonicNanos, Metrics.NONE));
+    return create(Metrics.NONE, new MemoryLedger(Long.MAX_VALUE / 4), monotonicNanos);
   }
 }

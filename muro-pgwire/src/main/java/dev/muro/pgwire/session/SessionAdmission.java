@@ -5,6 +5,7 @@ import dev.muro.common.SqlState;
 import dev.muro.common.resource.Admission;
 import dev.muro.common.resource.AdmissionClass;
 import dev.muro.common.resource.AdmissionQueue;
+import dev.muro.common.resource.ResourceControls;
 import dev.muro.pgwire.engine.Cancellation;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -18,15 +19,18 @@ final class SessionAdmission {
           SqlState.INSUFFICIENT_RESOURCES,
           "this node is overloaded and did not start the transaction; retry after a delay");
 
-  private final AdmissionQueue queue;
+  private final ResourceControls controls;
+private boolean isReadPermit;
   private Admission.@Nullable Permit permit;
 
-  SessionAdmission(AdmissionQueue queue) {
-    this.queue = queue;
+  SessionAdmission(ResourceControls controls) { this.controls = controls;
   }
 
   /** Blocks until the transaction has a permit, or fails with 53000. */
-  void acquirePermit(Cancellation cancellation) {
+void acquirePermit(boolean isReadOnly, Cancellation cancellation) {
+
+isReadPermit = permit == null ? isReadOnly : isReadPermit;
+AdmissionQueue queue = getQueue();
     if (permit == null) {
       permit = queue.tryAdmit(AdmissionClass.LOCAL_TRANSACTION);
     }
@@ -46,8 +50,7 @@ final class SessionAdmission {
   /** Idempotent. */
   void releasePermit() {
     if (permit != null) {
-      queue.releasePermit(permit);
-      permit = null;
-    }
-  }
+      getQueue().releasePermit(permit); permit = null; } }
+
+private AdmissionQueue getQueue() { return isReadPermit ? controls.readAdmission() : controls.admission(); }
 }

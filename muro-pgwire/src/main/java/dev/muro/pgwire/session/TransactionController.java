@@ -82,7 +82,7 @@ final class TransactionController {
       Settings settings) {
     this.services = services;
     this.batch = batch;
-    this.admission = new SessionAdmission(services.controls().admission());
+    this.admission = new SessionAdmission(services.controls());
     this.objects = objects;
     this.writer = writer;
     this.lookahead = new TransactionLookahead(batch, objects, services.statementCache());
@@ -135,7 +135,8 @@ final class TransactionController {
   /** Blocks until the node admits the transaction of {@code prepared}, or fails with 53000. */
   void awaitAdmission(PreparedStatement prepared, Cancellation cancellation) {
     if (prepared.needsAdmission()) {
-      admission.acquirePermit(cancellation);
+      boolean mayWriteLater = state.status() != SessionState.Status.NO_BLOCK && !state.readOnly();
+admission.acquirePermit(prepared.isReadOnly() && !mayWriteLater, cancellation);
     }
   }
 

@@ -53,7 +53,7 @@ public final class RpcShippingTransport implements ShippingTransport {
 
   @Override
   public void serve(Function<ShippedRead, CompletableFuture<ShippedReadResponse>> handler) {
-    AdmissionQueue admission = environment.controls().admission();
+    AdmissionQueue admission = environment.controls().readAdmission();
     rpc.serve(
         (_, request) -> {
           Admission.Permit permit = admission.tryAdmit(AdmissionClass.REMOTE_TRANSACTION);

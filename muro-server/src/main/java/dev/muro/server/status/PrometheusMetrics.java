@@ -22,7 +22,7 @@ import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
+import dev.muro.common.resource.AdmissionQueue;
 import java.util.stream.DoubleStream;
 
 /** The histograms and counters of a node and its JVM since the start. */
@@ -82,28 +82,13 @@ public final class PrometheusMetrics implements Metrics, AutoCloseable {
           .register(registry);
     }
 
-    Gauge.builder("muro.admission.waiting", controls.admission()::getWaitingCount)
-        .register(registry);
-    Gauge.builder("muro.admission.limit", controls.admission()::getConcurrencyLimit)
-        .register(registry);
-  }
+    registerAdmissionGauges("writes", controls.admission());
+registerAdmissionGauges("reads", controls.readAdmission());
+}
 
-  /** Returns a supplier of the mean nanoseconds of {@code timing} since its previous call. */
-  public LongSupplier createMeanSampler(Timing timing) {
-    Timer timer = requireNonNull(timers.get(timing));
-    return new LongSupplier() {
-      private long count;
-      private double totalNanos;
-
-      @Override
-      public long getAsLong() {
-        long previousCount = count;
-        double previousNanos = totalNanos;
-        count = timer.count();
-        totalNanos = timer.totalTime(TimeUnit.NANOSECONDS);
-        return (long) ((totalNanos - previousNanos) / Math.max(1, count - previousCount));
-      }
-    };
+private void registerAdmissionGauges(String name, AdmissionQueue queue) {
+Gauge.builder("muro.admission.waiting", queue::getWaitingCount).tag("queue", name).register(registry);
+Gauge.builder("muro.admission.limit", queue::getConcurrencyLimit).tag("queue", name).register(registry);
   }
 
   /** Returns all values in Prometheus' text format. */

@@ -1,5 +1,6 @@
 package dev.muro.txn.server;
 
+import dev.muro.common.NodeId;
 import dev.muro.common.resource.Admission;
 import dev.muro.common.resource.AdmissionClass;
 import dev.muro.common.resource.AdmissionQueue;
@@ -16,24 +17,25 @@ import org.jspecify.annotations.Nullable;
 public final class LeaderAdmission {
   private final NodeServices node;
   private final TxnServer server;
-  private final AdmissionQueue queue;
+  
 
   public LeaderAdmission(NodeServices node, TxnServer server) {
     this.node = node;
     this.server = server;
-    this.queue = node.getControls().admission();
+    
   }
 
-  /** Serves or refuses {@code request} of another node, and passes one answer to {@code reply}. */
-  public void handleRequest(Request.ToGroup request, Consumer<Response> reply) {
+  /** Serves or refuses {@code request} of {@code source}, and passes one answer to {@code reply}. */
+  public void handleRequest(NodeId source, Request.ToGroup request, Consumer<Response> reply) {
     AdmissionClass type =
-        request.group().equals(GroupDescriptor.SYSTEM_GROUP) ? null : classifyRequest(request);
+        request.group().equals(GroupDescriptor.SYSTEM_GROUP) ? null : classifyRequest(source, request);
     if (type == null) {
       server.handleRequest(request, reply);
       return;
     }
     long arrivalNanos = node.getMonotonicNanos();
-    Admission.Permit permit = queue.tryAdmit(type);
+    AdmissionQueue queue = chooseQueue(request);
+Admission.Permit permit = queue.tryAdmit(type);
     if (permit != null) {
       applyDecision(permit, request, arrivalNanos, reply);
     } else {
@@ -54,7 +56,7 @@ public final class LeaderAdmission {
               request,
               arrivalNanos,
               response -> {
-                queue.releasePermit(permit);
+                chooseQueue(request).releasePermit(permit);
                 reply.accept(response);
               });
       case Admission.Refusal refusal ->
@@ -65,18 +67,23 @@ public final class LeaderAdmission {
     }
   }
 
-  /** Returns null for a request that continues or ends work, and so never waits. */
-  private @Nullable AdmissionClass classifyRequest(Request.ToGroup request) {
+  private AdmissionQueue chooseQueue(Request.ToGroup request) {
+return request instanceof Request.SnapshotRead ? node.getControls().readAdmission() : node.getControls().admission();
+}
+
+/** Returns null for a request that continues or ends work, and so never waits. */
+  private @Nullable AdmissionClass classifyRequest(NodeId source, Request.ToGroup request) {
+AdmissionClass newTransaction = node.isInSameSite(source) ? AdmissionClass.NEIGHBOR_TRANSACTION : AdmissionClass.REMOTE_TRANSACTION;
     return switch (request) {
       case Request.SnapshotRead read when read.mode() == SnapshotMode.PICK ->
-          AdmissionClass.REMOTE_TRANSACTION;
+          newTransaction;
       case Request.LockedRead read when isNew(request, read.contender().id()) ->
-          AdmissionClass.REMOTE_TRANSACTION;
+          newTransaction;
       case Request.LockPart lock when isNew(request, lock.contender().id()) ->
-          AdmissionClass.REMOTE_TRANSACTION;
+          newTransaction;
       case Request.Commit commit when isNew(request, commit.id().transaction()) ->
           commit.participants().isEmpty()
-              ? AdmissionClass.REMOTE_TRANSACTION
+              ? newTransaction
               : AdmissionClass.REMOTE_PREPARE;
       default -> null;
     };

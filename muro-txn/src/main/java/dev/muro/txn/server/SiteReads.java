@@ -3,6 +3,9 @@ package dev.muro.txn.server;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
 import dev.muro.common.NodeId;
+import dev.muro.common.resource.Admission;
+import dev.muro.common.resource.AdmissionClass;
+import dev.muro.common.resource.AdmissionQueue;
 import dev.muro.common.resource.Event;
 import dev.muro.net.DirectCalls;
 import dev.muro.replica.GroupRoute;
@@ -88,6 +91,13 @@ final class SiteReads implements DirectReader {
   }
 
   private Bytes answerCall(Bytes message) {
+AdmissionQueue admission = node.getControls().readAdmission();
+Admission.Permit permit = admission.tryAdmit(AdmissionClass.NEIGHBOR_TRANSACTION);
+if (permit == null) {
+// The caller repeats the read as a request, which waits in the queue.
+return Bytes.EMPTY;
+}
+admission.releasePermit(permit);
     SiteRead request = REQUEST_CODEC.decode(message);
     Response.SnapshotRows rows =
         localReads.readOnLoop(request.reads(), request.schemaVersion(), request.timestamp());
