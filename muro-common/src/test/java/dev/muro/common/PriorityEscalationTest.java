@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 
 class PriorityEscalationTest {
   private final PriorityEscalation escalation = new PriorityEscalation();
+private int graceIntervalCount;
 
   @Test
   void onlyProlongedStarvationGivesOrdinaryPriority() {
@@ -26,9 +27,18 @@ class PriorityEscalationTest {
     assertThat(recordIntervals(true, 1)).isEqualTo(Level.BATCH);
   }
 
-  private Level recordIntervals(boolean isStarved, int intervalCount) {
+  @Test
+void starvationWithinTheGracePeriodChangesNothing() {
+graceIntervalCount = 10;
+assertThat(recordIntervals(true, 10)).isEqualTo(Level.IDLE);
+recordIntervals(false, PriorityEscalation.HOLD_INTERVAL_COUNT);
+assertThat(recordIntervals(true, 10)).isEqualTo(Level.IDLE);
+assertThat(recordIntervals(true, 1)).isEqualTo(Level.BATCH);
+}
+
+private Level recordIntervals(boolean isStarved, int intervalCount) {
     for (int i = 0; i < intervalCount; i++) {
-      escalation.recordInterval(isStarved);
+      escalation.recordInterval(isStarved, graceIntervalCount);
     }
     return escalation.getLevel();
   }
