@@ -132,7 +132,12 @@ public final class AllocatorNode {
     PlannerAccess access = planner;
     // Only admitted requests are sampled, but the refused ones need capacity too.
     double demandFactor =
-        Math.clamp(Math.max(environment.controls().admission().getDemandFactor(), environment.controls().readAdmission().getDemandFactor()), 1, MAX_DEMAND_FACTOR);
+        Math.clamp(
+            Math.max(
+                environment.controls().admission().getDemandFactor(),
+                environment.controls().readAdmission().getDemandFactor()),
+            1,
+            MAX_DEMAND_FACTOR);
     List<LedGroup> groups = reporter.listLedGroups();
     sendMessage(
         SiteAgent.findAgent(topology, self, transport),

@@ -28,6 +28,12 @@ class RoundTripTableTest {
 
   private static void assertNearestSite(RoundTripTable table, int expectedIndex) {
     NetworkModel network = table.applyTo(NetworkModel.builder(SITES).build(), SITES);
-    assertThat(SITES.stream().skip(1).min(Comparator.comparingDouble(site -> network.getRoundTripSeconds(SITES.getFirst(), site)))).contains(SITES.get(expectedIndex));
+    assertThat(
+            SITES.stream()
+                .skip(1)
+                .min(
+                    Comparator.comparingDouble(
+                        site -> network.getRoundTripSeconds(SITES.getFirst(), site))))
+        .contains(SITES.get(expectedIndex));
   }
 }

@@ -20,15 +20,21 @@ final class PriorityEscalation {
 
   private int starvedCount;
   private int remainingHoldCount;
-private int toleratedCount;
+  private int toleratedCount;
 
   /** An idle set stays idle for its first {@code graceIntervalCount} starved intervals. */
-void recordInterval(boolean isStarved, int graceIntervalCount) { if (isStarved) {
-if (starvedCount == 0 && toleratedCount < graceIntervalCount) { toleratedCount++; } else {
-starvedCount = Math.min(starvedCount + 1, ORDINARY_INTERVAL_COUNT); }
+  void recordInterval(boolean isStarved, int graceIntervalCount) {
+    if (isStarved) {
+      if (starvedCount == 0 && toleratedCount < graceIntervalCount) {
+        toleratedCount++;
+      } else {
+        starvedCount = Math.min(starvedCount + 1, ORDINARY_INTERVAL_COUNT);
+      }
       remainingHoldCount = HOLD_INTERVAL_COUNT;
     } else if (remainingHoldCount > 0 && --remainingHoldCount == 0) {
-      starvedCount = 0; toleratedCount = 0; }
+      starvedCount = 0;
+      toleratedCount = 0;
+    }
   }
 
   Level getLevel() {

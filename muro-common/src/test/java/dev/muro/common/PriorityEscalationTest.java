@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 
 class PriorityEscalationTest {
   private final PriorityEscalation escalation = new PriorityEscalation();
-private int graceIntervalCount;
+  private int graceIntervalCount;
 
   @Test
   void onlyProlongedStarvationGivesOrdinaryPriority() {
@@ -28,15 +28,15 @@ private int graceIntervalCount;
   }
 
   @Test
-void starvationWithinTheGracePeriodChangesNothing() {
-graceIntervalCount = 10;
-assertThat(recordIntervals(true, 10)).isEqualTo(Level.IDLE);
-recordIntervals(false, PriorityEscalation.HOLD_INTERVAL_COUNT);
-assertThat(recordIntervals(true, 10)).isEqualTo(Level.IDLE);
-assertThat(recordIntervals(true, 1)).isEqualTo(Level.BATCH);
-}
+  void starvationWithinTheGracePeriodChangesNothing() {
+    graceIntervalCount = 10;
+    assertThat(recordIntervals(true, 10)).isEqualTo(Level.IDLE);
+    recordIntervals(false, PriorityEscalation.HOLD_INTERVAL_COUNT);
+    assertThat(recordIntervals(true, 10)).isEqualTo(Level.IDLE);
+    assertThat(recordIntervals(true, 1)).isEqualTo(Level.BATCH);
+  }
 
-private Level recordIntervals(boolean isStarved, int intervalCount) {
+  private Level recordIntervals(boolean isStarved, int intervalCount) {
     for (int i = 0; i < intervalCount; i++) {
       escalation.recordInterval(isStarved, graceIntervalCount);
     }

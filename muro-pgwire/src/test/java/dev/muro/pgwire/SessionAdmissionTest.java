@@ -34,7 +34,7 @@ class SessionAdmissionTest {
       assertThat(execute(running, "INSERT INTO items VALUES (2, 'b'); COMMIT")).isEqualTo(SUCCESS);
 
       assertThat(execute(arriving, "SELECT * FROM items")).isEqualTo(SUCCESS);
-String insert = "INSERT INTO items VALUES (3, 'c')";
+      String insert = "INSERT INTO items VALUES (3, 'c')";
       assertThat(execute(arriving, "SET statement_timeout = 50; " + insert)).isEqualTo("57014");
 
       int waitingCount = queue.getWaitingCount();

@@ -5,7 +5,6 @@ import dev.muro.common.resource.AdmissionQueue;
 import dev.muro.common.resource.Timing;
 import java.time.Duration;
 
-
 /**
  * Measures the queueing delay of the node loop, and drives admission with it. The delay is the
  * lateness of a timer, which includes the time in which the loop does not read its sockets.
@@ -13,8 +12,6 @@ import java.time.Duration;
 final class LoopMonitor {
   private static final long IDLE_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
   private static final long BACKLOG_INTERVAL_NANOS = Duration.ofMillis(5).toNanos();
-
-  
 
   private final Environment environment;
   private final AdmissionQueue admission;
@@ -28,7 +25,9 @@ final class LoopMonitor {
 
   void scheduleProbe() {
     long intervalNanos =
-        admission.getWaitingCount() + readAdmission.getWaitingCount() > 0 ? BACKLOG_INTERVAL_NANOS : IDLE_INTERVAL_NANOS;
+        admission.getWaitingCount() + readAdmission.getWaitingCount() > 0
+            ? BACKLOG_INTERVAL_NANOS
+            : IDLE_INTERVAL_NANOS;
     long dueNanos = environment.clock().getMonotonicNanos() + intervalNanos;
     environment.loop().schedule(intervalNanos, () -> runProbe(dueNanos));
   }
@@ -37,7 +36,7 @@ final class LoopMonitor {
     long delayNanos = environment.clock().getMonotonicNanos() - dueNanos;
     environment.controls().metrics().recordDuration(Timing.NODE_LOOP_DELAY, delayNanos);
     admission.runTick(delayNanos);
-readAdmission.runTick(delayNanos);
+    readAdmission.runTick(delayNanos);
     scheduleProbe();
   }
 }

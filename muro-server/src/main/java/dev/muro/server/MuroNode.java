@@ -7,10 +7,8 @@ import dev.muro.common.Environment;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
-
 import dev.muro.common.resource.MemoryLedger;
 import dev.muro.common.resource.ResourceControls;
-
 import dev.muro.exec.ExecutionLimits;
 import dev.muro.exec.block.BlockLimits;
 import dev.muro.exec.block.ColumnStore;
@@ -164,8 +162,7 @@ public final class MuroNode implements AutoCloseable {
             new FileDisk(directory.getLogDirectory()),
             new SplittableRandom(),
             controls);
-    new LoopMonitor(environment)
-        .scheduleProbe();
+    new LoopMonitor(environment).scheduleProbe();
     Transport transport = new RelayingTransport(environment, topology, sockets);
     DataServices data =
         Futures.await(

@@ -21,11 +21,14 @@ class OverloadedLeaderTest {
 
   private final BankFixture fixture = new BankFixture(1);
   private final KvCluster cluster = fixture.cluster;
-  private final ResourceControls controls = cluster.getSimulation().getNode(FAR_LEADER).getControls();
+  private final ResourceControls controls =
+      cluster.getSimulation().getNode(FAR_LEADER).getControls();
   private boolean overloaded = true;
 
   @Test
-  void lastingBacklogRefusesReadsAndTransfersWithoutAnEffect() { runTick(controls.admission()); runTick(controls.readAdmission());
+  void lastingBacklogRefusesReadsAndTransfersWithoutAnEffect() {
+    runTick(controls.admission());
+    runTick(controls.readAdmission());
     cluster.runFor(Duration.ofSeconds(2));
     assertThat(cluster.awaitSqlState(fixture.bank.readAccount(HOME_NEIGHBOR, FAR_ACCOUNT)))
         .isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
@@ -41,14 +44,17 @@ class OverloadedLeaderTest {
   }
 
   @Test
-void backlogOfWritesDelaysNoRead() {
-runTick(controls.admission());
-cluster.runFor(Duration.ofSeconds(2));
+  void backlogOfWritesDelaysNoRead() {
+    runTick(controls.admission());
+    cluster.runFor(Duration.ofSeconds(2));
 
-assertThat(cluster.measureDuration(fixture.bank.readAccount(HOME_NEIGHBOR, FAR_ACCOUNT))).isLessThan(Duration.ofMillis(100));
-}
+    assertThat(cluster.measureDuration(fixture.bank.readAccount(HOME_NEIGHBOR, FAR_ACCOUNT)))
+        .isLessThan(Duration.ofMillis(100));
+  }
 
-@Test void briefBacklogOnlyDelaysATransfer() { runTick(controls.admission());
+  @Test
+  void briefBacklogOnlyDelaysATransfer() {
+    runTick(controls.admission());
     cluster.runFor(Duration.ofMillis(100));
     CompletableFuture<?> transfer = startTransfer(HOME_ACCOUNT);
     cluster.runFor(Duration.ofMillis(600));

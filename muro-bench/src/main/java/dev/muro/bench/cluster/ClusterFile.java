@@ -139,8 +139,7 @@ public record ClusterFile(
     source.setSocketTimeout((int) socketTimeout.toSeconds());
     source.setPrepareThreshold(1);
     source.setSocketFactory(LoopSocketFactory.class.getName());
-    // With this timeout pgjdbc authenticates on a thread of its own, so a client loop stays free.
-    source.setLoginTimeout(CONNECT_TIMEOUT_SECONDS + (int) socketTimeout.toSeconds());
+
     Connection connection = source.getConnection();
     try {
       connection.setTransactionIsolation(Connection.TRANSACTION_SERIALIZABLE);

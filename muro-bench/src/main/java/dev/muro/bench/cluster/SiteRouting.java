@@ -3,10 +3,10 @@ package dev.muro.bench.cluster;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.concurrent.Semaphore;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -17,14 +17,14 @@ public final class SiteRouting {
   /** The value of {@link #getFailedSiteIndex} while every site is in service. */
   public static final int NO_SITE = -1;
 
-/** A thousand threads that hash a password at once would starve the generator's loops. */
-private static final int MAX_CONCURRENT_CONNECTS = 32;
+  /** The first connections then serve requests while the generator still opens the others. */
+  private static final int MAX_CONCURRENT_CONNECTS = 128;
 
   private final Set<FailoverConnection> connections = ConcurrentHashMap.newKeySet();
   private final Set<ClusterFile.Node> failedNodes = ConcurrentHashMap.newKeySet();
   private volatile int failedSiteIndex = NO_SITE;
   private volatile long lastAnswerNanos;
-private final Semaphore connectPermits = new Semaphore(MAX_CONCURRENT_CONNECTS);
+  private final Semaphore connectPermits = new Semaphore(MAX_CONCURRENT_CONNECTS);
 
   public int getFailedSiteIndex() {
     return failedSiteIndex;
@@ -54,19 +54,19 @@ private final Semaphore connectPermits = new Semaphore(MAX_CONCURRENT_CONNECTS);
   }
 
   /** Runs {@code connect}. While a site is out of service, only a few of them run at once. */
-Connection openConnection(FailoverConnection.SqlCall<Connection> connect) throws SQLException {
-if (failedSiteIndex == NO_SITE) {
-return connect.call();
-}
-connectPermits.acquireUninterruptibly();
-try {
-return connect.call();
-} finally {
-connectPermits.release();
-}
-}
+  Connection openConnection(FailoverConnection.SqlCall<Connection> connect) throws SQLException {
+    if (failedSiteIndex == NO_SITE) {
+      return connect.call();
+    }
+    connectPermits.acquireUninterruptibly();
+    try {
+      return connect.call();
+    } finally {
+      connectPermits.release();
+    }
+  }
 
-boolean isRemoved(int siteIndex, ClusterFile.Node node) {
+  boolean isRemoved(int siteIndex, ClusterFile.Node node) {
     return siteIndex == failedSiteIndex || failedNodes.contains(node);
   }
 

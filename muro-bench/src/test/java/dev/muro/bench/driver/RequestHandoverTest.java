@@ -12,7 +12,8 @@ class RequestHandoverTest {
 
   private final SiteRouting routing = new SiteRouting();
   private final List<Long> sentNanos = new ArrayList<>();
-  private final RequestHandover handover = new RequestHandover(routing, request -> sentNanos.add(request.intendedNanos()));
+  private final RequestHandover handover =
+      new RequestHandover(routing, request -> sentNanos.add(request.intendedNanos()));
 
   @Test
   void sendsEachRequestBetweenTheLastAnswerAndTheReturnOnce() {
@@ -28,7 +29,9 @@ class RequestHandoverTest {
   }
 
   private void addRequests(long... intendedNanos) {
-    var draw = new OperationGenerator.Draw(new Operation.BalanceById(0), OperationClass.HOME_READ, 0, SITE, SITE);
+    var draw =
+        new OperationGenerator.Draw(
+            new Operation.BalanceById(0), OperationClass.HOME_READ, 0, SITE, SITE);
     for (long nanos : intendedNanos) {
       handover.addRequest(new Arrivals.Request(draw, nanos, true));
     }

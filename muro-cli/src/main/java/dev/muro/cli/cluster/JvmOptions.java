@@ -130,8 +130,10 @@ public final class JvmOptions {
       // Collections are seconds apart, so what survives two of them is long-lived.
       options.add("-XX:MaxTenuringThreshold=1");
     }
-    if (memoryMib >= MIN_CONCURRENT_MIB) { options.addAll(EAGER_COMPILATION); }
-options.addAll(overrides);
+    if (memoryMib >= MIN_CONCURRENT_MIB) {
+      options.addAll(EAGER_COMPILATION);
+    }
+    options.addAll(overrides);
     return options;
   }
 

@@ -10,9 +10,9 @@ public enum AdmissionClass {
   /** Another gateway's prepare, for which other groups have already worked and hold locks. */
   REMOTE_PREPARE(3, Duration.ofMillis(400)),
   /** The first request of a transaction from another site. */
-REMOTE_TRANSACTION(1, Duration.ofMillis(400)),
-/** The same from another node of this site, whose overload must not delay the other sites. */
-NEIGHBOR_TRANSACTION(1, Duration.ofMillis(400)),
+  REMOTE_TRANSACTION(1, Duration.ofMillis(400)),
+  /** The same from another node of this site, whose overload must not delay the other sites. */
+  NEIGHBOR_TRANSACTION(1, Duration.ofMillis(400)),
   /** A new transaction of a session on this node. */
   LOCAL_TRANSACTION(1, Duration.ofSeconds(1));
 

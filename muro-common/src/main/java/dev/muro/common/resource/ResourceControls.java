@@ -8,11 +8,16 @@ import java.util.function.LongSupplier;
  * @param admission for transactions that may write
  * @param readAdmission for reads, which must not wait for permits that are held during commits
  */
-public record ResourceControls(Metrics metrics, MemoryLedger memory, AdmissionQueue admission, AdmissionQueue readAdmission) {
-public static ResourceControls create(Metrics metrics, MemoryLedger memory, LongSupplier monotonicNanos) {
-return new ResourceControls(metrics, memory, new AdmissionQueue(monotonicNanos, metrics), new AdmissionQueue(monotonicNanos, metrics));
-}
-
+public record ResourceControls(
+    Metrics metrics, MemoryLedger memory, AdmissionQueue admission, AdmissionQueue readAdmission) {
+  public static ResourceControls create(
+      Metrics metrics, MemoryLedger memory, LongSupplier monotonicNanos) {
+    return new ResourceControls(
+        metrics,
+        memory,
+        new AdmissionQueue(monotonicNanos, metrics),
+        new AdmissionQueue(monotonicNanos, metrics));
+  }
 
   /** Returns controls that record nothing and refuse nothing. */
   public static ResourceControls createUnlimited() {

@@ -78,18 +78,19 @@ class AdmissionQueueTest {
   }
 
   @Test
-void otherSitesOvertakeTheBacklogOfANeighbor() {
-type = AdmissionClass.NEIGHBOR_TRANSACTION;
-offerLoad(2 * CAPACITY_PER_MILLISECOND, 600);
-assertThat(queue.getWaitingCount()).isGreaterThan(1000);
+  void otherSitesOvertakeTheBacklogOfANeighbor() {
+    type = AdmissionClass.NEIGHBOR_TRANSACTION;
+    offerLoad(2 * CAPACITY_PER_MILLISECOND, 600);
+    assertThat(queue.getWaitingCount()).isGreaterThan(1000);
 
-var decision = queue.enqueueRequest(AdmissionClass.REMOTE_TRANSACTION);
-offerLoad(2 * CAPACITY_PER_MILLISECOND, 50);
+    var decision = queue.enqueueRequest(AdmissionClass.REMOTE_TRANSACTION);
+    offerLoad(2 * CAPACITY_PER_MILLISECOND, 50);
 
-assertThat(decision.getNow(Admission.Refusal.POSTPONED)).isInstanceOf(Admission.Permit.class);
-}
+    assertThat(decision.getNow(Admission.Refusal.POSTPONED)).isInstanceOf(Admission.Permit.class);
+  }
 
-@Test void requestsThatWaitElsewhereDoNotExhaustThePermits() {
+  @Test
+  void requestsThatWaitElsewhereDoNotExhaustThePermits() {
     roundTripMillis = 5000;
     offerLoad(CAPACITY_PER_MILLISECOND - 1, 10_000);
     assertThat(refusedCount).isZero();

@@ -20,17 +20,18 @@ final class SessionAdmission {
           "this node is overloaded and did not start the transaction; retry after a delay");
 
   private final ResourceControls controls;
-private boolean isReadPermit;
+  private boolean isReadPermit;
   private Admission.@Nullable Permit permit;
 
-  SessionAdmission(ResourceControls controls) { this.controls = controls;
+  SessionAdmission(ResourceControls controls) {
+    this.controls = controls;
   }
 
   /** Blocks until the transaction has a permit, or fails with 53000. */
-void acquirePermit(boolean isReadOnly, Cancellation cancellation) {
+  void acquirePermit(boolean isReadOnly, Cancellation cancellation) {
 
-isReadPermit = permit == null ? isReadOnly : isReadPermit;
-AdmissionQueue queue = getQueue();
+    isReadPermit = permit == null ? isReadOnly : isReadPermit;
+    AdmissionQueue queue = getQueue();
     if (permit == null) {
       permit = queue.tryAdmit(AdmissionClass.LOCAL_TRANSACTION);
     }
@@ -50,7 +51,12 @@ AdmissionQueue queue = getQueue();
   /** Idempotent. */
   void releasePermit() {
     if (permit != null) {
-      getQueue().releasePermit(permit); permit = null; } }
+      getQueue().releasePermit(permit);
+      permit = null;
+    }
+  }
 
-private AdmissionQueue getQueue() { return isReadPermit ? controls.readAdmission() : controls.admission(); }
+  private AdmissionQueue getQueue() {
+    return isReadPermit ? controls.readAdmission() : controls.admission();
+  }
 }

@@ -136,7 +136,7 @@ final class TransactionController {
   void awaitAdmission(PreparedStatement prepared, Cancellation cancellation) {
     if (prepared.needsAdmission()) {
       boolean mayWriteLater = state.status() != SessionState.Status.NO_BLOCK && !state.readOnly();
-admission.acquirePermit(prepared.isReadOnly() && !mayWriteLater, cancellation);
+      admission.acquirePermit(prepared.isReadOnly() && !mayWriteLater, cancellation);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.muro.server.status;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.muro.common.resource.AdmissionQueue;
 import dev.muro.common.resource.Event;
 import dev.muro.common.resource.MemoryUse;
 import dev.muro.common.resource.Metrics;
@@ -22,7 +23,6 @@ import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import dev.muro.common.resource.AdmissionQueue;
 import java.util.stream.DoubleStream;
 
 /** The histograms and counters of a node and its JVM since the start. */
@@ -83,12 +83,16 @@ public final class PrometheusMetrics implements Metrics, AutoCloseable {
     }
 
     registerAdmissionGauges("writes", controls.admission());
-registerAdmissionGauges("reads", controls.readAdmission());
-}
+    registerAdmissionGauges("reads", controls.readAdmission());
+  }
 
-private void registerAdmissionGauges(String name, AdmissionQueue queue) {
-Gauge.builder("muro.admission.waiting", queue::getWaitingCount).tag("queue", name).register(registry);
-Gauge.builder("muro.admission.limit", queue::getConcurrencyLimit).tag("queue", name).register(registry);
+  private void registerAdmissionGauges(String name, AdmissionQueue queue) {
+    Gauge.builder("muro.admission.waiting", queue::getWaitingCount)
+        .tag("queue", name)
+        .register(registry);
+    Gauge.builder("muro.admission.limit", queue::getConcurrencyLimit)
+        .tag("queue", name)
+        .register(registry);
   }
 
   /** Returns all values in Prometheus' text format. */

@@ -17,25 +17,27 @@ import org.jspecify.annotations.Nullable;
 public final class LeaderAdmission {
   private final NodeServices node;
   private final TxnServer server;
-  
 
   public LeaderAdmission(NodeServices node, TxnServer server) {
     this.node = node;
     this.server = server;
-    
   }
 
-  /** Serves or refuses {@code request} of {@code source}, and passes one answer to {@code reply}. */
+  /**
+   * Serves or refuses {@code request} of {@code source}, and passes one answer to {@code reply}.
+   */
   public void handleRequest(NodeId source, Request.ToGroup request, Consumer<Response> reply) {
     AdmissionClass type =
-        request.group().equals(GroupDescriptor.SYSTEM_GROUP) ? null : classifyRequest(source, request);
+        request.group().equals(GroupDescriptor.SYSTEM_GROUP)
+            ? null
+            : classifyRequest(source, request);
     if (type == null) {
       server.handleRequest(request, reply);
       return;
     }
     long arrivalNanos = node.getMonotonicNanos();
     AdmissionQueue queue = chooseQueue(request);
-Admission.Permit permit = queue.tryAdmit(type);
+    Admission.Permit permit = queue.tryAdmit(type);
     if (permit != null) {
       applyDecision(permit, request, arrivalNanos, reply);
     } else {
@@ -68,23 +70,23 @@ Admission.Permit permit = queue.tryAdmit(type);
   }
 
   private AdmissionQueue chooseQueue(Request.ToGroup request) {
-return request instanceof Request.SnapshotRead ? node.getControls().readAdmission() : node.getControls().admission();
-}
+    return request instanceof Request.SnapshotRead
+        ? node.getControls().readAdmission()
+        : node.getControls().admission();
+  }
 
-/** Returns null for a request that continues or ends work, and so never waits. */
+  /** Returns null for a request that continues or ends work, and so never waits. */
   private @Nullable AdmissionClass classifyRequest(NodeId source, Request.ToGroup request) {
-AdmissionClass newTransaction = node.isInSameSite(source) ? AdmissionClass.NEIGHBOR_TRANSACTION : AdmissionClass.REMOTE_TRANSACTION;
+    AdmissionClass newTransaction =
+        node.isInSameSite(source)
+            ? AdmissionClass.NEIGHBOR_TRANSACTION
+            : AdmissionClass.REMOTE_TRANSACTION;
     return switch (request) {
-      case Request.SnapshotRead read when read.mode() == SnapshotMode.PICK ->
-          newTransaction;
-      case Request.LockedRead read when isNew(request, read.contender().id()) ->
-          newTransaction;
-      case Request.LockPart lock when isNew(request, lock.contender().id()) ->
-          newTransaction;
+      case Request.SnapshotRead read when read.mode() == SnapshotMode.PICK -> newTransaction;
+      case Request.LockedRead read when isNew(request, read.contender().id()) -> newTransaction;
+      case Request.LockPart lock when isNew(request, lock.contender().id()) -> newTransaction;
       case Request.Commit commit when isNew(request, commit.id().transaction()) ->
-          commit.participants().isEmpty()
-              ? newTransaction
-              : AdmissionClass.REMOTE_PREPARE;
+          commit.participants().isEmpty() ? newTransaction : AdmissionClass.REMOTE_PREPARE;
       default -> null;
     };
   }

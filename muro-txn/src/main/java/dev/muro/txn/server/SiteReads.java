@@ -91,13 +91,13 @@ final class SiteReads implements DirectReader {
   }
 
   private Bytes answerCall(Bytes message) {
-AdmissionQueue admission = node.getControls().readAdmission();
-Admission.Permit permit = admission.tryAdmit(AdmissionClass.NEIGHBOR_TRANSACTION);
-if (permit == null) {
-// The caller repeats the read as a request, which waits in the queue.
-return Bytes.EMPTY;
-}
-admission.releasePermit(permit);
+    AdmissionQueue admission = node.getControls().readAdmission();
+    Admission.Permit permit = admission.tryAdmit(AdmissionClass.NEIGHBOR_TRANSACTION);
+    if (permit == null) {
+      // The caller repeats the read as a request, which waits in the queue.
+      return Bytes.EMPTY;
+    }
+    admission.releasePermit(permit);
     SiteRead request = REQUEST_CODEC.decode(message);
     Response.SnapshotRows rows =
         localReads.readOnLoop(request.reads(), request.schemaVersion(), request.timestamp());
