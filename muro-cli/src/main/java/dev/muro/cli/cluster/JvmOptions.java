@@ -45,6 +45,16 @@ public final class JvmOptions {
   /** Under a backlog G1 would shrink the young generation and collect many times a second. */
   private static final List<String> SMALL_HEAP_COLLECTOR = List.of("-XX:+UseG1GC", "-Xmn220m");
 
+  /**
+   * Compiles the tellers' paths at a quiet site's rate, with the branches that only a peak takes. A
+   * site that takes over a peak has no CPU left for that. See journal/failover-at-the-peak.md.
+   */
+  private static final List<String> EAGER_COMPILATION =
+      List.of(
+          "-XX:CompileThresholdScaling=0.05",
+          "-XX:PerMethodTrapLimit=0",
+          "-XX:PerBytecodeTrapLimit=0");
+
   /** On a small machine, each process's optimizing compiler would take a core for minutes. */
   private static final String QUICK_COMPILER_ONLY = "-XX:TieredStopAtLevel=1";
 
