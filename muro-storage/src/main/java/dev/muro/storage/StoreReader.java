@@ -1,5 +1,7 @@
 package dev.muro.storage;
 
+import java.util.List;
+import java.util.ArrayList;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 public interface StoreReader {
   /** Returns the value of {@code key}, or null if the key is absent. */
   @Nullable Bytes get(Bytes key);
+
+/** Returns the value of each of {@code keys}. A view shares the work per file among them. */
+default List<@Nullable Bytes> getAll(List<Bytes> keys) { List<@Nullable Bytes> values = new ArrayList<>(keys.size()); keys.forEach(key -> values.add(get(key))); return values; }
 
   /**
    * Opens an iterator that is positioned before the first entry of {@code range}. Only that of a

@@ -1,5 +1,7 @@
 package dev.muro.txn.server;
 
+import java.util.Arrays;
+import java.util.stream.IntStream;
 import dev.muro.common.Bytes;
 import dev.muro.storage.StoreReader;
 import dev.muro.storage.StoreView;
@@ -55,12 +57,9 @@ record InsertCheck(PackedWrites writes, @Nullable Bytes presentKey) {
       absent.set(index, gapEnd);
       // Scattered keys have short gaps, so seeks become rarer while they do not pay.
       lookupCount = gapEnd - index >= LOOKUPS_PER_SEEK ? 1 : Math.min(run.size(), 4 * lookupCount);
-      for (index = gapEnd; index < Math.min(run.size(), gapEnd + lookupCount); index++) {
-        if (run.isInsert(index)
-            && Mvcc.get(store, run.getKey(index), Mvcc.MAX_TIMESTAMP).value() == null) {
-          absent.set(index);
-        }
-      }
+      index = Math.min(run.size(), gapEnd + lookupCount);
+int[] insertIndexes = IntStream.range(gapEnd, index).filter(run::isInsert).toArray();
+Mvcc.findAbsentIndexes(store, Arrays.stream(insertIndexes).mapToObj(run::getKey).toList()).stream().forEach(found -> absent.set(insertIndexes[found]));
     }
     return absent;
   }
