@@ -33,6 +33,11 @@ public final class RelayingTransport implements Transport {
   /** After that, all peers without a route share about this many probes per round. */
   private static final int SHARED_PROBES_PER_ROUND = 8;
 
+  /** A peer that no relay has reached for 30 s is probably down, and is probed every 2 s. */
+  private static final int LONG_OUTAGE_ROUND_COUNT = 120;
+
+  private static final int LONG_OUTAGE_INTERVAL_ROUNDS = 8;
+
   private static final int MAX_RELAYED_BYTES = MAX_MESSAGE_BYTES - 64;
 
   /** A message from {@code source} to {@code destination}, on either leg of its route. */
@@ -128,9 +133,14 @@ public final class RelayingTransport implements Transport {
     List<NodeId> relays = neighbors.stream().filter(node -> !unreachable.contains(node)).toList();
     long nowNanos = environment.clock().getMonotonicNanos();
     routes.values().removeIf(route -> nowNanos - route.answeredAtNanos() > ROUTE_TIMEOUT_NANOS);
-    int intervalRounds = Math.ceilDiv(unreachable.size() - routes.size(), SHARED_PROBES_PER_ROUND);
+    int sharedIntervalRounds =
+        Math.ceilDiv(unreachable.size() - routes.size(), SHARED_PROBES_PER_ROUND);
     for (NodeId peer : unreachable) {
       long roundCount = outageRoundCounts.merge(peer, 1L, Long::sum);
+      long intervalRounds =
+          Math.max(
+              sharedIntervalRounds,
+              roundCount < LONG_OUTAGE_ROUND_COUNT ? 1 : LONG_OUTAGE_INTERVAL_ROUNDS);
       Route route = routes.get(peer);
       if (route != null) {
         sendThrough(route.relay(), peer, TrafficClass.CONTROL, new Probe());

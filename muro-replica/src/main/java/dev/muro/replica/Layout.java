@@ -3,6 +3,7 @@ package dev.muro.replica;
 import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
 import dev.muro.common.Invariants;
+import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,9 @@ public final class Layout {
   private final Map<GroupId, GroupId> successorIds;
 
   private final SpanIndex spans;
+
+  /** Computed at its first use. */
+  private volatile @Nullable Set<NodeId> voters;
 
   /** Creates a layout of {@code routes}, whose spans must be disjoint. */
   public Layout(long version, Collection<GroupRoute> routes) {
@@ -124,6 +129,19 @@ public final class Layout {
   /** Returns all groups, ordered by identifier. */
   public List<GroupRoute> getRoutes() {
     return Collections.unmodifiableList(routes);
+  }
+
+  /** Returns the nodes that are a voter of any group, in no particular order. */
+  public Set<NodeId> getVoters() {
+    Set<NodeId> nodes = voters;
+    if (nodes == null) {
+      nodes =
+          routes.stream()
+              .flatMap(route -> route.descriptor().voters().stream())
+              .collect(Collectors.toUnmodifiableSet());
+      voters = nodes;
+    }
+    return nodes;
   }
 
   /** Returns the spans of all groups, in key order. */

@@ -4,11 +4,14 @@ import static dev.muro.sim.KvCluster.getNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.net.Service;
 import dev.muro.sim.bank.BankKeys;
 import dev.muro.txn.api.KvClient;
+import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
+import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.WorkloadObserver;
 import java.time.Duration;
 import java.util.List;
@@ -25,6 +28,53 @@ class MessageCountTest {
 
     assertThat(messageCount).isPositive();
     assertThat(countInsertMessages(41)).isEqualTo(messageCount);
+  }
+
+  @Test
+  void freshSnapshotAsksASiteOfManyGroupsOnceAndSeesEveryCommit() {
+    KvCluster cluster = new KvCluster(1);
+    NodeId gateway = getNode(4, 0);
+    NodeId delegate = getNode(1, 0);
+    NodeId leader = getNode(1, 1);
+    int groupCount = 12;
+    for (int account = 0; account < groupCount; account++) {
+      cluster.placeSpan(
+          BankKeys.getAccountSpan(account, account + 1),
+          List.of(leader, getNode(0, 0), getNode(2, 0)));
+    }
+    cluster.runFor(Duration.ofSeconds(1));
+    AtomicLong directRequestCount = new AtomicLong();
+
+    for (int account = 0; account < groupCount; account++) {
+      // In every other round the delegate gets no answers, and the gateway must ask the leader.
+      boolean isDelegateCutOff = account % 2 == 1;
+      cluster
+          .getNetwork()
+          .setMessageFilter(
+              (source, destination, service, _) -> {
+                if (service == Service.TXN
+                    && source.equals(gateway)
+                    && destination.equals(leader)) {
+                  directRequestCount.incrementAndGet();
+                }
+                return isDelegateCutOff && source.equals(leader) && destination.equals(delegate);
+              });
+      Bytes key = BankKeys.encodeAccountKey(account);
+      cluster.commitValue(leader, key, account);
+      directRequestCount.set(0);
+      try (KvSnapshot snapshot =
+          cluster.await(
+              cluster
+                  .getClient(gateway)
+                  .beginFixedSnapshot(
+                      KvClient.ANY_SCHEMA_VERSION,
+                      List.of(BankKeys.getAccountSpan(0, groupCount))))) {
+        assertThat(directRequestCount.get() >= groupCount).isEqualTo(isDelegateCutOff);
+        assertThat(
+                cluster.await(snapshot.read(List.of(new ReadRequest.Get(key)))).getFirst().rows())
+            .hasSize(1);
+      }
+    }
   }
 
   /** Counts the transaction messages that name the inserted row or its entry in another group. */

@@ -1,9 +1,9 @@
 package dev.muro.storage;
 
-import java.util.List;
-import java.util.ArrayList;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads raw store keys, which {@link StoreKeys} builds. User data is read through {@code Mvcc}. */
@@ -11,8 +11,12 @@ public interface StoreReader {
   /** Returns the value of {@code key}, or null if the key is absent. */
   @Nullable Bytes get(Bytes key);
 
-/** Returns the value of each of {@code keys}. A view shares the work per file among them. */
-default List<@Nullable Bytes> getAll(List<Bytes> keys) { List<@Nullable Bytes> values = new ArrayList<>(keys.size()); keys.forEach(key -> values.add(get(key))); return values; }
+  /** Returns the value of each of {@code keys}. A view shares the work per file among them. */
+  default List<@Nullable Bytes> getAll(List<Bytes> keys) {
+    List<@Nullable Bytes> values = new ArrayList<>(keys.size());
+    keys.forEach(key -> values.add(get(key)));
+    return values;
+  }
 
   /**
    * Opens an iterator that is positioned before the first entry of {@code range}. Only that of a

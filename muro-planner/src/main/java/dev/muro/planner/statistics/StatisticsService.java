@@ -42,6 +42,9 @@ public final class StatisticsService implements StatisticsSource {
   /** After this many unresponsive relays, a node polls the coordinator itself. */
   private static final int MAX_RELAY_ATTEMPTS = 3;
 
+  /** A collection asks every group for sizes, so with more groups some rounds have none. */
+  private static final int GROUPS_PER_ROUND = 500;
+
   private record PricedLoad(CostModel base, LoadTable load, CostModel measured) {}
 
   private final Environment environment;
@@ -60,6 +63,7 @@ public final class StatisticsService implements StatisticsSource {
   private volatile LoadTable load = LoadTable.EMPTY;
   private volatile @Nullable PricedLoad pricedLoad;
   private volatile boolean isRelay;
+  private long roundCount;
 
   /**
    * Starts answering other nodes. A request that reads rows blocks a thread of {@code executor}.
@@ -152,7 +156,8 @@ public final class StatisticsService implements StatisticsSource {
     if (isRelay) {
       prober.probeNextLink(topology.getSites().indexOf(topology.getSiteOf(self)));
     }
-    if (self.equals(coordinator)) {
+    int intervalRounds = Math.ceilDiv(layouts.get().getRoutes().size(), GROUPS_PER_ROUND);
+    if (self.equals(coordinator) && roundCount++ % intervalRounds == 0) {
       collector.collectStatistics(catalogs.get(), List.of());
     }
   }

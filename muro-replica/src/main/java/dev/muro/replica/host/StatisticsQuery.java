@@ -29,6 +29,8 @@ final class StatisticsQuery {
   /** Bounds the work and the message size of one request. */
   private static final int MAX_SAMPLE_COUNT = 10_000;
 
+  private static final long CALL_INTERVAL_NANOS = 1_000_000;
+
   private record Part(int spanIndex, Span span) {}
 
   private final NodeContext context;
@@ -62,8 +64,9 @@ final class StatisticsQuery {
     partsByGroup.forEach(
         (groupId, parts) ->
             calls.add(
-                caller
-                    .call(new EstimateSizes(groupId, parts.stream().map(Part::span).toList()))
+                callInTurn(
+                        calls.size(),
+                        new EstimateSizes(groupId, parts.stream().map(Part::span).toList()))
                     .thenAccept(
                         outcome -> {
                           List<Long> partSizes = ((Sizes) outcome).sizesBytes();
@@ -98,13 +101,22 @@ final class StatisticsQuery {
       assignedCount += share;
       if (share > 0) {
         calls.add(
-            caller
-                .call(new SampleKeys(segment.route().getGroupId(), segment.span(), share))
+            callInTurn(
+                    calls.size(),
+                    new SampleKeys(segment.route().getGroupId(), segment.span(), share))
                 .thenApply(outcome -> ((Keys) outcome).keys()));
       }
     }
     return Futures.collectAll(calls)
         .thenApply(samples -> samples.stream().flatMap(List::stream).toList());
+  }
+
+  /** Spaces the calls of one query, whose system calls would otherwise make one long loop turn. */
+  private CompletableFuture<AdminProtocol.Outcome> callInTurn(
+      int callIndex, AdminProtocol.Request request) {
+    CompletableFuture<AdminProtocol.Request> dueRequest = new CompletableFuture<>();
+    context.schedule(callIndex * CALL_INTERVAL_NANOS, () -> dueRequest.complete(request));
+    return dueRequest.thenCompose(caller::call);
   }
 
   private <T> CompletableFuture<T> retryAfterSplit(

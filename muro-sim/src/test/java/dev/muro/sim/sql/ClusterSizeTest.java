@@ -28,8 +28,8 @@ class ClusterSizeTest {
   private static final int SITE_COUNT = Integer.getInteger("muro.siteCount", 13);
   private static final int NODES_PER_SITE = Integer.getInteger("muro.nodesPerSite", 12);
   private static final int GROUP_COUNT = Integer.getInteger("muro.groupCount", 52);
-  private static final int NODE_COUNT = SITE_COUNT * NODES_PER_SITE;
-  private static final int DEAD_NODE_COUNT = 3;
+  private static final int CLUSTER_SIZE = SITE_COUNT * NODES_PER_SITE;
+  private static final int FAILURE_COUNT = 3;
   private static final double SLOWEST_LINK_BYTES_PER_SECOND = 100e6 / 8;
 
   private final ClusterTopology topology =
@@ -43,7 +43,7 @@ class ClusterSizeTest {
     cluster.getSimulation().runFor(Duration.ofSeconds(1));
     // Each is a leader, and no two share a group.
     List<NodeId> deadNodes =
-        IntStream.rangeClosed(1, DEAD_NODE_COUNT)
+        IntStream.rangeClosed(1, FAILURE_COUNT)
             .mapToObj(index -> listVoters(3 * index * GROUP_COUNT / SITE_COUNT + 3).getFirst())
             .toList();
     cluster.setDisabledNodes(deadNodes);
@@ -112,7 +112,7 @@ class ClusterSizeTest {
 
   private List<NodeId> listVoters(int rowId) {
     return IntStream.range(0, 3)
-        .map(copy -> (rowId * NODE_COUNT / GROUP_COUNT + copy * NODES_PER_SITE) % NODE_COUNT)
+        .map(copy -> (rowId * CLUSTER_SIZE / GROUP_COUNT + copy * NODES_PER_SITE) % CLUSTER_SIZE)
         .mapToObj(topology.getNodeIds()::get)
         .toList();
   }

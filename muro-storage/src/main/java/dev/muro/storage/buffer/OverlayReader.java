@@ -28,17 +28,23 @@ final class OverlayReader implements StoreReader {
   }
 
   @Override
-  public @Nullable Bytes get(Bytes key) { return findValue(key, null, 0); }
+  public @Nullable Bytes get(Bytes key) {
+    return findValue(key, null, 0);
+  }
 
-@Override
-public List<@Nullable Bytes> getAll(List<Bytes> keys) {
-List<@Nullable Bytes> baseValues = base.getAll(keys);
-List<@Nullable Bytes> values = new ArrayList<>(keys.size());
-keys.forEach(key -> values.add(findValue(key, baseValues, values.size())));
-return values; }
+  @Override
+  public List<@Nullable Bytes> getAll(List<Bytes> keys) {
+    List<@Nullable Bytes> baseValues = base.getAll(keys);
+    List<@Nullable Bytes> values = new ArrayList<>(keys.size());
+    keys.forEach(key -> values.add(findValue(key, baseValues, values.size())));
+    return values;
+  }
 
-/** Takes the base's value from {@code baseValues} at {@code keyIndex}, unless that list is null. */
-private @Nullable Bytes findValue(Bytes key, @Nullable List<@Nullable Bytes> baseValues, int keyIndex) {
+  /**
+   * Takes the base's value from {@code baseValues} at {@code keyIndex}, unless that list is null.
+   */
+  private @Nullable Bytes findValue(
+      Bytes key, @Nullable List<@Nullable Bytes> baseValues, int keyIndex) {
     int hashCode = segments.isEmpty() ? 0 : key.hashCode();
     for (int segmentIndex = segments.size() - 1; segmentIndex >= 0; segmentIndex--) {
       Segment segment = segments.get(segmentIndex);

@@ -131,10 +131,13 @@ public final class WriteBehindBuffer implements StoreReader, AutoCloseable {
 
       @Override
       public @Nullable Bytes get(Bytes key) {
-        return getReader().get(key); }
+        return getReader().get(key);
+      }
 
-@Override
-public List<@Nullable Bytes> getAll(List<Bytes> keys) { return getReader().getAll(keys); }
+      @Override
+      public List<@Nullable Bytes> getAll(List<Bytes> keys) {
+        return getReader().getAll(keys);
+      }
 
       @Override
       public StoreIterator openIterator(Span range, Direction direction) {

@@ -1,6 +1,5 @@
 package dev.muro.storage.mvcc;
 
-import java.util.BitSet;
 import dev.muro.common.Bytes;
 import dev.muro.common.Invariants;
 import dev.muro.common.Span;
@@ -9,6 +8,7 @@ import dev.muro.storage.StoreIterator;
 import dev.muro.storage.StoreReader;
 import dev.muro.storage.WriteBatch;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -42,16 +42,21 @@ public final class Mvcc {
   }
 
   /** Returns the indexes of those {@code keys} whose newest version is none or a deletion. */
-public static BitSet findAbsentIndexes(StoreReader reader, List<Bytes> keys) {
-List<@Nullable Bytes> versions = reader.getAll(keys.stream().map(VersionCodec::encodeNewestKey).toList());
-BitSet absentIndexes = new BitSet(keys.size());
-for (int index = 0; index < keys.size(); index++) {
-Bytes newest = versions.get(index);
-absentIndexes.set(index, newest == null || resolveValue(reader, keys.get(index), newest, MAX_TIMESTAMP) == null); }
-return absentIndexes; }
+  public static BitSet findAbsentIndexes(StoreReader reader, List<Bytes> keys) {
+    List<@Nullable Bytes> versions =
+        reader.getAll(keys.stream().map(VersionCodec::encodeNewestKey).toList());
+    BitSet absentIndexes = new BitSet(keys.size());
+    for (int index = 0; index < keys.size(); index++) {
+      Bytes newest = versions.get(index);
+      absentIndexes.set(
+          index,
+          newest == null || resolveValue(reader, keys.get(index), newest, MAX_TIMESTAMP) == null);
+    }
+    return absentIndexes;
+  }
 
-/**
- * Reads {@code span} at {@code timestamp}, inclusive. It stops after {@code maxRows} rows or
+  /**
+   * Reads {@code span} at {@code timestamp}, inclusive. It stops after {@code maxRows} rows or
    * after the key that reaches {@code maxBytes}. Keys that are invisible at {@code timestamp} count
    * toward {@code maxBytes}, so that limit bounds the work. Both limits must be positive.
    */

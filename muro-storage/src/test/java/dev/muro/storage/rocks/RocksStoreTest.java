@@ -119,20 +119,24 @@ final class RocksStoreTest extends StoreContract {
   }
 
   @Test
-void batchedLookupSeesFlushedAndBufferedKeysOfItsView() {
-Store store = closeAfterTest(openStore("store"));
-putKeys(store, "a", "c");
-store.flush();
-putKeys(store, "d");
-try (StoreView view = store.openView()) {
-putKeys(store, "b");
-List<Bytes> keys = List.of(encode("d"), encode("b"), encode("a"));
+  void batchedLookupSeesFlushedAndBufferedKeysOfItsView() {
+    Store store = closeAfterTest(openStore("store"));
+    putKeys(store, "a", "c");
+    store.flush();
+    putKeys(store, "d");
+    try (StoreView view = store.openView()) {
+      putKeys(store, "b");
+      List<Bytes> keys = List.of(encode("d"), encode("b"), encode("a"));
 
-assertThat(view.getAll(keys)).containsExactly(store.get(encode("d")), null, store.get(encode("a"))).containsOnlyOnce((Bytes) null);
-assertThat(view.getAll(List.of())).isEmpty(); } }
+      assertThat(view.getAll(keys))
+          .containsExactly(store.get(encode("d")), null, store.get(encode("a")))
+          .containsOnlyOnce((Bytes) null);
+      assertThat(view.getAll(List.of())).isEmpty();
+    }
+  }
 
-@Test
-void openViewKeepsClosedStoreReadable() {
+  @Test
+  void openViewKeepsClosedStoreReadable() {
     Store store = openStore("store");
     putKeys(store, "a");
     StoreView view = store.openView();

@@ -73,6 +73,12 @@ public final class Gateway implements KvClient {
         probe.transactions().stream().filter(context.registry()::isRunning).toList());
   }
 
+  /** Serves {@code request} for another gateway. Confined to the node loop. */
+  public CompletableFuture<Response> collectTimestamps(Request.CollectFreshTimestamps request) {
+    return new SnapshotOpener(context.withDeadline(new StatementDeadline()))
+        .collectTimestamps(request);
+  }
+
   /** Runs the periodic work. Confined to the node loop. */
   public void runTick() {
     context.registry().runTick();

@@ -8,6 +8,7 @@ import dev.muro.common.Span;
 import dev.muro.net.TrafficClass;
 import dev.muro.replica.GroupRoute;
 import dev.muro.replica.Layout;
+import dev.muro.txn.api.KvClient;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
@@ -44,6 +45,24 @@ final class SnapshotOpener {
   /** Takes the highest of the leaders' fresh timestamps. */
   CompletableFuture<FixedSnapshot> openFresh(long schemaVersion, List<Span> spans) {
     List<Long> timestamps = new ArrayList<>();
+    return new SiteTimestamps(node, timestamps::add)
+        .confirmSpans(spans)
+        .thenCompose(remainingSpans -> askLeaders(schemaVersion, remainingSpans, timestamps));
+  }
+
+  /** Answers {@code request} with a timestamp only if every group has confirmed it. */
+  CompletableFuture<Response> collectTimestamps(Request.CollectFreshTimestamps request) {
+    return askLeaders(KvClient.ANY_SCHEMA_VERSION, request.spans(), new ArrayList<>())
+        .thenApply(
+            snapshot ->
+                snapshot.isComplete()
+                    ? new Response.FreshTimestamp(snapshot.getTimestamp(), List.of(), List.of())
+                    : new Response.Unavailable());
+  }
+
+  /** Adds the fresh timestamps of {@code spans} to {@code timestamps}, and takes the highest. */
+  private CompletableFuture<FixedSnapshot> askLeaders(
+      long schemaVersion, List<Span> spans, List<Long> timestamps) {
     Map<GroupId, List<KeyRange>> stuckRanges = new LinkedHashMap<>();
     List<FixedSnapshot.UnconfirmedSpans> unconfirmed = new ArrayList<>();
     return gateway

@@ -164,6 +164,11 @@ public sealed interface Request {
   /** A leader asks a gateway which of {@code transactions} it is still running. */
   record ProbeTransactions(List<TransactionId> transactions) implements Request {}
 
+  /**
+   * Asks any node for the highest answer to {@link GetFreshTimestamp} over all of {@code spans}.
+   */
+  record CollectFreshTimestamps(List<Span> spans) implements Request {}
+
   /** Asks for the node's wall clock. */
   record GetWallTime() implements Request {}
 

@@ -406,7 +406,7 @@ public final class GroupCaller {
       return new RetryPolicy.ClusterState(
           failureCount > 0 && route != null && !hasReachableMajority(route),
           outages.wasJustRefused(group),
-          !node.reachesAllNodes(),
+          !node.reachesAllVoters(),
           outages.getOutageNanos(group),
           outages.findLongestOutageNanos());
     }

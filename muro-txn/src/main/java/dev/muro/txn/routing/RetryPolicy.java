@@ -57,12 +57,12 @@ final class RetryPolicy {
   record ClusterState(
       boolean majorityUnreachable,
       boolean justRefused,
-      boolean anyNodeUnreachable,
+      boolean anyVoterUnreachable,
       long groupOutageNanos,
       long longestOutageNanos) {
     /** Otherwise an old prepare waits for a lock or a planned change, which is no stall. */
     boolean isDegraded() {
-      return anyNodeUnreachable || longestOutageNanos >= FAILOVER_NANOS;
+      return anyVoterUnreachable || longestOutageNanos >= FAILOVER_NANOS;
     }
   }
 
@@ -82,7 +82,7 @@ final class RetryPolicy {
         && statement.ageNanos() - call.stalledNanos() < PROMISED_NANOS
         && statement.stalledNanos() > call.stalledNanos()
         && call.stalledNanos() < Timeouts.UNAVAILABLE_NANOS
-        && !cluster.anyNodeUnreachable()) {
+        && !cluster.anyVoterUnreachable()) {
       return Decision.RETRY;
     }
     boolean isDegraded = cluster.isDegraded();

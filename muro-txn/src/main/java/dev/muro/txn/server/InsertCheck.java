@@ -1,13 +1,13 @@
 package dev.muro.txn.server;
 
-import java.util.Arrays;
-import java.util.stream.IntStream;
 import dev.muro.common.Bytes;
 import dev.muro.storage.StoreReader;
 import dev.muro.storage.StoreView;
 import dev.muro.storage.mvcc.Mvcc;
 import dev.muro.txn.protocol.PackedWrites;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,8 +58,10 @@ record InsertCheck(PackedWrites writes, @Nullable Bytes presentKey) {
       // Scattered keys have short gaps, so seeks become rarer while they do not pay.
       lookupCount = gapEnd - index >= LOOKUPS_PER_SEEK ? 1 : Math.min(run.size(), 4 * lookupCount);
       index = Math.min(run.size(), gapEnd + lookupCount);
-int[] insertIndexes = IntStream.range(gapEnd, index).filter(run::isInsert).toArray();
-Mvcc.findAbsentIndexes(store, Arrays.stream(insertIndexes).mapToObj(run::getKey).toList()).stream().forEach(found -> absent.set(insertIndexes[found]));
+      int[] insertIndexes = IntStream.range(gapEnd, index).filter(run::isInsert).toArray();
+      Mvcc.findAbsentIndexes(store, Arrays.stream(insertIndexes).mapToObj(run::getKey).toList())
+          .stream()
+          .forEach(found -> absent.set(insertIndexes[found]));
     }
     return absent;
   }
