@@ -78,7 +78,7 @@ final class AccessPlanner {
         .toList();
   }
 
-  private static IndexMatch matchIndex(
+  private IndexMatch matchIndex(
       Relation.Table table,
       IndexDescriptor index,
       List<Expression> conjuncts,
@@ -94,7 +94,9 @@ final class AccessPlanner {
         conditions.addFirst(rowBound);
       }
     }
-    return IndexMatch.of(index, conditions);
+    TableDescriptor parent = search.catalog.findParent(table.descriptor());
+    // A parent's suffix ascends, whatever the directions of the index's columns.
+    return IndexMatch.of(index, conditions, parent != null && parent.isKeyedByPrimaryKey() && !index.descending().contains(true));
   }
 
   static TableRead createRead(

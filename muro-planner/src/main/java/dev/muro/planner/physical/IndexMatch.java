@@ -23,8 +23,12 @@ record IndexMatch(
     List<ColumnCondition> keys,
     @Nullable ColumnCondition lowerBound,
     @Nullable ColumnCondition upperBound) {
-  /** Matches {@code conditions}; the result is unrestricted if a required column has no value. */
-  static IndexMatch of(IndexDescriptor index, List<ColumnCondition> conditions) {
+  /**
+   * Matches {@code conditions}; the result is unrestricted if a required column has no value.
+   *
+   * @param beginsWithParentKey whether the keys begin with the values of the required columns, so that the first can have bounds instead
+   */
+  static IndexMatch of(IndexDescriptor index, List<ColumnCondition> conditions, boolean beginsWithParentKey) {
     List<ColumnCondition> keys = new ArrayList<>();
     for (int column : index.columns()) {
       ColumnCondition key = find(conditions, column, ColumnCondition::isEquality);
@@ -32,7 +36,7 @@ record IndexMatch(
         key = find(conditions, column, ColumnCondition::isKeyList);
       }
       if (key == null) {
-        return keys.size() < index.requiredEqualityColumns()
+        return keys.size() < index.requiredEqualityColumns() && !(beginsWithParentKey && keys.isEmpty())
             ? ofWholeIndex(index)
             : new IndexMatch(
                 index,
