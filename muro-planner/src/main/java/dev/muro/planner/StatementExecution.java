@@ -210,6 +210,7 @@ final class StatementExecution {
             plan.getRoot(),
             snapshot,
             new CopyChooser(environments),
+            plan.getPhysicalPlan().getCost().cpuSeconds(),
             cancellationCheck);
     return distributed;
   }

@@ -23,16 +23,27 @@ class TableLayoutTest extends ClusterTestBase {
     executeSql(
         "CREATE TABLE safes (vault text, id int, PRIMARY KEY (vault, id))",
         "CREATE TABLE boxes (safe bigint, vault text, id int, note int, PRIMARY KEY (safe, vault, id),"
-           + " FOREIGN KEY (safe, vault) REFERENCES safes (id, vault))",
+            + " FOREIGN KEY (safe, vault) REFERENCES safes (id, vault))",
         "INSERT INTO safes SELECT 'v' || n / 3, n % 3 FROM generate_series(0, 299) n",
         "INSERT INTO boxes SELECT id, vault, n, n FROM safes, generate_series(1, 4) n");
-    for (String layout : List.of("column_groups = ''", "column_groups = 'note', slice_column = id, slice_bounds = '3'")) {
+    for (String layout :
+        List.of(
+            "column_groups = ''",
+            "column_groups = 'note', slice_column = id, slice_bounds = '3'")) {
       executeSql("ALTER TABLE boxes SET (" + layout + ")");
-      for (String condition : List.of("vault BETWEEN 'v1' AND 'v12'", "vault > 'v1' AND vault < 'v12'", "vault <= 'v0'", "(vault, safe, id) > ('v98', 1, 2)")) {
+      for (String condition :
+          List.of(
+              "vault BETWEEN 'v1' AND 'v12'",
+              "vault > 'v1' AND vault < 'v12'",
+              "vault <= 'v0'",
+              "(vault, safe, id) > ('v98', 1, 2)")) {
         String query = "SELECT * FROM boxes WHERE %s FOR SHARE";
-        assertThat(executeSql("EXPLAIN " + query.formatted(condition))).anyMatch(line -> line.contains("Index Seek"));
-        assertThat(executeSql(query.formatted(condition))).isNotEmpty()
-            .containsExactlyInAnyOrderElementsOf(executeSql(query.formatted(condition.replace("vault", "(vault || '')"))));
+        assertThat(executeSql("EXPLAIN " + query.formatted(condition)))
+            .anyMatch(line -> line.contains("Index Seek"));
+        assertThat(executeSql(query.formatted(condition)))
+            .isNotEmpty()
+            .containsExactlyInAnyOrderElementsOf(
+                executeSql(query.formatted(condition.replace("vault", "(vault || '')"))));
       }
     }
   }

@@ -54,6 +54,7 @@ public final class DistributedExecution implements Operator, AutoCloseable {
   private final OperatorFactory root;
   private final KvSnapshot snapshot;
   private final CopySource copies;
+  private final boolean isLarge;
   private final Runnable cancellationCheck;
   private final Set<NodeId> excludedNodes = new HashSet<>();
   private final MemoryAccount memory;
@@ -66,6 +67,7 @@ public final class DistributedExecution implements Operator, AutoCloseable {
   private int lostAttemptCount;
   private int moveRestartCount;
   private int slowRestartCount;
+  private boolean hasLargeQuerySlot;
   private boolean isClosed;
 
   /** Prepares an execution; {@code snapshot} must be fixed, and stay open until it is closed. */
@@ -75,7 +77,9 @@ public final class DistributedExecution implements Operator, AutoCloseable {
       OperatorFactory root,
       KvSnapshot snapshot,
       CopySource copies,
+      double estimatedCpuSeconds,
       Runnable cancellationCheck) {
+    this.isLarge = estimatedCpuSeconds >= LargeQueryGate.MIN_CPU_SECONDS;
     this.service = service;
     this.definition = definition;
     this.root = root;
@@ -91,6 +95,10 @@ public final class DistributedExecution implements Operator, AutoCloseable {
     while (true) {
       try {
         if (rootOperator == null) {
+          if (isLarge && !hasLargeQuerySlot) {
+            service.getLargeQueryGate().acquireSlot(cancellationCheck);
+            hasLargeQuerySlot = true;
+          }
           startMemory.awaitGrowth(
               Math.min(START_BYTES, service.getMaxBufferBytes()), cancellationCheck);
           rootOperator = startAttempt();
@@ -104,7 +112,7 @@ public final class DistributedExecution implements Operator, AutoCloseable {
         if (batch != null && !batch.isEmpty()) {
           memory.recordInputBatch(
               batch.size() * MemoryAccount.estimateRowBytes(batch.iterator().next()));
-          startMemory.close();
+          releaseStartResources();
         }
         return batch;
       } catch (NodeLostException e) {
@@ -140,7 +148,15 @@ public final class DistributedExecution implements Operator, AutoCloseable {
       Futures.logFailure(finishAttempt().thenAccept(actuals::complete));
     }
     isClosed = true;
+    releaseStartResources();
+  }
+
+  private void releaseStartResources() {
     startMemory.close();
+    if (hasLargeQuerySlot) {
+      hasLargeQuerySlot = false;
+      service.getLargeQueryGate().releaseSlot();
+    }
   }
 
   private CompletableFuture<ExecutionActuals> finishAttempt() {

@@ -58,6 +58,13 @@ final class PermitQueue {
     return waiter.grant();
   }
 
+  /** Undoes the call of {@link #requestPermit} that returned {@code grant}. */
+  synchronized void withdrawRequest(CompletableFuture<Boolean> grant) {
+    if (!waiters.removeIf(waiter -> waiter.grant() == grant)) {
+      releasePermit();
+    }
+  }
+
   synchronized void releasePermit() {
     freeCount++;
     grantPermits();

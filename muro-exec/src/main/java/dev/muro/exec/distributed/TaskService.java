@@ -71,6 +71,7 @@ public final class TaskService implements AutoCloseable {
   private final ExecutionLimits limits;
   private final MemoryPool memoryPool;
   private final PermitQueue cpuPermits;
+  private final LargeQueryGate largeQueries;
   private final QueryCpuClock queryClock;
   private final CpuThrottle throttle;
   private final LoadMeter loadMeter;
@@ -99,6 +100,8 @@ public final class TaskService implements AutoCloseable {
     this.cpuPermits = new PermitQueue(limits.cpuPermits());
     int coreCount = Runtime.getRuntime().availableProcessors();
 
+    this.largeQueries =
+        new LargeQueryGate(Math.max(4, 2 * coreCount), LargeQueryGate.DEFAULT_TIMEOUT);
     this.throttle =
         new CpuThrottle(
             limits.javaCpuClock(), queryClock::readCpuNanos, coreCount, System.nanoTime());
@@ -166,6 +169,10 @@ public final class TaskService implements AutoCloseable {
 
   NodeServices getNode() {
     return node;
+  }
+
+  LargeQueryGate getLargeQueryGate() {
+    return largeQueries;
   }
 
   NodeLoads getLoads() {

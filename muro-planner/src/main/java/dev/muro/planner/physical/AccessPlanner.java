@@ -96,7 +96,10 @@ final class AccessPlanner {
     }
     TableDescriptor parent = search.catalog.findParent(table.descriptor());
     // A parent's suffix ascends, whatever the directions of the index's columns.
-    return IndexMatch.of(index, conditions, parent != null && parent.isKeyedByPrimaryKey() && !index.descending().contains(true));
+    return IndexMatch.of(
+        index,
+        conditions,
+        parent != null && parent.isKeyedByPrimaryKey() && !index.descending().contains(true));
   }
 
   static TableRead createRead(

@@ -26,9 +26,11 @@ record IndexMatch(
   /**
    * Matches {@code conditions}; the result is unrestricted if a required column has no value.
    *
-   * @param beginsWithParentKey whether the keys begin with the values of the required columns, so that the first can have bounds instead
+   * @param beginsWithParentKey whether the keys begin with the values of the required columns, so
+   *     that the first can have bounds instead
    */
-  static IndexMatch of(IndexDescriptor index, List<ColumnCondition> conditions, boolean beginsWithParentKey) {
+  static IndexMatch of(
+      IndexDescriptor index, List<ColumnCondition> conditions, boolean beginsWithParentKey) {
     List<ColumnCondition> keys = new ArrayList<>();
     for (int column : index.columns()) {
       ColumnCondition key = find(conditions, column, ColumnCondition::isEquality);
@@ -36,7 +38,8 @@ record IndexMatch(
         key = find(conditions, column, ColumnCondition::isKeyList);
       }
       if (key == null) {
-        return keys.size() < index.requiredEqualityColumns() && !(beginsWithParentKey && keys.isEmpty())
+        return keys.size() < index.requiredEqualityColumns()
+                && !(beginsWithParentKey && keys.isEmpty())
             ? ofWholeIndex(index)
             : new IndexMatch(
                 index,
