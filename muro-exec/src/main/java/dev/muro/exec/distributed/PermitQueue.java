@@ -59,6 +59,7 @@ final class PermitQueue {
   }
 
   /** Undoes the call of {@link #requestPermit} that returned {@code grant}. */
+  @SuppressWarnings("ReferenceEquality") // Each request has its own future.
   synchronized void withdrawRequest(CompletableFuture<Boolean> grant) {
     if (!waiters.removeIf(waiter -> waiter.grant() == grant)) {
       releasePermit();

@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Estimates row counts and sizes from constraints and statistics. */
 final class Estimator {
+  private static final int NARROW_VALUE_BYTES = 16;
+
   private static final double RANGE_SELECTIVITY = 0.25;
   private static final double DEFAULT_SELECTIVITY = 0.5;
 
@@ -90,6 +92,13 @@ final class Estimator {
         + table.layout().columnGroups().get(groupIndex).stream()
             .mapToDouble(column -> columns.estimateStoredBytes(table, column))
             .sum();
+  }
+
+  /** Returns how many narrow values cost as much to scan as a row of {@code columnIndexes}. */
+  int estimateScannedValues(TableDescriptor table, BitSet columnIndexes) {
+    return columnIndexes.stream()
+        .map(column -> Math.max(1, (int) columns.estimateStoredBytes(table, column) / NARROW_VALUE_BYTES))
+        .sum();
   }
 
   /** Returns the slices in which {@code filter}, a condition over the columns, can be true. */
