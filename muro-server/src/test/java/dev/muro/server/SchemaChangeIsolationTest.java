@@ -7,6 +7,9 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,6 +96,33 @@ class SchemaChangeIsolationTest extends ClusterTestBase {
       assertThatThrownBy(() -> executeCase(reader, "SELECT * FROM later#"))
           .isInstanceOfSatisfying(
               SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("42P01"));
+    }
+  }
+
+  /** Some of the snapshots begin between a change's fence and its commit. */
+  @Test
+  void readersThatBeginDuringTruncationsNeverFail() throws Exception {
+    createRelations(TABLE);
+    try (ExecutorService executor = Executors.newSingleThreadExecutor();
+        Connection reader = cluster.connect(1)) {
+      Future<?> changes =
+          executor.submit(
+              () -> {
+                for (int id = 1; id <= 20; id++) {
+                  executeCase(
+                      connection,
+                      "TRUNCATE pending#; INSERT INTO pending# VALUES (1, 100 - %1$d); INSERT INTO archive# VALUES (%1$d, 1)"
+                          .formatted(id));
+                }
+                return null;
+              });
+      for (int round = 0; !changes.isDone(); round++) {
+        executeCase(reader, round % 2 == 0 ? "BEGIN" : "BEGIN READ ONLY");
+        List<String> expected = executeCase(reader, "SELECT 100 - count(*) FROM archive#");
+        assertThat(executeCase(reader, "SELECT amount FROM pending#")).isEqualTo(expected);
+        executeCase(reader, "COMMIT");
+      }
+      changes.get();
     }
   }
 

@@ -330,7 +330,9 @@ final class AccessPlanner {
         Search.selectOutputs(
             table.getVariables().stream().boxed().toList(), required, distribution);
     BitSet columns = toColumns(table, Variables.addReferences(required, table.predicates()));
-    Cost scan = search.model.estimateColumnScan(rowCount, search.estimator.estimateScannedValues(table.descriptor(), columns));
+    Cost scan =
+        search.model.estimateColumnScan(
+            rowCount, search.estimator.estimateScannedValues(table.descriptor(), columns));
 
     // A follower asks its leader to close the timestamp, and then waits for the leader's commit.
     Cost closing =

@@ -97,7 +97,9 @@ final class Estimator {
   /** Returns how many narrow values cost as much to scan as a row of {@code columnIndexes}. */
   int estimateScannedValues(TableDescriptor table, BitSet columnIndexes) {
     return columnIndexes.stream()
-        .map(column -> Math.max(1, (int) columns.estimateStoredBytes(table, column) / NARROW_VALUE_BYTES))
+        .map(
+            column ->
+                Math.max(1, (int) columns.estimateStoredBytes(table, column) / NARROW_VALUE_BYTES))
         .sum();
   }
 

@@ -49,7 +49,9 @@ final class ReplicaScanPlanner {
     }
     double rowCount = search.estimator.getRowCount(descriptor);
     double storedBytes = rowCount * search.estimator.estimatePartBytes(descriptor, columns);
-    Cost blockScan = search.model.estimateColumnScan(rowCount, search.estimator.estimateScannedValues(table.descriptor(), columns));
+    Cost blockScan =
+        search.model.estimateColumnScan(
+            rowCount, search.estimator.estimateScannedValues(table.descriptor(), columns));
     // Another node reads and sends whole rows, which the task decodes.
     Cost rowScan = search.model.estimateScan(2 * rowCount, storedBytes);
     Cost scans = Cost.ZERO;
