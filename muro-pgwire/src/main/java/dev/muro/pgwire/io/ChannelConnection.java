@@ -216,7 +216,7 @@ final class ChannelConnection implements ClientConnection {
     startWorkerIfIdle();
   }
 
-  /** Synchronized, because a carrier that the standby replaced may still be running this. */
+  /** Synchronized, because a carrier that the watchdog replaced may still be running this. */
   private synchronized void registerRequestedInterest() {
     registerInterest(requestedInterest);
   }
