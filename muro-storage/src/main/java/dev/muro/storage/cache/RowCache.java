@@ -1,5 +1,6 @@
 package dev.muro.storage.cache;
 
+import java.util.function.IntFunction;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.storage.ColdReadException;
@@ -169,7 +170,15 @@ public final class RowCache implements StoreReader, AutoCloseable {
     }
   }
 
-  /** Returns the bytes ever added. An entry that is not read ends a capacity later. */
+  /** Speeds up the point reads of the newest versions of {@code count} user keys that follow. */
+public void prefetchRows(int count, IntFunction<Bytes> userKeys) {
+long[] hashes = new long[count];
+for (int index = 0; index < hashes.length; index++) { Bytes key = userKeys.apply(index);
+hashes[index] = CacheKey.computeHash(kindOffset + POINT_KIND, key, 0, key.length()); }
+table.prefetchEntries(hashes);
+}
+
+/** Returns the bytes ever added. An entry that is not read ends a capacity later. */
   public long getAppendedBytes() {
     return table.getHead();
   }

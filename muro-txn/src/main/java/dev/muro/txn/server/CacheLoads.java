@@ -97,10 +97,10 @@ final class CacheLoads {
   }
 
   /** Counts a round whose {@code reads} were admitted under {@code spans}. Thread-safe. */
-  void recordRound(List<ReadRequest> reads, List<DirectReads.PermittedSpan> spans) {
+  void recordRound(ReadRequest[] reads, DirectReads.PermittedSpan[] spans) {
     if (++roundCount % roundsPerSample == 0) {
-      int index = Math.floorMod(roundCount / roundsPerSample, reads.size());
-      samples.add(new Sample(spans.get(index), reads.get(index)));
+      int index = Math.floorMod(roundCount / roundsPerSample, reads.length);
+      samples.add(new Sample(spans[index], reads[index]));
     }
   }
 

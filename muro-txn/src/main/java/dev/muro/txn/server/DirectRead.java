@@ -1,5 +1,6 @@
 package dev.muro.txn.server;
 
+import dev.muro.storage.cache.RowCache;
 import dev.muro.common.BytesWriter;
 import dev.muro.storage.ColdReadException;
 import dev.muro.storage.StoreReader;
@@ -30,10 +31,16 @@ final class DirectRead {
   /** A larger answer would delay other foreground messages. */
   private static final int MAX_PREFETCHED_BYTES = 64 << 10;
 
-  private final DirectReads permits;
+  private static final int MIN_OVERLAPPED_READ_COUNT = 4;
+
+private final DirectReads permits;
   private final List<ReadRequest> reads;
   private final long schemaVersion;
-  private final List<DirectReads.PermittedSpan> admitted;
+  
+/** Arrays, since each call of a list of unknown class takes a dynamic dispatch. */
+private final ReadRequest[] readArray;
+
+private final DirectReads.PermittedSpan[] admitted;
 
   /** 0 until it is picked. */
   private long timestamp;
@@ -46,20 +53,21 @@ final class DirectRead {
   DirectRead(DirectReads permits, List<ReadRequest> reads, long schemaVersion, long timestamp) {
     this.permits = permits;
     this.reads = reads;
-    this.admitted = new ArrayList<>(reads.size());
+    this.readArray = reads.toArray(new ReadRequest[reads.size()]);
+this.admitted = new DirectReads.PermittedSpan[readArray.length];
     this.schemaVersion = schemaVersion;
     this.timestamp = timestamp;
   }
 
   boolean admitReads(boolean usesMirrors) {
-    if (reads.isEmpty() || reads.size() > SnapshotExecutor.MAX_INLINE_READ_COUNT) {
+    if (readArray.length == 0 || readArray.length > SnapshotExecutor.MAX_INLINE_READ_COUNT) {
       return false;
     }
     long pickedTimestamp = 0;
     long maxTimestamp = Long.MAX_VALUE;
     DirectReads.PermittedSpan span = null;
-    for (ReadRequest read : reads) {
-      KeyRange range = KeyRange.ofRead(read);
+    KeyRange[] ranges = new KeyRange[readArray.length];
+for (int index = 0; index < ranges.length; index++) { KeyRange range = KeyRange.ofRead(readArray[index]);
       span =
           span != null && span.containsRange(range) ? span : permits.findSpan(range, usesMirrors);
       DirectReadPermit.Terms terms = span == null ? null : span.findTerms();
@@ -68,7 +76,8 @@ final class DirectRead {
           || terms.fences().findRejection(List.of(range), schemaVersion) != null) {
         return false;
       }
-      admitted.add(span);
+      admitted[index] = span;
+ranges[index] = range;
       pickedTimestamp = Math.max(pickedTimestamp, terms.readTimestamp());
       maxTimestamp = Math.min(maxTimestamp, terms.maxTimestamp());
     }
@@ -78,27 +87,24 @@ final class DirectRead {
       return false;
     }
     // Only now: a write that an earlier check missed could lie below a later permit's timestamp.
-    for (int index = 0; index < reads.size(); index++) {
-      PendingKeys pending = admitted.get(index).permit().getPendingKeys();
-      if (pending.blocksRead(KeyRange.ofRead(reads.get(index)), timestamp)) {
+    for (int index = 0; index < ranges.length; index++) { if (admitted[index].permit().getPendingKeys().blocksRead(ranges[index], timestamp)) {
         return false;
       }
     }
-    permits.getCacheLoads().recordRound(reads, admitted);
-    return true;
-  }
+    permits.getCacheLoads().recordRound(readArray, admitted);
+RowCache cache = admitted[0].permit().getCache();
+if (cache != null && ranges.length >= MIN_OVERLAPPED_READ_COUNT && ranges[0].end() == null) { cache.prefetchRows(ranges.length, index -> ranges[index].start()); }
+return true; }
 
   /** Reads {@code blockingStore}, or if that is null, what each permit allows without blocking. */
   void readStore(@Nullable StoreReader blockingStore) {
     VersionReader reader =
         new VersionReader(
-            admitted.getFirst().permit().getStore(),
+            admitted[0].permit().getStore(),
             Mvcc.MAX_TIMESTAMP,
             SnapshotExecutor.MAX_INLINE_SCAN_BYTES);
-    List<ReadResult> newest = new ArrayList<>(reads.size());
-    try {
-      for (ReadRequest read : reads) {
-        StoreReader permitted = admitted.get(newest.size()).permit().getStore();
+    List<ReadResult> newest = new ArrayList<>(readArray.length); try { for (ReadRequest read : readArray) {
+        StoreReader permitted = admitted[newest.size()].permit().getStore();
         newest.add(reader.read(read, blockingStore == null ? permitted : blockingStore));
       }
     } catch (ColdReadException _) {
@@ -169,7 +175,8 @@ final class DirectRead {
 
   /** Returns the answer, or null if the round needs the general path. */
   Response.@Nullable SnapshotRows validateResults() {
-    DirectReadPermit leased = null;
+    if (results == null) { return null; }
+DirectReadPermit leased = null;
     for (DirectReads.PermittedSpan span : admitted) {
       DirectReadPermit.Terms terms = span.findTerms();
       if (terms == null
@@ -180,6 +187,6 @@ final class DirectRead {
       }
       leased = span.permit();
     }
-    return results == null ? null : new Response.SnapshotRows(timestamp, results, prefetchedRows);
+    return new Response.SnapshotRows(timestamp, results, prefetchedRows);
   }
 }

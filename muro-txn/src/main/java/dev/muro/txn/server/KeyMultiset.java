@@ -13,9 +13,9 @@ import java.util.concurrent.locks.StampedLock;
  * An ordered multiset of keys with timestamps, for one writer and any number of readers, none of
  * which blocks.
  *
- * <p>Short keys are stored inline in one sorted array, since a skip list follows four pointers per
+ * <p>Short keys are stored inline in one array, since a skip list follows four pointers per
  * comparison. A slot holds the key, zero padding, and the key's length in its last byte, so slots
- * have the order of their keys. The timestamp follows.
+ * have the order of their keys. The timestamp follows. Slots never move, so they stay in the readers' caches; only their small indexes are kept sorted.
  */
 final class KeyMultiset {
   private static final int KEY_WORD_COUNT = 8;
@@ -23,17 +23,21 @@ final class KeyMultiset {
   private static final int SLOT_WORD_COUNT = KEY_WORD_COUNT + 1;
 
   /** Bounds the bytes that an insertion or a removal moves. */
-  private static final int MAX_SLOT_COUNT = 512;
+  private static final int MAX_SLOT_COUNT = 4096;
 
   private static final int MAX_READ_ATTEMPT_COUNT = 1024;
   private static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-  /** Guards {@link #slots} and {@link #slotCount}. Readers only validate its stamp. */
+  /** Guards {@link #slots}, {@link #order} and {@link #slotCount}. Readers only validate its stamp. */
   private final StampedLock lock = new StampedLock();
 
   private long[] slots = new long[SLOT_WORD_COUNT];
-  private int slotCount;
+  
+/** The indexes of the used slots in the order of their keys, and then those of the free ones. */
+private short[] order = new short[1];
+
+private int slotCount;
 
   /**
    * The keys that are too long for a slot, or that were added while all slots were in use. They
@@ -47,18 +51,19 @@ final class KeyMultiset {
       overflowCounts.merge(key, 1, Integer::sum);
       return;
     }
-    int offset = findCeilingIndex(slots, slotCount, key) * SLOT_WORD_COUNT;
-    int end = slotCount * SLOT_WORD_COUNT;
-    long[] words = end == slots.length ? Arrays.copyOf(slots, 2 * end) : slots;
-    long stamp = lock.writeLock();
-    System.arraycopy(words, offset, words, offset + SLOT_WORD_COUNT, end - offset);
-    for (int wordIndex = 0; wordIndex < KEY_WORD_COUNT; wordIndex++) {
-      words[offset + wordIndex] = encodeWord(key.unwrap(), wordIndex);
-    }
-    words[offset + KEY_WORD_COUNT] = timestamp;
-    slots = words;
-    slotCount++;
-    lock.unlockWrite(stamp);
+    int index = findCeilingIndex(slots, order, slotCount, key);
+long stamp = lock.writeLock();
+if (slotCount == order.length) {
+slots = Arrays.copyOf(slots, 2 * slots.length);
+order = Arrays.copyOf(order, 2 * slotCount);
+for (int free = slotCount; free < order.length; free++) { order[free] = (short) free; }
+}
+short slot = order[slotCount];
+System.arraycopy(order, index, order, index + 1, slotCount++ - index);
+order[index] = slot;
+for (int wordIndex = 0; wordIndex < KEY_WORD_COUNT; wordIndex++) { slots[slot * SLOT_WORD_COUNT + wordIndex] = encodeWord(key.unwrap(), wordIndex); }
+slots[slot * SLOT_WORD_COUNT + KEY_WORD_COUNT] = timestamp;
+lock.unlockWrite(stamp);
   }
 
   /**
@@ -67,22 +72,19 @@ final class KeyMultiset {
    * overflow.
    */
   void removeKey(Bytes key, long timestamp) {
-    int index = findCeilingIndex(slots, slotCount, key);
-    while (index < slotCount
-        && getTimestamp(slots, index) != timestamp
-        && compareSlot(slots, index, key) == 0) {
-      index++;
-    }
-    if (index == slotCount || compareSlot(slots, index, key) != 0) {
-      overflowCounts.computeIfPresent(key, (_, count) -> count == 1 ? null : count - 1);
-      return;
-    }
-    int offset = index * SLOT_WORD_COUNT;
-    long stamp = lock.writeLock();
-    slotCount--;
-    System.arraycopy(
-        slots, offset + SLOT_WORD_COUNT, slots, offset, slotCount * SLOT_WORD_COUNT - offset);
-    lock.unlockWrite(stamp);
+    for (int index = findCeilingIndex(slots, order, slotCount, key); index < slotCount; index++) {
+int offset = getOffset(slots, order, index);
+if (compareSlot(slots, offset, key) != 0) { break; }
+if (slots[offset + KEY_WORD_COUNT] == timestamp) {
+long stamp = lock.writeLock();
+short slot = order[index];
+System.arraycopy(order, index + 1, order, index, --slotCount - index);
+order[slotCount] = slot;
+lock.unlockWrite(stamp);
+return;
+}
+}
+overflowCounts.computeIfPresent(key, (_, count) -> count == 1 ? null : count - 1);
   }
 
   /**
@@ -103,44 +105,39 @@ final class KeyMultiset {
 
   private boolean overlapsSlots(KeyRange range, long maxTimestamp) {
     long[] words = slots;
-    // Before validation, the count may belong to a newer and longer array.
-    int count = Math.min(slotCount, words.length / SLOT_WORD_COUNT);
-    Bytes end = range.end();
-    for (int index = findCeilingIndex(words, count, range.start()); index < count; index++) {
-      if (end == null
-          ? compareSlot(words, index, range.start()) != 0
-          : compareSlot(words, index, end) >= 0) {
-        return false;
-      }
-      if (getTimestamp(words, index) <= maxTimestamp) {
-        return true;
-      }
-    }
-    return false;
-  }
+    short[] indexes = order;
+// Before validation, the count may belong to a newer and longer array.
+int count = Math.min(slotCount, indexes.length);
+Bytes end = range.end();
+for (int index = findCeilingIndex(words, indexes, count, range.start()); index < count; index++) {
+int offset = getOffset(words, indexes, index);
+if (end == null ? compareSlot(words, offset, range.start()) != 0 : compareSlot(words, offset, end) >= 0) { return false; }
+if (words[offset + KEY_WORD_COUNT] <= maxTimestamp) { return true; }
+}
+return false;
+}
 
-  private static long getTimestamp(long[] words, int index) {
-    return words[index * SLOT_WORD_COUNT + KEY_WORD_COUNT];
-  }
+/** Before validation, {@code indexes} may belong to newer and longer {@code words}. */
+private static int getOffset(long[] words, short[] indexes, int index) {
+return Math.min(indexes[index] * SLOT_WORD_COUNT, words.length - SLOT_WORD_COUNT);
+}
 
-  private boolean overlapsOverflow(KeyRange range) {
+private boolean overlapsOverflow(KeyRange range) {
     Bytes key = overflowCounts.ceilingKey(range.start());
     return key != null && range.containsKey(key);
   }
 
-  private static int findCeilingIndex(long[] words, int count, Bytes key) {
+  private static int findCeilingIndex(long[] words, short[] indexes, int count, Bytes key) {
     long firstWord = encodeWord(key.unwrap(), 0);
     long secondWord = encodeWord(key.unwrap(), 1);
     int low = 0;
     int high = count;
     while (low < high) {
       int middle = (low + high) >>> 1;
-      int order = Long.compareUnsigned(words[middle * SLOT_WORD_COUNT], firstWord);
-      order =
-          order != 0
-              ? order
-              : Long.compareUnsigned(words[middle * SLOT_WORD_COUNT + 1], secondWord);
-      if ((order != 0 ? order : compareSlot(words, middle, key)) < 0) {
+      int offset = getOffset(words, indexes, middle);
+int comparison = Long.compareUnsigned(words[offset], firstWord);
+comparison = comparison != 0 ? comparison : Long.compareUnsigned(words[offset + 1], secondWord);
+if ((comparison != 0 ? comparison : compareSlot(words, offset, key)) < 0) {
         low = middle + 1;
       } else {
         high = middle;
@@ -149,9 +146,9 @@ final class KeyMultiset {
     return low;
   }
 
-  private static int compareSlot(long[] words, int index, Bytes key) {
+  private static int compareSlot(long[] words, int offset, Bytes key) {
     for (int wordIndex = 0; wordIndex < KEY_WORD_COUNT; wordIndex++) {
-      long slotWord = words[index * SLOT_WORD_COUNT + wordIndex];
+      long slotWord = words[offset + wordIndex];
       long keyWord = encodeWord(key.unwrap(), wordIndex);
       if (slotWord != keyWord) {
         return Long.compareUnsigned(slotWord, keyWord);

@@ -1,5 +1,6 @@
 package dev.muro.txn.server;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.Bytes;
@@ -45,7 +46,19 @@ class KeyMultisetTest {
   }
 
   @Test
-  void ignoresOccurrencesAboveMaxTimestamp() {
+void findsKeysBeyondItsSlots() {
+KeyMultiset multiset = new KeyMultiset();
+List<Bytes> keys = IntStream.range(0, 5000).mapToObj(index -> Bytes.of(index & 0xFF, index >> 8)).toList();
+keys.forEach(key -> multiset.addKey(key, 1));
+
+for (Bytes key : keys) {
+assertThat(multiset.mayOverlapRange(KeyRange.ofKey(key), 1)).isTrue();
+multiset.removeKey(key, 1);
+assertThat(multiset.mayOverlapRange(KeyRange.ofKey(key), 1)).isFalse();
+}
+}
+
+@Test void ignoresOccurrencesAboveMaxTimestamp() {
     KeyMultiset multiset = new KeyMultiset();
     Bytes key = Bytes.of(2);
     multiset.addKey(Bytes.of(1), 40);
