@@ -13,12 +13,14 @@ public final class PrefixHashes {
   private PrefixHashes() {}
 
   /** Hashes {@code kind} and the first {@code length} bytes of {@code data}. */
-  public static long computeHash(byte kind, byte[] data, int length) { return computeHash(kind, data, 0, length); }
+  public static long computeHash(byte kind, byte[] data, int length) {
+    return computeHash(kind, data, 0, length);
+  }
 
-/** As above, but without the bytes before {@code start}. */
-public static long computeHash(byte kind, byte[] data, int start, int length) {
-long hash = ((long) (length - start) << Byte.SIZE | kind) * MULTIPLIER;
-int offset = start;
+  /** As above, but without the bytes before {@code start}. */
+  public static long computeHash(byte kind, byte[] data, int start, int length) {
+    long hash = ((long) (length - start) << Byte.SIZE | kind) * MULTIPLIER;
+    int offset = start;
     for (; offset + Long.BYTES <= length; offset += Long.BYTES) {
       hash = mixWord(hash, (long) LONG_VIEW.get(data, offset));
     }

@@ -312,6 +312,23 @@ class MirrorTest {
         .containsExactly(true, true, false);
   }
 
+  @Test
+  void mirrorLastsOnlyWhileReadsAreFrequent() {
+    BankFixture defaults = new BankFixture(SEED);
+    for (int intervalMillis : new int[] {20, 5}) {
+      int mirroredCount = 0;
+      for (int count = 0; count < 200; count++) {
+        mirroredCount += defaults.bank.readAccount(HOME_NEIGHBOR, HOME_ACCOUNT).isDone() ? 1 : 0;
+        defaults.cluster.runFor(Duration.ofMillis(intervalMillis));
+      }
+      assertThat(mirroredCount > 0).isEqualTo(intervalMillis == 5);
+    }
+
+    defaults.cluster.runFor(Duration.ofSeconds(61));
+
+    assertThat(defaults.bank.readAccount(HOME_NEIGHBOR, HOME_ACCOUNT)).isNotDone();
+  }
+
   private CompletableFuture<Long> transferAt(NodeId gateway) {
     return bank.runTransfer(gateway, HOME_ACCOUNT, HOME_ACCOUNT + 1);
   }

@@ -34,7 +34,7 @@ final class RingTable implements AutoCloseable {
   private static final int HEADER_BYTES = VALUE_CAPACITY_OFFSET + Short.BYTES;
 
   private static final int PREFETCHED_LINE_COUNT = 4;
-private static final int MAX_CLEARED_RANGE_COUNT = 512;
+  private static final int MAX_CLEARED_RANGE_COUNT = 512;
   private static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
@@ -58,9 +58,8 @@ private static final int MAX_CLEARED_RANGE_COUNT = 512;
   private volatile long tail = 1;
   private volatile long clearCount;
 
-@SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads of a prefetch.
-private long prefetchSum;
-
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads of a prefetch.
+  private long prefetchSum;
 
   private volatile ClearedRanges clearedRanges = ClearedRanges.NONE;
 
@@ -125,29 +124,33 @@ private long prefetchSum;
   }
 
   /**
- * Loads the buckets of {@code hashes} and then their entries into the processor's cache. These loads
- * are independent, so their misses overlap, unlike those of consecutive lookups.
- */
-void prefetchEntries(long[] hashes) {
-long sum = 0;
-for (long hash : hashes) { sum += buckets.get(JAVA_LONG, getBucket(hash)); }
-for (long hash : hashes) {
-long bucket = getBucket(hash);
-for (long slot = bucket + Long.BYTES; slot < bucket + BUCKET_BYTES; slot += Long.BYTES) {
-long content = buckets.get(JAVA_LONG, slot);
-if ((content ^ hash) >>> POSITION_BITS == 0) {
-long offset = (content & POSITION_MASK) % capacityBytes;
-for (int line = 0; line < PREFETCHED_LINE_COUNT; line++) { sum += ring.get(JAVA_BYTE, offset + (long) line * BUCKET_BYTES); }
-break;
-}
-}
-}
-if (sum == Long.MIN_VALUE) {
-prefetchSum = sum;
-}
-}
+   * Loads the buckets of {@code hashes} and then their entries into the processor's cache. These
+   * loads are independent, so their misses overlap, unlike those of consecutive lookups.
+   */
+  void prefetchEntries(long[] hashes) {
+    long sum = 0;
+    for (long hash : hashes) {
+      sum += buckets.get(JAVA_LONG, getBucket(hash));
+    }
+    for (long hash : hashes) {
+      long bucket = getBucket(hash);
+      for (long slot = bucket + Long.BYTES; slot < bucket + BUCKET_BYTES; slot += Long.BYTES) {
+        long content = buckets.get(JAVA_LONG, slot);
+        if ((content ^ hash) >>> POSITION_BITS == 0) {
+          long offset = (content & POSITION_MASK) % capacityBytes;
+          for (int line = 0; line < PREFETCHED_LINE_COUNT; line++) {
+            sum += ring.get(JAVA_BYTE, offset + (long) line * BUCKET_BYTES);
+          }
+          break;
+        }
+      }
+    }
+    if (sum == Long.MIN_VALUE) {
+      prefetchSum = sum;
+    }
+  }
 
-boolean contains(CacheKey key) {
+  boolean contains(CacheKey key) {
     return findSlot(key) >= 0;
   }
 
@@ -305,8 +308,10 @@ boolean contains(CacheKey key) {
   }
 
   private long getBucket(CacheKey key) {
-    return getBucket(key.hash()); }
+    return getBucket(key.hash());
+  }
 
-private long getBucket(long hash) { return hash & (buckets.byteSize() - BUCKET_BYTES);
+  private long getBucket(long hash) {
+    return hash & (buckets.byteSize() - BUCKET_BYTES);
   }
 }

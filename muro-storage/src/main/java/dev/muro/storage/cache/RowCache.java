@@ -1,6 +1,5 @@
 package dev.muro.storage.cache;
 
-import java.util.function.IntFunction;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.storage.ColdReadException;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -171,14 +171,16 @@ public final class RowCache implements StoreReader, AutoCloseable {
   }
 
   /** Speeds up the point reads of the newest versions of {@code count} user keys that follow. */
-public void prefetchRows(int count, IntFunction<Bytes> userKeys) {
-long[] hashes = new long[count];
-for (int index = 0; index < hashes.length; index++) { Bytes key = userKeys.apply(index);
-hashes[index] = CacheKey.computeHash(kindOffset + POINT_KIND, key, 0, key.length()); }
-table.prefetchEntries(hashes);
-}
+  public void prefetchRows(int count, IntFunction<Bytes> userKeys) {
+    long[] hashes = new long[count];
+    for (int index = 0; index < hashes.length; index++) {
+      Bytes key = userKeys.apply(index);
+      hashes[index] = CacheKey.computeHash(kindOffset + POINT_KIND, key, 0, key.length());
+    }
+    table.prefetchEntries(hashes);
+  }
 
-/** Returns the bytes ever added. An entry that is not read ends a capacity later. */
+  /** Returns the bytes ever added. An entry that is not read ends a capacity later. */
   public long getAppendedBytes() {
     return table.getHead();
   }

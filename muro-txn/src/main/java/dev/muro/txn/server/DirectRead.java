@@ -1,9 +1,9 @@
 package dev.muro.txn.server;
 
-import dev.muro.storage.cache.RowCache;
 import dev.muro.common.BytesWriter;
 import dev.muro.storage.ColdReadException;
 import dev.muro.storage.StoreReader;
+import dev.muro.storage.cache.RowCache;
 import dev.muro.storage.mvcc.Mvcc;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.ReadRequest;
@@ -33,14 +33,14 @@ final class DirectRead {
 
   private static final int MIN_OVERLAPPED_READ_COUNT = 4;
 
-private final DirectReads permits;
+  private final DirectReads permits;
   private final List<ReadRequest> reads;
   private final long schemaVersion;
-  
-/** Arrays, since each call of a list of unknown class takes a dynamic dispatch. */
-private final ReadRequest[] readArray;
 
-private final DirectReads.PermittedSpan[] admitted;
+  /** Arrays, since each call of a list of unknown class takes a dynamic dispatch. */
+  private final ReadRequest[] readArray;
+
+  private final DirectReads.PermittedSpan[] admitted;
 
   /** 0 until it is picked. */
   private long timestamp;
@@ -54,7 +54,7 @@ private final DirectReads.PermittedSpan[] admitted;
     this.permits = permits;
     this.reads = reads;
     this.readArray = reads.toArray(new ReadRequest[reads.size()]);
-this.admitted = new DirectReads.PermittedSpan[readArray.length];
+    this.admitted = new DirectReads.PermittedSpan[readArray.length];
     this.schemaVersion = schemaVersion;
     this.timestamp = timestamp;
   }
@@ -67,7 +67,8 @@ this.admitted = new DirectReads.PermittedSpan[readArray.length];
     long maxTimestamp = Long.MAX_VALUE;
     DirectReads.PermittedSpan span = null;
     KeyRange[] ranges = new KeyRange[readArray.length];
-for (int index = 0; index < ranges.length; index++) { KeyRange range = KeyRange.ofRead(readArray[index]);
+    for (int index = 0; index < ranges.length; index++) {
+      KeyRange range = KeyRange.ofRead(readArray[index]);
       span =
           span != null && span.containsRange(range) ? span : permits.findSpan(range, usesMirrors);
       DirectReadPermit.Terms terms = span == null ? null : span.findTerms();
@@ -77,7 +78,7 @@ for (int index = 0; index < ranges.length; index++) { KeyRange range = KeyRange.
         return false;
       }
       admitted[index] = span;
-ranges[index] = range;
+      ranges[index] = range;
       pickedTimestamp = Math.max(pickedTimestamp, terms.readTimestamp());
       maxTimestamp = Math.min(maxTimestamp, terms.maxTimestamp());
     }
@@ -87,14 +88,18 @@ ranges[index] = range;
       return false;
     }
     // Only now: a write that an earlier check missed could lie below a later permit's timestamp.
-    for (int index = 0; index < ranges.length; index++) { if (admitted[index].permit().getPendingKeys().blocksRead(ranges[index], timestamp)) {
+    for (int index = 0; index < ranges.length; index++) {
+      if (admitted[index].permit().getPendingKeys().blocksRead(ranges[index], timestamp)) {
         return false;
       }
     }
     permits.getCacheLoads().recordRound(readArray, admitted);
-RowCache cache = admitted[0].permit().getCache();
-if (cache != null && ranges.length >= MIN_OVERLAPPED_READ_COUNT && ranges[0].end() == null) { cache.prefetchRows(ranges.length, index -> ranges[index].start()); }
-return true; }
+    RowCache cache = admitted[0].permit().getCache();
+    if (cache != null && ranges.length >= MIN_OVERLAPPED_READ_COUNT && ranges[0].end() == null) {
+      cache.prefetchRows(ranges.length, index -> ranges[index].start());
+    }
+    return true;
+  }
 
   /** Reads {@code blockingStore}, or if that is null, what each permit allows without blocking. */
   void readStore(@Nullable StoreReader blockingStore) {
@@ -103,7 +108,9 @@ return true; }
             admitted[0].permit().getStore(),
             Mvcc.MAX_TIMESTAMP,
             SnapshotExecutor.MAX_INLINE_SCAN_BYTES);
-    List<ReadResult> newest = new ArrayList<>(readArray.length); try { for (ReadRequest read : readArray) {
+    List<ReadResult> newest = new ArrayList<>(readArray.length);
+    try {
+      for (ReadRequest read : readArray) {
         StoreReader permitted = admitted[newest.size()].permit().getStore();
         newest.add(reader.read(read, blockingStore == null ? permitted : blockingStore));
       }
@@ -175,8 +182,10 @@ return true; }
 
   /** Returns the answer, or null if the round needs the general path. */
   Response.@Nullable SnapshotRows validateResults() {
-    if (results == null) { return null; }
-DirectReadPermit leased = null;
+    if (results == null) {
+      return null;
+    }
+    DirectReadPermit leased = null;
     for (DirectReads.PermittedSpan span : admitted) {
       DirectReadPermit.Terms terms = span.findTerms();
       if (terms == null

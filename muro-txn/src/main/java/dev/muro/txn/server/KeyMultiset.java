@@ -15,7 +15,8 @@ import java.util.concurrent.locks.StampedLock;
  *
  * <p>Short keys are stored inline in one array, since a skip list follows four pointers per
  * comparison. A slot holds the key, zero padding, and the key's length in its last byte, so slots
- * have the order of their keys. The timestamp follows. Slots never move, so they stay in the readers' caches; only their small indexes are kept sorted.
+ * have the order of their keys. The timestamp follows. Slots never move, so they stay in the
+ * readers' caches; only their small indexes are kept sorted.
  */
 final class KeyMultiset {
   private static final int KEY_WORD_COUNT = 8;
@@ -29,15 +30,17 @@ final class KeyMultiset {
   private static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-  /** Guards {@link #slots}, {@link #order} and {@link #slotCount}. Readers only validate its stamp. */
+  /**
+   * Guards {@link #slots}, {@link #order} and {@link #slotCount}. Readers only validate its stamp.
+   */
   private final StampedLock lock = new StampedLock();
 
   private long[] slots = new long[SLOT_WORD_COUNT];
-  
-/** The indexes of the used slots in the order of their keys, and then those of the free ones. */
-private short[] order = new short[1];
 
-private int slotCount;
+  /** The indexes of the used slots in the order of their keys, and then those of the free ones. */
+  private short[] order = new short[1];
+
+  private int slotCount;
 
   /**
    * The keys that are too long for a slot, or that were added while all slots were in use. They
@@ -52,18 +55,22 @@ private int slotCount;
       return;
     }
     int index = findCeilingIndex(slots, order, slotCount, key);
-long stamp = lock.writeLock();
-if (slotCount == order.length) {
-slots = Arrays.copyOf(slots, 2 * slots.length);
-order = Arrays.copyOf(order, 2 * slotCount);
-for (int free = slotCount; free < order.length; free++) { order[free] = (short) free; }
-}
-short slot = order[slotCount];
-System.arraycopy(order, index, order, index + 1, slotCount++ - index);
-order[index] = slot;
-for (int wordIndex = 0; wordIndex < KEY_WORD_COUNT; wordIndex++) { slots[slot * SLOT_WORD_COUNT + wordIndex] = encodeWord(key.unwrap(), wordIndex); }
-slots[slot * SLOT_WORD_COUNT + KEY_WORD_COUNT] = timestamp;
-lock.unlockWrite(stamp);
+    long stamp = lock.writeLock();
+    if (slotCount == order.length) {
+      slots = Arrays.copyOf(slots, 2 * slots.length);
+      order = Arrays.copyOf(order, 2 * slotCount);
+      for (int free = slotCount; free < order.length; free++) {
+        order[free] = (short) free;
+      }
+    }
+    short slot = order[slotCount];
+    System.arraycopy(order, index, order, index + 1, slotCount++ - index);
+    order[index] = slot;
+    for (int wordIndex = 0; wordIndex < KEY_WORD_COUNT; wordIndex++) {
+      slots[slot * SLOT_WORD_COUNT + wordIndex] = encodeWord(key.unwrap(), wordIndex);
+    }
+    slots[slot * SLOT_WORD_COUNT + KEY_WORD_COUNT] = timestamp;
+    lock.unlockWrite(stamp);
   }
 
   /**
@@ -73,18 +80,20 @@ lock.unlockWrite(stamp);
    */
   void removeKey(Bytes key, long timestamp) {
     for (int index = findCeilingIndex(slots, order, slotCount, key); index < slotCount; index++) {
-int offset = getOffset(slots, order, index);
-if (compareSlot(slots, offset, key) != 0) { break; }
-if (slots[offset + KEY_WORD_COUNT] == timestamp) {
-long stamp = lock.writeLock();
-short slot = order[index];
-System.arraycopy(order, index + 1, order, index, --slotCount - index);
-order[slotCount] = slot;
-lock.unlockWrite(stamp);
-return;
-}
-}
-overflowCounts.computeIfPresent(key, (_, count) -> count == 1 ? null : count - 1);
+      int offset = getOffset(slots, order, index);
+      if (compareSlot(slots, offset, key) != 0) {
+        break;
+      }
+      if (slots[offset + KEY_WORD_COUNT] == timestamp) {
+        long stamp = lock.writeLock();
+        short slot = order[index];
+        System.arraycopy(order, index + 1, order, index, --slotCount - index);
+        order[slotCount] = slot;
+        lock.unlockWrite(stamp);
+        return;
+      }
+    }
+    overflowCounts.computeIfPresent(key, (_, count) -> count == 1 ? null : count - 1);
   }
 
   /**
@@ -106,23 +115,31 @@ overflowCounts.computeIfPresent(key, (_, count) -> count == 1 ? null : count - 1
   private boolean overlapsSlots(KeyRange range, long maxTimestamp) {
     long[] words = slots;
     short[] indexes = order;
-// Before validation, the count may belong to a newer and longer array.
-int count = Math.min(slotCount, indexes.length);
-Bytes end = range.end();
-for (int index = findCeilingIndex(words, indexes, count, range.start()); index < count; index++) {
-int offset = getOffset(words, indexes, index);
-if (end == null ? compareSlot(words, offset, range.start()) != 0 : compareSlot(words, offset, end) >= 0) { return false; }
-if (words[offset + KEY_WORD_COUNT] <= maxTimestamp) { return true; }
-}
-return false;
-}
+    // Before validation, the count may belong to a newer and longer array.
+    int count = Math.min(slotCount, indexes.length);
+    Bytes end = range.end();
+    for (int index = findCeilingIndex(words, indexes, count, range.start());
+        index < count;
+        index++) {
+      int offset = getOffset(words, indexes, index);
+      if (end == null
+          ? compareSlot(words, offset, range.start()) != 0
+          : compareSlot(words, offset, end) >= 0) {
+        return false;
+      }
+      if (words[offset + KEY_WORD_COUNT] <= maxTimestamp) {
+        return true;
+      }
+    }
+    return false;
+  }
 
-/** Before validation, {@code indexes} may belong to newer and longer {@code words}. */
-private static int getOffset(long[] words, short[] indexes, int index) {
-return Math.min(indexes[index] * SLOT_WORD_COUNT, words.length - SLOT_WORD_COUNT);
-}
+  /** Before validation, {@code indexes} may belong to newer and longer {@code words}. */
+  private static int getOffset(long[] words, short[] indexes, int index) {
+    return Math.min(indexes[index] * SLOT_WORD_COUNT, words.length - SLOT_WORD_COUNT);
+  }
 
-private boolean overlapsOverflow(KeyRange range) {
+  private boolean overlapsOverflow(KeyRange range) {
     Bytes key = overflowCounts.ceilingKey(range.start());
     return key != null && range.containsKey(key);
   }
@@ -135,9 +152,10 @@ private boolean overlapsOverflow(KeyRange range) {
     while (low < high) {
       int middle = (low + high) >>> 1;
       int offset = getOffset(words, indexes, middle);
-int comparison = Long.compareUnsigned(words[offset], firstWord);
-comparison = comparison != 0 ? comparison : Long.compareUnsigned(words[offset + 1], secondWord);
-if ((comparison != 0 ? comparison : compareSlot(words, offset, key)) < 0) {
+      int comparison = Long.compareUnsigned(words[offset], firstWord);
+      comparison =
+          comparison != 0 ? comparison : Long.compareUnsigned(words[offset + 1], secondWord);
+      if ((comparison != 0 ? comparison : compareSlot(words, offset, key)) < 0) {
         low = middle + 1;
       } else {
         high = middle;

@@ -1,6 +1,5 @@
 package dev.muro.txn.server;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.Bytes;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -46,19 +46,21 @@ class KeyMultisetTest {
   }
 
   @Test
-void findsKeysBeyondItsSlots() {
-KeyMultiset multiset = new KeyMultiset();
-List<Bytes> keys = IntStream.range(0, 5000).mapToObj(index -> Bytes.of(index & 0xFF, index >> 8)).toList();
-keys.forEach(key -> multiset.addKey(key, 1));
+  void findsKeysBeyondItsSlots() {
+    KeyMultiset multiset = new KeyMultiset();
+    List<Bytes> keys =
+        IntStream.range(0, 5000).mapToObj(index -> Bytes.of(index & 0xFF, index >> 8)).toList();
+    keys.forEach(key -> multiset.addKey(key, 1));
 
-for (Bytes key : keys) {
-assertThat(multiset.mayOverlapRange(KeyRange.ofKey(key), 1)).isTrue();
-multiset.removeKey(key, 1);
-assertThat(multiset.mayOverlapRange(KeyRange.ofKey(key), 1)).isFalse();
-}
-}
+    for (Bytes key : keys) {
+      assertThat(multiset.mayOverlapRange(KeyRange.ofKey(key), 1)).isTrue();
+      multiset.removeKey(key, 1);
+      assertThat(multiset.mayOverlapRange(KeyRange.ofKey(key), 1)).isFalse();
+    }
+  }
 
-@Test void ignoresOccurrencesAboveMaxTimestamp() {
+  @Test
+  void ignoresOccurrencesAboveMaxTimestamp() {
     KeyMultiset multiset = new KeyMultiset();
     Bytes key = Bytes.of(2);
     multiset.addKey(Bytes.of(1), 40);
