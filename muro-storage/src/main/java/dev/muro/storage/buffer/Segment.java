@@ -76,6 +76,9 @@ final class Segment implements NetWrites {
 
   private volatile int entryCount;
 
+ /** The order of {@link #visitWrites}, which follows the last append. */
+ private int @Nullable [] netIndexes;
+
   /** Starts with {@code first}. If that exceeds a limit, the segment is as large as it needs. */
   Segment(WriteBatch first, long createdNanos) {
     this.deletedRanges = List.copyOf(first.getDeletedRanges());
@@ -225,7 +228,10 @@ final class Segment implements NetWrites {
 
   @Override
   public int visitWrites(Visitor visitor) {
-    int[] indexes = sortedIndexes == null ? sortNetEntries() : sortedIndexes;
+    if (netIndexes == null) {
+      netIndexes = sortedIndexes == null ? sortNetEntries() : sortedIndexes;
+    }
+    int[] indexes = netIndexes;
     for (int index : indexes) {
       visitor.visitWrite(
           data, keyOffsets[index], valueOffsets[index], keyOffsets[index + 1], deletions[index]);

@@ -1,0 +1,192 @@
+package dev.muro.storage.rocks;
+
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
+import java.nio.ByteBuffer;
+import dev.muro.common.Bytes;
+import java.util.concurrent.ConcurrentHashMap;
+import dev.muro.storage.Direction;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import dev.muro.storage.buffer.NetWrites;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.RejectedExecutionException;
+import dev.muro.common.Span;
+import dev.muro.storage.Store;
+import dev.muro.storage.StoreException;
+import dev.muro.storage.StoreIterator;
+import dev.muro.storage.StoreKeys;
+import dev.muro.storage.StoreView;
+import dev.muro.common.ThreadClass;
+import java.lang.invoke.VarHandle;
+/**
+ * One {@link KeyFilter} of RocksDB's newest versions for each key space in which many lookups find
+ * nothing, as those before inserts do. RocksDB would probe a filter in each of about ten files. See
+ * journal/transfer-cost.md. Thread-safe.
+ *
+ * <p>A filter is published before the scan that fills it begins, and a write looks for filters after
+ * RocksDB has it. So one of the two adds each key, before it leaves the write-behind buffer.
+ */
+final class AbsenceFilters {
+  private static final Logger LOG = LoggerFactory.getLogger(AbsenceFilters.class);
+
+  static final long MIN_MISS_COUNT = 2048;
+
+  /** A scan starts after one miss per this many bytes, which bounds its cost by that of misses. */
+  private static final long SCANNED_BYTES_PER_MISS = 32 << 10;
+
+  /** Leaves room for three times as many keys. */
+  private static final int INITIAL_BYTES_PER_KEY = 3;
+
+  private static final int MIN_FILTER_BYTES = 32 << 10;
+  private static final int SAMPLE_ENTRY_COUNT = 256;
+
+  /** The section byte and the key space. */
+  private static final int PREFIX_LENGTH = 1 + Integer.BYTES;
+
+  private static final class KeySpace {
+    /** The miss that lowers it to 0 starts a build, which sets it again when it ends. */
+    final AtomicLong remainingMissCount = new AtomicLong(MIN_MISS_COUNT);
+
+    volatile @Nullable KeyFilter filter;
+
+/** The misses without a selective filter since the last scan. Confined to the builder. */
+ long unfilteredMissCount;
+  }
+
+  private final Store store;
+  private final long maxBytes;
+  private final Map<Integer, KeySpace> keySpaces = new ConcurrentHashMap<>();
+  private final ExecutorService builder =
+      Executors.newSingleThreadExecutor(ThreadClass.BACKGROUND.createFactory("key-filters-"));
+
+  /** {@code maxBytes} bounds the heap that all filters of {@code store} take. */
+  AbsenceFilters(Store store, long maxBytes) {
+    this.store = store;
+    this.maxBytes = maxBytes;
+  }
+
+  /** Returns true only if RocksDB lacks {@code key}, or the write-behind buffer still has it. */
+  boolean excludesKey(Bytes key) {
+    KeyFilter filter = findFilter(key.unwrap(), 0, key.length());
+    return filter != null && filter.excludesKey(key);
+  }
+
+  /** Records that RocksDB was searched for {@code key} in vain. */
+  void recordMiss(Bytes key) {
+    if (!hasKeySpace(key.unwrap(), 0, key.length())) {
+      return;
+    }
+    KeySpace space = keySpaces.computeIfAbsent(readKeySpaceId(key.unwrap(), 0), _ -> new KeySpace());
+    if (space.remainingMissCount.decrementAndGet() == 0) {
+      try {
+        builder.execute(() -> refreshFilter(space, Span.ofPrefix(key.slice(0, PREFIX_LENGTH))));
+      } catch (RejectedExecutionException _) {
+        LOG.trace("Built no filter, since the store is closing");
+      }
+    }
+  }
+
+  /** Call it after RocksDB has {@code writes}, and before the buffer drops them. */
+  void recordWrites(NetWrites writes) {
+    // Orders RocksDB's write before the reads of the filters.
+    VarHandle.fullFence();
+    if (countBytes() == 0) {
+      return;
+    }
+    writes.visitWrites(
+        (data, keyOffset, valueOffset, _, isDeletion) -> {
+          KeyFilter filter = isDeletion ? null : findFilter(data, keyOffset, valueOffset);
+          if (filter != null) {
+            filter.addKey(Bytes.wrap(Arrays.copyOfRange(data, keyOffset, valueOffset)));
+          }
+        });
+  }
+
+  /** Drops all filters, after keys have reached RocksDB in any other way. Their builds stop. */
+  void clear() {
+    keySpaces.values().forEach(space -> space.filter = null);
+  }
+
+  /** Starts no further build, and stops the running one without waiting for it. */
+  void stopBuilds() {
+    builder.shutdownNow();
+  }
+
+  private void refreshFilter(KeySpace space, Span range) {
+    
+    try {
+      KeyFilter previous = space.filter;
+      if (previous == null || previous.isFull()) {
+        long rangeBytes = store.estimateSizeBytes(range);
+        space.unfilteredMissCount += MIN_MISS_COUNT - space.remainingMissCount.get();
+        if (space.unfilteredMissCount >= rangeBytes / SCANNED_BYTES_PER_MISS) {
+          space.unfilteredMissCount = 0;
+          buildFilter(space, range, Math.max(estimateKeyCount(range, rangeBytes), previous == null ? 0 : previous.getKeyCount()));
+        }
+      }
+    } catch (StoreException | IllegalStateException e) {
+      // The store reports corruption by itself, and throws the latter once it is closed.
+      LOG.debug("Cannot build the filter of range {}", range, e);
+      space.filter = null;
+    }
+    space.remainingMissCount.set(MIN_MISS_COUNT);
+  }
+
+  private void buildFilter(KeySpace space, Span range, long keyCount) {
+    space.filter = null;
+    long sizeBytes = Math.max(MIN_FILTER_BYTES, keyCount * INITIAL_BYTES_PER_KEY);
+    if (countBytes() + sizeBytes > maxBytes) {
+      return;
+    }
+    KeyFilter filter = new KeyFilter(Math.toIntExact(sizeBytes / Long.BYTES));
+    space.filter = filter;
+    try (StoreView view = store.openScanView();
+        StoreIterator entries = view.openIterator(range, Direction.FORWARD)) {
+      while (entries.next()) {
+        if (space.filter == null || builder.isShutdown()) {
+          return;
+        }
+        filter.addKey(entries.getKey());
+      }
+    }
+    filter.markComplete();
+  }
+
+  private long estimateKeyCount(Span range, long rangeBytes) {
+    int entryCount = 0;
+    long byteCount = 1;
+    try (StoreView view = store.openScanView();
+        StoreIterator entries = view.openIterator(range, Direction.FORWARD)) {
+      for (; entryCount < SAMPLE_ENTRY_COUNT && entries.next(); entryCount++) {
+        byteCount += entries.getKey().length() + entries.getValue().length();
+      }
+    }
+    return rangeBytes * entryCount / byteCount;
+  }
+
+  private long countBytes() {
+    long byteCount = 0;
+    for (KeySpace space : keySpaces.values()) {
+      KeyFilter filter = space.filter;
+      byteCount += filter == null ? 0 : filter.getSizeBytes();
+    }
+    return byteCount;
+  }
+
+  private @Nullable KeyFilter findFilter(byte[] data, int keyOffset, int endOffset) {
+    KeySpace space = hasKeySpace(data, keyOffset, endOffset) ? keySpaces.get(readKeySpaceId(data, keyOffset)) : null;
+    return space == null ? null : space.filter;
+  }
+
+  private static boolean hasKeySpace(byte[] data, int keyOffset, int endOffset) {
+    return endOffset - keyOffset >= PREFIX_LENGTH && data[keyOffset] == StoreKeys.NEWEST_VERSION_SECTION;
+  }
+
+  private static int readKeySpaceId(byte[] data, int keyOffset) {
+    return ByteBuffer.wrap(data).getInt(keyOffset + 1);
+  }
+}

@@ -1,0 +1,102 @@
+package dev.muro.storage.rocks;
+
+import org.junit.jupiter.api.AfterEach;
+import dev.muro.common.Bytes;
+import dev.muro.common.BytesWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.nio.file.Path;
+import dev.muro.storage.RangeExport;
+import dev.muro.storage.RangeImport;
+import dev.muro.common.Span;
+import dev.muro.storage.Store;
+import dev.muro.storage.StoreKeys;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import java.util.concurrent.TimeoutException;
+import dev.muro.storage.WriteBatch;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+final class AbsenceFiltersTest {
+  private static final int BATCH_KEY_COUNT = 500;
+
+  private final RocksStore store;
+  private long lastAbsentNumber;
+
+  AbsenceFiltersTest(@TempDir Path directory) {
+    store = RocksStore.open(directory);
+  }
+
+  @AfterEach
+  void closeStore() throws InterruptedException, TimeoutException {
+    store.awaitUnused(Duration.ofSeconds(30));
+    store.close();
+  }
+
+  @Test
+  void findsEveryKeyThatIsWrittenWhileFiltersAreBuiltAndOutgrown() {
+    int keyCount = 300_000;
+    for (int first = 0; first < keyCount; first += BATCH_KEY_COUNT) {
+      writeKeys(store, first);
+      countExcludedKeys(BATCH_KEY_COUNT);
+    }
+    store.flush();
+    awaitSelectiveFilter();
+
+    assertThat(LongStream.range(0, keyCount).filter(number -> store.get(encodeKey(number)) == null)).isEmpty();
+  }
+
+  @Test
+  void findsKeysThatAreWrittenOrImportedAfterTheBuild(@TempDir Path sourceDirectory) {
+    awaitSelectiveFilter();
+    writeKeys(store, 0);
+    store.flush();
+    assertThat(store.get(encodeKey(1))).isEqualTo(Bytes.of(1));
+
+    List<Span> ranges = List.of(new Span(encodeKey(1000), encodeKey(2000)));
+    try (RocksStore source = RocksStore.open(sourceDirectory)) {
+      writeKeys(source, 1000);
+      try (RangeExport export = source.openExport(ranges); RangeImport staged = store.openImport(1)) {
+        for (Bytes chunk; (chunk = export.readChunk(1 << 20)) != null; ) {
+          staged.appendChunk(chunk);
+        }
+        staged.finishStaging();
+        staged.commit(ranges);
+      }
+    }
+    assertThat(store.get(encodeKey(1001))).isEqualTo(Bytes.of(1));
+  }
+
+  private void awaitSelectiveFilter() {
+    while (countExcludedKeys(1000) < 900) {
+      assertThat(Thread.currentThread().isInterrupted()).isFalse();
+    }
+  }
+
+  /** Looks up {@code keyCount} new absent keys, and returns how many of them a filter excludes. */
+  private int countExcludedKeys(int keyCount) {
+    int excludedCount = 0;
+    for (int index = 0; index < keyCount; index++) {
+      Bytes key = encodeKey(--lastAbsentNumber);
+      assertThat(store.get(key)).isNull();
+      excludedCount += store.getAbsenceFilters().excludesKey(key) ? 1 : 0;
+    }
+    return excludedCount;
+  }
+
+  private static void writeKeys(Store target, long firstNumber) {
+    WriteBatch batch = target.createBatch();
+    for (int index = 0; index < BATCH_KEY_COUNT; index++) {
+      batch.put(encodeKey(firstNumber + index), Bytes.of(1));
+    }
+    target.write(batch);
+  }
+
+  private static Bytes encodeKey(long number) {
+    return new BytesWriter().writeByte(StoreKeys.NEWEST_VERSION_SECTION).writeInt(7).writeLong(number).toBytes();
+  }
+}
