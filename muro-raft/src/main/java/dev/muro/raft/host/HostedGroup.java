@@ -113,6 +113,7 @@ final class HostedGroup implements RaftGroup {
       return;
     }
     replica.handleTick(heartbeatDue);
+ applySchedule.handleTick(replica.getCommitIndex());
     if (hasEntriesToApply()) {
       scheduleFlush();
     }
@@ -128,7 +129,7 @@ final class HostedGroup implements RaftGroup {
 
   void applyEntries() {
     announceLeadership();
-    if (!turnScheduled && hasEntriesToApply()) {
+    if (!turnScheduled && hasEntriesToApply() && applySchedule.isTurnDue(getRole() == Role.LEADER)) {
       runApplyTurn();
     }
     Leader leader = replica.getLeaderRole();
@@ -146,7 +147,7 @@ final class HostedGroup implements RaftGroup {
       }
     }
     long nowNanos = host.getMonotonicNanos();
-    long endNanos = applySchedule.computeTurnEndNanos(nowNanos);
+    long endNanos = applySchedule.computeTurnEndNanos(nowNanos, getRole() == Role.LEADER);
     boolean congested = false;
     // The state machine may suspend or remove the group, or install a snapshot.
     while (nowNanos < endNanos && !suspended && !closed && hasNextEntry()) {

@@ -1,5 +1,7 @@
 package dev.muro.raft.host;
 
+import java.util.HashSet;
+import java.util.Set;
 import static dev.muro.raft.host.TestCluster.ROOT;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofNanos;
@@ -106,6 +108,19 @@ final class BatchingTest {
 
     assertThat(leader.getAppliedIndex()).isEqualTo(leader.getLastIndex());
     assertThat(Collections.frequency(destinations, NEAR)).isBetween(100, 140);
+  }
+
+  @Test
+  void busyFollowerAppliesOncePerTick() {
+    RaftGroup follower = cluster.findGroup(NEAR, ROOT);
+    Set<Long> appliedIndexes = new HashSet<>();
+    for (int count = 0; count < ENTRY_COUNT; count++) {
+      leader.appendCommand(ChainMachine.encodeWrite(-count, ENTRY_BYTES), Urgency.URGENT);
+      cluster.runFor(ENTRY_INTERVAL);
+      appliedIndexes.add(follower.getAppliedIndex());
+    }
+
+    assertThat(appliedIndexes).hasSizeBetween(45, 80);
   }
 
   @Test
