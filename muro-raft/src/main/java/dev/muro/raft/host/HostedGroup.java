@@ -113,7 +113,7 @@ final class HostedGroup implements RaftGroup {
       return;
     }
     replica.handleTick(heartbeatDue);
- applySchedule.handleTick(replica.getCommitIndex());
+    applySchedule.handleTick(replica.getCommitIndex());
     if (hasEntriesToApply()) {
       scheduleFlush();
     }
@@ -129,7 +129,9 @@ final class HostedGroup implements RaftGroup {
 
   void applyEntries() {
     announceLeadership();
-    if (!turnScheduled && hasEntriesToApply() && applySchedule.isTurnDue(getRole() == Role.LEADER)) {
+    if (!turnScheduled
+        && hasEntriesToApply()
+        && applySchedule.isTurnDue(getRole() == Role.LEADER)) {
       runApplyTurn();
     }
     Leader leader = replica.getLeaderRole();

@@ -1,7 +1,5 @@
 package dev.muro.raft.host;
 
-import java.util.HashSet;
-import java.util.Set;
 import static dev.muro.raft.host.TestCluster.ROOT;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofNanos;
@@ -17,7 +15,9 @@ import dev.muro.simenv.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

@@ -76,8 +76,8 @@ final class Segment implements NetWrites {
 
   private volatile int entryCount;
 
- /** The order of {@link #visitWrites}, which follows the last append. */
- private int @Nullable [] netIndexes;
+  /** The order of {@link #visitWrites}, which follows the last append. */
+  private int @Nullable [] netIndexes;
 
   /** Starts with {@code first}. If that exceeds a limit, the segment is as large as it needs. */
   Segment(WriteBatch first, long createdNanos) {

@@ -1,34 +1,35 @@
 package dev.muro.storage.rocks;
 
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLong;
-import java.nio.ByteBuffer;
 import dev.muro.common.Bytes;
-import java.util.concurrent.ConcurrentHashMap;
-import dev.muro.storage.Direction;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import dev.muro.storage.buffer.NetWrites;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.RejectedExecutionException;
 import dev.muro.common.Span;
+import dev.muro.common.ThreadClass;
+import dev.muro.storage.Direction;
 import dev.muro.storage.Store;
 import dev.muro.storage.StoreException;
 import dev.muro.storage.StoreIterator;
 import dev.muro.storage.StoreKeys;
 import dev.muro.storage.StoreView;
-import dev.muro.common.ThreadClass;
+import dev.muro.storage.buffer.NetWrites;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * One {@link KeyFilter} of RocksDB's newest versions for each key space in which many lookups find
  * nothing, as those before inserts do. RocksDB would probe a filter in each of about ten files. See
  * journal/transfer-cost.md. Thread-safe.
  *
- * <p>A filter is published before the scan that fills it begins, and a write looks for filters after
- * RocksDB has it. So one of the two adds each key, before it leaves the write-behind buffer.
+ * <p>A filter is published before the scan that fills it begins, and a write looks for filters
+ * after RocksDB has it. So one of the two adds each key, before it leaves the write-behind buffer.
  */
 final class AbsenceFilters {
   private static final Logger LOG = LoggerFactory.getLogger(AbsenceFilters.class);
@@ -53,8 +54,8 @@ final class AbsenceFilters {
 
     volatile @Nullable KeyFilter filter;
 
-/** The misses without a selective filter since the last scan. Confined to the builder. */
- long unfilteredMissCount;
+    /** The misses without a selective filter since the last scan. Confined to the builder. */
+    long unfilteredMissCount;
   }
 
   private final Store store;
@@ -80,7 +81,8 @@ final class AbsenceFilters {
     if (!hasKeySpace(key.unwrap(), 0, key.length())) {
       return;
     }
-    KeySpace space = keySpaces.computeIfAbsent(readKeySpaceId(key.unwrap(), 0), _ -> new KeySpace());
+    KeySpace space =
+        keySpaces.computeIfAbsent(readKeySpaceId(key.unwrap(), 0), _ -> new KeySpace());
     if (space.remainingMissCount.decrementAndGet() == 0) {
       try {
         builder.execute(() -> refreshFilter(space, Span.ofPrefix(key.slice(0, PREFIX_LENGTH))));
@@ -117,7 +119,7 @@ final class AbsenceFilters {
   }
 
   private void refreshFilter(KeySpace space, Span range) {
-    
+
     try {
       KeyFilter previous = space.filter;
       if (previous == null || previous.isFull()) {
@@ -125,7 +127,12 @@ final class AbsenceFilters {
         space.unfilteredMissCount += MIN_MISS_COUNT - space.remainingMissCount.get();
         if (space.unfilteredMissCount >= rangeBytes / SCANNED_BYTES_PER_MISS) {
           space.unfilteredMissCount = 0;
-          buildFilter(space, range, Math.max(estimateKeyCount(range, rangeBytes), previous == null ? 0 : previous.getKeyCount()));
+          buildFilter(
+              space,
+              range,
+              Math.max(
+                  estimateKeyCount(range, rangeBytes),
+                  previous == null ? 0 : previous.getKeyCount()));
         }
       }
     } catch (StoreException | IllegalStateException e) {
@@ -178,12 +185,16 @@ final class AbsenceFilters {
   }
 
   private @Nullable KeyFilter findFilter(byte[] data, int keyOffset, int endOffset) {
-    KeySpace space = hasKeySpace(data, keyOffset, endOffset) ? keySpaces.get(readKeySpaceId(data, keyOffset)) : null;
+    KeySpace space =
+        hasKeySpace(data, keyOffset, endOffset)
+            ? keySpaces.get(readKeySpaceId(data, keyOffset))
+            : null;
     return space == null ? null : space.filter;
   }
 
   private static boolean hasKeySpace(byte[] data, int keyOffset, int endOffset) {
-    return endOffset - keyOffset >= PREFIX_LENGTH && data[keyOffset] == StoreKeys.NEWEST_VERSION_SECTION;
+    return endOffset - keyOffset >= PREFIX_LENGTH
+        && data[keyOffset] == StoreKeys.NEWEST_VERSION_SECTION;
   }
 
   private static int readKeySpaceId(byte[] data, int keyOffset) {

@@ -1,9 +1,10 @@
 package dev.muro.storage.rocks;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicLongArray;
 import dev.muro.common.Bytes;
 import dev.muro.common.PrefixHashes;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
+
 /** A Bloom filter that keeps all bits of a key in one word. Thread-safe. */
 final class KeyFilter {
   /** At this density, about 4% of the absent keys pass. */
@@ -23,7 +24,8 @@ final class KeyFilter {
   void addKey(Bytes key) {
     long hash = computeHash(key);
     long bits = selectBits(hash);
-    if ((words.getAndAccumulate(selectWord(hash), bits, (word, added) -> word | added) & bits) != bits) {
+    if ((words.getAndAccumulate(selectWord(hash), bits, (word, added) -> word | added) & bits)
+        != bits) {
       keyCount.incrementAndGet();
     }
   }

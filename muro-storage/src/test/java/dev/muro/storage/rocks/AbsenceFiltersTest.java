@@ -1,24 +1,24 @@
 package dev.muro.storage.rocks;
 
-import org.junit.jupiter.api.AfterEach;
-import dev.muro.common.Bytes;
-import dev.muro.common.BytesWriter;
-import java.time.Duration;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.nio.file.Path;
-import dev.muro.storage.RangeExport;
-import dev.muro.storage.RangeImport;
-import dev.muro.common.Span;
-import dev.muro.storage.Store;
-import dev.muro.storage.StoreKeys;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.TimeoutException;
-import dev.muro.storage.WriteBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.muro.common.Bytes;
+import dev.muro.common.BytesWriter;
+import dev.muro.common.Span;
+import dev.muro.storage.RangeExport;
+import dev.muro.storage.RangeImport;
+import dev.muro.storage.Store;
+import dev.muro.storage.StoreKeys;
+import dev.muro.storage.WriteBatch;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
 final class AbsenceFiltersTest {
@@ -47,7 +47,8 @@ final class AbsenceFiltersTest {
     store.flush();
     awaitSelectiveFilter();
 
-    assertThat(LongStream.range(0, keyCount).filter(number -> store.get(encodeKey(number)) == null)).isEmpty();
+    assertThat(LongStream.range(0, keyCount).filter(number -> store.get(encodeKey(number)) == null))
+        .isEmpty();
   }
 
   @Test
@@ -60,7 +61,8 @@ final class AbsenceFiltersTest {
     List<Span> ranges = List.of(new Span(encodeKey(1000), encodeKey(2000)));
     try (RocksStore source = RocksStore.open(sourceDirectory)) {
       writeKeys(source, 1000);
-      try (RangeExport export = source.openExport(ranges); RangeImport staged = store.openImport(1)) {
+      try (RangeExport export = source.openExport(ranges);
+          RangeImport staged = store.openImport(1)) {
         for (Bytes chunk; (chunk = export.readChunk(1 << 20)) != null; ) {
           staged.appendChunk(chunk);
         }
@@ -97,6 +99,10 @@ final class AbsenceFiltersTest {
   }
 
   private static Bytes encodeKey(long number) {
-    return new BytesWriter().writeByte(StoreKeys.NEWEST_VERSION_SECTION).writeInt(7).writeLong(number).toBytes();
+    return new BytesWriter()
+        .writeByte(StoreKeys.NEWEST_VERSION_SECTION)
+        .writeInt(7)
+        .writeLong(number)
+        .toBytes();
   }
 }
