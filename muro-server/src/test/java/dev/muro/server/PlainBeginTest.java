@@ -47,6 +47,31 @@ class PlainBeginTest extends ClusterTestBase {
   }
 
   @Test
+  void readerThatHasLostAPredictedLockGetsTheSnapshotOnItsRetry() throws SQLException {
+    String query = "SELECT balance AS contended FROM wallets WHERE id = 1";
+    String update = "UPDATE wallets SET balance = balance + 1 WHERE id = ";
+    try (Connection writer = cluster.connect(0)) {
+      // This conflict makes the query lock its row.
+      executeSql("BEGIN", query);
+      TestCluster.executeSql(writer, update + 1);
+      assertSqlState("40001", update + "1; COMMIT");
+
+      for (int attempt = 1; attempt <= 2; attempt++) {
+        TestCluster.executeSql(writer, "BEGIN", update + 2);
+        long firstBalance = Long.parseLong(executeSql("ROLLBACK", "BEGIN", query).getFirst());
+        TestCluster.executeSql(writer, update + 1, "COMMIT");
+        try {
+          assertThat(executeSql("SELECT balance FROM wallets WHERE id = 2")).containsExactly(Long.toString(firstBalance - 1));
+        } catch (SQLException e) {
+          assertThat(e.getSQLState()).isEqualTo("40001");
+          assertThat(attempt).isEqualTo(1);
+        }
+      }
+      executeSql("COMMIT");
+    }
+  }
+
+  @Test
   void writeSkewIsRefused() throws SQLException {
     String total = "SELECT sum(balance) AS total FROM wallets";
     try (Connection other = cluster.connect(0)) {

@@ -115,7 +115,8 @@ final class ReadPolicyChooser {
       if (hasConflict) {
         getFirstProfile().recordConflict();
       }
-    } else if (!hasConflict) {
+    } else if (!hasConflict || queryCount > 1) {
+      // A reader that has lost its locks must get the snapshot when its client retries.
       recordIdleTime();
       getFirstProfile().recordReader(queryCount, isBrief());
     }
