@@ -53,3 +53,17 @@ The ledger was empty afterwards. `MemoryLimitTest` checks that after each case.
 ## Not solved
 
 Concurrent `INSERT ... SELECT`s fail instead of waiting, since their row groups cannot wait without a deadlock.
+
+## Readers without an answer or a refusal
+
+With 400 MiB heaps and a client timeout of 40 s, one run each on a busy machine:
+
+| Change, cumulative | Timeouts of 100 range reads of 14 MB | Timeouts of 50 audits |
+|---|---|---|
+| None | 11 | 24 |
+| A wait for memory ends after 20 s | 24 | 24 |
+| At most four large queries before their first row; a range of the parent's key can be a seek | 16 | 0: 22 answered and 28 refused, in 16 s |
+| Column scans are priced by the width of their values | 0: 53 answered and 47 refused, in 28 s | 0: 13 and 37, in 17 s |
+
+The unbounded wait was a wrong guess: the late queries were running, two dozen at a time. Each range read scanned all 1.4 GB, at an
+estimated 18 ms, so it did not count as large either. The scan can still beat the seek, which is priced at the leaders of the whole table.

@@ -41,3 +41,14 @@ What remains: a mispredicted transaction that loses a lock, on a row that then c
 
 A validation that scans more than 8 MiB fails, which would have made `SELECT sum(...)` followed by an `INSERT` fail on an idle cluster.
 A group without any commit above the snapshot now skips the scan.
+
+## Why the exception for predicted locks stays
+
+A second attempt to remove it found no way. A first query that is answered locally fixes the value of a row x. A later query may
+read a distant row y, which must reflect every update that was acknowledged before the transaction began. Without trusted clocks, y's
+leader can't tell those from the updates of the next one-way delay, and one of these may also have changed x. So one of four things
+must give: the first query waits for a round, every commit waits out that delay, writers of x wait, or the reader can fail.
+
+A lock that could never be lost would only exchange the last for the third, for as long as a distant election takes. Reporting
+another SQLSTATE would hide the failure from retry loops. What did change: such a failure was not recorded, so the retry locked
+again. It now gets the snapshot.

@@ -47,3 +47,21 @@ Single runs, whose timing is not reproducible, so the changes are not measured s
 The first audit of most runs on 300,000 or more postings also timed out, and later ones were quick. `EXPLAIN` showed
 `rows=1` for the postings and four lookups for each, because statistics lag a load by up to 10 s. A table that was last
 seen empty now counts as 100,000 rows.
+
+## The remaining timeouts
+
+Seeds 61, 63 and 67 still failed. `EXPLAIN ANALYZE` beside a run showed the batch audit at 30 ms to 1 s, with outliers of 10 s and
+more on the same plan, so the planner was a wrong guess. A wall-clock profile after a restart of all nodes showed the cause. In 20 s,
+head office's tasks waited 206 s for its one permit, whose holder paused for 12 s and worked for about 5 s.
+
+| Cause | Change |
+|---|---|
+| The throttle left all queries together a sixth of the permit. Twelve auditors with cold blocks need more, so their queue grew. | Each query beyond two adds a sixth. |
+| A long task was overtaken for up to 1 s after each wait for a read, and concurrent scans wait for a new view at most blocks. | It is overtaken once per time slice, for at most 0.2 s. |
+| After a partition, two or three nodes drove one backfill and repeated each other's batches. By the code, an answer that took over 4 s could be lost too. | A worker keeps its latest answers. |
+| One conflict halved a batch, although the retry is older than the tellers and usually commits. | It halves from the third attempt, down to an eighth. |
+| A rewrite was refused after 5.2 s, 3 s after its fault had ended. Inferred: a lock wait, then a call whose timeout the earlier stall had shortened. | Past 5 s, such a call gets its full timeout. |
+
+With all of them, seeds 61 to 64 passed. The slowest batch audit took 14.9 s, after a restart of all nodes, and the slowest rewrite
+37 s, across a fault of 16 s. They were not measured singly. A log line per batch then showed single attempts of 2 to 8 s, which fits
+the pause of large commits during a move. A commit that has read, and so holds locks, is now paused for at most 0.8 s.

@@ -63,5 +63,11 @@ first client's end, and the wrong reads were of the hot accounts.
 | Staged transfers had 180 s to settle instead of 15 s (64a3297, 8abd617). | The original was wrong: it offers about 21 exclusive commits a second on three rows across the wide area, more than locks can serve. But the replacement accepts any slowdown. | A second scenario runs at an eighth of the rate for three times as long, and nothing may be pending after 15 s. The scenarios without staging require that too, which the original did not. That check caught a deadlock on try-locks in two sweeps, after its fix was written. |
 | "No moves" after a failover had become "only rebalancing moves" (e862866). | It hid a move of 183 MB: both halves of a region kept their nearest follower on one node. | The allocator separates those followers, and the test requires no move again. |
 
+A model that wrote none of these changes read them again. The "no moves" assertion is the original one. The original staged test
+fails on three of four seeds, with 131 to 304 operations pending after 15 s; their queue drains at 13 to 15 a second. A third scenario
+now has the original rate, faults and 15 s. Its clients disconnect when the load ends, so that only their queue is exempt, and nothing
+may then be pending or staged. It passed on 12 seeds. The forced plan of 2dfdcf0d had hidden a wrong price in the planner; the test no
+longer forces it.
+
 The batch and layout workloads of `muro check` got their second reading. Their checks are sound. They would not notice an
 audit that shows an insert too early, which cannot happen, or a forced move that always fails, which the report's move counts show.

@@ -61,7 +61,8 @@ class PlainBeginTest extends ClusterTestBase {
         long firstBalance = Long.parseLong(executeSql("ROLLBACK", "BEGIN", query).getFirst());
         TestCluster.executeSql(writer, update + 1, "COMMIT");
         try {
-          assertThat(executeSql("SELECT balance FROM wallets WHERE id = 2")).containsExactly(Long.toString(firstBalance - 1));
+          assertThat(executeSql("SELECT balance FROM wallets WHERE id = 2"))
+              .containsExactly(Long.toString(firstBalance - 1));
         } catch (SQLException e) {
           assertThat(e.getSQLState()).isEqualTo("40001");
           assertThat(attempt).isEqualTo(1);
