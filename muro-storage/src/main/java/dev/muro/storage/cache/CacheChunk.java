@@ -55,7 +55,7 @@ public record CacheChunk(List<CacheEntry> entries, @Nullable Span remainder) {
       while (key != null && byteCount < maxBytes) {
         Bytes prefix = prefixFinder.apply(key);
         // Otherwise the prefix may have keys that this pass does not see with it.
-        boolean isWhole = unread.contains(Span.ofPrefix(prefix));
+        boolean isCacheable = unread.contains(Span.ofPrefix(prefix));
         ArrayDeque<CachedScan.Entry> scanned = new ArrayDeque<>();
         long keyCount = 0;
         Bytes lastKey = key;
@@ -68,14 +68,18 @@ public record CacheChunk(List<CacheEntry> entries, @Nullable Span remainder) {
           } else {
             scanned.addFirst(entry);
           }
+          isCacheable &= entry.value().length() <= RingTable.MAX_ENTRY_BYTES;
           if (++keyCount > maxEntryCount) {
             scanned.removeLast();
+          }
+          if (!isCacheable) {
+            scanned.clear();
           }
           byteCount += key.length() + entry.value().length();
           lastKey = key;
         }
         unread = new Span(lastKey.successor(), range.end());
-        if (isWhole) {
+        if (isCacheable) {
           CachedScan scan = new CachedScan(List.copyOf(scanned), keyCount <= maxEntryCount);
           entries.add(
               new CacheEntry(

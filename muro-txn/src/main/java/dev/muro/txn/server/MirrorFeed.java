@@ -1,20 +1,14 @@
 package dev.muro.txn.server;
 
 import dev.muro.common.Cancellable;
-import dev.muro.replica.GroupDescriptor;
 import dev.muro.storage.Store;
-import dev.muro.storage.StoreReader;
 import dev.muro.storage.cache.CacheEntry;
-import dev.muro.storage.cache.RecordingReader;
-import dev.muro.storage.mvcc.Mvcc;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.ReadRequest;
-import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.MirrorBatch;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.Timeouts;
-import dev.muro.txn.routing.KeyOwnership;
 import dev.muro.txn.routing.NodeServices;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,11 +30,10 @@ final class MirrorFeed {
   /** Beyond this, the mirror's cache is cleared instead of updated. */
   private static final int MAX_VERSION_BYTES = 2 << 20;
 
-  private static final int MAX_FILL_BYTES = 256 << 10;
   private static final long NONE = Long.MAX_VALUE;
 
   private final NodeServices node;
-  private final Store store;
+  private final MissReader missReader;
   private final CacheLoads loads;
   private final boolean isUnderReadLease;
   private final Consumer<MirrorFeed> dueListener;
@@ -80,7 +73,7 @@ final class MirrorFeed {
       MirrorSource source,
       Consumer<MirrorFeed> dueListener) {
     this.node = node;
-    this.store = store;
+    this.missReader = new MissReader(store.getNonBlockingReader());
     this.loads = loads;
     this.dueListener = dueListener;
     PendingWrites pending = source.getPendingWrites();
@@ -209,7 +202,7 @@ final class MirrorFeed {
             removedWriteIds,
             scope,
             lease,
-            terms == null ? List.of() : readMisses(terms.descriptor()),
+            terms == null ? List.of() : missReader.readEntries(misses, terms.descriptor()),
             loaded,
             load != null);
     lastBatchGrantedLease = lease != null;
@@ -257,21 +250,5 @@ final class MirrorFeed {
       timer = null;
     }
     dueNanos = NONE;
-  }
-
-  /** The mirror's node has just sent these reads here, so they are in this node's row cache. */
-  private List<CacheEntry> readMisses(GroupDescriptor descriptor) {
-    List<CacheEntry> entries = new ArrayList<>(0);
-    StoreReader recorder = new RecordingReader(store.getNonBlockingReader(), entries::add);
-    VersionReader reader = new VersionReader(recorder, Mvcc.MAX_TIMESTAMP, MAX_FILL_BYTES);
-    for (ReadRequest miss : misses) {
-      List<ReadRequest> reads = List.of(miss);
-      while (!reads.isEmpty()
-          && reader.getReadBytes() < MAX_FILL_BYTES
-          && KeyOwnership.ownsAll(descriptor, KeyRange.ofReads(reads))) {
-        reads = DirectRead.listRowReads(reads, reader.tryReadAll(reads));
-      }
-    }
-    return entries;
   }
 }
