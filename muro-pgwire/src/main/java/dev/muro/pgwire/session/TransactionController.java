@@ -35,7 +35,10 @@ final class TransactionController {
   /** Lock waits order most replays, so the first ones need no backoff. */
   private static final int IMMEDIATE_REPLAY_COUNT = 3;
 
-  /** This many consecutive writes in one batch of an open transaction are checked together. */
+  /** A transaction that has only met conflicts still defers its checks in this many replays. */
+private static final int MAX_DEFERRING_REPLAY_COUNT = 8;
+
+/** This many consecutive writes in one batch of an open transaction are checked together. */
   private static final int MIN_DEFERRED_WRITE_COUNT = 3;
 
   private final SessionServices services;
@@ -65,6 +68,9 @@ final class TransactionController {
 
   private @Nullable EngineTransaction lastAttempt;
   private int replayCount;
+
+/** Whether an attempt may have failed because it deferred its checks. */
+private boolean needsImmediateChecks;
 
   /** Stands for the savepoints that precede the engine's transaction. */
   private @Nullable EngineSavepoint initialSavepoint;
@@ -157,7 +163,7 @@ final class TransactionController {
       checkpoint = new Checkpoint(batch.getPosition(), writer.getBufferedBytes(), state);
       objects.setRecording(true);
       TransactionOptions predicted =
-          lookahead.predictOptions(statement, state, replayCount > 0, lastAttempt);
+          lookahead.predictOptions(statement, state, needsImmediateChecks, lastAttempt);
       current = services.engine().begin(predicted);
       transaction = current;
       lastAttempt = current;
@@ -328,7 +334,8 @@ final class TransactionController {
     abort();
     Checkpoint target = checkpoint;
     if (target != null && replayCount < MAX_REPLAY_COUNT && (mayBeMasking || isConflict(cause))) {
-      rewind(target);
+needsImmediateChecks |= !isConflict(error) || cause instanceof RetryTransactionException || replayCount >= MAX_DEFERRING_REPLAY_COUNT;
+rewind(target);
       return null;
     }
     discardUnconfirmedOutput();
@@ -414,6 +421,7 @@ final class TransactionController {
     lastAttempt = null;
     initialSavepoint = null;
     hasLostSavepoints = false;
+needsImmediateChecks = false;
     replayCount = 0;
   }
 

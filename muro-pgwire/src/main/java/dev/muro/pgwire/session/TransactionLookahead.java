@@ -65,7 +65,7 @@ final class TransactionLookahead {
   TransactionOptions predictOptions(
       ClientStatement first,
       SessionState state,
-      boolean isReplay,
+      boolean needsImmediateChecks,
       @Nullable EngineTransaction previousAttempt) {
     isInBlock = state.status() == SessionState.Status.IN_BLOCK;
     isReadOnly = first.getCurrentPrepared().isReadOnly();
@@ -82,7 +82,7 @@ final class TransactionLookahead {
         readOnly,
         isReadOnly,
         ending == Ending.COMMIT && statementCount == 1,
-        ending == Ending.COMMIT && !readOnly && !hasCopy && !changesTimeout && !isReplay,
+        ending == Ending.COMMIT && !readOnly && !hasCopy && !changesTimeout && !needsImmediateChecks,
         readOnly ? state.settings().getMaxStaleness() : Duration.ZERO,
         previousAttempt);
   }

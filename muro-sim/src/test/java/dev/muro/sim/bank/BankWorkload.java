@@ -153,7 +153,25 @@ public final class BankWorkload {
         .run(transaction, history, cluster::getNowNanos);
   }
 
-  /** Runs a transfer of 1 at {@code node}, and retries it after each 40001. */
+  /** Runs a transfer of 1 that reads each account speculatively, and replays it after each 40001. */
+public CompletableFuture<Long> runSpeculativeTransfer(NodeId node, int from, int to, int witness) {
+ Transfer transfer = new Transfer(++lastTransferId, from, to, 1, witness, true, List.of(), Transfer.Method.TRANSFORM);
+ CompletableFuture<Long> result = retrySpeculatively(cluster.getClient(node), transfer, null, 8);
+trackOperation(cluster.getClient(node), "speculative transfer", result);
+return result;
+}
+
+private CompletableFuture<Long> retrySpeculatively(KvClient client, Transfer transfer, @Nullable KvTransaction previous, int retryCount) {
+ KvTransaction transaction = client.begin(VERSION, previous);
+ transaction.allowSpeculativeReads();
+ return transfer.run(transaction, history, cluster::getNowNanos).exceptionallyCompose(failure -> retryCount > 0 && isConflict(failure) ? retrySpeculatively(client, transfer, transaction, retryCount - 1) : CompletableFuture.failedFuture(failure));
+}
+
+private static boolean isConflict(Throwable failure) {
+ return Futures.unwrap(failure) instanceof MuroException coded && coded.getSqlState() == SqlState.SERIALIZATION_FAILURE && !(coded instanceof ConditionFailedException);
+}
+
+/** Runs a transfer of 1 at {@code node}, and retries it after each 40001. */
   public CompletableFuture<Long> runTransferWithRetries(
       NodeId node, int from, int to, boolean interactive) {
     Transfer transfer =
@@ -336,11 +354,7 @@ public final class BankWorkload {
             : transfer.run(transaction, history, cluster::getNowNanos))
         .exceptionallyCompose(
             failure ->
-                retryCount > 0
-                        && Futures.unwrap(failure) instanceof MuroException coded
-                        && coded.getSqlState() == SqlState.SERIALIZATION_FAILURE
-                        && !(coded instanceof ConditionFailedException)
-                    ? retryTransfer(client, transfer, transaction, retryCount - 1)
+                retryCount > 0 && isConflict(failure) ? retryTransfer(client, transfer, transaction, retryCount - 1)
                     : CompletableFuture.failedFuture(failure));
   }
 

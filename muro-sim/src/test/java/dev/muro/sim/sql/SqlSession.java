@@ -1,5 +1,6 @@
 package dev.muro.sim.sql;
 
+import dev.muro.pgwire.engine.RetryTransactionException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.catalog.Catalog;
@@ -53,6 +54,7 @@ final class SqlSession implements StatementContext {
   private Result runWithReplays(boolean readOnly, boolean mayDefer, List<String> statements) {
     engine.startBatch(cancellation);
     EngineTransaction transaction = null;
+boolean defersChecks = mayDefer;
     for (int attempt = 1; ; attempt++) {
       transaction =
           engine.begin(
@@ -60,7 +62,7 @@ final class SqlSession implements StatementContext {
                   readOnly,
                   !mayDefer,
                   statements.size() == 1,
-                  mayDefer && attempt == 1,
+                  defersChecks,
                   Duration.ZERO,
                   transaction));
       try {
@@ -69,8 +71,8 @@ final class SqlSession implements StatementContext {
         return result;
       } catch (MuroException e) {
         if (e.getSqlState() != SqlState.SERIALIZATION_FAILURE || attempt == MAX_ATTEMPTS) {
-          throw e;
-        }
+          throw e; }
+defersChecks &= !(e instanceof RetryTransactionException) && attempt < MAX_ATTEMPTS / 2;
       }
     }
   }

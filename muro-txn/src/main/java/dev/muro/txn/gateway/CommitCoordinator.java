@@ -217,7 +217,7 @@ final class CommitCoordinator {
       finishWithFailure(LockingSession.createCancellation());
       return;
     }
-    boolean mayRetry = attemptCount++ < MAX_ATTEMPT_COUNT;
+    boolean mayRetry = attemptCount++ < MAX_ATTEMPT_COUNT && readSet.findSpeculativeRead() == null;
     switch (outcome) {
       case Response.Refused _, Response.WrongGroup _ when mayRetry -> startAttempt();
       case Response.Blocked _ when mayRetry -> {

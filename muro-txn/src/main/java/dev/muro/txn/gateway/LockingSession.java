@@ -1,5 +1,9 @@
 package dev.muro.txn.gateway;
 
+import dev.muro.txn.api.ConditionFailedException;
+import dev.muro.txn.routing.NodeServices;
+import dev.muro.txn.protocol.ObservedRead;
+import static java.util.Objects.requireNonNull;
 import dev.muro.common.Bytes;
 import dev.muro.common.Futures;
 import dev.muro.common.GroupId;
@@ -37,12 +41,17 @@ final class LockingSession {
   /** The same for the other provisional policies, under which a release risks a conflict. */
   private static final long LOCK_IDLE_NANOS = 200 * Timeouts.MILLISECOND;
 
-  private final GatewayContext gateway;
+  /** Bounds the keys that one prepare adds to chains. */
+private static final int MAX_CHAINED_READ_COUNT = 64;
+
+private final GatewayContext gateway;
+private final EarlyReads earlyReads;
   private final LockOwner owner;
   private final ReadSet readSet;
   private final TransactionSnapshot snapshot;
   private volatile ReadPolicy policy = ReadPolicy.LOCK;
   private volatile boolean usesLeases;
+private volatile boolean speculates;
   private long readCount;
   private @Nullable SampleRecorder recorder;
   private @Nullable CommitCoordinator coordinator;
@@ -53,7 +62,8 @@ final class LockingSession {
   /** The last read. Reads run one at a time, as a lock table queues one request per holder. */
   private CompletableFuture<?> lastRead = CompletableFuture.completedFuture(null);
 
-  LockingSession(GatewayContext gateway, LockOwner owner) {
+  LockingSession(GatewayContext gateway, LockOwner owner, @Nullable LockingSession previousAttempt) {
+earlyReads = new EarlyReads(previousAttempt == null ? null : previousAttempt.earlyReads);
     this.gateway = gateway;
     this.owner = owner;
     readSet = new ReadSet(gateway);
@@ -71,9 +81,7 @@ final class LockingSession {
 
   CompletableFuture<List<ReadResult>> read(List<ReadRequest> requests, boolean exclusive) {
     return enqueueRead(
-        () ->
-            startRead(requests, exclusive)
-                .thenApply(
+        () -> (speculates ? readSpeculatively(new EarlyReads.Round(requests, exclusive)) : startRead(requests, exclusive)).thenApply(
                     results -> {
                       getRecorder().recordRound(requests, results);
                       return results;
@@ -90,7 +98,10 @@ final class LockingSession {
     usesLeases = isAllowed;
   }
 
-  CompletableFuture<KvSnapshot> shareSnapshot(List<Span> spans) {
+  /** Thread-safe. */
+void allowSpeculativeReads() { speculates = true; }
+
+CompletableFuture<KvSnapshot> shareSnapshot(List<Span> spans) {
     return enqueueRead(() -> snapshot.share(spans));
   }
 
@@ -144,10 +155,7 @@ final class LockingSession {
   }
 
   CompletableFuture<Void> confirmReads() {
-    return enqueueRead(
-        () ->
-            readSet
-                .awaitDependencies()
+    return enqueueRead(() -> readSet.findSpeculativeRead() != null ? rejectSpeculativeRead() : readSet.awaitDependencies()
                 .thenCompose(
                     _ ->
                         readSet.validateReads(
@@ -169,8 +177,8 @@ final class LockingSession {
   private CompletableFuture<Long> startCommit(CommitPart whole, @Nullable SpilledWrites spill) {
     policy = ReadPolicy.LOCK;
     snapshot.close();
-    if (spill == null
-        && whole.writes().isEmpty()
+if (spill == null && whole.writes().isEmpty() && readSet.findSpeculativeRead() != null) { return rejectSpeculativeRead(); }
+if (spill == null && whole.writes().isEmpty()
         && whole.conditions().isEmpty()
         && !whole.reads().isEmpty()
         && readSet.isConfirmed()) {
@@ -241,7 +249,36 @@ final class LockingSession {
             .thenCompose(_ -> operation.get());
   }
 
-  private CompletableFuture<List<ReadResult>> startRead(
+  private <T> CompletableFuture<T> rejectSpeculativeRead() {
+ owner.releaseLocks();
+ return CompletableFuture.failedFuture(new ConditionFailedException(requireNonNull(readSet.findSpeculativeRead()).range().start()));
+}
+
+private CompletableFuture<List<ReadResult>> readSpeculatively(EarlyReads.Round round) {
+ return earlyReads.readRounds(early -> startRead(early.requests(), early.exclusive())).thenCompose(_ -> {
+  List<ReadResult> results = earlyReads.findResults(round);
+  if (results != null) { return CompletableFuture.completedFuture(results); }
+  if (wouldStallChain(round) && earlyReads.addRound(round)) {
+   throw new MuroException(SqlState.SERIALIZATION_FAILURE, "could not serialize access: a remote read must precede the lock of a contended row");
+  }
+  return startRead(round.requests(), round.exclusive());
+ });
+}
+
+/** Returns whether {@code round} needs another site while the transaction holds a contended row. */
+private boolean wouldStallChain(EarlyReads.Round round) {
+ ObservedRead contended = readSet.findSpeculativeRead();
+ NodeServices node = gateway.node();
+ LeasedReads leased = new LeasedReads(node, owner.getSchemaVersion());
+ return contended != null && KeyRange.ofReads(round.requests()).stream().map(range -> node.getLayout().locateKey(range.start()))
+   .anyMatch(route -> !node.isInSameSite(route.leader()) && (round.exclusive() || !usesLeases || leased.findHolder(route) == null));
+}
+
+private Request.LockedRead.Mode chooseExclusiveMode(List<ReadRequest> reads) {
+ return speculates && readSet.listReads().size() + reads.size() <= MAX_CHAINED_READ_COUNT && !hasManyReads() && reads.stream().allMatch(ReadRequest.Get.class::isInstance) ? Request.LockedRead.Mode.CHAINED : Request.LockedRead.Mode.EXCLUSIVE;
+}
+
+private CompletableFuture<List<ReadResult>> startRead(
       List<ReadRequest> requests, boolean exclusive) {
     ReadPolicy current = policy;
     if (current == ReadPolicy.SNAPSHOT || (current != ReadPolicy.LOCK && snapshot.isRequested())) {
@@ -306,8 +343,7 @@ final class LockingSession {
         new Request.LockedRead(
             group,
             owner.getSchemaVersion(),
-            waits ? owner.getContender() : owner.getTryLockContender(),
-            exclusive,
+            waits ? owner.getContender() : owner.getTryLockContender(), exclusive ? chooseExclusiveMode(reads) : Request.LockedRead.Mode.SHARED,
             reads,
             coveringSpans);
     // A conflict in another group of the round may have led to the snapshot.

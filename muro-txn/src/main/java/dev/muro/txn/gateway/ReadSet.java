@@ -1,5 +1,6 @@
 package dev.muro.txn.gateway;
 
+import org.jspecify.annotations.Nullable;
 import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
@@ -39,6 +40,7 @@ final class ReadSet {
   private volatile boolean confirmed = true;
 
   private long sizeBytes;
+private @Nullable ObservedRead speculativeRead;
   private CompletableFuture<Void> lastValidation = CompletableFuture.completedFuture(null);
 
   /** The spans that were read from the snapshot. A long reader repeats them. */
@@ -57,7 +59,10 @@ final class ReadSet {
     return confirmed;
   }
 
-  /** Returns the lowest timestamp at which the reads can be one snapshot. */
+  /** Returns a read of an undecided prepare, or null. Only a commit with writes can confirm one. */
+@Nullable ObservedRead findSpeculativeRead() { return speculativeRead; }
+
+/** Returns the lowest timestamp at which the reads can be one snapshot. */
   long getNewestTimestamp() {
     return validity.getNewestTimestamp();
   }
@@ -118,7 +123,8 @@ final class ReadSet {
   private void addRanges(List<KeyRange> ranges, ReadStamp stamp) {
     for (KeyRange range : ranges) {
       reads.add(new ObservedRead(range, stamp));
-      sizeBytes += range.start().length() + READ_OVERHEAD_BYTES;
+      speculativeRead = stamp.speculative() ? reads.getLast() : speculativeRead;
+sizeBytes += range.start().length() + READ_OVERHEAD_BYTES;
       sizeBytes += range.end() == null ? 0 : range.end().length();
     }
     updateConfirmed();
@@ -175,13 +181,13 @@ final class ReadSet {
     dependencies.remove(stamp);
     updateConfirmed();
     ReadStamp replicated =
-        new ReadStamp(stamp.group(), stamp.term(), stamp.grantId(), stamp.timestamp(), 0);
+        new ReadStamp(stamp.group(), stamp.term(), stamp.grantId(), stamp.timestamp(), 0, stamp.speculative());
     reads.replaceAll(
         read -> read.stamp().equals(stamp) ? new ObservedRead(read.range(), replicated) : read);
   }
 
   private void updateConfirmed() {
 
-    confirmed = dependencies.isEmpty() && validity.isOneSnapshot();
+    confirmed = speculativeRead == null && dependencies.isEmpty() && validity.isOneSnapshot();
   }
 }

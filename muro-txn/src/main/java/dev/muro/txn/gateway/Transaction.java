@@ -57,7 +57,7 @@ final class Transaction implements KvTransaction {
     this.gateway = previousAttempt == null ? gateway : previousAttempt.gateway;
     long priority = previousAttempt == null ? 0 : previousAttempt.owner.getPriority();
     owner = new LockOwner(this.gateway, schemaVersion, priority);
-    session = new LockingSession(this.gateway, owner);
+    session = new LockingSession(this.gateway, owner, previousAttempt == null ? null : previousAttempt.session);
   }
 
   StatementDeadline getDeadline() {
@@ -264,7 +264,10 @@ final class Transaction implements KvTransaction {
   }
 
   @Override
-  public CompletableFuture<KvSnapshot> shareSnapshot(List<Span> spans) {
+public void allowSpeculativeReads() { session.allowSpeculativeReads(); }
+
+@Override
+public CompletableFuture<KvSnapshot> shareSnapshot(List<Span> spans) {
     started = true;
     return ended.get()
         ? CompletableFuture.failedFuture(LockingSession.createCancellation())

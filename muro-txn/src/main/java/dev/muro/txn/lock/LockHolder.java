@@ -1,5 +1,7 @@
 package dev.muro.txn.lock;
 
+import dev.muro.common.Bytes;
+import java.util.HashSet;
 import dev.muro.txn.protocol.Contender;
 import dev.muro.txn.protocol.StagedSpan;
 import java.util.ArrayList;
@@ -38,6 +40,8 @@ public final class LockHolder {
 
   private final List<StagedSpan> stagedSpans = new ArrayList<>(0);
   private long readBytes;
+private Set<Bytes> chainedKeys = Set.of();
+private boolean hasAbortedRead;
 
   LockHolder(Contender contender, long grantId) {
     this.contender = contender;
@@ -118,4 +122,14 @@ public final class LockHolder {
   public long getLockTimeoutNanos() {
     return lockTimeoutNanos;
   }
+
+/** Returns the keys that it has read under {@link LockMode#CHAINED}. */
+public Set<Bytes> getChainedKeys() { return chainedKeys; }
+
+public void addChainedKey(Bytes key) { if (chainedKeys.isEmpty()) { chainedKeys = new HashSet<>(4); } chainedKeys.add(key); }
+
+/** Returns whether it has read a prepared value that was then aborted. */
+public boolean hasAbortedRead() { return hasAbortedRead; }
+
+public void recordAbortedRead() { hasAbortedRead = true; }
 }

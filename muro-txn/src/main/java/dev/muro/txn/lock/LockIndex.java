@@ -213,7 +213,7 @@ final class LockIndex {
         switch (lock.mode()) {
           case PRESENCE -> spans.deleted();
           case SHARED -> spans.written();
-          case DELTA, WRITE, DELETE -> spans.all();
+          case DELTA, WRITE, DELETE, CHAINED, PASSED_ON -> spans.all();
         };
     return conflicting.overlaps(lock.range());
   }

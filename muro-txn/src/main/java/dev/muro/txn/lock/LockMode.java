@@ -12,7 +12,11 @@ public enum LockMode {
   DELTA,
   /** Any change but a deletion. */
   WRITE,
-  DELETE;
+  DELETE,
+/** Like {@code WRITE}, on top of the values of {@code PASSED_ON} locks. */
+CHAINED,
+/** The {@code CHAINED} lock of a holder that has prepared its new value. */
+PASSED_ON;
 
   static final List<LockMode> ALL = List.of(values());
 
@@ -22,6 +26,8 @@ public enum LockMode {
       case SHARED, DELTA -> other != this && other != PRESENCE;
       case WRITE -> other != PRESENCE;
       case DELETE -> true;
+case CHAINED -> other != PRESENCE && other != PASSED_ON;
+case PASSED_ON -> other != PRESENCE && other != PASSED_ON && other != CHAINED;
     };
   }
 }

@@ -138,7 +138,18 @@ public final class LockTable {
     wakeDependents(holder);
   }
 
-  /** Protects {@code holder} from being wounded. */
+  /** Lets {@link LockMode#CHAINED} requests for {@code keys} follow the prepared {@code holder}. */
+public void passOnLocks(LockHolder holder, List<Bytes> keys) {
+ for (Bytes key : keys) {
+  heldLocks.addLock(holder, Lock.ofKey(key, LockMode.PASSED_ON));
+  heldLocks.removeKeyLock(holder, key, LockMode.CHAINED);
+  heldLocks.removeKeyLock(holder, key, LockMode.WRITE);
+ }
+ wakeDependents(holder);
+ evaluateRunnable();
+}
+
+/** Protects {@code holder} from being wounded. */
   public void markPrepared(LockHolder holder) {
     holder.prepared = true;
   }

@@ -11,20 +11,21 @@ import dev.muro.replica.GroupDescriptor;
  *     locks were lost, the read is valid exactly when its range has no version above this
  * @param dependencyIndex the highest unapplied log index whose write was read, or 0. Such a read is
  *     valid only in the same group and term
+ * @param speculative whether a value came from an undecided prepare. Such a read is valid only under the same lock holder
  */
 public record ReadStamp(
-    GroupId group, long term, long grantId, long timestamp, long dependencyIndex) {
+    GroupId group, long term, long grantId, long timestamp, long dependencyIndex, boolean speculative) {
   /** No leader has this term, so each validates a read with it by its versions. */
   private static final long NO_TERM = 0;
 
   /** Returns the stamp of a read from a snapshot at {@code timestamp}. */
   public static ReadStamp ofSnapshotRead(long timestamp) {
-    return new ReadStamp(GroupDescriptor.SYSTEM_GROUP, NO_TERM, 0, timestamp, 0);
+    return new ReadStamp(GroupDescriptor.SYSTEM_GROUP, NO_TERM, 0, timestamp, 0, false);
   }
 
   /** Returns the stamp of a leased read. Its own {@code grantId} keeps it from extending others. */
   public static ReadStamp ofLeasedRead(GroupId group, long timestamp) {
-    return new ReadStamp(group, NO_TERM, timestamp, timestamp, 0);
+    return new ReadStamp(group, NO_TERM, timestamp, timestamp, 0, false);
   }
 
   /** Returns whether the read took a lock at a leader. */

@@ -57,11 +57,13 @@ public sealed interface Request {
   record LockedRead(
       GroupId group,
       long schemaVersion,
-      Contender contender,
-      boolean exclusive,
-      List<ReadRequest> reads,
-      List<Span> coveringSpans)
-      implements ToGroup {
+      Contender contender, Mode mode, List<ReadRequest> reads, List<Span> coveringSpans) implements ToGroup {
+/** The kind of the locks. */
+public enum Mode { SHARED, EXCLUSIVE,
+/** Exclusive, for single keys. The values may come from undecided prepares. */
+CHAINED }
+
+
     @Override
     public List<KeyRange> listRanges() {
       return coveringSpans.isEmpty() ? KeyRange.ofReads(reads) : KeyRange.ofSpans(coveringSpans);

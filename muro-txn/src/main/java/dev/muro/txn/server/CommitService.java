@@ -64,7 +64,7 @@ final class CommitService {
     locks = prepares.getLocks();
     waiter = new LockWaiter(group, gate, prepares);
     admission = new DeltaAdmission(group, gate, log, prepares);
-    reader = new LatestReader(group, gate, log, group.replica().getTerm());
+    reader = new LatestReader(group, gate, log, prepares.getChains(), group.replica().getTerm());
   }
 
   void commit(Request.Commit request, Call call) {
@@ -113,7 +113,7 @@ final class CommitService {
     if (escalated.isEmpty() && tryCommitUnderCoveringLocks(request, partLocks, call)) {
       return;
     }
-    List<Lock> requested = PartLocks.concatenate(partLocks.listLocks(), escalated);
+    List<Lock> requested = PartLocks.concatenate(PartLocks.chainLocks(partLocks.listLocks(), listChainedKeys(request)), escalated);
     List<KeyRange> ranges = PartLocks.listRanges(requested);
     if (!admitCommit(request, ranges, call)) {
       return;
@@ -191,7 +191,11 @@ final class CommitService {
     return false;
   }
 
-  private boolean revokeLeases(Request.Commit request) {
+  private List<Bytes> listChainedKeys(Request.Commit request) {
+ return request.participants().isEmpty() || request.staged() != null ? List.of() : PrepareChains.listChainedKeys(request.part(), locks.findHolder(request.id().transaction()));
+}
+
+private boolean revokeLeases(Request.Commit request) {
     List<Write> writes = request.part().writes();
     return request.staged() == null
         ? writes.isEmpty() || leases.excludeKeys(writes)
@@ -332,8 +336,13 @@ final class CommitService {
             partLocks.readRanges(),
             partLocks.presentKeys(),
             request.staged() == null ? List.of() : List.copyOf(holder.getStagedSpans()));
-    if (log.appendPrepare(prepare, call)) {
-      prepares.openPrepare(prepare);
+    List<Bytes> chainedKeys = listChainedKeys(request);
+Call voteCall = chainedKeys.isEmpty() ? call : prepares.getChains().withholdVote(request.id(), call, true);
+if (log.appendPrepare(prepare, voteCall)) { prepares.openPrepare(prepare);
+if (!chainedKeys.isEmpty()) {
+ prepares.getChains().addLink(prepare, chainedKeys, timestamp);
+ locks.passOnLocks(holder, chainedKeys.stream().filter(prepares.getChains()::mayGrow).toList());
+}
       return;
     }
     call.sendReply(group.createNotLeader());

@@ -42,9 +42,11 @@ final class LatestReader {
   private final GroupContext group;
   private final LeaderGate gate;
   private final LeaderLog log;
-  private final long term;
+  private final PrepareChains chains;
+private final long term;
 
-  LatestReader(GroupContext group, LeaderGate gate, LeaderLog log, long term) {
+  LatestReader(GroupContext group, LeaderGate gate, LeaderLog log, PrepareChains chains, long term) {
+this.chains = chains;
     this.group = group;
     this.gate = gate;
     this.log = log;
@@ -55,11 +57,17 @@ final class LatestReader {
     GroupLimits limits = group.getLimits();
     long newestTimestamp = limits.collectionThreshold();
     long dependencyIndex = 0;
+boolean speculative = false;
     VersionReader stored =
         new VersionReader(group.replica().getStore(), Mvcc.MAX_TIMESTAMP, MAX_SCAN_BYTES);
     List<ReadResult> results = new ArrayList<>(reads.size());
     for (ReadRequest read : reads) {
-      LeaderLog.Overlay overlay = log.findOverlay(KeyRange.ofRead(read));
+      if (read instanceof ReadRequest.Get(Bytes key) && chains.hasChain(key)) {
+ speculative = true;
+ results.add(ReadResult.ofValue(key, chains.readPreparedValue(key, holder)));
+ continue;
+}
+LeaderLog.Overlay overlay = log.findOverlay(KeyRange.ofRead(read));
       newestTimestamp = Math.max(newestTimestamp, overlay.timestamp());
       dependencyIndex = Math.max(dependencyIndex, overlay.index());
       results.add(
@@ -82,7 +90,7 @@ final class LatestReader {
       return VersionReader.OVERSIZED;
     }
     return new Response.LockedRows(
-        new ReadStamp(group.getGroupId(), term, holder.getGrantId(), timestamp, dependencyIndex),
+        new ReadStamp(group.getGroupId(), term, holder.getGrantId(), timestamp, dependencyIndex, speculative),
         gate.getLockGeneration(),
         newestTimestamp,
         results);
@@ -132,12 +140,9 @@ final class LatestReader {
     for (ObservedRead read : reads) {
       if (!isLockedSinceRead(read.stamp(), holder) && !hasNoNewerVersion(read, remainingBytes)) {
         return false;
-      }
-    }
-    return true;
-  }
+      } } return !holder.hasAbortedRead(); }
 
-  private boolean isSameTerm(ReadStamp stamp) {
+private boolean isSameTerm(ReadStamp stamp) {
     return stamp.group().equals(group.getGroupId()) && stamp.term() == term;
   }
 
@@ -150,7 +155,7 @@ final class LatestReader {
 
   private boolean hasNoNewerVersion(ObservedRead read, long[] remainingBytes) {
     ReadStamp stamp = read.stamp();
-    if (!isSameTerm(stamp) && stamp.dependencyIndex() != 0) {
+    if (stamp.speculative() || chains.hasChain(read.range().start()) || (!isSameTerm(stamp) && stamp.dependencyIndex() != 0)) {
       return false;
     }
     KeyRange range = read.range();

@@ -39,13 +39,13 @@ final class LockingService {
     waiter = new LockWaiter(group, gate, prepares);
     admission = new DeltaAdmission(group, gate, log, prepares);
     reservations = prepares.getReservations();
-    reader = new LatestReader(group, gate, log, group.replica().getTerm());
+    reader = new LatestReader(group, gate, log, prepares.getChains(), group.replica().getTerm());
   }
 
   void readLocked(Request.LockedRead request, Call call) {
     List<KeyRange> ranges = request.listRanges();
     List<Lock> requested = new ArrayList<>(ranges.size());
-    LockMode mode = request.exclusive() ? LockMode.WRITE : LockMode.SHARED;
+    LockMode mode = switch (request.mode()) { case SHARED -> LockMode.SHARED; case EXCLUSIVE -> LockMode.WRITE; case CHAINED -> LockMode.CHAINED; };
     ranges.forEach(range -> requested.add(new Lock(range, mode)));
     waiter.acquireLocks(
         request.contender(),
@@ -55,6 +55,7 @@ final class LockingService {
         holder -> dropDeltas(holder, ranges),
         holder -> {
           locks.holdLocks(holder, requested);
+if (mode == LockMode.CHAINED) { ranges.forEach(range -> holder.addChainedKey(range.start())); }
           call.sendReply(reader.readRows(request.reads(), holder));
         });
   }

@@ -1,5 +1,6 @@
 package dev.muro.txn.server;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.NodeId;
@@ -69,6 +70,7 @@ final class PrepareTracker {
   private final DeltaReservations reservations;
   private final LockTable locks;
   private final StagedCommits stagedCommits;
+private final PrepareChains chains;
   private final Map<TransactionId, OpenPrepare> openPrepares = new LinkedHashMap<>();
 
   /** The refusals that are appended but whose question has not been answered yet. */
@@ -84,6 +86,7 @@ final class PrepareTracker {
     reservations = new DeltaReservations(group);
     locks = new LockTable(this::woundHolder, reservations::releaseDeltas);
     stagedCommits = new StagedCommits(group, gate, log, locks);
+chains = new PrepareChains(group, log);
     for (UnresolvedPrepare prepare : group.state().getPrepares()) {
       openPrepare(prepare.getCommand(), prepare.getAppliedNanos()).queried = true;
       // One that has outlasted an election has probably lost its gateway with the old leader.
@@ -99,7 +102,9 @@ final class PrepareTracker {
     return stagedCommits;
   }
 
-  DeltaReservations getReservations() {
+  PrepareChains getChains() { return chains; }
+
+DeltaReservations getReservations() {
     return reservations;
   }
 
@@ -146,7 +151,8 @@ final class PrepareTracker {
     return refusalIndexes.containsKey(id) || group.state().isRefused(id);
   }
 
-  void queryOutcome(CommitId id, Call call) {
+  void queryOutcome(CommitId id, Call query) {
+Call call = chains.withholdVote(id, query, false);
     OpenPrepare prepare = openPrepares.get(id.transaction());
     if (prepare != null) {
       prepare.queried = true;
@@ -188,30 +194,47 @@ final class PrepareTracker {
       replyWhenResolved(request.id(), call);
       return;
     }
-    if (prepare != null) {
-
-      node.getClock().observeTimestamp(request.timestamp());
-      List<Write> writes =
-          request.timestamp() == Request.Resolve.ABORTED
-              ? prepare.command.writes()
-              : reservations.commitDeltas(
-                  prepare.command.writes(), request.id(), request.timestamp());
-      if (!log.appendResolve(
-          new Command.Resolve(request.id(), request.timestamp()), writes, call)) {
-        call.sendReply(group.createNotLeader());
-        return;
-      }
-      openPrepares.remove(transaction);
-      recordOutcome(prepare, request);
-    }
-    LockHolder holder = locks.findHolder(transaction);
-    if (holder != null) {
-      locks.releaseHolder(holder);
-    }
     if (prepare == null) {
-      replyWhenResolved(request.id(), call);
-    }
-  }
+ releaseLocks(transaction);
+ replyWhenResolved(request.id(), call);
+} else if (request.timestamp() == Request.Resolve.ABORTED) {
+ abortWithSuccessors(request, call);
+} else if (chains.hasPredecessors(request.id())) {
+ // They have committed, but the entries with their outcomes were lost with an earlier leader.
+ chains.awaitPredecessors(request.id(), call, () -> resolvePrepare(request, call));
+} else if (appendOutcome(request, call)) {
+ releaseLocks(transaction);
+} else {
+ call.sendReply(group.createNotLeader());
+} }
+
+private void abortWithSuccessors(Request.Resolve request, Call call) {
+ List<CommitId> successors = chains.listSuccessors(request.id());
+ Call ignored = new Call(_ -> {}, node.getMonotonicNanos());
+ if (!successors.stream().allMatch(id -> appendOutcome(new Request.Resolve(request.group(), id, Request.Resolve.ABORTED, 0), ignored)) || !appendOutcome(request, call)) {
+ call.sendReply(group.createNotLeader());
+}
+// Only now, since a released lock lets the chain grow.
+Stream.concat(successors.stream(), Stream.of(request.id())).map(CommitId::transaction).filter(transaction -> !openPrepares.containsKey(transaction)).forEach(this::releaseLocks);
+}
+
+/** Ends the open prepare of {@code request}, but not its locks. Returns false if the log rejected that. */
+private boolean appendOutcome(Request.Resolve request, Call call) {
+ OpenPrepare prepare = requireNonNull(openPrepares.get(request.id().transaction()));
+ boolean aborted = request.timestamp() == Request.Resolve.ABORTED;
+ node.getClock().observeTimestamp(request.timestamp());
+ List<Write> writes = aborted ? prepare.command.writes() : reservations.commitDeltas(prepare.command.writes(), request.id(), request.timestamp());
+ if (!chains.raiseSuccessorVotes(request.id(), request.timestamp()) || !log.appendResolve(new Command.Resolve(request.id(), request.timestamp()), writes, call)) { return false; }
+ openPrepares.remove(request.id().transaction());
+ chains.removeLink(request.id(), aborted);
+ recordOutcome(prepare, request);
+ return true;
+}
+
+private void releaseLocks(TransactionId transaction) {
+ LockHolder holder = locks.findHolder(transaction);
+ if (holder != null) { locks.releaseHolder(holder); }
+}
 
   private void replyWhenResolved(CommitId id, Call call) {
     group
@@ -277,6 +300,7 @@ final class PrepareTracker {
   void runTick() {
     refusalIndexes.values().removeIf(log::isApplied);
     stagedCommits.discardAbandonedChunks();
+chains.runTick();
     long nowNanos = node.getMonotonicNanos();
     Map<NodeId, List<TransactionId>> silentByGateway = new LinkedHashMap<>();
     for (LockHolder holder : locks.listHolders()) {

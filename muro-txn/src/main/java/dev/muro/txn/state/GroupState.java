@@ -45,6 +45,7 @@ import org.jspecify.annotations.Nullable;
  * 9                  the {@link SchemaFences}
  * 10 transaction, key the bounds of that chunk
  * 11 group id        one of the {@link CommitPartners}
+ * 12 commit id       the raised vote of an unresolved prepare
  * </pre>
  */
 public final class GroupState {
@@ -68,6 +69,7 @@ public final class GroupState {
   private static final byte FENCES = 9;
   private static final byte STAGED_BOUNDS = 10;
   private static final byte PARTNER = 11;
+private static final byte RAISED_VOTE = 12;
   private static final int COMMIT_KEY_LENGTH = 1 + 3 * Long.BYTES + Integer.BYTES;
 
   private static final Codec<GroupLimits> LIMITS_CODEC = Codec.ofStored(GroupLimits.class);
@@ -116,7 +118,11 @@ public final class GroupState {
       Command.Prepare prepare = (Command.Prepare) COMMAND_CODEC.decode(value);
       addPrepare(new UnresolvedPrepare(prepare, 0, nowNanos));
     }
-    readSection(MERGED_GROUP).forEach(value -> mergedGroups.add(MERGED_CODEC.decode(value)));
+    for (Bytes value : readSection(RAISED_VOTE)) {
+ Command.RaiseVote vote = (Command.RaiseVote) COMMAND_CODEC.decode(value);
+ Objects.requireNonNull(prepares.get(vote.id())).raiseVote(vote.timestamp());
+}
+readSection(MERGED_GROUP).forEach(value -> mergedGroups.add(MERGED_CODEC.decode(value)));
     readSection(QUEUED_DELTA)
         .forEach(value -> deltaQueues.loadDelta(DeltaQueues.CODEC.decode(value)));
     stagedWrites =
@@ -206,7 +212,7 @@ public final class GroupState {
   private @Nullable Response findOutcome(CommitId id, Function<Bytes, @Nullable Bytes> reader) {
     UnresolvedPrepare prepare = prepares.get(id);
     if (prepare != null) {
-      return new Response.Prepared(prepare.getCommand().timestamp());
+      return new Response.Prepared(prepare.getVoteTimestamp());
     }
     RetainedOutcome retained = retainedOutcomes.get(id);
     if (retained != null) {
@@ -239,7 +245,11 @@ public final class GroupState {
         limits = limits.raiseTimestamps(0, prepare.timestamp());
       }
       case Command.Resolve resolve -> applyResolve(resolve, batch);
-      case Command.Refuse(CommitId id) -> {
+      case Command.RaiseVote(CommitId id, long timestamp) -> {
+ Objects.requireNonNull(prepares.get(id)).raiseVote(timestamp);
+ batch.put(encodeCommitKey(RAISED_VOTE, id), encoded);
+}
+case Command.Refuse(CommitId id) -> {
         if (findOutcome(id, batch::get) == null) {
           refusals.add(id);
           batch.put(encodeCommitKey(REFUSAL, id), ID_CODEC.encode(id));
@@ -395,6 +405,7 @@ public final class GroupState {
           stagedWrites.countChunks(id.transaction()) == 0, "a resolved commit has a staged chunk");
     }
     prepare.completeOutcome(resolve.timestamp());
+if (prepare.getVoteTimestamp() > prepare.getCommand().timestamp()) { batch.delete(encodeCommitKey(RAISED_VOTE, id)); }
     batch.delete(encodeCommitKey(PREPARE, id));
     deltaQueues.resolvePrepare(prepare.getCommand(), resolve.timestamp(), batch);
     if (resolve.timestamp() != Request.Resolve.ABORTED) {

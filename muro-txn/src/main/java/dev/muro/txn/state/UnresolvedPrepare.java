@@ -8,6 +8,7 @@ public final class UnresolvedPrepare {
   private final long index;
   private final long appliedNanos;
   private long undecidedNanos;
+private long raisedTimestamp;
   private @Nullable Long outcomeTimestamp;
 
   /** Set by {@link GroupState} when it indexes the writes. */
@@ -60,4 +61,9 @@ public final class UnresolvedPrepare {
   public boolean mayHaveBeenDecidedAt(long nanos) {
     return nanos - appliedNanos >= undecidedNanos;
   }
+
+/** Returns the lowest timestamp at which it may commit. */
+public long getVoteTimestamp() { return Math.max(command.timestamp(), raisedTimestamp); }
+
+void raiseVote(long timestamp) { raisedTimestamp = timestamp; }
 }
