@@ -107,7 +107,7 @@ record RunSetup(
       if (options.transferForm.includesForm(TransferForm.STAMPED)) {
         ScenarioTables.addStampColumns(connection);
       }
-      if (options.transferForm.includesForm(TransferForm.RETURNING)) {
+      if (options.transferForm.includesForm(TransferForm.RETURNING) || options.transferForm.includesForm(TransferForm.RUNNING)) {
         ScenarioTables.addBalanceColumn(connection);
       }
       if (options.transferForm.includesForm(TransferForm.PROCEDURE)) {

@@ -17,8 +17,10 @@ public enum TransferForm {
   STATEMENT(0, 0),
   /** One call of a PL/pgSQL function, which also records a fee under a generated key. */
   PROCEDURE(0, 0),
-  /** Draws evenly from the other forms. */
-  MIXED(0, 0);
+  /** Draws evenly from the forms above. */
+MIXED(0, 0),
+/** Like {@code RETURNING} in one round trip: each update is a CTE of the insert of its posting. */
+RUNNING(1, 0);
 
   private final int pipelinedTripCount;
   private final int interactiveTripCount;
@@ -30,7 +32,7 @@ public enum TransferForm {
 
   /** Returns whether a run with this option sends transfers of {@code form}. */
   public boolean includesForm(TransferForm form) {
-    return this == form || this == MIXED;
+    return this == form || (this == MIXED && form != RUNNING);
   }
 
   /** Returns the form of one transfer. */

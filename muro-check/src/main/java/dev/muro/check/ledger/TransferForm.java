@@ -17,7 +17,9 @@ public enum TransferForm {
   /** One statement with data-modifying CTEs, which ignores a repeated key. */
   STATEMENT,
   /** One call of a PL/pgSQL function. */
-  PROCEDURE;
+  PROCEDURE,
+/** Like {@code RETURNING}, in one batch with the commit. */
+RUNNING;
 
   /** Returns the name in {@code --transfer-forms}. */
   @Override

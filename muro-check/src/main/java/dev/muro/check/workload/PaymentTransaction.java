@@ -1,5 +1,6 @@
 package dev.muro.check.workload;
 
+import java.util.Iterator;
 import dev.muro.check.history.Call;
 import dev.muro.check.history.LedgerOperation.Abandonment;
 import dev.muro.check.history.LedgerOperation.Payment;
@@ -36,7 +37,8 @@ final class PaymentTransaction {
       """;
   private static final String ADD_TO_BALANCE =
       "UPDATE muro_check_balances SET balance = balance + ? WHERE account_id = ?";
-  private static final String ADD_AND_STAMP =
+  private static final String ADD_AND_RETURN = ADD_TO_BALANCE + " RETURNING balance";
+private static final String ADD_AND_STAMP =
       """
       UPDATE muro_check_balances SET balance = balance + ?, updated_at = now(),
       version = version + 1 WHERE account_id = ?
@@ -72,7 +74,8 @@ final class PaymentTransaction {
       case PLAIN -> runIndependentStatements(ADD_TO_BALANCE, isInteractive);
       case STAMPED -> runIndependentStatements(ADD_AND_STAMP, isInteractive);
       case RETURNING -> runBlock(this::updateReturningBalances);
-      case LOCKING -> runBlock(this::lockAndSetBalances);
+      case RUNNING -> runBatchReturningBalances();
+case LOCKING -> runBlock(this::lockAndSetBalances);
       case GUARDED -> runBlock(this::updateIfCovered);
       case STATEMENT -> runOneStatement();
       case PROCEDURE -> callFunction();
@@ -142,7 +145,15 @@ final class PaymentTransaction {
     }
   }
 
-  private void runOneStatement() throws SQLException {
+  private void runBatchReturningBalances() throws SQLException {
+ List<Request> requests = new ArrayList<>();
+ postings.forEach(posting -> requests.add(createUpdate(ADD_AND_RETURN, posting)));
+ requests.addAll(listInserts());
+ Iterator<Result> results = session.commitBatch(requests).iterator();
+ for (Posting posting : postings) { seenBalances.put(posting.account(), results.next().getCents(0) - posting.amountCents()); }
+}
+
+private void runOneStatement() throws SQLException {
     List<Object> parameters = new ArrayList<>(List.of(paymentKey, paymentId));
     for (Posting side : postings) {
       parameters.addAll(
@@ -180,7 +191,7 @@ final class PaymentTransaction {
 
   private void updateReturningBalances() throws SQLException {
     for (Posting posting : postings) {
-      Result result = session.execute(createUpdate(ADD_TO_BALANCE + " RETURNING balance", posting));
+      Result result = session.execute(createUpdate(ADD_AND_RETURN, posting));
       seenBalances.put(posting.account(), result.getCents(0) - posting.amountCents());
     }
   }

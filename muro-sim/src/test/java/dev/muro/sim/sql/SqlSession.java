@@ -66,7 +66,7 @@ boolean defersChecks = mayDefer;
                   Duration.ZERO,
                   transaction));
       try {
-        Result result = executeStatements(transaction, statements);
+        Result result = executeStatements(transaction, statements, !defersChecks);
         transaction.commit();
         return result;
       } catch (MuroException e) {
@@ -77,7 +77,7 @@ defersChecks &= !(e instanceof RetryTransactionException) && attempt < MAX_ATTEM
     }
   }
 
-  private Result executeStatements(EngineTransaction transaction, List<String> statements) {
+  private Result executeStatements(EngineTransaction transaction, List<String> statements, boolean confirmsRows) {
     Catalog catalog = null;
     List<Object[]> rows = new ArrayList<>();
     try {
@@ -89,7 +89,7 @@ defersChecks &= !(e instanceof RetryTransactionException) && attempt < MAX_ATTEM
           for (Object[] row = result.fetchRow(); row != null; row = result.fetchRow()) {
             rows.add(row);
           }
-          if (!rows.isEmpty()) {
+          if (confirmsRows && !rows.isEmpty()) {
             transaction.confirmReads();
           }
         }
