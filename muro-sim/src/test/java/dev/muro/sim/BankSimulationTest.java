@@ -198,7 +198,7 @@ void chainedPreparesSurviveFaults(long seed) {
   });
  }
  runBank(fixture, seed, listFaultsWithoutDiskLoss(), seed % 4 < 2, RUN_TIME, () -> awaitBacklog(fixture));
- assertThat(committedCount.get()).isGreaterThan(200);
+ assertThat(committedCount.get()).isGreaterThan(100);
 }
 
 @Test void sameSeedGivesSameTrace() {

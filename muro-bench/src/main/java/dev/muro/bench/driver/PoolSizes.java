@@ -13,7 +13,10 @@ final class PoolSizes {
   /** Until its data has followed, an operation at a guest site makes about this many trips. */
   private static final int GUEST_ROUND_TRIPS = 3;
 
-  record Key(int site, OperationClass.Pool pool) {}
+  /** A read of an account with cross-region transfers in flight waits for their commit round. */
+private static final double HOT_READ_BUDGET_SECONDS = 0.3;
+
+record Key(int site, OperationClass.Pool pool) {}
 
   record Size(int connectionCount, double peakRate) {}
 
@@ -72,7 +75,8 @@ final class PoolSizes {
       OperationGenerator.Draw draw = workload.drawOperation(elapsedNanos);
       OperationClass.Pool pool = draw.operationClass().pool;
       double serviceSeconds = pool.serviceTimeBudgetSeconds;
-      if (draw.region() != draw.clientSite()) {
+      if (pool == OperationClass.Pool.READS && workload.hasHotKeys()) { serviceSeconds = HOT_READ_BUDGET_SECONDS; }
+if (draw.region() != draw.clientSite()) {
         serviceSeconds +=
             GUEST_ROUND_TRIPS
                 * context.cluster().getRttMillis(draw.region(), draw.clientSite())

@@ -74,7 +74,9 @@ final class Workload {
     };
   }
 
-  private boolean hasBegun(long elapsedNanos) {
+  boolean hasHotKeys() { return plan.scenario() == Scenario.HOT_KEYS; }
+
+private boolean hasBegun(long elapsedNanos) {
     return elapsedNanos >= schedule.peakStartNanos();
   }
 

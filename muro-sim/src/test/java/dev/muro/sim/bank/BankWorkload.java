@@ -1,5 +1,6 @@
 package dev.muro.sim.bank;
 
+import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.Futures;
@@ -169,6 +170,16 @@ private CompletableFuture<Long> retrySpeculatively(KvClient client, Transfer tra
 
 private static boolean isConflict(Throwable failure) {
  return Futures.unwrap(failure) instanceof MuroException coded && coded.getSqlState() == SqlState.SERIALIZATION_FAILURE && !(coded instanceof ConditionFailedException);
+}
+
+/** Runs a transfer by deltas. Like the SQL layer, it replays a declined one with reservations. */
+public CompletableFuture<Long> runReplayedTransfer(NodeId node, int from, int to, long amount) {
+ KvClient client = cluster.getClient(node);
+ KvTransaction first = client.begin(VERSION, null);
+ long id = ++lastTransferId;
+ Function<Transfer.Method, Transfer> transfers = method -> new Transfer(id, from, to, amount, -1, false, List.of(from, to), method);
+ return transfers.apply(Transfer.Method.DELTA).run(first, history, cluster::getNowNanos)
+   .exceptionallyCompose(_ -> transfers.apply(Transfer.Method.RESERVED_DELTA).run(client.begin(VERSION, first), history, cluster::getNowNanos));
 }
 
 /** Runs a transfer of 1 at {@code node}, and retries it after each 40001. */

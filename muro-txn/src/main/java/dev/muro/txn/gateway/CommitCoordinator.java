@@ -65,6 +65,8 @@ final class CommitCoordinator {
   private final CompletableFuture<Long> result = new CompletableFuture<>();
   private State state = new Created();
   private int attemptCount = 1;
+private long votingStartNanos;
+private boolean wasBlocked;
 
   CommitCoordinator(
       GatewayContext gateway,
@@ -106,9 +108,7 @@ final class CommitCoordinator {
       enterVoting(Map.of());
     } else {
       // A commit that is blocked after its staging would have to repeat that.
-      enterLocking();
-    }
-  }
+      enterLocking(whole); } }
 
   private void enterValidating() {
     Map<GroupId, CommitPart> parts =
@@ -130,17 +130,10 @@ final class CommitCoordinator {
             });
   }
 
-  private void enterLocking() {
-    state = new Locking();
-    List<Write> keys =
-        whole.writes().stream()
-            .map(
-                write ->
-                    write.isDelta() || write.value() == null
-                        ? write
-                        : new Write(write.key(), Bytes.EMPTY))
-            .toList();
-    CommitPart part = new CommitPart(keys, whole.conditions(), whole.reads());
+  private void enterLocking(CommitPart locked) {
+ state = new Locking();
+ List<Write> keys = locked.writes().stream().map(write -> write.isDelta() || write.value() == null ? write : new Write(write.key(), Bytes.EMPTY)).toList();
+ CommitPart part = new CommitPart(keys, locked.conditions(), locked.reads());
     // A failed condition is left to the commit, which reports it once it is durable.
     gateway
         .node()
@@ -200,6 +193,7 @@ final class CommitCoordinator {
             maxTimestamp,
             staged);
     state = new Voting(attempt);
+votingStartNanos = gateway.node().getMonotonicNanos();
     attempt.start(
         (group, outcome) -> {
           if (outcome instanceof Response.Committed(long timestamp)) {
@@ -221,10 +215,13 @@ final class CommitCoordinator {
     switch (outcome) {
       case Response.Refused _, Response.WrongGroup _ when mayRetry -> startAttempt();
       case Response.Blocked _ when mayRetry -> {
-        owner.shortenLockTimeout(Timeouts.HOLD_NANOS);
-        enterLocking();
+        owner.shortenLockTimeout(gateway.node().getMonotonicNanos() - votingStartNanos);
+// A delta that is reserved in another group meanwhile would keep that row's deltas undecided.
+boolean locksOneGroup =  !wasBlocked && spill == null && whole.reads().isEmpty();
+wasBlocked = true;
+enterLocking(locksOneGroup ? KeyOwnership.partitionCommit(gateway.node().getLayout(), whole).getOrDefault(group, whole) : whole);
       }
-      case Response.ConditionFailed _ ->
+      case Response.ConditionFailed _, Response.Declined _ ->
           finish(
               readSet
                   .awaitDependencies()

@@ -52,7 +52,8 @@ private final EarlyReads earlyReads;
   private volatile ReadPolicy policy = ReadPolicy.LOCK;
   private volatile boolean usesLeases;
 private volatile boolean speculates;
-  private long readCount;
+  private boolean holdsContendedLock;
+private long readCount;
   private @Nullable SampleRecorder recorder;
   private @Nullable CommitCoordinator coordinator;
 
@@ -267,10 +268,10 @@ private CompletableFuture<List<ReadResult>> readSpeculatively(EarlyReads.Round r
 
 /** Returns whether {@code round} needs another site while the transaction holds a contended row. */
 private boolean wouldStallChain(EarlyReads.Round round) {
- ObservedRead contended = readSet.findSpeculativeRead();
+ 
  NodeServices node = gateway.node();
  LeasedReads leased = new LeasedReads(node, owner.getSchemaVersion());
- return contended != null && KeyRange.ofReads(round.requests()).stream().map(range -> node.getLayout().locateKey(range.start()))
+ return holdsContendedLock && KeyRange.ofReads(round.requests()).stream().map(range -> node.getLayout().locateKey(range.start()))
    .anyMatch(route -> !node.isInSameSite(route.leader()) && (round.exclusive() || !usesLeases || leased.findHolder(route) == null));
 }
 
@@ -334,7 +335,8 @@ private CompletableFuture<List<ReadResult>> startRead(
       return CompletableFuture.failedFuture(createCancellation());
     }
     GroupId group = route.getGroupId();
-    List<Span> coveringSpans =
+
+ List<Span> coveringSpans =
         hasManyReads()
             ? KeyOwnership.coverRanges(route.descriptor(), KeyRange.ofReads(reads))
             : List.of();
@@ -358,6 +360,7 @@ private CompletableFuture<List<ReadResult>> startRead(
               return switch (response) {
                 case Response.LockedRows rows -> {
                   readSet.recordLockedRead(request, rows);
+holdsContendedLock |= rows.contended();
                   yield rows.results();
                 }
                 case Response.WrongGroup _ -> List.of();

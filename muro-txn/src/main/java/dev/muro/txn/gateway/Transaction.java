@@ -1,5 +1,6 @@
 package dev.muro.txn.gateway;
 
+import dev.muro.txn.protocol.KeyRange;
 import dev.muro.common.Bytes;
 import dev.muro.common.Futures;
 import dev.muro.common.Invariants;
@@ -46,12 +47,21 @@ final class Transaction implements KvTransaction {
   /** Whether the session was used, and so has state on the node loop. */
   private volatile boolean started;
 
+/** A delta that a commit has declined. */
+private record Decline(Write delta, DeltaDeclinedException failure) {}
+
+/** Its replay needs only to report the decline, and would otherwise wait for it a second time. */
+private final @Nullable Decline previousDecline;
+
+private volatile @Nullable Decline decline;
+
   Transaction(
       GatewayContext gateway,
       ValueTransformer transformer,
       long schemaVersion,
       @Nullable Transaction previousAttempt) {
     this.transformer = transformer;
+previousDecline = previousAttempt == null  ? null : previousAttempt.decline;
     buffer = new WriteBuffer(gateway.spillArea());
     // The client does not see a replay, so its statement's deadline runs on.
     this.gateway = previousAttempt == null ? gateway : previousAttempt.gateway;
@@ -194,9 +204,8 @@ final class Transaction implements KvTransaction {
     if (!buffer.acceptsOperation(key)) {
       return CompletableFuture.completedFuture(false);
     }
-    CompletableFuture<Boolean> reserved =
-        reservePart(
-            new CommitPart(List.of(new Write(key, delta, Write.Kind.DELTA)), List.of(), List.of()),
+    Write write = new Write(key, delta, Write.Kind.DELTA);
+CompletableFuture<Boolean> reserved = previousDecline != null && previousDecline.delta().equals(write) ? CompletableFuture.failedFuture(previousDecline.failure()) : reservePart(new CommitPart(List.of(write), List.of(), List.of()),
             () -> buffer.addDelta(key, delta));
     // With a savepoint the transaction can commit after the decline, so it must read under a lock.
     return buffer.hasSavepoint()
@@ -303,7 +312,11 @@ public CompletableFuture<KvSnapshot> shareSnapshot(List<Span> spans) {
     return gateway.submit(
         () -> {
           CompletableFuture<Long> result = session.commit(part.writes(), part.conditions(), spill);
-          return result.whenComplete((_, _) -> buffer.close());
+          return result.whenComplete((_, failure) -> {
+ if (failure != null && Futures.unwrap(failure) instanceof DeltaDeclinedException declined) {
+  SortedWrites.selectRange(part.writes(), KeyRange.ofKey(declined.getKey())).forEach(delta -> decline = new Decline(delta, declined));
+ }
+ buffer.close(); });
         });
   }
 

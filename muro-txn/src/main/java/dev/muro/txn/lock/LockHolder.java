@@ -1,5 +1,6 @@
 package dev.muro.txn.lock;
 
+import java.util.NavigableSet;
 import dev.muro.common.Bytes;
 import java.util.HashSet;
 import dev.muro.txn.protocol.Contender;
@@ -24,7 +25,10 @@ public final class LockHolder {
   /** The holder that has this one among its dependents; null if runnable or not waiting. */
   @Nullable LockHolder blocker;
 
-  /** Whether {@link #request} has waited long enough to wound younger holders. */
+  /** The holders that wait for the same single lock, this one included. */
+@Nullable NavigableSet<LockHolder> queue;
+
+/** Whether {@link #request} has waited long enough to wound younger holders. */
   boolean mayWound;
 
   boolean prepared;
@@ -39,7 +43,8 @@ public final class LockHolder {
   private @Nullable Long admissionWaitStartNanos;
 
   private final List<StagedSpan> stagedSpans = new ArrayList<>(0);
-  private long readBytes;
+  private boolean hasEscalated;
+private long readBytes;
 private Set<Bytes> chainedKeys = Set.of();
 private boolean hasAbortedRead;
 
@@ -76,9 +81,7 @@ private boolean hasAbortedRead;
     readBytes += byteCount;
   }
 
-  /** Returns the holder that this one waits for, if any. */
-  public @Nullable LockHolder getBlocker() {
-    return blocker;
+  /** Returns the holder that this one, or the head of its queue, waits for, if any. */ public @Nullable LockHolder getBlocker() { return queue == null ? blocker : queue.getFirst().blocker;
   }
 
   /** Returns the monotonic time of the last request or proof of life. */
@@ -107,15 +110,20 @@ private boolean hasAbortedRead;
     return lockTimeoutNanos > 0;
   }
 
-  /** Starts a wait for the admission of a delta unless one is in progress, and returns its age. */
+  /** Starts a wait for the admission of a delta unless one is in progress, and returns its start. */
   public long continueAdmissionWait(long nowNanos) {
     if (admissionWaitStartNanos == null) {
       admissionWaitStartNanos = nowNanos;
     }
-    return nowNanos - admissionWaitStartNanos;
+    return admissionWaitStartNanos;
   }
 
-  public void endAdmissionWait() {
+  /** Returns whether the delta of the present admission wait has asked for a write lock. */
+public boolean hasEscalated() { return hasEscalated; }
+
+public void recordEscalation() { hasEscalated = true; }
+
+public void endAdmissionWait() { hasEscalated = false;
     admissionWaitStartNanos = null;
   }
 

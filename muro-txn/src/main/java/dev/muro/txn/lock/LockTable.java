@@ -1,5 +1,6 @@
 package dev.muro.txn.lock;
 
+import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
@@ -41,7 +42,10 @@ public final class LockTable {
   /** The members of {@link #waiting} that have no blocker and must be evaluated. */
   private final NavigableSet<LockHolder> runnable = new TreeSet<>(OLDEST_FIRST);
 
-  /** The oldest waiting holder, if {@link #reservedLocks} has been built for its request. */
+  /** The holders that wait for just one exclusive lock. Each waits behind the next older one, so a release evaluates only the oldest. */
+private final Map<Lock, NavigableSet<LockHolder>> queuesByLock = new HashMap<>();
+
+/** The oldest waiting holder, if {@link #reservedLocks} has been built for its request. */
   private @Nullable LockHolder reservationOwner;
 
   private LockIndex reservedLocks = new LockIndex();
@@ -78,7 +82,10 @@ public final class LockTable {
     return heldLocks.countKeyLocks();
   }
 
-  /** Returns a copy of the list of holders. */
+  /** Returns whether a holder waits for just {@code lock}, which is exclusive. */
+public boolean hasQueue(Lock lock) { return queuesByLock.containsKey(lock); }
+
+/** Returns a copy of the list of holders. */
   public List<LockHolder> listHolders() {
     return List.copyOf(holders.values());
   }
@@ -194,8 +201,8 @@ public void passOnLocks(LockHolder holder, List<Bytes> keys) {
     if (request != null) {
       holder.request = null;
       waiting.remove(holder);
-      runnable.remove(holder);
-      detachFromBlocker(holder);
+      runnable.remove(holder); detachFromBlocker(holder);
+leaveQueue(holder, request);
     }
     if (holder.equals(reservationOwner)) {
       clearReservation();
@@ -265,7 +272,8 @@ public void passOnLocks(LockHolder holder, List<Bytes> keys) {
       request.onAvailable().run();
       return;
     }
-    holder.blocker = blocker;
+    blocker = joinQueue(holder, request, blocker);
+holder.blocker = blocker;
     blocker.dependents.add(holder);
     if (holder.equals(blocker.blocker) && OLDEST_FIRST.compare(blocker, holder) < 0) {
       // A two-party deadlock that the younger side closed: let the older side wound it now.
@@ -274,7 +282,29 @@ public void passOnLocks(LockHolder holder, List<Bytes> keys) {
     }
   }
 
-  private @Nullable LockHolder findReservationConflict(LockHolder holder, LockRequest request) {
+  /** Returns the holder that {@code holder} should wait for in place of {@code blocker}. */
+private LockHolder joinQueue(LockHolder holder, LockRequest request, LockHolder blocker) {
+ Lock lock = request.locks().getFirst();
+ if (request.locks().size() > 1 || !lock.conflictsWith(lock)) { return blocker; }
+ NavigableSet<LockHolder> queue = queuesByLock.computeIfAbsent(lock, _ -> new TreeSet<>(OLDEST_FIRST));
+ queue.add(holder);
+ holder.queue = queue;
+ LockHolder older = queue.lower(holder);
+ // A holder that upgrades its lock goes first.
+ return older == null || heldLocks.findConflicts(older, request.locks()).contains(holder) ? blocker : older;
+}
+
+private void leaveQueue(LockHolder holder, LockRequest request) {
+ NavigableSet<LockHolder> queue = holder.queue;
+ if (queue != null) {
+  holder.queue = null;
+  queue.remove(holder);
+  if (queue.isEmpty()) { queuesByLock.remove(request.locks().getFirst()); }
+  wakeDependents(holder);
+ }
+}
+
+private @Nullable LockHolder findReservationConflict(LockHolder holder, LockRequest request) {
     LockHolder oldest = waiting.getFirst();
     if (oldest.equals(holder)) {
       return null;

@@ -49,7 +49,7 @@ final class CommitService {
       GroupContext group,
       LeaderGate gate,
       LeaderLog log,
-      PrepareTracker prepares,
+      PrepareTracker prepares, DeltaAdmission admission,
       ReadLeaseGranter leases,
       LimitAdvancer advancer,
       StagingService staging) {
@@ -63,7 +63,7 @@ final class CommitService {
     this.staging = staging;
     locks = prepares.getLocks();
     waiter = new LockWaiter(group, gate, prepares);
-    admission = new DeltaAdmission(group, gate, log, prepares);
+    this.admission = admission;
     reader = new LatestReader(group, gate, log, prepares.getChains(), group.replica().getTerm());
   }
 
@@ -255,9 +255,7 @@ private boolean revokeLeases(Request.Commit request) {
           !request.participants().isEmpty(),
           call,
           stronger -> commit(request, stronger, call))) {
-        // The caller repeats a declined delta by itself before it reports anything.
-        long index = failed == null && !(writes instanceof PackedWrites) ? 0 : log.getLastIndex();
-        waiter.replyWithoutEntry(new Response.ConditionFailed(failedKey), index, 0, holder, call);
+        replyFailedKey(failedKey, failed == null && !(writes instanceof PackedWrites), holder, call);
       }
     } else if (!request.appendsEntry()) {
       replyValidated(request, holder, call);
@@ -273,7 +271,13 @@ private boolean revokeLeases(Request.Commit request) {
     }
   }
 
-  private void replyValidated(Request.Commit request, LockHolder holder, Call call) {
+  private void replyFailedKey(Bytes key, boolean isDelta, LockHolder holder, Call call) {
+ Bytes value = isDelta ? log.readLatestValue(key) : null;
+ long index = isDelta ? log.findOverlay(KeyRange.ofKey(key)).index() : log.getLastIndex();
+ waiter.replyWithoutEntry(value == null ? new Response.ConditionFailed(key) : new Response.Declined(key, value), index, 0, holder, call);
+}
+
+private void replyValidated(Request.Commit request, LockHolder holder, Call call) {
     CommitPart part = request.part();
     // Later writers must be ordered after everything that this transaction read in any group.
     long timestamp = request.readTimestamp();

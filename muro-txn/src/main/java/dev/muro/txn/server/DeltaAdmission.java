@@ -1,5 +1,8 @@
 package dev.muro.txn.server;
 
+import java.util.function.BooleanSupplier;
+import java.util.HashMap;
+import java.util.Map;
 import dev.muro.common.Bytes;
 import dev.muro.txn.lock.Lock;
 import dev.muro.txn.lock.LockHolder;
@@ -17,16 +20,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Admits, declines or delays the deltas of a request. One that depends on the outcome of pending
- * deltas waits without a lock, so that it holds up no other; see journal/hot-rows.md.
+ * deltas waits in a {@link DeltaWaitQueue}, without a lock; see journal/hot-rows.md.
  */
 final class DeltaAdmission {
-  /** After this wait a delta asks for a write lock, so that later deltas can't starve it. */
+  /** If its queue stands still for this long, a delta asks for a write lock, which ends a deadlock. */
   private static final long MAX_UNLOCKED_WAIT_NANOS = 3000 * Timeouts.MILLISECOND;
 
-  /** Polling bounds the work of a waiting delta, however often its row changes. */
-  private static final long MIN_POLL_INTERVAL_NANOS = 4 * Timeouts.MILLISECOND;
-
-  private static final long MAX_POLL_INTERVAL_NANOS = 64 * Timeouts.MILLISECOND;
+  /** A commit's other prepares block reads and keep deltas undecided, so it waits only this long. */
+private static final long MAX_PREPARE_WAIT_NANOS = 20 * Timeouts.MILLISECOND;
 
   /** Every replica rewrites all rows of a commit in one step. */
   private static final int MAX_COMMIT_VALUE_BYTES = 8 << 20;
@@ -37,6 +38,8 @@ final class DeltaAdmission {
   private final PrepareTracker prepares;
   private final LockTable locks;
   private final DeltaReservations reservations;
+private final Map<Bytes, DeltaWaitQueue> queuesByKey = new HashMap<>();
+private long waiterCount;
 
   DeltaAdmission(GroupContext group, LeaderGate gate, LeaderLog log, PrepareTracker prepares) {
     this.group = group;
@@ -60,7 +63,7 @@ final class DeltaAdmission {
         continue;
       }
       Bytes value = log.readLatestValue(write.key());
-      if (value == null || !(reserved || reservations.admitsDelta(write, value))) {
+      if (value == null || !(reserved || (!isBlocked(write, holder) && reservations.admitsDelta(write, value)))) {
         return write.key();
       }
       if (results != null) {
@@ -116,22 +119,28 @@ final class DeltaAdmission {
     if (write == null
         || !mayWaitUnlocked(write)
         || !awaitDecision(write, holder, multiGroupCommit, call, () -> retry.accept(escalated))) {
-      retry.accept(PartLocks.concatenate(escalated, List.of(stronger)));
+      holder.recordEscalation();
+retry.accept(PartLocks.concatenate(escalated, List.of(stronger)));
     }
     return true;
   }
 
-  /** A lock wait reports a stuck prepare, and ends for a delta that can overlap no other. */
+  private boolean isBlocked(Write delta, LockHolder holder) {
+ DeltaWaitQueue queue = queuesByKey.isEmpty() ? null : queuesByKey.get(delta.key());
+ return queue != null && !holder.hasEscalated() && queue.isClosedTo( holder.getContender().priority());
+}
+
+/** A lock wait reports a stuck prepare, and ends for a delta that can overlap no other. */
   private boolean mayWaitUnlocked(Write delta) {
     return reservations.canOverlap(delta)
         && group.findPrepares(List.of(KeyRange.ofKey(delta.key())), Long.MAX_VALUE).stream()
             .noneMatch(prepare -> prepares.isStuck(prepare.getCommand().id().transaction()));
   }
 
-  /** Returns whether {@code delta}, which is not admitted, fails whatever the pending deltas do. */
+  /** Returns whether {@code delta} fails whatever the pending deltas do. */
   private boolean isDeclined(Write delta) {
     Bytes value = log.readLatestValue(delta.key());
-    return value == null || reservations.declinesDelta(delta, value);
+    return value == null || (!reservations.admitsDelta(delta, value) && reservations.declinesDelta(delta, value));
   }
 
   /**
@@ -140,34 +149,20 @@ final class DeltaAdmission {
    */
   private boolean awaitDecision(
       Write delta, LockHolder holder, boolean multiGroupCommit, Call call, Runnable retry) {
-    long waitedNanos = holder.continueAdmissionWait(group.node().getMonotonicNanos());
-    if (waitedNanos >= MAX_UNLOCKED_WAIT_NANOS) {
-      return false;
-    }
-    group
-        .node()
-        .schedule(
-            Math.clamp(waitedNanos / 16, MIN_POLL_INTERVAL_NANOS, MAX_POLL_INTERVAL_NANOS),
-            () -> {
-              Response reply = findEndOfWait(holder, multiGroupCommit, call);
-              if (reply != null) {
-                call.sendReply(reply);
-              } else if (isDecidable(delta)
-                  || !awaitDecision(delta, holder, multiGroupCommit, call, retry)) {
-                retry.run();
-              }
-            });
-    return true;
-  }
+    long startNanos = holder.continueAdmissionWait(group.node().getMonotonicNanos());
+DeltaWaitQueue queue = queuesByKey.computeIfAbsent(delta.key(), key -> new DeltaWaitQueue(group, log, reservations, () -> queuesByKey.remove(key)));
+BooleanSupplier hasWaitedTooLong = () -> group.node().getMonotonicNanos() - Math.max(startNanos, queue.getDecisionNanos()) >= MAX_UNLOCKED_WAIT_NANOS;
+if (hasWaitedTooLong.getAsBoolean()) { return false; }
+BooleanSupplier tryEnd = () -> {
+ Response reply = findEndOfWait(holder, multiGroupCommit, call);
+ if (reply != null) { call.sendReply(reply); } else if (hasWaitedTooLong.getAsBoolean()) { retry.run(); } else { return false; }
+ return true;
+};
+queue
+  .addWaiter(new DeltaWaitQueue.Waiter(delta, holder.getContender().priority(), startNanos, ++waiterCount, tryEnd, retry));
+return true; }
 
-  private boolean isDecidable(Write delta) {
-    Bytes value = log.readLatestValue(delta.key());
-    return value == null
-        || reservations.admitsDelta(delta, value)
-        || reservations.declinesDelta(delta, value);
-  }
-
-  private @Nullable Response findEndOfWait(LockHolder holder, boolean multiGroupCommit, Call call) {
+private @Nullable Response findEndOfWait(LockHolder holder, boolean multiGroupCommit, Call call) {
     long nowNanos = group.node().getMonotonicNanos();
     if (!gate.hasLease()) {
       return group.createNotLeader();
@@ -175,10 +170,11 @@ final class DeltaAdmission {
     if (!holder.equals(locks.findHolder(holder.getContender().id()))) {
       return new Response.Conflict("an older transaction needed its locks");
     }
-    if (holder.continueAdmissionWait(nowNanos) >= holder.getLockTimeoutNanos()) {
+    long waitedNanos = nowNanos - holder.continueAdmissionWait(nowNanos);
+if (waitedNanos >= holder.getLockTimeoutNanos()) {
       return new Response.LockTimeout();
     }
-    if (call.getRemainingHoldNanos(nowNanos) > 0) {
+    if (call.getRemainingHoldNanos(nowNanos) > 0 && !(multiGroupCommit && waitedNanos >= MAX_PREPARE_WAIT_NANOS)) {
       return null;
     }
     return multiGroupCommit ? new Response.Blocked() : new Response.Waiting(false);

@@ -53,7 +53,7 @@ this.chains = chains;
     this.term = term;
   }
 
-  Response readRows(List<ReadRequest> reads, LockHolder holder) {
+  Response readRows(List<ReadRequest> reads, LockHolder holder, boolean hasWaiters) {
     GroupLimits limits = group.getLimits();
     long newestTimestamp = limits.collectionThreshold();
     long dependencyIndex = 0;
@@ -92,8 +92,7 @@ LeaderLog.Overlay overlay = log.findOverlay(KeyRange.ofRead(read));
     return new Response.LockedRows(
         new ReadStamp(group.getGroupId(), term, holder.getGrantId(), timestamp, dependencyIndex, speculative),
         gate.getLockGeneration(),
-        newestTimestamp,
-        results);
+        newestTimestamp, speculative || hasWaiters, results);
   }
 
   /**

@@ -30,14 +30,14 @@ final class LockingService {
       GroupContext group,
       LeaderGate gate,
       LeaderLog log,
-      PrepareTracker prepares,
+      PrepareTracker prepares, DeltaAdmission admission,
       LimitAdvancer advancer) {
     this.group = group;
     this.log = log;
     this.advancer = advancer;
     locks = prepares.getLocks();
     waiter = new LockWaiter(group, gate, prepares);
-    admission = new DeltaAdmission(group, gate, log, prepares);
+    this.admission = admission;
     reservations = prepares.getReservations();
     reader = new LatestReader(group, gate, log, prepares.getChains(), group.replica().getTerm());
   }
@@ -56,7 +56,7 @@ final class LockingService {
         holder -> {
           locks.holdLocks(holder, requested);
 if (mode == LockMode.CHAINED) { ranges.forEach(range -> holder.addChainedKey(range.start())); }
-          call.sendReply(reader.readRows(request.reads(), holder));
+          call.sendReply(reader.readRows(request.reads(), holder, mode == LockMode.CHAINED && requested.stream().anyMatch(locks::hasQueue)));
         });
   }
 

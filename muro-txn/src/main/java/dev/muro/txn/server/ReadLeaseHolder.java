@@ -142,7 +142,7 @@ final class ReadLeaseHolder {
     }
     promisedTimestamp = Math.max(promisedTimestamp, timestamp);
     return new Response.LockedRows(
-        ReadStamp.ofLeasedRead(group.getGroupId(), timestamp), 0, newestTimestamp, results);
+        ReadStamp.ofLeasedRead(group.getGroupId(), timestamp), 0, newestTimestamp, false, results);
   }
 
   /**
