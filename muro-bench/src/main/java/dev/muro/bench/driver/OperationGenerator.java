@@ -8,6 +8,7 @@ import dev.muro.bench.cluster.ClusterFile;
 import dev.muro.bench.cluster.SiteRouting;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
@@ -291,7 +292,9 @@ final class OperationGenerator {
       baselineNanos = Math.max(baselineNanos, getCommitNanos(origin, origin.region()));
     }
     if (transferKeys == TransferKeys.GLOBAL) {
-      baselineNanos = Math.max(baselineNanos, computeMeanRemoteCommitNanos(origin));
+      baselineNanos = Math.max(baselineNanos, computeRemoteMeanNanos(origin, region -> getCommitNanos(origin, region)));
+// An interactive insert reports a duplicate key at once, so it is a remote statement.
+baselineNanos += transfer.interactive() ? computeRemoteMeanNanos(origin, region -> getRttNanos(origin, region)) : 0;
     }
     baselineNanos +=
         transfer.form().countTripsPerAccount(transfer.interactive())
@@ -300,10 +303,10 @@ final class OperationGenerator {
   }
 
   /** The client cannot know which site owns a global key, so it assumes the mean. */
-  private long computeMeanRemoteCommitNanos(Origin origin) {
+  private long computeRemoteMeanNanos(Origin origin, IntToLongFunction nanosByRegion) {
     long totalNanos = 0;
     for (int region = 0; region < regions.size(); region++) {
-      totalNanos += region == origin.region() ? 0 : getCommitNanos(origin, region);
+      totalNanos += region == origin.region() ? 0 : nanosByRegion.applyAsLong(region);
     }
     return totalNanos / Math.max(1, regions.size() - 1);
   }
