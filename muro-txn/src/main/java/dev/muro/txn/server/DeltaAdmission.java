@@ -150,7 +150,7 @@ retry.accept(PartLocks.concatenate(escalated, List.of(stronger)));
   private boolean awaitDecision(
       Write delta, LockHolder holder, boolean multiGroupCommit, Call call, Runnable retry) {
     long startNanos = holder.continueAdmissionWait(group.node().getMonotonicNanos());
-DeltaWaitQueue queue = queuesByKey.computeIfAbsent(delta.key(), key -> new DeltaWaitQueue(group, log, reservations, () -> queuesByKey.remove(key)));
+DeltaWaitQueue queue = queuesByKey.computeIfAbsent(delta.key(), key -> new DeltaWaitQueue(group.node(), log, reservations, () -> queuesByKey.remove(key)));
 BooleanSupplier hasWaitedTooLong = () -> group.node().getMonotonicNanos() - Math.max(startNanos, queue.getDecisionNanos()) >= MAX_UNLOCKED_WAIT_NANOS;
 if (hasWaitedTooLong.getAsBoolean()) { return false; }
 BooleanSupplier tryEnd = () -> {
