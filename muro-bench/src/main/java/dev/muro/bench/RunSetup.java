@@ -107,7 +107,8 @@ record RunSetup(
       if (options.transferForm.includesForm(TransferForm.STAMPED)) {
         ScenarioTables.addStampColumns(connection);
       }
-      if (options.transferForm.includesForm(TransferForm.RETURNING) || options.transferForm.includesForm(TransferForm.RUNNING)) {
+      if (options.transferForm.includesForm(TransferForm.RETURNING)
+          || options.transferForm.includesForm(TransferForm.RUNNING)) {
         ScenarioTables.addBalanceColumn(connection);
       }
       if (options.transferForm.includesForm(TransferForm.PROCEDURE)) {

@@ -62,7 +62,9 @@ class ReplayTest extends ServerFixture {
     assertThat(client.readResponses(1))
         .isEqualTo(
             "parsed bound tag(BEGIN) parsed bound tag(INSERT 0 1) parsed bound tag(SET) parsed bound row(1,a) suspended parsed bound tag(COMMIT) status(application_name=a) ready(I)");
-    assertThat(describeBegunTransactions()).containsExactly("defer", "defer replay", "defer replay"); assertThat(engine.committedRows).containsOnlyKeys(1L);
+    assertThat(describeBegunTransactions())
+        .containsExactly("defer", "defer replay", "defer replay");
+    assertThat(engine.committedRows).containsOnlyKeys(1L);
   }
 
   @Test

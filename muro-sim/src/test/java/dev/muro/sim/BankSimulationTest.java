@@ -180,28 +180,49 @@ class BankSimulationTest {
   }
 
   @ParameterizedTest
-@MethodSource("listSeeds")
-void chainedPreparesSurviveFaults(long seed) {
- BankFixture fixture = new BankFixture(seed);
- fixture.bank.divideArrivalRate(8);
- SplittableRandom random = new SplittableRandom(seed);
- AtomicInteger committedCount = new AtomicInteger();
- for (int count = 0; count < 2500; count++) {
-  NodeId node = KvCluster.getNode(random.nextInt(20) == 0 ? 1 : 0, random.nextInt(2));
-  int hot = BankFixture.HOME_ACCOUNT + 2;
-  int other = random.nextInt(hot + 2, BankWorkload.FIRST_QUIET_ACCOUNT);
-  int draw = random.nextInt(40);
-  fixture.cluster.schedule(random.nextLong(RUN_TIME.toNanos()), () -> {
-    if (!fixture.cluster.isRunning(node)) { return; }
-    if (draw >= 20) { fixture.bank.readInRounds(node, hot, other); }
-    else { fixture.bank.runSpeculativeTransfer(node, draw < 10 ? hot : other, draw < 10 ? other : hot, draw == 0 ? hot + 1 : -1).thenRun(committedCount::incrementAndGet); }
-  });
- }
- runBank(fixture, seed, listFaultsWithoutDiskLoss(), seed % 4 < 2, RUN_TIME, () -> awaitBacklog(fixture));
- assertThat(committedCount.get()).isGreaterThan(100);
-}
+  @MethodSource("listSeeds")
+  void chainedPreparesSurviveFaults(long seed) {
+    BankFixture fixture = new BankFixture(seed);
+    fixture.bank.divideArrivalRate(8);
+    SplittableRandom random = new SplittableRandom(seed);
+    AtomicInteger committedCount = new AtomicInteger();
+    for (int count = 0; count < 2500; count++) {
+      NodeId node = KvCluster.getNode(random.nextInt(20) == 0 ? 1 : 0, random.nextInt(2));
+      int hot = BankFixture.HOME_ACCOUNT + 2;
+      int other = random.nextInt(hot + 2, BankWorkload.FIRST_QUIET_ACCOUNT);
+      int draw = random.nextInt(40);
+      fixture.cluster.schedule(
+          random.nextLong(RUN_TIME.toNanos()),
+          () -> {
+            if (!fixture.cluster.isRunning(node)) {
+              return;
+            }
+            if (draw >= 20) {
+              fixture.bank.readInRounds(node, hot, other);
+            } else {
+              fixture
+                  .bank
+                  .runSpeculativeTransfer(
+                      node,
+                      draw < 10 ? hot : other,
+                      draw < 10 ? other : hot,
+                      draw == 0 ? hot + 1 : -1)
+                  .thenRun(committedCount::incrementAndGet);
+            }
+          });
+    }
+    runBank(
+        fixture,
+        seed,
+        listFaultsWithoutDiskLoss(),
+        seed % 4 < 2,
+        RUN_TIME,
+        () -> awaitBacklog(fixture));
+    assertThat(committedCount.get()).isGreaterThan(100);
+  }
 
-@Test void sameSeedGivesSameTrace() {
+  @Test
+  void sameSeedGivesSameTrace() {
     Supplier<Long> run =
         () ->
             runBank(7, listFaultsWithoutDiskLoss(), true, Duration.ofSeconds(10))

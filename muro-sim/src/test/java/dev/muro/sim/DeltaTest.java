@@ -1,8 +1,5 @@
 package dev.muro.sim;
 
-import java.util.stream.IntStream;
-import dev.muro.common.MuroException;
-import java.util.SplittableRandom;
 import static dev.muro.sim.BankFixture.FAR_ACCOUNT;
 import static dev.muro.sim.BankFixture.HOME_ACCOUNT;
 import static dev.muro.sim.BankFixture.HOME_LEADER;
@@ -25,7 +22,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -201,23 +200,38 @@ class DeltaTest {
     assertThat(cluster.await(bank.readAccount(HOME_LEADER, HOME_ACCOUNT)).balance()).isEqualTo(100);
   }
 
-  @Test void busyAccountsAtTheirLimitFormNoConvoy() {
- List<NodeId> leaders = List.of(HOME_LEADER, BankFixture.NEAR_LEADER, BankFixture.FAR_LEADER);
- SplittableRandom random = new SplittableRandom(2);
- List<CompletableFuture<Long>> millis = new ArrayList<>();
- while (millis.size() < 5000) {
-  int[] accounts = IntStream.generate(() -> 8 * random.nextInt(3) + Math.max(0, random.nextInt(-16, 8))).distinct().limit(2).toArray();
-  NodeId node = leaders.get(accounts[0] / 8);
-  long amount = random.nextInt(1, 100);
-  var transfer = random.nextInt(5) == 0 ? bank.runTransfer(node, accounts[0], accounts[1], amount, Method.RESERVED_DELTA) : bank.runReplayedTransfer(node, accounts[0], accounts[1], amount);
-  millis.add(measureMillis(transfer.exceptionally(failure -> { assertThat(failure).hasMessageContaining("overdraw"); return 0L; })));
-  cluster.runFor(Duration.ofMillis(2));
- }
- assertThat(Collections.max(cluster.await(Futures.collectAll(millis)))).isLessThan(5000);
-bank.checkFinalState(HOME_LEADER);
-}
+  @Test
+  void busyAccountsAtTheirLimitFormNoConvoy() {
+    List<NodeId> leaders = List.of(HOME_LEADER, BankFixture.NEAR_LEADER, BankFixture.FAR_LEADER);
+    SplittableRandom random = new SplittableRandom(2);
+    List<CompletableFuture<Long>> millis = new ArrayList<>();
+    while (millis.size() < 5000) {
+      int[] accounts =
+          IntStream.generate(() -> 8 * random.nextInt(3) + Math.max(0, random.nextInt(-16, 8)))
+              .distinct()
+              .limit(2)
+              .toArray();
+      NodeId node = leaders.get(accounts[0] / 8);
+      long amount = random.nextInt(1, 100);
+      var transfer =
+          random.nextInt(5) == 0
+              ? bank.runTransfer(node, accounts[0], accounts[1], amount, Method.RESERVED_DELTA)
+              : bank.runReplayedTransfer(node, accounts[0], accounts[1], amount);
+      millis.add(
+          measureMillis(
+              transfer.exceptionally(
+                  failure -> {
+                    assertThat(failure).hasMessageContaining("overdraw");
+                    return 0L;
+                  })));
+      cluster.runFor(Duration.ofMillis(2));
+    }
+    assertThat(Collections.max(cluster.await(Futures.collectAll(millis)))).isLessThan(5000);
+    bank.checkFinalState(HOME_LEADER);
+  }
 
-@Test void lockingWriterIsNotStarvedByOverlappingDeltas() {
+  @Test
+  void lockingWriterIsNotStarvedByOverlappingDeltas() {
     CompletableFuture<Long> writerMillis = new CompletableFuture<>();
     List<CompletableFuture<Long>> deltas = new ArrayList<>();
     for (int index = 0; index < 300; index++) {

@@ -8,8 +8,8 @@ import dev.muro.bench.cluster.ClusterFile;
 import dev.muro.bench.cluster.SiteRouting;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntToLongFunction;
 import java.util.SplittableRandom;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
 /** Draws the tellers' operations. Site i serves region i. Not thread-safe. */
@@ -292,9 +292,15 @@ final class OperationGenerator {
       baselineNanos = Math.max(baselineNanos, getCommitNanos(origin, origin.region()));
     }
     if (transferKeys == TransferKeys.GLOBAL) {
-      baselineNanos = Math.max(baselineNanos, computeRemoteMeanNanos(origin, region -> getCommitNanos(origin, region)));
-// An interactive insert reports a duplicate key at once, so it is a remote statement.
-baselineNanos += transfer.interactive() ? computeRemoteMeanNanos(origin, region -> getRttNanos(origin, region)) : 0;
+      baselineNanos =
+          Math.max(
+              baselineNanos,
+              computeRemoteMeanNanos(origin, region -> getCommitNanos(origin, region)));
+      // An interactive insert reports a duplicate key at once, so it is a remote statement.
+      baselineNanos +=
+          transfer.interactive()
+              ? computeRemoteMeanNanos(origin, region -> getRttNanos(origin, region))
+              : 0;
     }
     baselineNanos +=
         transfer.form().countTripsPerAccount(transfer.interactive())

@@ -14,12 +14,12 @@ final class PoolSizes {
   private static final int GUEST_ROUND_TRIPS = 3;
 
   /** A read of an account with cross-region transfers in flight waits for their commit round. */
-private static final double HOT_READ_BUDGET_SECONDS = 0.3;
+  private static final double HOT_READ_BUDGET_SECONDS = 0.3;
 
-/** A debit of such an account at its limit waits for credits. */
-private static final double HOT_UPDATE_BUDGET_SECONDS = 1;
+  /** A debit of such an account at its limit waits for credits. */
+  private static final double HOT_UPDATE_BUDGET_SECONDS = 1;
 
-record Key(int site, OperationClass.Pool pool) {}
+  record Key(int site, OperationClass.Pool pool) {}
 
   record Size(int connectionCount, double peakRate) {}
 
@@ -78,8 +78,11 @@ record Key(int site, OperationClass.Pool pool) {}
       OperationGenerator.Draw draw = workload.drawOperation(elapsedNanos);
       OperationClass.Pool pool = draw.operationClass().pool;
       double serviceSeconds = pool.serviceTimeBudgetSeconds;
-      if (workload.hasHotKeys()) { serviceSeconds = pool == OperationClass.Pool.READS ? HOT_READ_BUDGET_SECONDS : HOT_UPDATE_BUDGET_SECONDS; }
-if (draw.region() != draw.clientSite()) {
+      if (workload.hasHotKeys()) {
+        serviceSeconds =
+            pool == OperationClass.Pool.READS ? HOT_READ_BUDGET_SECONDS : HOT_UPDATE_BUDGET_SECONDS;
+      }
+      if (draw.region() != draw.clientSite()) {
         serviceSeconds +=
             GUEST_ROUND_TRIPS
                 * context.cluster().getRttMillis(draw.region(), draw.clientSite())

@@ -18,9 +18,11 @@ public enum TransferForm {
   /** One call of a PL/pgSQL function, which also records a fee under a generated key. */
   PROCEDURE(0, 0),
   /** Draws evenly from the forms above. */
-MIXED(0, 0),
-/** Like {@code RETURNING} in one round trip: each update is a CTE of the insert of its posting. */
-RUNNING(1, 0);
+  MIXED(0, 0),
+  /**
+   * Like {@code RETURNING} in one round trip: each update is a CTE of the insert of its posting.
+   */
+  RUNNING(1, 0);
 
   private final int pipelinedTripCount;
   private final int interactiveTripCount;

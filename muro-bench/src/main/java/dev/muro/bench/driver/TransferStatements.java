@@ -39,8 +39,13 @@ final class TransferStatements {
           + ", (?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO NOTHING RETURNING account_id, amount)"
           + " UPDATE accounts a SET balance = a.balance + p.amount FROM postings p"
           + " WHERE a.account_id = p.account_id";
-  private static final String ADD_AND_POST = "WITH changed AS (" + ADD_AND_RETURN + ") " + INSERT_INTO_LEDGER + ", balance_after) SELECT ?, ?, ?, ?, ?, ?, ?, balance FROM changed RETURNING balance_after";
-private static final String CALL_FUNCTION = "SELECT post_transfer(?, ?, ?, ?, ?, ?, ?, ?)";
+  private static final String ADD_AND_POST =
+      "WITH changed AS ("
+          + ADD_AND_RETURN
+          + ") "
+          + INSERT_INTO_LEDGER
+          + ", balance_after) SELECT ?, ?, ?, ?, ?, ?, ?, balance FROM changed RETURNING balance_after";
+  private static final String CALL_FUNCTION = "SELECT post_transfer(?, ?, ?, ?, ?, ?, ?, ?)";
   private static final String INSERT_TRANSFER_KEY =
       "INSERT INTO transfers (transfer_key, transfer_id) VALUES (?, ?)";
   private static final Step BEGIN = new Step("BEGIN", List.of());
@@ -85,7 +90,7 @@ private static final String CALL_FUNCTION = "SELECT post_transfer(?, ?, ?, ?, ?,
       case STAMPED -> sendAdditions(ADD_AND_STAMP, legs, transfer.interactive(), transferId);
       case RETURNING, LOCKING -> sendAfterReading(transfer, legs, transferId);
       case RUNNING -> sendWithRunningBalances(legs, transferId);
-case STATEMENT -> sendOneStatement(legs, transferId);
+      case STATEMENT -> sendOneStatement(legs, transferId);
       case PROCEDURE -> callFunction(debit, credit, transferId);
       case MIXED ->
           throw new IllegalArgumentException("transfer " + transfer + " has no single form");
@@ -134,21 +139,25 @@ case STATEMENT -> sendOneStatement(legs, transferId);
   }
 
   private void sendWithRunningBalances(List<Leg> legs, long transferId) throws SQLException {
- List<Step> steps = new ArrayList<>(List.of(BEGIN));
- for (Leg leg : legs) {
-  List<Object> values = listPostingValues(leg, transferId);
-  values.addAll(0, List.of(Bank.toMoney(leg.amountCents()), leg.accountId()));
-  steps.add(new Step(ADD_AND_POST, values));
- }
- long startNanos = System.nanoTime();
- commitSteps(steps, false, transferId);
- Interval interval = new Interval(startNanos, System.nanoTime());
- for (Leg leg : legs) {
-  context.history().addRead(new Read.Balance(leg.accountIndex(), returnedCents.removeFirst() - leg.amountCents(), interval));
- }
-}
+    List<Step> steps = new ArrayList<>(List.of(BEGIN));
+    for (Leg leg : legs) {
+      List<Object> values = listPostingValues(leg, transferId);
+      values.addAll(0, List.of(Bank.toMoney(leg.amountCents()), leg.accountId()));
+      steps.add(new Step(ADD_AND_POST, values));
+    }
+    long startNanos = System.nanoTime();
+    commitSteps(steps, false, transferId);
+    Interval interval = new Interval(startNanos, System.nanoTime());
+    for (Leg leg : legs) {
+      context
+          .history()
+          .addRead(
+              new Read.Balance(
+                  leg.accountIndex(), returnedCents.removeFirst() - leg.amountCents(), interval));
+    }
+  }
 
-private void sendOneStatement(List<Leg> legs, long transferId) throws SQLException {
+  private void sendOneStatement(List<Leg> legs, long transferId) throws SQLException {
     List<Object> values = listPostingValues(legs.getFirst(), transferId);
     values.addAll(listPostingValues(legs.getLast(), transferId));
     sendAlone(new Step(WHOLE_TRANSFER, values), transferId);

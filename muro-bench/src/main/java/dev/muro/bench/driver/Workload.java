@@ -74,9 +74,11 @@ final class Workload {
     };
   }
 
-  boolean hasHotKeys() { return plan.scenario() == Scenario.HOT_KEYS; }
+  boolean hasHotKeys() {
+    return plan.scenario() == Scenario.HOT_KEYS;
+  }
 
-private boolean hasBegun(long elapsedNanos) {
+  private boolean hasBegun(long elapsedNanos) {
     return elapsedNanos >= schedule.peakStartNanos();
   }
 

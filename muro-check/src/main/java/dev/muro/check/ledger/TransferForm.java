@@ -18,8 +18,8 @@ public enum TransferForm {
   STATEMENT,
   /** One call of a PL/pgSQL function. */
   PROCEDURE,
-/** Like {@code RETURNING}, in one batch with the commit. */
-RUNNING;
+  /** Like {@code RETURNING}, in one batch with the commit. */
+  RUNNING;
 
   /** Returns the name in {@code --transfer-forms}. */
   @Override

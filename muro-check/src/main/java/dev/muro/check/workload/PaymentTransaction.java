@@ -1,6 +1,5 @@
 package dev.muro.check.workload;
 
-import java.util.Iterator;
 import dev.muro.check.history.Call;
 import dev.muro.check.history.LedgerOperation.Abandonment;
 import dev.muro.check.history.LedgerOperation.Payment;
@@ -12,6 +11,7 @@ import dev.muro.check.workload.Session.Result;
 import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,7 +38,7 @@ final class PaymentTransaction {
   private static final String ADD_TO_BALANCE =
       "UPDATE muro_check_balances SET balance = balance + ? WHERE account_id = ?";
   private static final String ADD_AND_RETURN = ADD_TO_BALANCE + " RETURNING balance";
-private static final String ADD_AND_STAMP =
+  private static final String ADD_AND_STAMP =
       """
       UPDATE muro_check_balances SET balance = balance + ?, updated_at = now(),
       version = version + 1 WHERE account_id = ?
@@ -75,7 +75,7 @@ private static final String ADD_AND_STAMP =
       case STAMPED -> runIndependentStatements(ADD_AND_STAMP, isInteractive);
       case RETURNING -> runBlock(this::updateReturningBalances);
       case RUNNING -> runBatchReturningBalances();
-case LOCKING -> runBlock(this::lockAndSetBalances);
+      case LOCKING -> runBlock(this::lockAndSetBalances);
       case GUARDED -> runBlock(this::updateIfCovered);
       case STATEMENT -> runOneStatement();
       case PROCEDURE -> callFunction();
@@ -146,14 +146,16 @@ case LOCKING -> runBlock(this::lockAndSetBalances);
   }
 
   private void runBatchReturningBalances() throws SQLException {
- List<Request> requests = new ArrayList<>();
- postings.forEach(posting -> requests.add(createUpdate(ADD_AND_RETURN, posting)));
- requests.addAll(listInserts());
- Iterator<Result> results = session.commitBatch(requests).iterator();
- for (Posting posting : postings) { seenBalances.put(posting.account(), results.next().getCents(0) - posting.amountCents()); }
-}
+    List<Request> requests = new ArrayList<>();
+    postings.forEach(posting -> requests.add(createUpdate(ADD_AND_RETURN, posting)));
+    requests.addAll(listInserts());
+    Iterator<Result> results = session.commitBatch(requests).iterator();
+    for (Posting posting : postings) {
+      seenBalances.put(posting.account(), results.next().getCents(0) - posting.amountCents());
+    }
+  }
 
-private void runOneStatement() throws SQLException {
+  private void runOneStatement() throws SQLException {
     List<Object> parameters = new ArrayList<>(List.of(paymentKey, paymentId));
     for (Posting side : postings) {
       parameters.addAll(

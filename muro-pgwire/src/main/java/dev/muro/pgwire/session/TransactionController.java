@@ -36,9 +36,9 @@ final class TransactionController {
   private static final int IMMEDIATE_REPLAY_COUNT = 3;
 
   /** A transaction that has only met conflicts still defers its checks in this many replays. */
-private static final int MAX_DEFERRING_REPLAY_COUNT = 8;
+  private static final int MAX_DEFERRING_REPLAY_COUNT = 8;
 
-/** This many consecutive writes in one batch of an open transaction are checked together. */
+  /** This many consecutive writes in one batch of an open transaction are checked together. */
   private static final int MIN_DEFERRED_WRITE_COUNT = 3;
 
   private final SessionServices services;
@@ -69,8 +69,8 @@ private static final int MAX_DEFERRING_REPLAY_COUNT = 8;
   private @Nullable EngineTransaction lastAttempt;
   private int replayCount;
 
-/** Whether an attempt may have failed because it deferred its checks. */
-private boolean needsImmediateChecks;
+  /** Whether an attempt may have failed because it deferred its checks. */
+  private boolean needsImmediateChecks;
 
   /** Stands for the savepoints that precede the engine's transaction. */
   private @Nullable EngineSavepoint initialSavepoint;
@@ -334,8 +334,11 @@ private boolean needsImmediateChecks;
     abort();
     Checkpoint target = checkpoint;
     if (target != null && replayCount < MAX_REPLAY_COUNT && (mayBeMasking || isConflict(cause))) {
-needsImmediateChecks |= !isConflict(error) || cause instanceof RetryTransactionException || replayCount >= MAX_DEFERRING_REPLAY_COUNT;
-rewind(target);
+      needsImmediateChecks |=
+          !isConflict(error)
+              || cause instanceof RetryTransactionException
+              || replayCount >= MAX_DEFERRING_REPLAY_COUNT;
+      rewind(target);
       return null;
     }
     discardUnconfirmedOutput();
@@ -421,7 +424,7 @@ rewind(target);
     lastAttempt = null;
     initialSavepoint = null;
     hasLostSavepoints = false;
-needsImmediateChecks = false;
+    needsImmediateChecks = false;
     replayCount = 0;
   }
 

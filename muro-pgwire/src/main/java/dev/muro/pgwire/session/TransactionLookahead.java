@@ -82,7 +82,11 @@ final class TransactionLookahead {
         readOnly,
         isReadOnly,
         ending == Ending.COMMIT && statementCount == 1,
-        ending == Ending.COMMIT && !readOnly && !hasCopy && !changesTimeout && !needsImmediateChecks,
+        ending == Ending.COMMIT
+            && !readOnly
+            && !hasCopy
+            && !changesTimeout
+            && !needsImmediateChecks,
         readOnly ? state.settings().getMaxStaleness() : Duration.ZERO,
         previousAttempt);
   }

@@ -129,8 +129,10 @@ final class ReadWriteTransaction extends AbstractTransaction {
       }
       current.setLeasedReads(
           attemptCount <= MAX_LEASED_ATTEMPT_COUNT && schemaChanges == null && !plan.sharesLocks());
-      if (deferChecks && schemaChanges == null) { current.allowSpeculativeReads(); }
-// A transaction with schema changes has locked the catalog, and may have views of its own.
+      if (deferChecks && schemaChanges == null) {
+        current.allowSpeculativeReads();
+      }
+      // A transaction with schema changes has locked the catalog, and may have views of its own.
       if (schemaChanges == null && statement.hasUnfencedViews(plan)) {
         services.catalogStore().readVersion(current);
         confirmViews(statement);

@@ -1,6 +1,5 @@
 package dev.muro.sim.bank;
 
-import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.Futures;
@@ -30,6 +29,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -154,35 +154,56 @@ public final class BankWorkload {
         .run(transaction, history, cluster::getNowNanos);
   }
 
-  /** Runs a transfer of 1 that reads each account speculatively, and replays it after each 40001. */
-public CompletableFuture<Long> runSpeculativeTransfer(NodeId node, int from, int to, int witness) {
- Transfer transfer = new Transfer(++lastTransferId, from, to, 1, witness, true, List.of(), Transfer.Method.TRANSFORM);
- CompletableFuture<Long> result = retrySpeculatively(cluster.getClient(node), transfer, null, 8);
-trackOperation(cluster.getClient(node), "speculative transfer", result);
-return result;
-}
+  /**
+   * Runs a transfer of 1 that reads each account speculatively, and replays it after each 40001.
+   */
+  public CompletableFuture<Long> runSpeculativeTransfer(
+      NodeId node, int from, int to, int witness) {
+    Transfer transfer =
+        new Transfer(
+            ++lastTransferId, from, to, 1, witness, true, List.of(), Transfer.Method.TRANSFORM);
+    CompletableFuture<Long> result = retrySpeculatively(cluster.getClient(node), transfer, null, 8);
+    trackOperation(cluster.getClient(node), "speculative transfer", result);
+    return result;
+  }
 
-private CompletableFuture<Long> retrySpeculatively(KvClient client, Transfer transfer, @Nullable KvTransaction previous, int retryCount) {
- KvTransaction transaction = client.begin(VERSION, previous);
- transaction.allowSpeculativeReads();
- return transfer.run(transaction, history, cluster::getNowNanos).exceptionallyCompose(failure -> retryCount > 0 && isConflict(failure) ? retrySpeculatively(client, transfer, transaction, retryCount - 1) : CompletableFuture.failedFuture(failure));
-}
+  private CompletableFuture<Long> retrySpeculatively(
+      KvClient client, Transfer transfer, @Nullable KvTransaction previous, int retryCount) {
+    KvTransaction transaction = client.begin(VERSION, previous);
+    transaction.allowSpeculativeReads();
+    return transfer
+        .run(transaction, history, cluster::getNowNanos)
+        .exceptionallyCompose(
+            failure ->
+                retryCount > 0 && isConflict(failure)
+                    ? retrySpeculatively(client, transfer, transaction, retryCount - 1)
+                    : CompletableFuture.failedFuture(failure));
+  }
 
-private static boolean isConflict(Throwable failure) {
- return Futures.unwrap(failure) instanceof MuroException coded && coded.getSqlState() == SqlState.SERIALIZATION_FAILURE && !(coded instanceof ConditionFailedException);
-}
+  private static boolean isConflict(Throwable failure) {
+    return Futures.unwrap(failure) instanceof MuroException coded
+        && coded.getSqlState() == SqlState.SERIALIZATION_FAILURE
+        && !(coded instanceof ConditionFailedException);
+  }
 
-/** Runs a transfer by deltas. Like the SQL layer, it replays a declined one with reservations. */
-public CompletableFuture<Long> runReplayedTransfer(NodeId node, int from, int to, long amount) {
- KvClient client = cluster.getClient(node);
- KvTransaction first = client.begin(VERSION, null);
- long id = ++lastTransferId;
- Function<Transfer.Method, Transfer> transfers = method -> new Transfer(id, from, to, amount, -1, false, List.of(from, to), method);
- return transfers.apply(Transfer.Method.DELTA).run(first, history, cluster::getNowNanos)
-   .exceptionallyCompose(_ -> transfers.apply(Transfer.Method.RESERVED_DELTA).run(client.begin(VERSION, first), history, cluster::getNowNanos));
-}
+  /** Runs a transfer by deltas. Like the SQL layer, it replays a declined one with reservations. */
+  public CompletableFuture<Long> runReplayedTransfer(NodeId node, int from, int to, long amount) {
+    KvClient client = cluster.getClient(node);
+    KvTransaction first = client.begin(VERSION, null);
+    long id = ++lastTransferId;
+    Function<Transfer.Method, Transfer> transfers =
+        method -> new Transfer(id, from, to, amount, -1, false, List.of(from, to), method);
+    return transfers
+        .apply(Transfer.Method.DELTA)
+        .run(first, history, cluster::getNowNanos)
+        .exceptionallyCompose(
+            _ ->
+                transfers
+                    .apply(Transfer.Method.RESERVED_DELTA)
+                    .run(client.begin(VERSION, first), history, cluster::getNowNanos));
+  }
 
-/** Runs a transfer of 1 at {@code node}, and retries it after each 40001. */
+  /** Runs a transfer of 1 at {@code node}, and retries it after each 40001. */
   public CompletableFuture<Long> runTransferWithRetries(
       NodeId node, int from, int to, boolean interactive) {
     Transfer transfer =
@@ -365,7 +386,8 @@ public CompletableFuture<Long> runReplayedTransfer(NodeId node, int from, int to
             : transfer.run(transaction, history, cluster::getNowNanos))
         .exceptionallyCompose(
             failure ->
-                retryCount > 0 && isConflict(failure) ? retryTransfer(client, transfer, transaction, retryCount - 1)
+                retryCount > 0 && isConflict(failure)
+                    ? retryTransfer(client, transfer, transaction, retryCount - 1)
                     : CompletableFuture.failedFuture(failure));
   }
 

@@ -1,6 +1,5 @@
 package dev.muro.sim.sql;
 
-import dev.muro.pgwire.engine.RetryTransactionException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.catalog.Catalog;
@@ -10,6 +9,7 @@ import dev.muro.pgwire.engine.Cancellation;
 import dev.muro.pgwire.engine.Engine;
 import dev.muro.pgwire.engine.EngineTransaction;
 import dev.muro.pgwire.engine.PreparedStatement;
+import dev.muro.pgwire.engine.RetryTransactionException;
 import dev.muro.pgwire.engine.StatementContext;
 import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.pgwire.engine.TransactionOptions;
@@ -54,7 +54,7 @@ final class SqlSession implements StatementContext {
   private Result runWithReplays(boolean readOnly, boolean mayDefer, List<String> statements) {
     engine.startBatch(cancellation);
     EngineTransaction transaction = null;
-boolean defersChecks = mayDefer;
+    boolean defersChecks = mayDefer;
     for (int attempt = 1; ; attempt++) {
       transaction =
           engine.begin(
@@ -71,13 +71,15 @@ boolean defersChecks = mayDefer;
         return result;
       } catch (MuroException e) {
         if (e.getSqlState() != SqlState.SERIALIZATION_FAILURE || attempt == MAX_ATTEMPTS) {
-          throw e; }
-defersChecks &= !(e instanceof RetryTransactionException) && attempt < MAX_ATTEMPTS / 2;
+          throw e;
+        }
+        defersChecks &= !(e instanceof RetryTransactionException) && attempt < MAX_ATTEMPTS / 2;
       }
     }
   }
 
-  private Result executeStatements(EngineTransaction transaction, List<String> statements, boolean confirmsRows) {
+  private Result executeStatements(
+      EngineTransaction transaction, List<String> statements, boolean confirmsRows) {
     Catalog catalog = null;
     List<Object[]> rows = new ArrayList<>();
     try {

@@ -1,6 +1,5 @@
 package dev.muro.sim.sql;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Compares the virtual time of each form of transfer with the round trips that it needs. */
@@ -142,30 +142,36 @@ class TellerRoundTripTest {
             excess -> assertThat(excess).isGreaterThan(REPLICATION_MILLIS - LOCAL_MILLIS));
   }
 
-  @Test void wholeTransfersThatReturnBalancesOverlapAndSeeEachBalanceOnce() {
- createBank();
- createRemotePayees(40);
- long startNanos = cluster.getSimulation().getNowNanos();
- List<CompletableFuture<Object>> balances = new ArrayList<>();
- for (int payee = 100; payee < 140; payee++) {
-  List<String> statements = new ArrayList<>(listTransfer(payee));
-  statements.subList(0, 2).replaceAll(update -> update + " RETURNING balance::int8");
-  balances.add(cluster.submitTask(0, node -> SqlSession.runWrites(node, false, statements).rows().getFirst()[0]));
- }
+  @Test
+  void wholeTransfersThatReturnBalancesOverlapAndSeeEachBalanceOnce() {
+    createBank();
+    createRemotePayees(40);
+    long startNanos = cluster.getSimulation().getNowNanos();
+    List<CompletableFuture<Object>> balances = new ArrayList<>();
+    for (int payee = 100; payee < 140; payee++) {
+      List<String> statements = new ArrayList<>(listTransfer(payee));
+      statements.subList(0, 2).replaceAll(update -> update + " RETURNING balance::int8");
+      balances.add(
+          cluster.submitTask(
+              0, node -> SqlSession.runWrites(node, false, statements).rows().getFirst()[0]));
+    }
 
- // createBank() has paid 16 times.
- assertThat(cluster.await(Futures.collectAll(balances))).containsExactlyInAnyOrderElementsOf(IntStream.range(0, 40).mapToObj(index -> 983L - index).toList());
- assertThat((cluster.getSimulation().getNowNanos() - startNanos) / 1_000_000).isLessThan(3 * (REMOTE_MILLIS + REPLICATION_MILLIS));
-}
+    // createBank() has paid 16 times.
+    assertThat(cluster.await(Futures.collectAll(balances)))
+        .containsExactlyInAnyOrderElementsOf(
+            IntStream.range(0, 40).mapToObj(index -> 983L - index).toList());
+    assertThat((cluster.getSimulation().getNowNanos() - startNanos) / 1_000_000)
+        .isLessThan(3 * (REMOTE_MILLIS + REPLICATION_MILLIS));
+  }
 
-@Test void payrollBatchTakesOneRound() {
+  @Test
+  void payrollBatchTakesOneRound() {
     createBank();
     createRemotePayees(300);
     List<String> statements = new ArrayList<>(listTransfer(HOME_ACCOUNT));
     for (int payee = 100; payee < 400; payee++) {
       List<String> transfer = listTransfer(payee);
       statements.addAll(List.of(transfer.get(1), transfer.get(3)));
-      
     }
     assertThat(cluster.await(measureExcess(REMOTE_MILLIS + REPLICATION_MILLIS, false, statements)))
         .isLessThan(LOCAL_MILLIS);
@@ -205,12 +211,15 @@ class TellerRoundTripTest {
   }
 
   /** Creates accounts from 100 on, and reads each twice so that the site's nodes have its hint. */
-private void createRemotePayees(int count) {
- cluster.runStatement(0, "INSERT INTO accounts SELECT 99 + id, 10, 0 FROM generate_series(1, " + count + ") id");
- for (int index = 0; index < 2 * count; index++) { cluster.runStatement(0, "SELECT balance FROM accounts WHERE id = " + (100 + index / 2)); }
-}
+  private void createRemotePayees(int count) {
+    cluster.runStatement(
+        0, "INSERT INTO accounts SELECT 99 + id, 10, 0 FROM generate_series(1, " + count + ") id");
+    for (int index = 0; index < 2 * count; index++) {
+      cluster.runStatement(0, "SELECT balance FROM accounts WHERE id = " + (100 + index / 2));
+    }
+  }
 
-private List<String> listTransfer(int payee) {
+  private List<String> listTransfer(int payee) {
     String update = "UPDATE accounts SET balance = balance + %d, updated_at = now() WHERE id = %d";
     String insert = "INSERT INTO entries VALUES (%d, " + ++lastTransferId + ")";
     return List.of(

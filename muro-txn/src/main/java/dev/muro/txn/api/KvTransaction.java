@@ -153,12 +153,13 @@ public interface KvTransaction extends KvReader {
    */
   default void setLeasedReads(boolean isAllowed) {}
 
-/**
- * Lets {@link #readForUpdate} return the values of undecided prepares; the commit then succeeds only if they do. 
- * The caller must show nothing before that, and replay after 40001. After such a read, {@link #confirmReads} and a commit without
- * writes fail with {@link ConditionFailedException}.
- */
-default void allowSpeculativeReads() {}
+  /**
+   * Lets {@link #readForUpdate} return the values of undecided prepares; the commit then succeeds
+   * only if they do. The caller must show nothing before that, and replay after 40001. After such a
+   * read, {@link #confirmReads} and a commit without writes fail with {@link
+   * ConditionFailedException}.
+   */
+  default void allowSpeculativeReads() {}
 
   /**
    * Returns the snapshot of {@link ReadPolicy#SNAPSHOT}, and counts all of {@code spans} as read.

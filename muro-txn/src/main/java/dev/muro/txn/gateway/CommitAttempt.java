@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One parallel round that commits a transaction: one entry if it touches one group, otherwise a
- * prepare in each. Staged writes and speculative reads always need a prepare. A transaction that writes nothing is only
- * validated.
+ * prepare in each. Staged writes and speculative reads always need a prepare. A transaction that
+ * writes nothing is only validated.
  */
 final class CommitAttempt {
   /** The extra time per byte of a large commit: 1 MB/s, a share of the slowest link. */
@@ -68,8 +68,12 @@ final class CommitAttempt {
         .forEach(
             group -> parts.putIfAbsent(group, new CommitPart(List.of(), List.of(), List.of())));
     boolean validateOnly = whole.writes().isEmpty() && whole.conditions().isEmpty();
-    boolean needsPrepare = !staged.isEmpty() || (!whole.reads().isEmpty() && whole.reads().stream().anyMatch(read -> read.stamp().speculative()));
-participants = !needsPrepare && (parts.size() <= 1 || validateOnly)
+    boolean needsPrepare =
+        !staged.isEmpty()
+            || (!whole.reads().isEmpty()
+                && whole.reads().stream().anyMatch(read -> read.stamp().speculative()));
+    participants =
+        !needsPrepare && (parts.size() <= 1 || validateOnly)
             ? List.of()
             : List.copyOf(parts.keySet());
     long byteCount = SortedWrites.computeSizeBytes(whole.writes());

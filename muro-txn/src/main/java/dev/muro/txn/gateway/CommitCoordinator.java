@@ -9,7 +9,6 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.Response;
-import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.protocol.Write;
 import dev.muro.txn.routing.KeyOwnership;
 import java.util.List;
@@ -65,8 +64,8 @@ final class CommitCoordinator {
   private final CompletableFuture<Long> result = new CompletableFuture<>();
   private State state = new Created();
   private int attemptCount = 1;
-private long votingStartNanos;
-private boolean wasBlocked;
+  private long votingStartNanos;
+  private boolean wasBlocked;
 
   CommitCoordinator(
       GatewayContext gateway,
@@ -108,7 +107,9 @@ private boolean wasBlocked;
       enterVoting(Map.of());
     } else {
       // A commit that is blocked after its staging would have to repeat that.
-      enterLocking(whole); } }
+      enterLocking(whole);
+    }
+  }
 
   private void enterValidating() {
     Map<GroupId, CommitPart> parts =
@@ -131,9 +132,16 @@ private boolean wasBlocked;
   }
 
   private void enterLocking(CommitPart locked) {
- state = new Locking();
- List<Write> keys = locked.writes().stream().map(write -> write.isDelta() || write.value() == null ? write : new Write(write.key(), Bytes.EMPTY)).toList();
- CommitPart part = new CommitPart(keys, locked.conditions(), locked.reads());
+    state = new Locking();
+    List<Write> keys =
+        locked.writes().stream()
+            .map(
+                write ->
+                    write.isDelta() || write.value() == null
+                        ? write
+                        : new Write(write.key(), Bytes.EMPTY))
+            .toList();
+    CommitPart part = new CommitPart(keys, locked.conditions(), locked.reads());
     // A failed condition is left to the commit, which reports it once it is durable.
     gateway
         .node()
@@ -193,7 +201,7 @@ private boolean wasBlocked;
             maxTimestamp,
             staged);
     state = new Voting(attempt);
-votingStartNanos = gateway.node().getMonotonicNanos();
+    votingStartNanos = gateway.node().getMonotonicNanos();
     attempt.start(
         (group, outcome) -> {
           if (outcome instanceof Response.Committed(long timestamp)) {
@@ -216,10 +224,15 @@ votingStartNanos = gateway.node().getMonotonicNanos();
       case Response.Refused _, Response.WrongGroup _ when mayRetry -> startAttempt();
       case Response.Blocked _ when mayRetry -> {
         owner.shortenLockTimeout(gateway.node().getMonotonicNanos() - votingStartNanos);
-// A delta that is reserved in another group meanwhile would keep that row's deltas undecided.
-boolean locksOneGroup =  !wasBlocked && spill == null && whole.reads().isEmpty();
-wasBlocked = true;
-enterLocking(locksOneGroup ? KeyOwnership.partitionCommit(gateway.node().getLayout(), whole).getOrDefault(group, whole) : whole);
+        // A delta that is reserved in another group meanwhile would keep that row's deltas
+        // undecided.
+        boolean locksOneGroup = !wasBlocked && spill == null && whole.reads().isEmpty();
+        wasBlocked = true;
+        enterLocking(
+            locksOneGroup
+                ? KeyOwnership.partitionCommit(gateway.node().getLayout(), whole)
+                    .getOrDefault(group, whole)
+                : whole);
       }
       case Response.ConditionFailed _, Response.Declined _ ->
           finish(

@@ -1,38 +1,51 @@
 package dev.muro.txn.gateway;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
 /**
- * The reads in other sites that a transaction makes first, because an earlier attempt would have made
- * them while it held the lock of a contended row. Confined to the node loop.
+ * The reads in other sites that a transaction makes first, because an earlier attempt would have
+ * made them while it held the lock of a contended row. Confined to the node loop.
  */
 final class EarlyReads {
- /** Each round costs one replay. */
- private static final int MAX_ROUND_COUNT = 4;
+  /** Each round costs one replay. */
+  private static final int MAX_ROUND_COUNT = 4;
 
- /** The arguments of one read. */
- record Round(List<ReadRequest> requests, boolean exclusive) {}
+  /** The arguments of one read. */
+  record Round(List<ReadRequest> requests, boolean exclusive) {}
 
- /** Shared by all attempts of the transaction. */
- private final List<Round> rounds;
- private final List<List<ReadResult>> results = new ArrayList<>(0);
+  /** Shared by all attempts of the transaction. */
+  private final List<Round> rounds;
 
- EarlyReads(@Nullable EarlyReads previousAttempt) { rounds = previousAttempt == null ? new ArrayList<>(0) : previousAttempt.rounds; }
+  private final List<List<ReadResult>> results = new ArrayList<>(0);
 
- /** Makes the next attempt begin with {@code round}. Returns false if there are too many. */
- boolean addRound(Round round) { return rounds.size() < MAX_ROUND_COUNT && rounds.add(round); }
+  EarlyReads(@Nullable EarlyReads previousAttempt) {
+    rounds = previousAttempt == null ? new ArrayList<>(0) : previousAttempt.rounds;
+  }
 
- /** Completes once {@code reader} has read all rounds. */
- CompletableFuture<Void> readRounds(Function<Round, CompletableFuture<List<ReadResult>>> reader) {
-  return results.size() == rounds.size() ? CompletableFuture.completedFuture(null)
-    : reader.apply(rounds.get(results.size())).thenAccept(results::add).thenCompose(_ -> readRounds(reader));
- }
+  /** Makes the next attempt begin with {@code round}. Returns false if there are too many. */
+  boolean addRound(Round round) {
+    return rounds.size() < MAX_ROUND_COUNT && rounds.add(round);
+  }
 
- /** Returns the results of {@code round}, or null if it was not read early. */
- @Nullable List<ReadResult> findResults(Round round) { int index = rounds.indexOf(round); return index < 0 ? null : results.get(index); }
+  /** Completes once {@code reader} has read all rounds. */
+  CompletableFuture<Void> readRounds(Function<Round, CompletableFuture<List<ReadResult>>> reader) {
+    return results.size() == rounds.size()
+        ? CompletableFuture.completedFuture(null)
+        : reader
+            .apply(rounds.get(results.size()))
+            .thenAccept(results::add)
+            .thenCompose(_ -> readRounds(reader));
+  }
+
+  /** Returns the results of {@code round}, or null if it was not read early. */
+  @Nullable List<ReadResult> findResults(Round round) {
+    int index = rounds.indexOf(round);
+    return index < 0 ? null : results.get(index);
+  }
 }

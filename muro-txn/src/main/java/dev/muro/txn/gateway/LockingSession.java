@@ -1,9 +1,7 @@
 package dev.muro.txn.gateway;
 
-import dev.muro.txn.api.ConditionFailedException;
-import dev.muro.txn.routing.NodeServices;
-import dev.muro.txn.protocol.ObservedRead;
 import static java.util.Objects.requireNonNull;
+
 import dev.muro.common.Bytes;
 import dev.muro.common.Futures;
 import dev.muro.common.GroupId;
@@ -12,6 +10,7 @@ import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.replica.GroupRoute;
+import dev.muro.txn.api.ConditionFailedException;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.ReadPolicy;
 import dev.muro.txn.api.ReadRequest;
@@ -25,6 +24,7 @@ import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.protocol.Write;
 import dev.muro.txn.routing.CallOptions;
 import dev.muro.txn.routing.KeyOwnership;
+import dev.muro.txn.routing.NodeServices;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -42,18 +42,22 @@ final class LockingSession {
   private static final long LOCK_IDLE_NANOS = 200 * Timeouts.MILLISECOND;
 
   /** Bounds the keys that one prepare adds to chains. */
-private static final int MAX_CHAINED_READ_COUNT = 64;
+  private static final int MAX_CHAINED_READ_COUNT = 64;
 
-private final GatewayContext gateway;
-private final EarlyReads earlyReads;
+  private final GatewayContext gateway;
+  private final EarlyReads earlyReads;
   private final LockOwner owner;
   private final ReadSet readSet;
   private final TransactionSnapshot snapshot;
   private volatile ReadPolicy policy = ReadPolicy.LOCK;
   private volatile boolean usesLeases;
-private volatile boolean speculates;
+  private volatile boolean speculates;
   private boolean holdsContendedLock;
-private long readCount;
+
+  /** Whether the running read asks for the transaction's first lock and no other. */
+  private boolean isOnlyLock;
+
+  private long readCount;
   private @Nullable SampleRecorder recorder;
   private @Nullable CommitCoordinator coordinator;
 
@@ -63,8 +67,9 @@ private long readCount;
   /** The last read. Reads run one at a time, as a lock table queues one request per holder. */
   private CompletableFuture<?> lastRead = CompletableFuture.completedFuture(null);
 
-  LockingSession(GatewayContext gateway, LockOwner owner, @Nullable LockingSession previousAttempt) {
-earlyReads = new EarlyReads(previousAttempt == null ? null : previousAttempt.earlyReads);
+  LockingSession(
+      GatewayContext gateway, LockOwner owner, @Nullable LockingSession previousAttempt) {
+    earlyReads = new EarlyReads(previousAttempt == null ? null : previousAttempt.earlyReads);
     this.gateway = gateway;
     this.owner = owner;
     readSet = new ReadSet(gateway);
@@ -82,7 +87,11 @@ earlyReads = new EarlyReads(previousAttempt == null ? null : previousAttempt.ear
 
   CompletableFuture<List<ReadResult>> read(List<ReadRequest> requests, boolean exclusive) {
     return enqueueRead(
-        () -> (speculates ? readSpeculatively(new EarlyReads.Round(requests, exclusive)) : startRead(requests, exclusive)).thenApply(
+        () ->
+            (speculates
+                    ? readSpeculatively(new EarlyReads.Round(requests, exclusive))
+                    : startRead(requests, exclusive))
+                .thenApply(
                     results -> {
                       getRecorder().recordRound(requests, results);
                       return results;
@@ -100,9 +109,11 @@ earlyReads = new EarlyReads(previousAttempt == null ? null : previousAttempt.ear
   }
 
   /** Thread-safe. */
-void allowSpeculativeReads() { speculates = true; }
+  void allowSpeculativeReads() {
+    speculates = true;
+  }
 
-CompletableFuture<KvSnapshot> shareSnapshot(List<Span> spans) {
+  CompletableFuture<KvSnapshot> shareSnapshot(List<Span> spans) {
     return enqueueRead(() -> snapshot.share(spans));
   }
 
@@ -156,11 +167,16 @@ CompletableFuture<KvSnapshot> shareSnapshot(List<Span> spans) {
   }
 
   CompletableFuture<Void> confirmReads() {
-    return enqueueRead(() -> readSet.findSpeculativeRead() != null ? rejectSpeculativeRead() : readSet.awaitDependencies()
-                .thenCompose(
-                    _ ->
-                        readSet.validateReads(
-                            owner, readSet.getNewestTimestamp(), () -> cancelled)));
+    return enqueueRead(
+        () ->
+            readSet.findSpeculativeRead() != null
+                ? rejectSpeculativeRead()
+                : readSet
+                    .awaitDependencies()
+                    .thenCompose(
+                        _ ->
+                            readSet.validateReads(
+                                owner, readSet.getNewestTimestamp(), () -> cancelled)));
   }
 
   CompletableFuture<Long> commit(
@@ -178,8 +194,11 @@ CompletableFuture<KvSnapshot> shareSnapshot(List<Span> spans) {
   private CompletableFuture<Long> startCommit(CommitPart whole, @Nullable SpilledWrites spill) {
     policy = ReadPolicy.LOCK;
     snapshot.close();
-if (spill == null && whole.writes().isEmpty() && readSet.findSpeculativeRead() != null) { return rejectSpeculativeRead(); }
-if (spill == null && whole.writes().isEmpty()
+    if (spill == null && whole.writes().isEmpty() && readSet.findSpeculativeRead() != null) {
+      return rejectSpeculativeRead();
+    }
+    if (spill == null
+        && whole.writes().isEmpty()
         && whole.conditions().isEmpty()
         && !whole.reads().isEmpty()
         && readSet.isConfirmed()) {
@@ -251,37 +270,60 @@ if (spill == null && whole.writes().isEmpty()
   }
 
   private <T> CompletableFuture<T> rejectSpeculativeRead() {
- owner.releaseLocks();
- return CompletableFuture.failedFuture(new ConditionFailedException(requireNonNull(readSet.findSpeculativeRead()).range().start()));
-}
-
-private CompletableFuture<List<ReadResult>> readSpeculatively(EarlyReads.Round round) {
- return earlyReads.readRounds(early -> startRead(early.requests(), early.exclusive())).thenCompose(_ -> {
-  List<ReadResult> results = earlyReads.findResults(round);
-  if (results != null) { return CompletableFuture.completedFuture(results); }
-  if (wouldStallChain(round) && earlyReads.addRound(round)) {
-   throw new MuroException(SqlState.SERIALIZATION_FAILURE, "could not serialize access: a remote read must precede the lock of a contended row");
+    owner.releaseLocks();
+    return CompletableFuture.failedFuture(
+        new ConditionFailedException(
+            requireNonNull(readSet.findSpeculativeRead()).range().start()));
   }
-  return startRead(round.requests(), round.exclusive());
- });
-}
 
-/** Returns whether {@code round} needs another site while the transaction holds a contended row. */
-private boolean wouldStallChain(EarlyReads.Round round) {
- 
- NodeServices node = gateway.node();
- LeasedReads leased = new LeasedReads(node, owner.getSchemaVersion());
- return holdsContendedLock && KeyRange.ofReads(round.requests()).stream().map(range -> node.getLayout().locateKey(range.start()))
-   .anyMatch(route -> !node.isInSameSite(route.leader()) && (round.exclusive() || !usesLeases || leased.findHolder(route) == null));
-}
+  private CompletableFuture<List<ReadResult>> readSpeculatively(EarlyReads.Round round) {
+    return earlyReads
+        .readRounds(early -> startRead(early.requests(), early.exclusive()))
+        .thenCompose(
+            _ -> {
+              List<ReadResult> results = earlyReads.findResults(round);
+              if (results != null) {
+                return CompletableFuture.completedFuture(results);
+              }
+              if (wouldStallChain(round) && earlyReads.addRound(round)) {
+                throw new MuroException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "could not serialize access: a remote read must precede the lock of a contended row");
+              }
+              return startRead(round.requests(), round.exclusive());
+            });
+  }
 
-private Request.LockedRead.Mode chooseExclusiveMode(List<ReadRequest> reads) {
- return speculates && readSet.listReads().size() + reads.size() <= MAX_CHAINED_READ_COUNT && !hasManyReads() && reads.stream().allMatch(ReadRequest.Get.class::isInstance) ? Request.LockedRead.Mode.CHAINED : Request.LockedRead.Mode.EXCLUSIVE;
-}
+  /**
+   * Returns whether {@code round} needs another site while the transaction holds a contended row.
+   */
+  private boolean wouldStallChain(EarlyReads.Round round) {
 
-private CompletableFuture<List<ReadResult>> startRead(
+    NodeServices node = gateway.node();
+    LeasedReads leased = new LeasedReads(node, owner.getSchemaVersion());
+    return holdsContendedLock
+        && KeyRange.ofReads(round.requests()).stream()
+            .map(range -> node.getLayout().locateKey(range.start()))
+            .anyMatch(
+                route ->
+                    !node.isInSameSite(route.leader())
+                        && (round.exclusive() || !usesLeases || leased.findHolder(route) == null));
+  }
+
+  private Request.LockedRead.Mode chooseExclusiveMode(List<ReadRequest> reads) {
+    if (!speculates
+        || readSet.listReads().size() + reads.size() > MAX_CHAINED_READ_COUNT
+        || hasManyReads()
+        || !reads.stream().allMatch(ReadRequest.Get.class::isInstance)) {
+      return Request.LockedRead.Mode.EXCLUSIVE;
+    }
+    return isOnlyLock ? Request.LockedRead.Mode.FIRST_CHAINED : Request.LockedRead.Mode.CHAINED;
+  }
+
+  private CompletableFuture<List<ReadResult>> startRead(
       List<ReadRequest> requests, boolean exclusive) {
     ReadPolicy current = policy;
+    isOnlyLock = requests.size() == 1 && owner.getLockedGroups().isEmpty();
     if (current == ReadPolicy.SNAPSHOT || (current != ReadPolicy.LOCK && snapshot.isRequested())) {
       return snapshot.read(requests);
     }
@@ -336,7 +378,7 @@ private CompletableFuture<List<ReadResult>> startRead(
     }
     GroupId group = route.getGroupId();
 
- List<Span> coveringSpans =
+    List<Span> coveringSpans =
         hasManyReads()
             ? KeyOwnership.coverRanges(route.descriptor(), KeyRange.ofReads(reads))
             : List.of();
@@ -345,7 +387,8 @@ private CompletableFuture<List<ReadResult>> startRead(
         new Request.LockedRead(
             group,
             owner.getSchemaVersion(),
-            waits ? owner.getContender() : owner.getTryLockContender(), exclusive ? chooseExclusiveMode(reads) : Request.LockedRead.Mode.SHARED,
+            waits ? owner.getContender() : owner.getTryLockContender(),
+            exclusive ? chooseExclusiveMode(reads) : Request.LockedRead.Mode.SHARED,
             reads,
             coveringSpans);
     // A conflict in another group of the round may have led to the snapshot.
@@ -360,7 +403,7 @@ private CompletableFuture<List<ReadResult>> startRead(
               return switch (response) {
                 case Response.LockedRows rows -> {
                   readSet.recordLockedRead(request, rows);
-holdsContendedLock |= rows.contended();
+                  holdsContendedLock |= rows.contended();
                   yield rows.results();
                 }
                 case Response.WrongGroup _ -> List.of();

@@ -1,6 +1,5 @@
 package dev.muro.txn.gateway;
 
-import org.jspecify.annotations.Nullable;
 import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The ranges that a transaction has read, and their confirmation. Confined to the node loop. */
 final class ReadSet {
@@ -40,7 +40,7 @@ final class ReadSet {
   private volatile boolean confirmed = true;
 
   private long sizeBytes;
-private @Nullable ObservedRead speculativeRead;
+  private @Nullable ObservedRead speculativeRead;
   private CompletableFuture<Void> lastValidation = CompletableFuture.completedFuture(null);
 
   /** The spans that were read from the snapshot. A long reader repeats them. */
@@ -60,9 +60,11 @@ private @Nullable ObservedRead speculativeRead;
   }
 
   /** Returns a read of an undecided prepare, or null. Only a commit with writes can confirm one. */
-@Nullable ObservedRead findSpeculativeRead() { return speculativeRead; }
+  @Nullable ObservedRead findSpeculativeRead() {
+    return speculativeRead;
+  }
 
-/** Returns the lowest timestamp at which the reads can be one snapshot. */
+  /** Returns the lowest timestamp at which the reads can be one snapshot. */
   long getNewestTimestamp() {
     return validity.getNewestTimestamp();
   }
@@ -124,7 +126,7 @@ private @Nullable ObservedRead speculativeRead;
     for (KeyRange range : ranges) {
       reads.add(new ObservedRead(range, stamp));
       speculativeRead = stamp.speculative() ? reads.getLast() : speculativeRead;
-sizeBytes += range.start().length() + READ_OVERHEAD_BYTES;
+      sizeBytes += range.start().length() + READ_OVERHEAD_BYTES;
       sizeBytes += range.end() == null ? 0 : range.end().length();
     }
     updateConfirmed();
@@ -181,7 +183,13 @@ sizeBytes += range.start().length() + READ_OVERHEAD_BYTES;
     dependencies.remove(stamp);
     updateConfirmed();
     ReadStamp replicated =
-        new ReadStamp(stamp.group(), stamp.term(), stamp.grantId(), stamp.timestamp(), 0, stamp.speculative());
+        new ReadStamp(
+            stamp.group(),
+            stamp.term(),
+            stamp.grantId(),
+            stamp.timestamp(),
+            0,
+            stamp.speculative());
     reads.replaceAll(
         read -> read.stamp().equals(stamp) ? new ObservedRead(read.range(), replicated) : read);
   }

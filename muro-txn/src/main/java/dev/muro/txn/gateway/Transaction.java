@@ -1,6 +1,5 @@
 package dev.muro.txn.gateway;
 
-import dev.muro.txn.protocol.KeyRange;
 import dev.muro.common.Bytes;
 import dev.muro.common.Futures;
 import dev.muro.common.Invariants;
@@ -20,6 +19,7 @@ import dev.muro.txn.api.ValueTransformer;
 import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.Condition;
 import dev.muro.txn.protocol.Contender;
+import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.Write;
 import dev.muro.txn.routing.StatementDeadline;
 import dev.muro.txn.state.SortedWrites;
@@ -47,13 +47,13 @@ final class Transaction implements KvTransaction {
   /** Whether the session was used, and so has state on the node loop. */
   private volatile boolean started;
 
-/** A delta that a commit has declined. */
-private record Decline(Write delta, DeltaDeclinedException failure) {}
+  /** A delta that a commit has declined. */
+  private record Decline(Write delta, DeltaDeclinedException failure) {}
 
-/** Its replay needs only to report the decline, and would otherwise wait for it a second time. */
-private final @Nullable Decline previousDecline;
+  /** Its replay needs only to report the decline, and would otherwise wait for it a second time. */
+  private final @Nullable Decline previousDecline;
 
-private volatile @Nullable Decline decline;
+  private volatile @Nullable Decline decline;
 
   Transaction(
       GatewayContext gateway,
@@ -61,13 +61,15 @@ private volatile @Nullable Decline decline;
       long schemaVersion,
       @Nullable Transaction previousAttempt) {
     this.transformer = transformer;
-previousDecline = previousAttempt == null  ? null : previousAttempt.decline;
+    previousDecline = previousAttempt == null ? null : previousAttempt.decline;
     buffer = new WriteBuffer(gateway.spillArea());
     // The client does not see a replay, so its statement's deadline runs on.
     this.gateway = previousAttempt == null ? gateway : previousAttempt.gateway;
     long priority = previousAttempt == null ? 0 : previousAttempt.owner.getPriority();
     owner = new LockOwner(this.gateway, schemaVersion, priority);
-    session = new LockingSession(this.gateway, owner, previousAttempt == null ? null : previousAttempt.session);
+    session =
+        new LockingSession(
+            this.gateway, owner, previousAttempt == null ? null : previousAttempt.session);
   }
 
   StatementDeadline getDeadline() {
@@ -205,8 +207,12 @@ previousDecline = previousAttempt == null  ? null : previousAttempt.decline;
       return CompletableFuture.completedFuture(false);
     }
     Write write = new Write(key, delta, Write.Kind.DELTA);
-CompletableFuture<Boolean> reserved = previousDecline != null && previousDecline.delta().equals(write) ? CompletableFuture.failedFuture(previousDecline.failure()) : reservePart(new CommitPart(List.of(write), List.of(), List.of()),
-            () -> buffer.addDelta(key, delta));
+    CompletableFuture<Boolean> reserved =
+        previousDecline != null && previousDecline.delta().equals(write)
+            ? CompletableFuture.failedFuture(previousDecline.failure())
+            : reservePart(
+                new CommitPart(List.of(write), List.of(), List.of()),
+                () -> buffer.addDelta(key, delta));
     // With a savepoint the transaction can commit after the decline, so it must read under a lock.
     return buffer.hasSavepoint()
         ? reserved.exceptionallyCompose(
@@ -273,10 +279,12 @@ CompletableFuture<Boolean> reserved = previousDecline != null && previousDecline
   }
 
   @Override
-public void allowSpeculativeReads() { session.allowSpeculativeReads(); }
+  public void allowSpeculativeReads() {
+    session.allowSpeculativeReads();
+  }
 
-@Override
-public CompletableFuture<KvSnapshot> shareSnapshot(List<Span> spans) {
+  @Override
+  public CompletableFuture<KvSnapshot> shareSnapshot(List<Span> spans) {
     started = true;
     return ended.get()
         ? CompletableFuture.failedFuture(LockingSession.createCancellation())
@@ -312,11 +320,15 @@ public CompletableFuture<KvSnapshot> shareSnapshot(List<Span> spans) {
     return gateway.submit(
         () -> {
           CompletableFuture<Long> result = session.commit(part.writes(), part.conditions(), spill);
-          return result.whenComplete((_, failure) -> {
- if (failure != null && Futures.unwrap(failure) instanceof DeltaDeclinedException declined) {
-  SortedWrites.selectRange(part.writes(), KeyRange.ofKey(declined.getKey())).forEach(delta -> decline = new Decline(delta, declined));
- }
- buffer.close(); });
+          return result.whenComplete(
+              (_, failure) -> {
+                if (failure != null
+                    && Futures.unwrap(failure) instanceof DeltaDeclinedException declined) {
+                  SortedWrites.selectRange(part.writes(), KeyRange.ofKey(declined.getKey()))
+                      .forEach(delta -> decline = new Decline(delta, declined));
+                }
+                buffer.close();
+              });
         });
   }
 

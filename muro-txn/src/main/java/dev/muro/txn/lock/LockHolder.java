@@ -1,13 +1,13 @@
 package dev.muro.txn.lock;
 
-import java.util.NavigableSet;
 import dev.muro.common.Bytes;
-import java.util.HashSet;
 import dev.muro.txn.protocol.Contender;
 import dev.muro.txn.protocol.StagedSpan;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -26,10 +26,13 @@ public final class LockHolder {
   @Nullable LockHolder blocker;
 
   /** The holders that wait for the same single lock, this one included. */
-@Nullable NavigableSet<LockHolder> queue;
+  @Nullable NavigableSet<LockHolder> queue;
 
-/** Whether {@link #request} has waited long enough to wound younger holders. */
+  /** Whether {@link #request} has waited long enough to wound younger holders. */
   boolean mayWound;
+
+  /** Whether the latest request waits without ever wounding. */
+  boolean isWoundingForbidden;
 
   boolean prepared;
   long lastActiveNanos;
@@ -44,9 +47,9 @@ public final class LockHolder {
 
   private final List<StagedSpan> stagedSpans = new ArrayList<>(0);
   private boolean hasEscalated;
-private long readBytes;
-private Set<Bytes> chainedKeys = Set.of();
-private boolean hasAbortedRead;
+  private long readBytes;
+  private Set<Bytes> chainedKeys = Set.of();
+  private boolean hasAbortedRead;
 
   LockHolder(Contender contender, long grantId) {
     this.contender = contender;
@@ -81,7 +84,9 @@ private boolean hasAbortedRead;
     readBytes += byteCount;
   }
 
-  /** Returns the holder that this one, or the head of its queue, waits for, if any. */ public @Nullable LockHolder getBlocker() { return queue == null ? blocker : queue.getFirst().blocker;
+  /** Returns the holder that this one, or the head of its queue, waits for, if any. */
+  public @Nullable LockHolder getBlocker() {
+    return queue == null ? blocker : queue.getFirst().blocker;
   }
 
   /** Returns the monotonic time of the last request or proof of life. */
@@ -101,6 +106,11 @@ private boolean hasAbortedRead;
     return Math.max(0, lockTimeoutNanos - (nowNanos - waitStartNanos));
   }
 
+  /** Lasts until the next request. */
+  public void forbidWounding() {
+    isWoundingForbidden = true;
+  }
+
   public void endWait() {
     waitStartNanos = null;
   }
@@ -110,7 +120,9 @@ private boolean hasAbortedRead;
     return lockTimeoutNanos > 0;
   }
 
-  /** Starts a wait for the admission of a delta unless one is in progress, and returns its start. */
+  /**
+   * Starts a wait for the admission of a delta unless one is in progress, and returns its start.
+   */
   public long continueAdmissionWait(long nowNanos) {
     if (admissionWaitStartNanos == null) {
       admissionWaitStartNanos = nowNanos;
@@ -119,11 +131,16 @@ private boolean hasAbortedRead;
   }
 
   /** Returns whether the delta of the present admission wait has asked for a write lock. */
-public boolean hasEscalated() { return hasEscalated; }
+  public boolean hasEscalated() {
+    return hasEscalated;
+  }
 
-public void recordEscalation() { hasEscalated = true; }
+  public void recordEscalation() {
+    hasEscalated = true;
+  }
 
-public void endAdmissionWait() { hasEscalated = false;
+  public void endAdmissionWait() {
+    hasEscalated = false;
     admissionWaitStartNanos = null;
   }
 
@@ -131,13 +148,24 @@ public void endAdmissionWait() { hasEscalated = false;
     return lockTimeoutNanos;
   }
 
-/** Returns the keys that it has read under {@link LockMode#CHAINED}. */
-public Set<Bytes> getChainedKeys() { return chainedKeys; }
+  /** Returns the keys that it has read under {@link LockMode#CHAINED}. */
+  public Set<Bytes> getChainedKeys() {
+    return chainedKeys;
+  }
 
-public void addChainedKey(Bytes key) { if (chainedKeys.isEmpty()) { chainedKeys = new HashSet<>(4); } chainedKeys.add(key); }
+  public void addChainedKey(Bytes key) {
+    if (chainedKeys.isEmpty()) {
+      chainedKeys = new HashSet<>(4);
+    }
+    chainedKeys.add(key);
+  }
 
-/** Returns whether it has read a prepared value that was then aborted. */
-public boolean hasAbortedRead() { return hasAbortedRead; }
+  /** Returns whether it has read a prepared value that was then aborted. */
+  public boolean hasAbortedRead() {
+    return hasAbortedRead;
+  }
 
-public void recordAbortedRead() { hasAbortedRead = true; }
+  public void recordAbortedRead() {
+    hasAbortedRead = true;
+  }
 }

@@ -13,10 +13,10 @@ public enum LockMode {
   /** Any change but a deletion. */
   WRITE,
   DELETE,
-/** Like {@code WRITE}, on top of the values of {@code PASSED_ON} locks. */
-CHAINED,
-/** The {@code CHAINED} lock of a holder that has prepared its new value. */
-PASSED_ON;
+  /** Like {@code WRITE}, on top of the values of {@code PASSED_ON} locks. */
+  CHAINED,
+  /** The {@code CHAINED} lock of a holder that has prepared its new value. */
+  PASSED_ON;
 
   static final List<LockMode> ALL = List.of(values());
 
@@ -26,8 +26,8 @@ PASSED_ON;
       case SHARED, DELTA -> other != this && other != PRESENCE;
       case WRITE -> other != PRESENCE;
       case DELETE -> true;
-case CHAINED -> other != PRESENCE && other != PASSED_ON;
-case PASSED_ON -> other != PRESENCE && other != PASSED_ON && other != CHAINED;
+      case CHAINED -> other != PRESENCE && other != PASSED_ON;
+      case PASSED_ON -> other != PRESENCE && other != PASSED_ON && other != CHAINED;
     };
   }
 }

@@ -1,6 +1,5 @@
 package dev.muro.txn.lock;
 
-import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
@@ -8,6 +7,7 @@ import dev.muro.txn.protocol.Contender;
 import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.txn.protocol.TransactionId;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,10 +42,13 @@ public final class LockTable {
   /** The members of {@link #waiting} that have no blocker and must be evaluated. */
   private final NavigableSet<LockHolder> runnable = new TreeSet<>(OLDEST_FIRST);
 
-  /** The holders that wait for just one exclusive lock. Each waits behind the next older one, so a release evaluates only the oldest. */
-private final Map<Lock, NavigableSet<LockHolder>> queuesByLock = new HashMap<>();
+  /**
+   * The holders that wait for just one exclusive lock. Each waits behind the next older one, so a
+   * release evaluates only the oldest.
+   */
+  private final Map<Lock, NavigableSet<LockHolder>> queuesByLock = new HashMap<>();
 
-/** The oldest waiting holder, if {@link #reservedLocks} has been built for its request. */
+  /** The oldest waiting holder, if {@link #reservedLocks} has been built for its request. */
   private @Nullable LockHolder reservationOwner;
 
   private LockIndex reservedLocks = new LockIndex();
@@ -69,6 +72,7 @@ private final Map<Lock, NavigableSet<LockHolder>> queuesByLock = new HashMap<>()
     LockHolder holder =
         holders.computeIfAbsent(contender.id(), id -> new LockHolder(contender, ++lastGrantId));
     holder.lastActiveNanos = nowNanos;
+    holder.isWoundingForbidden = false;
     holder.lockTimeoutNanos = contender.lockTimeoutNanos();
     return holder;
   }
@@ -83,9 +87,11 @@ private final Map<Lock, NavigableSet<LockHolder>> queuesByLock = new HashMap<>()
   }
 
   /** Returns whether a holder waits for just {@code lock}, which is exclusive. */
-public boolean hasQueue(Lock lock) { return queuesByLock.containsKey(lock); }
+  public boolean hasQueue(Lock lock) {
+    return queuesByLock.containsKey(lock);
+  }
 
-/** Returns a copy of the list of holders. */
+  /** Returns a copy of the list of holders. */
   public List<LockHolder> listHolders() {
     return List.copyOf(holders.values());
   }
@@ -146,17 +152,17 @@ public boolean hasQueue(Lock lock) { return queuesByLock.containsKey(lock); }
   }
 
   /** Lets {@link LockMode#CHAINED} requests for {@code keys} follow the prepared {@code holder}. */
-public void passOnLocks(LockHolder holder, List<Bytes> keys) {
- for (Bytes key : keys) {
-  heldLocks.addLock(holder, Lock.ofKey(key, LockMode.PASSED_ON));
-  heldLocks.removeKeyLock(holder, key, LockMode.CHAINED);
-  heldLocks.removeKeyLock(holder, key, LockMode.WRITE);
- }
- wakeDependents(holder);
- evaluateRunnable();
-}
+  public void passOnLocks(LockHolder holder, List<Bytes> keys) {
+    for (Bytes key : keys) {
+      heldLocks.addLock(holder, Lock.ofKey(key, LockMode.PASSED_ON));
+      heldLocks.removeKeyLock(holder, key, LockMode.CHAINED);
+      heldLocks.removeKeyLock(holder, key, LockMode.WRITE);
+    }
+    wakeDependents(holder);
+    evaluateRunnable();
+  }
 
-/** Protects {@code holder} from being wounded. */
+  /** Protects {@code holder} from being wounded. */
   public void markPrepared(LockHolder holder) {
     holder.prepared = true;
   }
@@ -168,7 +174,7 @@ public void passOnLocks(LockHolder holder, List<Bytes> keys) {
 
   /** Lets the waiting request of {@code holder} wound the younger holders that block it. */
   public void allowWounding(LockHolder holder) {
-    holder.mayWound = true;
+    holder.mayWound = !holder.isWoundingForbidden;
     detachFromBlocker(holder);
     runnable.add(holder);
     evaluateRunnable();
@@ -201,8 +207,9 @@ public void passOnLocks(LockHolder holder, List<Bytes> keys) {
     if (request != null) {
       holder.request = null;
       waiting.remove(holder);
-      runnable.remove(holder); detachFromBlocker(holder);
-leaveQueue(holder, request);
+      runnable.remove(holder);
+      detachFromBlocker(holder);
+      leaveQueue(holder, request);
     }
     if (holder.equals(reservationOwner)) {
       clearReservation();
@@ -273,7 +280,7 @@ leaveQueue(holder, request);
       return;
     }
     blocker = joinQueue(holder, request, blocker);
-holder.blocker = blocker;
+    holder.blocker = blocker;
     blocker.dependents.add(holder);
     if (holder.equals(blocker.blocker) && OLDEST_FIRST.compare(blocker, holder) < 0) {
       // A two-party deadlock that the younger side closed: let the older side wound it now.
@@ -283,28 +290,35 @@ holder.blocker = blocker;
   }
 
   /** Returns the holder that {@code holder} should wait for in place of {@code blocker}. */
-private LockHolder joinQueue(LockHolder holder, LockRequest request, LockHolder blocker) {
- Lock lock = request.locks().getFirst();
- if (request.locks().size() > 1 || !lock.conflictsWith(lock)) { return blocker; }
- NavigableSet<LockHolder> queue = queuesByLock.computeIfAbsent(lock, _ -> new TreeSet<>(OLDEST_FIRST));
- queue.add(holder);
- holder.queue = queue;
- LockHolder older = queue.lower(holder);
- // A holder that upgrades its lock goes first.
- return older == null || heldLocks.findConflicts(older, request.locks()).contains(holder) ? blocker : older;
-}
+  private LockHolder joinQueue(LockHolder holder, LockRequest request, LockHolder blocker) {
+    Lock lock = request.locks().getFirst();
+    if (request.locks().size() > 1 || !lock.conflictsWith(lock)) {
+      return blocker;
+    }
+    NavigableSet<LockHolder> queue =
+        queuesByLock.computeIfAbsent(lock, _ -> new TreeSet<>(OLDEST_FIRST));
+    queue.add(holder);
+    holder.queue = queue;
+    LockHolder older = queue.lower(holder);
+    // A holder that upgrades its lock goes first.
+    return older == null || heldLocks.findConflicts(older, request.locks()).contains(holder)
+        ? blocker
+        : older;
+  }
 
-private void leaveQueue(LockHolder holder, LockRequest request) {
- NavigableSet<LockHolder> queue = holder.queue;
- if (queue != null) {
-  holder.queue = null;
-  queue.remove(holder);
-  if (queue.isEmpty()) { queuesByLock.remove(request.locks().getFirst()); }
-  wakeDependents(holder);
- }
-}
+  private void leaveQueue(LockHolder holder, LockRequest request) {
+    NavigableSet<LockHolder> queue = holder.queue;
+    if (queue != null) {
+      holder.queue = null;
+      queue.remove(holder);
+      if (queue.isEmpty()) {
+        queuesByLock.remove(request.locks().getFirst());
+      }
+      wakeDependents(holder);
+    }
+  }
 
-private @Nullable LockHolder findReservationConflict(LockHolder holder, LockRequest request) {
+  private @Nullable LockHolder findReservationConflict(LockHolder holder, LockRequest request) {
     LockHolder oldest = waiting.getFirst();
     if (oldest.equals(holder)) {
       return null;

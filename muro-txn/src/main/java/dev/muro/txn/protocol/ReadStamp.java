@@ -11,10 +11,16 @@ import dev.muro.replica.GroupDescriptor;
  *     locks were lost, the read is valid exactly when its range has no version above this
  * @param dependencyIndex the highest unapplied log index whose write was read, or 0. Such a read is
  *     valid only in the same group and term
- * @param speculative whether a value came from an undecided prepare. Such a read is valid only under the same lock holder
+ * @param speculative whether a value came from an undecided prepare. Such a read is valid only
+ *     under the same lock holder
  */
 public record ReadStamp(
-    GroupId group, long term, long grantId, long timestamp, long dependencyIndex, boolean speculative) {
+    GroupId group,
+    long term,
+    long grantId,
+    long timestamp,
+    long dependencyIndex,
+    boolean speculative) {
   /** No leader has this term, so each validates a read with it by its versions. */
   private static final long NO_TERM = 0;
 

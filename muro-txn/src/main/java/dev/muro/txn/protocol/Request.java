@@ -57,12 +57,20 @@ public sealed interface Request {
   record LockedRead(
       GroupId group,
       long schemaVersion,
-      Contender contender, Mode mode, List<ReadRequest> reads, List<Span> coveringSpans) implements ToGroup {
-/** The kind of the locks. */
-public enum Mode { SHARED, EXCLUSIVE,
-/** Exclusive, for single keys. The values may come from undecided prepares. */
-CHAINED }
-
+      Contender contender,
+      Mode mode,
+      List<ReadRequest> reads,
+      List<Span> coveringSpans)
+      implements ToGroup {
+    /** The kind of the locks. */
+    public enum Mode {
+      SHARED,
+      EXCLUSIVE,
+      /** Exclusive, for single keys. The values may come from undecided prepares. */
+      CHAINED,
+      /** The same for a transaction without locks. It is in no deadlock, so it wounds nobody. */
+      FIRST_CHAINED
+    }
 
     @Override
     public List<KeyRange> listRanges() {

@@ -73,10 +73,14 @@ public sealed interface Response {
    *
    * @param generation changes when a split takes keys from a holder, or a fence may replace them
    * @param newestTimestamp at or above every version that was read, collected deletions included
- * @param contended whether other transactions have or await a chained lock on these keys
+   * @param contended whether other transactions have or await a chained lock on these keys
    */
   record LockedRows(
-      ReadStamp stamp, long generation, long newestTimestamp, boolean contended, List<ReadResult> results)
+      ReadStamp stamp,
+      long generation,
+      long newestTimestamp,
+      boolean contended,
+      List<ReadResult> results)
       implements Response {}
 
   /** The prepare is replicated, at {@code timestamp}. */
@@ -139,8 +143,8 @@ public sealed interface Response {
   record TooLarge(String message) implements Response {}
 
   /**
-   * A part of a multi-group commit has waited too long for a lock or for the admission of a delta. Nothing
-   * was appended. The gateway aborts the other prepares, since they block snapshot reads.
+   * A part of a multi-group commit has waited too long for a lock or for the admission of a delta.
+   * Nothing was appended. The gateway aborts the other prepares, since they block snapshot reads.
    */
   record Blocked() implements Response {}
 

@@ -49,7 +49,8 @@ final class CommitService {
       GroupContext group,
       LeaderGate gate,
       LeaderLog log,
-      PrepareTracker prepares, DeltaAdmission admission,
+      PrepareTracker prepares,
+      DeltaAdmission admission,
       ReadLeaseGranter leases,
       LimitAdvancer advancer,
       StagingService staging) {
@@ -113,7 +114,9 @@ final class CommitService {
     if (escalated.isEmpty() && tryCommitUnderCoveringLocks(request, partLocks, call)) {
       return;
     }
-    List<Lock> requested = PartLocks.concatenate(PartLocks.chainLocks(partLocks.listLocks(), listChainedKeys(request)), escalated);
+    List<Lock> requested =
+        PartLocks.concatenate(
+            PartLocks.chainLocks(partLocks.listLocks(), listChainedKeys(request)), escalated);
     List<KeyRange> ranges = PartLocks.listRanges(requested);
     if (!admitCommit(request, ranges, call)) {
       return;
@@ -192,10 +195,13 @@ final class CommitService {
   }
 
   private List<Bytes> listChainedKeys(Request.Commit request) {
- return request.participants().isEmpty() || request.staged() != null ? List.of() : PrepareChains.listChainedKeys(request.part(), locks.findHolder(request.id().transaction()));
-}
+    return request.participants().isEmpty() || request.staged() != null
+        ? List.of()
+        : PrepareChains.listChainedKeys(
+            request.part(), locks.findHolder(request.id().transaction()));
+  }
 
-private boolean revokeLeases(Request.Commit request) {
+  private boolean revokeLeases(Request.Commit request) {
     List<Write> writes = request.part().writes();
     return request.staged() == null
         ? writes.isEmpty() || leases.excludeKeys(writes)
@@ -255,7 +261,8 @@ private boolean revokeLeases(Request.Commit request) {
           !request.participants().isEmpty(),
           call,
           stronger -> commit(request, stronger, call))) {
-        replyFailedKey(failedKey, failed == null && !(writes instanceof PackedWrites), holder, call);
+        replyFailedKey(
+            failedKey, failed == null && !(writes instanceof PackedWrites), holder, call);
       }
     } else if (!request.appendsEntry()) {
       replyValidated(request, holder, call);
@@ -272,12 +279,17 @@ private boolean revokeLeases(Request.Commit request) {
   }
 
   private void replyFailedKey(Bytes key, boolean isDelta, LockHolder holder, Call call) {
- Bytes value = isDelta ? log.readLatestValue(key) : null;
- long index = isDelta ? log.findOverlay(KeyRange.ofKey(key)).index() : log.getLastIndex();
- waiter.replyWithoutEntry(value == null ? new Response.ConditionFailed(key) : new Response.Declined(key, value), index, 0, holder, call);
-}
+    Bytes value = isDelta ? log.readLatestValue(key) : null;
+    long index = isDelta ? log.findOverlay(KeyRange.ofKey(key)).index() : log.getLastIndex();
+    waiter.replyWithoutEntry(
+        value == null ? new Response.ConditionFailed(key) : new Response.Declined(key, value),
+        index,
+        0,
+        holder,
+        call);
+  }
 
-private void replyValidated(Request.Commit request, LockHolder holder, Call call) {
+  private void replyValidated(Request.Commit request, LockHolder holder, Call call) {
     CommitPart part = request.part();
     // Later writers must be ordered after everything that this transaction read in any group.
     long timestamp = request.readTimestamp();
@@ -341,12 +353,15 @@ private void replyValidated(Request.Commit request, LockHolder holder, Call call
             partLocks.presentKeys(),
             request.staged() == null ? List.of() : List.copyOf(holder.getStagedSpans()));
     List<Bytes> chainedKeys = listChainedKeys(request);
-Call voteCall = chainedKeys.isEmpty() ? call : prepares.getChains().withholdVote(request.id(), call, true);
-if (log.appendPrepare(prepare, voteCall)) { prepares.openPrepare(prepare);
-if (!chainedKeys.isEmpty()) {
- prepares.getChains().addLink(prepare, chainedKeys, timestamp);
- locks.passOnLocks(holder, chainedKeys.stream().filter(prepares.getChains()::mayGrow).toList());
-}
+    Call voteCall =
+        chainedKeys.isEmpty() ? call : prepares.getChains().withholdVote(request.id(), call, true);
+    if (log.appendPrepare(prepare, voteCall)) {
+      prepares.openPrepare(prepare);
+      if (!chainedKeys.isEmpty()) {
+        prepares.getChains().addLink(prepare, chainedKeys, timestamp);
+        locks.passOnLocks(
+            holder, chainedKeys.stream().filter(prepares.getChains()::mayGrow).toList());
+      }
       return;
     }
     call.sendReply(group.createNotLeader());

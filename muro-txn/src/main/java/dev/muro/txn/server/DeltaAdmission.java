@@ -1,8 +1,5 @@
 package dev.muro.txn.server;
 
-import java.util.function.BooleanSupplier;
-import java.util.HashMap;
-import java.util.Map;
 import dev.muro.common.Bytes;
 import dev.muro.txn.lock.Lock;
 import dev.muro.txn.lock.LockHolder;
@@ -14,7 +11,10 @@ import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.protocol.Write;
 import dev.muro.txn.state.SortedWrites;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,11 +23,15 @@ import org.jspecify.annotations.Nullable;
  * deltas waits in a {@link DeltaWaitQueue}, without a lock; see journal/hot-rows.md.
  */
 final class DeltaAdmission {
-  /** If its queue stands still for this long, a delta asks for a write lock, which ends a deadlock. */
+  /**
+   * If its queue stands still for this long, a delta asks for a write lock, which ends a deadlock.
+   */
   private static final long MAX_UNLOCKED_WAIT_NANOS = 3000 * Timeouts.MILLISECOND;
 
-  /** A commit's other prepares block reads and keep deltas undecided, so it waits only this long. */
-private static final long MAX_PREPARE_WAIT_NANOS = 20 * Timeouts.MILLISECOND;
+  /**
+   * A commit's other prepares block reads and keep deltas undecided, so it waits only this long.
+   */
+  private static final long MAX_PREPARE_WAIT_NANOS = 20 * Timeouts.MILLISECOND;
 
   /** Every replica rewrites all rows of a commit in one step. */
   private static final int MAX_COMMIT_VALUE_BYTES = 8 << 20;
@@ -38,8 +42,8 @@ private static final long MAX_PREPARE_WAIT_NANOS = 20 * Timeouts.MILLISECOND;
   private final PrepareTracker prepares;
   private final LockTable locks;
   private final DeltaReservations reservations;
-private final Map<Bytes, DeltaWaitQueue> queuesByKey = new HashMap<>();
-private long waiterCount;
+  private final Map<Bytes, DeltaWaitQueue> queuesByKey = new HashMap<>();
+  private long waiterCount;
 
   DeltaAdmission(GroupContext group, LeaderGate gate, LeaderLog log, PrepareTracker prepares) {
     this.group = group;
@@ -63,7 +67,8 @@ private long waiterCount;
         continue;
       }
       Bytes value = log.readLatestValue(write.key());
-      if (value == null || !(reserved || (!isBlocked(write, holder) && reservations.admitsDelta(write, value)))) {
+      if (value == null
+          || !(reserved || (!isBlocked(write, holder) && reservations.admitsDelta(write, value)))) {
         return write.key();
       }
       if (results != null) {
@@ -120,17 +125,19 @@ private long waiterCount;
         || !mayWaitUnlocked(write)
         || !awaitDecision(write, holder, multiGroupCommit, call, () -> retry.accept(escalated))) {
       holder.recordEscalation();
-retry.accept(PartLocks.concatenate(escalated, List.of(stronger)));
+      retry.accept(PartLocks.concatenate(escalated, List.of(stronger)));
     }
     return true;
   }
 
   private boolean isBlocked(Write delta, LockHolder holder) {
- DeltaWaitQueue queue = queuesByKey.isEmpty() ? null : queuesByKey.get(delta.key());
- return queue != null && !holder.hasEscalated() && queue.isClosedTo( holder.getContender().priority());
-}
+    DeltaWaitQueue queue = queuesByKey.isEmpty() ? null : queuesByKey.get(delta.key());
+    return queue != null
+        && !holder.hasEscalated()
+        && queue.isClosedTo(holder.getContender().priority());
+  }
 
-/** A lock wait reports a stuck prepare, and ends for a delta that can overlap no other. */
+  /** A lock wait reports a stuck prepare, and ends for a delta that can overlap no other. */
   private boolean mayWaitUnlocked(Write delta) {
     return reservations.canOverlap(delta)
         && group.findPrepares(List.of(KeyRange.ofKey(delta.key())), Long.MAX_VALUE).stream()
@@ -140,7 +147,8 @@ retry.accept(PartLocks.concatenate(escalated, List.of(stronger)));
   /** Returns whether {@code delta} fails whatever the pending deltas do. */
   private boolean isDeclined(Write delta) {
     Bytes value = log.readLatestValue(delta.key());
-    return value == null || (!reservations.admitsDelta(delta, value) && reservations.declinesDelta(delta, value));
+    return value == null
+        || (!reservations.admitsDelta(delta, value) && reservations.declinesDelta(delta, value));
   }
 
   /**
@@ -150,19 +158,37 @@ retry.accept(PartLocks.concatenate(escalated, List.of(stronger)));
   private boolean awaitDecision(
       Write delta, LockHolder holder, boolean multiGroupCommit, Call call, Runnable retry) {
     long startNanos = holder.continueAdmissionWait(group.node().getMonotonicNanos());
-DeltaWaitQueue queue = queuesByKey.computeIfAbsent(delta.key(), key -> new DeltaWaitQueue(group.node(), log, reservations, () -> queuesByKey.remove(key)));
-BooleanSupplier hasWaitedTooLong = () -> group.node().getMonotonicNanos() - Math.max(startNanos, queue.getDecisionNanos()) >= MAX_UNLOCKED_WAIT_NANOS;
-if (hasWaitedTooLong.getAsBoolean()) { return false; }
-BooleanSupplier tryEnd = () -> {
- Response reply = findEndOfWait(holder, multiGroupCommit, call);
- if (reply != null) { call.sendReply(reply); } else if (hasWaitedTooLong.getAsBoolean()) { retry.run(); } else { return false; }
- return true;
-};
-queue
-  .addWaiter(new DeltaWaitQueue.Waiter(delta, holder.getContender().priority(), startNanos, ++waiterCount, tryEnd, retry));
-return true; }
+    DeltaWaitQueue queue =
+        queuesByKey.computeIfAbsent(
+            delta.key(),
+            key ->
+                new DeltaWaitQueue(group.node(), log, reservations, () -> queuesByKey.remove(key)));
+    BooleanSupplier hasWaitedTooLong =
+        () ->
+            group.node().getMonotonicNanos() - Math.max(startNanos, queue.getDecisionNanos())
+                >= MAX_UNLOCKED_WAIT_NANOS;
+    if (hasWaitedTooLong.getAsBoolean()) {
+      return false;
+    }
+    BooleanSupplier tryEnd =
+        () -> {
+          Response reply = findEndOfWait(holder, multiGroupCommit, call);
+          if (reply != null) {
+            call.sendReply(reply);
+          } else if (hasWaitedTooLong.getAsBoolean()) {
+            retry.run();
+          } else {
+            return false;
+          }
+          return true;
+        };
+    queue.addWaiter(
+        new DeltaWaitQueue.Waiter(
+            delta, holder.getContender().priority(), startNanos, ++waiterCount, tryEnd, retry));
+    return true;
+  }
 
-private @Nullable Response findEndOfWait(LockHolder holder, boolean multiGroupCommit, Call call) {
+  private @Nullable Response findEndOfWait(LockHolder holder, boolean multiGroupCommit, Call call) {
     long nowNanos = group.node().getMonotonicNanos();
     if (!gate.hasLease()) {
       return group.createNotLeader();
@@ -171,10 +197,11 @@ private @Nullable Response findEndOfWait(LockHolder holder, boolean multiGroupCo
       return new Response.Conflict("an older transaction needed its locks");
     }
     long waitedNanos = nowNanos - holder.continueAdmissionWait(nowNanos);
-if (waitedNanos >= holder.getLockTimeoutNanos()) {
+    if (waitedNanos >= holder.getLockTimeoutNanos()) {
       return new Response.LockTimeout();
     }
-    if (call.getRemainingHoldNanos(nowNanos) > 0 && !(multiGroupCommit && waitedNanos >= MAX_PREPARE_WAIT_NANOS)) {
+    if (call.getRemainingHoldNanos(nowNanos) > 0
+        && !(multiGroupCommit && waitedNanos >= MAX_PREPARE_WAIT_NANOS)) {
       return null;
     }
     return multiGroupCommit ? new Response.Blocked() : new Response.Waiting(false);

@@ -1,29 +1,31 @@
 package dev.muro.txn.server;
 
-import java.util.function.BooleanSupplier;
 import dev.muro.common.Bytes;
+import dev.muro.txn.protocol.Timeouts;
+import dev.muro.txn.protocol.Write;
+import dev.muro.txn.routing.NodeServices;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
-import dev.muro.txn.routing.NodeServices;
-import dev.muro.txn.protocol.Timeouts;
 import java.util.TreeSet;
-import dev.muro.txn.api.ValueTransformer;
-import dev.muro.txn.protocol.Write;
+import java.util.function.BooleanSupplier;
+
 /**
- * The deltas of one key that can be neither admitted nor declined yet, oldest first. Later deltas may overtake them.
+ * The deltas of one key that can be neither admitted nor declined yet, oldest first. Later deltas
+ * may overtake them.
  *
  * <p>On a busy row at its limit, deltas in both directions are always pending, so none is ever
  * declined and the queue would grow without bound. It therefore <em>closes</em> after a long wait:
- * transactions that begin later wait until the deltas of all older ones are decided. Since ages are the same in every group, closed queues do not deadlock.
+ * transactions that begin later wait until the deltas of all older ones are decided. Since ages are
+ * the same in every group, closed queues do not deadlock.
  */
 final class DeltaWaitQueue {
   private static final long MAX_OPEN_WAIT_NANOS = 2000 * Timeouts.MILLISECOND;
 
   /** Polling bounds the work of a queue, however often its row changes. */
-private static final long MIN_POLL_INTERVAL_NANOS = 4 * Timeouts.MILLISECOND;
+  private static final long MIN_POLL_INTERVAL_NANOS = 4 * Timeouts.MILLISECOND;
 
-private static final long POLL_NANOS_PER_WAITER = Timeouts.MILLISECOND / 4;
+  private static final long POLL_NANOS_PER_WAITER = Timeouts.MILLISECOND / 4;
 
   private static final long OPEN = Long.MAX_VALUE;
 
@@ -34,22 +36,29 @@ private static final long POLL_NANOS_PER_WAITER = Timeouts.MILLISECOND / 4;
    * @param tryEnd answers the request and returns true if it may wait no longer
    * @param retry repeats the request
    */
-  record Waiter(Write delta, long priority, long startNanos, long sequence, BooleanSupplier tryEnd, Runnable retry) {}
+  record Waiter(
+      Write delta,
+      long priority,
+      long startNanos,
+      long sequence,
+      BooleanSupplier tryEnd,
+      Runnable retry) {}
 
   private final NodeServices node;
   private final LeaderLog log;
   private final DeltaReservations reservations;
-  
+
   private final Runnable emptyListener;
   private final NavigableSet<Waiter> waiters =
       new TreeSet<>(Comparator.comparingLong(Waiter::priority).thenComparingLong(Waiter::sequence));
   private long closedTimestamp = OPEN;
-private long decisionNanos = Long.MIN_VALUE;
+  private long decisionNanos = Long.MIN_VALUE;
 
   /** Creates a queue that polls until it is empty, and then calls {@code emptyListener}. */
-  DeltaWaitQueue(NodeServices node, LeaderLog log, DeltaReservations reservations, Runnable emptyListener) {
+  DeltaWaitQueue(
+      NodeServices node, LeaderLog log, DeltaReservations reservations, Runnable emptyListener) {
     this.node = node;
-    
+
     this.log = log;
     this.reservations = reservations;
     this.emptyListener = emptyListener;
@@ -57,16 +66,24 @@ private long decisionNanos = Long.MIN_VALUE;
   }
 
   /** Returns when it last decided a delta, or Long.MIN_VALUE. */
-long getDecisionNanos() { return decisionNanos; }
+  long getDecisionNanos() {
+    return decisionNanos;
+  }
 
-void addWaiter(Waiter waiter) { waiters.add(waiter); }
+  void addWaiter(Waiter waiter) {
+    waiters.add(waiter);
+  }
 
   /** Returns whether a transaction with {@code priority} must wait even if its delta fits. */
-boolean isClosedTo(long priority) { return priority > closedTimestamp; }
+  boolean isClosedTo(long priority) {
+    return priority > closedTimestamp;
+  }
 
   private void pollWaiters() {
     for (Waiter waiter : List.copyOf(waiters)) {
-      if (waiters.getFirst().priority() > closedTimestamp) { closedTimestamp = OPEN; }
+      if (waiters.getFirst().priority() > closedTimestamp) {
+        closedTimestamp = OPEN;
+      }
       if (waiter.tryEnd().getAsBoolean()) {
         waiters.remove(waiter);
         continue;
@@ -74,7 +91,7 @@ boolean isClosedTo(long priority) { return priority > closedTimestamp; }
       if (!isClosedTo(waiter.priority()) && isDecidable(waiter.delta())) {
         waiters.remove(waiter);
         decisionNanos = node.getMonotonicNanos();
-waiter.retry().run();
+        waiter.retry().run();
       }
     }
     if (waiters.isEmpty()) {
@@ -82,14 +99,19 @@ waiter.retry().run();
       return;
     }
     long nowNanos = node.getMonotonicNanos();
-    if (closedTimestamp == OPEN && nowNanos - waiters.getFirst().startNanos() >= MAX_OPEN_WAIT_NANOS) {
+    if (closedTimestamp == OPEN
+        && nowNanos - waiters.getFirst().startNanos() >= MAX_OPEN_WAIT_NANOS) {
       closedTimestamp = node.getClock().getTimestamp();
     }
-    node.schedule(Math.max(MIN_POLL_INTERVAL_NANOS, waiters.size() * POLL_NANOS_PER_WAITER), this::pollWaiters);
+    node.schedule(
+        Math.max(MIN_POLL_INTERVAL_NANOS, waiters.size() * POLL_NANOS_PER_WAITER),
+        this::pollWaiters);
   }
 
   private boolean isDecidable(Write delta) {
     Bytes value = log.readLatestValue(delta.key());
-    return value == null || reservations.admitsDelta(delta, value) || reservations.declinesDelta(delta, value);
+    return value == null
+        || reservations.admitsDelta(delta, value)
+        || reservations.declinesDelta(delta, value);
   }
 }

@@ -43,10 +43,11 @@ final class LatestReader {
   private final LeaderGate gate;
   private final LeaderLog log;
   private final PrepareChains chains;
-private final long term;
+  private final long term;
 
-  LatestReader(GroupContext group, LeaderGate gate, LeaderLog log, PrepareChains chains, long term) {
-this.chains = chains;
+  LatestReader(
+      GroupContext group, LeaderGate gate, LeaderLog log, PrepareChains chains, long term) {
+    this.chains = chains;
     this.group = group;
     this.gate = gate;
     this.log = log;
@@ -57,17 +58,17 @@ this.chains = chains;
     GroupLimits limits = group.getLimits();
     long newestTimestamp = limits.collectionThreshold();
     long dependencyIndex = 0;
-boolean speculative = false;
+    boolean speculative = false;
     VersionReader stored =
         new VersionReader(group.replica().getStore(), Mvcc.MAX_TIMESTAMP, MAX_SCAN_BYTES);
     List<ReadResult> results = new ArrayList<>(reads.size());
     for (ReadRequest read : reads) {
       if (read instanceof ReadRequest.Get(Bytes key) && chains.hasChain(key)) {
- speculative = true;
- results.add(ReadResult.ofValue(key, chains.readPreparedValue(key, holder)));
- continue;
-}
-LeaderLog.Overlay overlay = log.findOverlay(KeyRange.ofRead(read));
+        speculative = true;
+        results.add(ReadResult.ofValue(key, chains.readPreparedValue(key, holder)));
+        continue;
+      }
+      LeaderLog.Overlay overlay = log.findOverlay(KeyRange.ofRead(read));
       newestTimestamp = Math.max(newestTimestamp, overlay.timestamp());
       dependencyIndex = Math.max(dependencyIndex, overlay.index());
       results.add(
@@ -90,9 +91,12 @@ LeaderLog.Overlay overlay = log.findOverlay(KeyRange.ofRead(read));
       return VersionReader.OVERSIZED;
     }
     return new Response.LockedRows(
-        new ReadStamp(group.getGroupId(), term, holder.getGrantId(), timestamp, dependencyIndex, speculative),
+        new ReadStamp(
+            group.getGroupId(), term, holder.getGrantId(), timestamp, dependencyIndex, speculative),
         gate.getLockGeneration(),
-        newestTimestamp, speculative || hasWaiters, results);
+        newestTimestamp,
+        speculative || hasWaiters,
+        results);
   }
 
   /**
@@ -139,9 +143,12 @@ LeaderLog.Overlay overlay = log.findOverlay(KeyRange.ofRead(read));
     for (ObservedRead read : reads) {
       if (!isLockedSinceRead(read.stamp(), holder) && !hasNoNewerVersion(read, remainingBytes)) {
         return false;
-      } } return !holder.hasAbortedRead(); }
+      }
+    }
+    return !holder.hasAbortedRead();
+  }
 
-private boolean isSameTerm(ReadStamp stamp) {
+  private boolean isSameTerm(ReadStamp stamp) {
     return stamp.group().equals(group.getGroupId()) && stamp.term() == term;
   }
 
@@ -154,7 +161,9 @@ private boolean isSameTerm(ReadStamp stamp) {
 
   private boolean hasNoNewerVersion(ObservedRead read, long[] remainingBytes) {
     ReadStamp stamp = read.stamp();
-    if (stamp.speculative() || chains.hasChain(read.range().start()) || (!isSameTerm(stamp) && stamp.dependencyIndex() != 0)) {
+    if (stamp.speculative()
+        || chains.hasChain(read.range().start())
+        || (!isSameTerm(stamp) && stamp.dependencyIndex() != 0)) {
       return false;
     }
     KeyRange range = read.range();

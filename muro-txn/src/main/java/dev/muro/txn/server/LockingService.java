@@ -30,7 +30,8 @@ final class LockingService {
       GroupContext group,
       LeaderGate gate,
       LeaderLog log,
-      PrepareTracker prepares, DeltaAdmission admission,
+      PrepareTracker prepares,
+      DeltaAdmission admission,
       LimitAdvancer advancer) {
     this.group = group;
     this.log = log;
@@ -45,18 +46,34 @@ final class LockingService {
   void readLocked(Request.LockedRead request, Call call) {
     List<KeyRange> ranges = request.listRanges();
     List<Lock> requested = new ArrayList<>(ranges.size());
-    LockMode mode = switch (request.mode()) { case SHARED -> LockMode.SHARED; case EXCLUSIVE -> LockMode.WRITE; case CHAINED -> LockMode.CHAINED; };
+    LockMode mode =
+        switch (request.mode()) {
+          case SHARED -> LockMode.SHARED;
+          case EXCLUSIVE -> LockMode.WRITE;
+          case CHAINED, FIRST_CHAINED -> LockMode.CHAINED;
+        };
     ranges.forEach(range -> requested.add(new Lock(range, mode)));
     waiter.acquireLocks(
         request.contender(),
         request.schemaVersion(),
         requested,
         call,
-        holder -> dropDeltas(holder, ranges),
+        holder -> {
+          dropDeltas(holder, ranges);
+          if (request.mode() == Request.LockedRead.Mode.FIRST_CHAINED) {
+            holder.forbidWounding();
+          }
+        },
         holder -> {
           locks.holdLocks(holder, requested);
-if (mode == LockMode.CHAINED) { ranges.forEach(range -> holder.addChainedKey(range.start())); }
-          call.sendReply(reader.readRows(request.reads(), holder, mode == LockMode.CHAINED && requested.stream().anyMatch(locks::hasQueue)));
+          if (mode == LockMode.CHAINED) {
+            ranges.forEach(range -> holder.addChainedKey(range.start()));
+          }
+          call.sendReply(
+              reader.readRows(
+                  request.reads(),
+                  holder,
+                  mode == LockMode.CHAINED && requested.stream().anyMatch(locks::hasQueue)));
         });
   }
 

@@ -100,11 +100,19 @@ record PartLocks(
   }
 
   /** Returns {@code locks} with {@link LockMode#CHAINED} for the write locks of {@code keys}. */
-static List<Lock> chainLocks(List<Lock> locks, List<Bytes> keys) {
- return keys.isEmpty() ? locks : locks.stream().map(lock -> lock.mode() == LockMode.WRITE && keys.contains(lock.range().start()) ? new Lock(lock.range(), LockMode.CHAINED) : lock).toList();
-}
+  static List<Lock> chainLocks(List<Lock> locks, List<Bytes> keys) {
+    return keys.isEmpty()
+        ? locks
+        : locks.stream()
+            .map(
+                lock ->
+                    lock.mode() == LockMode.WRITE && keys.contains(lock.range().start())
+                        ? new Lock(lock.range(), LockMode.CHAINED)
+                        : lock)
+            .toList();
+  }
 
-static List<KeyRange> listRanges(List<Lock> locks) {
+  static List<KeyRange> listRanges(List<Lock> locks) {
     List<KeyRange> ranges = new ArrayList<>(locks.size());
     locks.forEach(lock -> ranges.add(lock.range()));
     return ranges;

@@ -88,7 +88,8 @@ final class PendingWrites {
           releases.add(
               new Release(index, addRanges(index, 0, List.of(), KeyRange.ofSpans(clear.spans()))));
       // These change no user key, or only those of an unresolved prepare.
-      case Command.Refuse _, Command.RaiseVote _,
+      case Command.Refuse _,
+          Command.RaiseVote _,
           Command.Advance _,
           Command.Fence _,
           Command.Stage _,

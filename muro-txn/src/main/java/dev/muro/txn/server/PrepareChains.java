@@ -1,29 +1,31 @@
 package dev.muro.txn.server;
-import dev.muro.txn.state.Command;
 
-import dev.muro.txn.protocol.PackedWrites;
-import dev.muro.txn.protocol.Write;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.common.Bytes;
+import dev.muro.common.Invariants;
+import dev.muro.txn.lock.LockHolder;
 import dev.muro.txn.protocol.CommitId;
 import dev.muro.txn.protocol.CommitPart;
+import dev.muro.txn.protocol.KeyRange;
+import dev.muro.txn.protocol.PackedWrites;
+import dev.muro.txn.protocol.Response;
+import dev.muro.txn.protocol.Timeouts;
+import dev.muro.txn.protocol.Write;
+import dev.muro.txn.state.Command;
+import dev.muro.txn.state.SortedWrites;
+import dev.muro.txn.state.UnresolvedPrepare;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import dev.muro.common.Invariants;
-import dev.muro.txn.protocol.KeyRange;
 import java.util.LinkedHashSet;
 import java.util.List;
-import dev.muro.txn.lock.LockHolder;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.muro.txn.protocol.Response;
 import java.util.SequencedSet;
 import java.util.Set;
-import dev.muro.txn.state.SortedWrites;
-import dev.muro.txn.protocol.Timeouts;
-import dev.muro.txn.state.UnresolvedPrepare;
-import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The prepares at a leader that have passed on the lock of a key before their outcome. A later
  * prepare of that key was computed from the earlier one's value, so it is its <em>successor</em>:
@@ -87,7 +89,8 @@ final class PrepareChains {
     Map<Bytes, Integer> writerCounts = new HashMap<>();
     for (UnresolvedPrepare prepare : inherited) {
       highestVoteTimestamp = Math.max(highestVoteTimestamp, prepare.getVoteTimestamp());
-      listReplacedKeys(prepare.getCommand().writes()).forEach(key -> writerCounts.merge(key, 1, Integer::sum));
+      listReplacedKeys(prepare.getCommand().writes())
+          .forEach(key -> writerCounts.merge(key, 1, Integer::sum));
     }
     for (UnresolvedPrepare prepare : inherited) {
       List<Bytes> keys = listReplacedKeys(prepare.getCommand().writes());
@@ -112,11 +115,17 @@ final class PrepareChains {
   }
 
   /** Returns whether an earlier leader may have sent a raised vote that this log lacks. */
-  boolean hasInheritedChains() { return hasInheritedChains; }
+  boolean hasInheritedChains() {
+    return hasInheritedChains;
+  }
 
-  long getHighestVoteTimestamp() { return highestVoteTimestamp; }
+  long getHighestVoteTimestamp() {
+    return highestVoteTimestamp;
+  }
 
-  boolean hasChain(Bytes key) { return chainsByKey.containsKey(key); }
+  boolean hasChain(Bytes key) {
+    return chainsByKey.containsKey(key);
+  }
 
   /** Returns whether the last link of {@code key} may pass on its lock. */
   boolean mayGrow(Bytes key) {
@@ -125,15 +134,20 @@ final class PrepareChains {
   }
 
   /** Returns the last prepared value of {@code key} and makes {@code holder} depend on it. */
-Bytes readPreparedValue(Bytes key, LockHolder holder) {
-ArrayDeque<Link> chain = requireNonNull(chainsByKey.get(key));
+  Bytes readPreparedValue(Bytes key, LockHolder holder) {
+    ArrayDeque<Link> chain = requireNonNull(chainsByKey.get(key));
     chain.getLast().readers.add(holder);
-    return requireNonNull(SortedWrites.selectRange(chain.getLast().command.writes(), KeyRange.ofKey(key)).getFirst().value());
+    return requireNonNull(
+        SortedWrites.selectRange(chain.getLast().command.writes(), KeyRange.ofKey(key))
+            .getFirst()
+            .value());
   }
 
   /** Appends {@code prepare} to the chains of {@code keys}. */
   void addLink(Command.Prepare prepare, List<Bytes> keys, long voteTimestamp) {
-    if (keys.isEmpty()) { return; }
+    if (keys.isEmpty()) {
+      return;
+    }
     Link link = new Link(prepare, keys, voteTimestamp, group.node().getMonotonicNanos());
     links.put(prepare.id(), link);
     for (Bytes key : keys) {
@@ -151,9 +165,7 @@ ArrayDeque<Link> chain = requireNonNull(chainsByKey.get(key));
     return link != null && !link.predecessors.isEmpty();
   }
 
-  /**
-   * Runs {@code next} once the predecessors of {@code id}, which has some, are resolved.
-   */
+  /** Runs {@code next} once the predecessors of {@code id}, which has some, are resolved. */
   void awaitPredecessors(CommitId id, Call call, Runnable next) {
     awaitPredecessors(requireNonNull(findLink(id)), call, next);
   }
@@ -162,42 +174,68 @@ ArrayDeque<Link> chain = requireNonNull(chainsByKey.get(key));
    * Returns the call to which the state of the prepare {@code id} must be sent in place of {@code
    * call}. It holds a vote until that is final.
    *
-   * @param isCommit whether {@code call} may not be repeated, so that an ended wait means {@code Unknown}
+   * @param isCommit whether {@code call} may not be repeated, so that an ended wait means {@code
+   *     Unknown}
    */
   Call withholdVote(CommitId id, Call call, boolean isCommit) {
-    return new Call(response -> {
-      Link link = response instanceof Response.Prepared ? findLink(id) : null;
-      if (link == null) {
-        call.sendReply(isCommit && response instanceof Response.Prepared ? new Response.Unknown() : response);
-        return;
-      }
-      awaitPredecessors(link,
-          new Call(end -> call.sendReply(isCommit ? new Response.Unknown() : end), group.node().getMonotonicNanos()),
-          () -> call.sendReply(link.aborted ? new Response.Refused() : new Response.Prepared(link.voteTimestamp)));
-    }, group.node().getMonotonicNanos());
+    return new Call(
+        response -> {
+          Link link = response instanceof Response.Prepared ? findLink(id) : null;
+          if (link == null) {
+            call.sendReply(
+                isCommit && response instanceof Response.Prepared
+                    ? new Response.Unknown()
+                    : response);
+            return;
+          }
+          awaitPredecessors(
+              link,
+              new Call(
+                  end -> call.sendReply(isCommit ? new Response.Unknown() : end),
+                  group.node().getMonotonicNanos()),
+              () ->
+                  call.sendReply(
+                      link.aborted
+                          ? new Response.Refused()
+                          : new Response.Prepared(link.voteTimestamp)));
+        },
+        group.node().getMonotonicNanos());
   }
 
   /** Returns the direct and indirect successors of {@code id}, the last in the log first. */
   List<CommitId> listSuccessors(CommitId id) {
     Link link = findLink(id);
-    if (link == null) { return List.of(); }
+    if (link == null) {
+      return List.of();
+    }
     Set<Link> found = new LinkedHashSet<>();
     ArrayDeque<Link> pending = new ArrayDeque<>(link.successors);
     while (!pending.isEmpty()) {
       Link next = pending.removeFirst();
-      if (found.add(next)) { pending.addAll(next.successors); }
+      if (found.add(next)) {
+        pending.addAll(next.successors);
+      }
     }
-    return found.stream().map(successor -> successor.command)
-        .sorted(Comparator.comparingLong(Command.Prepare::timestamp).reversed()).map(Command.Prepare::id).toList();
+    return found.stream()
+        .map(successor -> successor.command)
+        .sorted(Comparator.comparingLong(Command.Prepare::timestamp).reversed())
+        .map(Command.Prepare::id)
+        .toList();
   }
 
-  /** Precedes the commit of {@code id} at {@code timestamp}. Returns false if the log rejected that. */
+  /**
+   * Precedes the commit of {@code id} at {@code timestamp}. Returns false if the log rejected that.
+   */
   boolean raiseSuccessorVotes(CommitId id, long timestamp) {
     Link link = findLink(id);
-    if (link == null) { return true; }
+    if (link == null) {
+      return true;
+    }
     for (Link successor : link.successors) {
       if (successor.voteTimestamp <= timestamp) {
-        if (!log.appendCommand(new Command.RaiseVote(successor.command.id(), timestamp + 1))) { return false; }
+        if (!log.appendCommand(new Command.RaiseVote(successor.command.id(), timestamp + 1))) {
+          return false;
+        }
         successor.voteTimestamp = timestamp + 1;
         highestVoteTimestamp = Math.max(highestVoteTimestamp, timestamp + 1);
         group.node().getClock().observeTimestamp(timestamp + 1);
@@ -209,11 +247,18 @@ ArrayDeque<Link> chain = requireNonNull(chainsByKey.get(key));
   /** Ends the link of {@code id}, if any, whose outcome is the last entry of the log. */
   void removeLink(CommitId id, boolean aborted) {
     Link link = findLink(id);
-    if (link == null) { return; }
-    Invariants.check((aborted ? link.successors : link.predecessors).isEmpty(), "the prepare %s is resolved out of its chain's order", id);
+    if (link == null) {
+      return;
+    }
+    Invariants.check(
+        (aborted ? link.successors : link.predecessors).isEmpty(),
+        "the prepare %s is resolved out of its chain's order",
+        id);
     link.outcomeIndex = log.getLastIndex();
     link.aborted = aborted;
-    if (aborted) { link.readers.forEach(LockHolder::recordAbortedRead); }
+    if (aborted) {
+      link.readers.forEach(LockHolder::recordAbortedRead);
+    }
     link.successors.forEach(successor -> successor.predecessors.remove(link));
     link.predecessors.forEach(predecessor -> predecessor.successors.remove(link));
     link.successors.clear();
@@ -221,28 +266,45 @@ ArrayDeque<Link> chain = requireNonNull(chainsByKey.get(key));
     for (Bytes key : link.keys) {
       ArrayDeque<Link> chain = requireNonNull(chainsByKey.get(key));
       chain.remove(link);
-      if (chain.isEmpty()) { chainsByKey.remove(key); }
+      if (chain.isEmpty()) {
+        chainsByKey.remove(key);
+      }
     }
   }
 
-  void runTick() { links.values().removeIf(link -> log.isApplied(link.outcomeIndex)); }
+  void runTick() {
+    links.values().removeIf(link -> log.isApplied(link.outcomeIndex));
+  }
 
   private static List<Bytes> listReplacedKeys(List<Write> writes) {
- List<Bytes> keys = new ArrayList<>();
- for (Write write : writes instanceof PackedWrites ? List.<Write>of() : writes) {
-  if (!write.isDelta() && write.value() != null) { keys.add(write.key()); }
- }
- return keys;
-}
+    List<Bytes> keys = new ArrayList<>();
+    for (Write write : writes instanceof PackedWrites ? List.<Write>of() : writes) {
+      if (!write.isDelta() && write.value() != null) {
+        keys.add(write.key());
+      }
+    }
+    return keys;
+  }
 
-private @Nullable Link findLink(CommitId id) { return links.isEmpty() ? null : links.get(id); }
+  private @Nullable Link findLink(CommitId id) {
+    return links.isEmpty() ? null : links.get(id);
+  }
 
   private void awaitPredecessors(Link link, Call call, Runnable next) {
     // Only the ceiling tells a later leader about a raised vote whose entry is lost.
-    group.waitList().waitUntil(call,
-        () -> link.predecessors.isEmpty() && link.voteTimestamp <= Math.max(link.command.timestamp(), group.getLimits().ceiling()),
-        () -> getAgeNanos(link) > Timeouts.STUCK_PREPARE_NANOS, next);
+    group
+        .waitList()
+        .waitUntil(
+            call,
+            () ->
+                link.predecessors.isEmpty()
+                    && link.voteTimestamp
+                        <= Math.max(link.command.timestamp(), group.getLimits().ceiling()),
+            () -> getAgeNanos(link) > Timeouts.STUCK_PREPARE_NANOS,
+            next);
   }
 
-  private long getAgeNanos(Link link) { return group.node().getMonotonicNanos() - link.openedNanos; }
+  private long getAgeNanos(Link link) {
+    return group.node().getMonotonicNanos() - link.openedNanos;
+  }
 }

@@ -1,6 +1,5 @@
 package dev.muro.txn.server;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.NodeId;
@@ -23,6 +22,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * A leader's prepares from their append until their outcome is appended, and everything that ends a
@@ -70,7 +70,7 @@ final class PrepareTracker {
   private final DeltaReservations reservations;
   private final LockTable locks;
   private final StagedCommits stagedCommits;
-private final PrepareChains chains;
+  private final PrepareChains chains;
   private final Map<TransactionId, OpenPrepare> openPrepares = new LinkedHashMap<>();
 
   /** The refusals that are appended but whose question has not been answered yet. */
@@ -86,7 +86,7 @@ private final PrepareChains chains;
     reservations = new DeltaReservations(group);
     locks = new LockTable(this::woundHolder, reservations::releaseDeltas);
     stagedCommits = new StagedCommits(group, gate, log, locks);
-chains = new PrepareChains(group, log);
+    chains = new PrepareChains(group, log);
     for (UnresolvedPrepare prepare : group.state().getPrepares()) {
       openPrepare(prepare.getCommand(), prepare.getAppliedNanos()).queried = true;
       // One that has outlasted an election has probably lost its gateway with the old leader.
@@ -102,9 +102,11 @@ chains = new PrepareChains(group, log);
     return stagedCommits;
   }
 
-  PrepareChains getChains() { return chains; }
+  PrepareChains getChains() {
+    return chains;
+  }
 
-DeltaReservations getReservations() {
+  DeltaReservations getReservations() {
     return reservations;
   }
 
@@ -152,7 +154,7 @@ DeltaReservations getReservations() {
   }
 
   void queryOutcome(CommitId id, Call query) {
-Call call = chains.withholdVote(id, query, false);
+    Call call = chains.withholdVote(id, query, false);
     OpenPrepare prepare = openPrepares.get(id.transaction());
     if (prepare != null) {
       prepare.queried = true;
@@ -195,46 +197,69 @@ Call call = chains.withholdVote(id, query, false);
       return;
     }
     if (prepare == null) {
- releaseLocks(transaction);
- replyWhenResolved(request.id(), call);
-} else if (request.timestamp() == Request.Resolve.ABORTED) {
- abortWithSuccessors(request, call);
-} else if (chains.hasPredecessors(request.id())) {
- // They have committed, but the entries with their outcomes were lost with an earlier leader.
- chains.awaitPredecessors(request.id(), call, () -> resolvePrepare(request, call));
-} else if (appendOutcome(request, call)) {
- releaseLocks(transaction);
-} else {
- call.sendReply(group.createNotLeader());
-} }
+      releaseLocks(transaction);
+      replyWhenResolved(request.id(), call);
+    } else if (request.timestamp() == Request.Resolve.ABORTED) {
+      abortWithSuccessors(request, call);
+    } else if (chains.hasPredecessors(request.id())) {
+      // They have committed, but the entries with their outcomes were lost with an earlier leader.
+      chains.awaitPredecessors(request.id(), call, () -> resolvePrepare(request, call));
+    } else if (appendOutcome(request, call)) {
+      releaseLocks(transaction);
+    } else {
+      call.sendReply(group.createNotLeader());
+    }
+  }
 
-private void abortWithSuccessors(Request.Resolve request, Call call) {
- List<CommitId> successors = chains.listSuccessors(request.id());
- Call ignored = new Call(_ -> {}, node.getMonotonicNanos());
- if (!successors.stream().allMatch(id -> appendOutcome(new Request.Resolve(request.group(), id, Request.Resolve.ABORTED, 0), ignored)) || !appendOutcome(request, call)) {
- call.sendReply(group.createNotLeader());
-}
-// Only now, since a released lock lets the chain grow.
-Stream.concat(successors.stream(), Stream.of(request.id())).map(CommitId::transaction).filter(transaction -> !openPrepares.containsKey(transaction)).forEach(this::releaseLocks);
-}
+  private void abortWithSuccessors(Request.Resolve request, Call call) {
+    List<CommitId> successors = chains.listSuccessors(request.id());
+    Call ignored = new Call(_ -> {}, node.getMonotonicNanos());
+    if (!successors.stream()
+            .allMatch(
+                id ->
+                    appendOutcome(
+                        new Request.Resolve(request.group(), id, Request.Resolve.ABORTED, 0),
+                        ignored))
+        || !appendOutcome(request, call)) {
+      call.sendReply(group.createNotLeader());
+    }
+    // Only now, since a released lock lets the chain grow.
+    Stream.concat(successors.stream(), Stream.of(request.id()))
+        .map(CommitId::transaction)
+        .filter(transaction -> !openPrepares.containsKey(transaction))
+        .forEach(this::releaseLocks);
+  }
 
-/** Ends the open prepare of {@code request}, but not its locks. Returns false if the log rejected that. */
-private boolean appendOutcome(Request.Resolve request, Call call) {
- OpenPrepare prepare = requireNonNull(openPrepares.get(request.id().transaction()));
- boolean aborted = request.timestamp() == Request.Resolve.ABORTED;
- node.getClock().observeTimestamp(request.timestamp());
- List<Write> writes = aborted ? prepare.command.writes() : reservations.commitDeltas(prepare.command.writes(), request.id(), request.timestamp());
- if (!chains.raiseSuccessorVotes(request.id(), request.timestamp()) || !log.appendResolve(new Command.Resolve(request.id(), request.timestamp()), writes, call)) { return false; }
- openPrepares.remove(request.id().transaction());
- chains.removeLink(request.id(), aborted);
- recordOutcome(prepare, request);
- return true;
-}
+  /**
+   * Ends the open prepare of {@code request}, but not its locks. Returns false if the log rejected
+   * that.
+   */
+  private boolean appendOutcome(Request.Resolve request, Call call) {
+    OpenPrepare prepare = requireNonNull(openPrepares.get(request.id().transaction()));
+    boolean aborted = request.timestamp() == Request.Resolve.ABORTED;
+    node.getClock().observeTimestamp(request.timestamp());
+    List<Write> writes =
+        aborted
+            ? prepare.command.writes()
+            : reservations.commitDeltas(
+                prepare.command.writes(), request.id(), request.timestamp());
+    if (!chains.raiseSuccessorVotes(request.id(), request.timestamp())
+        || !log.appendResolve(
+            new Command.Resolve(request.id(), request.timestamp()), writes, call)) {
+      return false;
+    }
+    openPrepares.remove(request.id().transaction());
+    chains.removeLink(request.id(), aborted);
+    recordOutcome(prepare, request);
+    return true;
+  }
 
-private void releaseLocks(TransactionId transaction) {
- LockHolder holder = locks.findHolder(transaction);
- if (holder != null) { locks.releaseHolder(holder); }
-}
+  private void releaseLocks(TransactionId transaction) {
+    LockHolder holder = locks.findHolder(transaction);
+    if (holder != null) {
+      locks.releaseHolder(holder);
+    }
+  }
 
   private void replyWhenResolved(CommitId id, Call call) {
     group
@@ -300,7 +325,7 @@ private void releaseLocks(TransactionId transaction) {
   void runTick() {
     refusalIndexes.values().removeIf(log::isApplied);
     stagedCommits.discardAbandonedChunks();
-chains.runTick();
+    chains.runTick();
     long nowNanos = node.getMonotonicNanos();
     Map<NodeId, List<TransactionId>> silentByGateway = new LinkedHashMap<>();
     for (LockHolder holder : locks.listHolders()) {

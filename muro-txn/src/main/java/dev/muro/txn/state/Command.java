@@ -98,6 +98,8 @@ public sealed interface Command {
   /** Deletes the staged chunks of a transaction that can no longer prepare. */
   record DiscardStaged(TransactionId transaction) implements Command {}
 
-/** Raises the vote of the prepare {@code id} above the commit of a prepare whose value it read. */
-record RaiseVote(CommitId id, long timestamp) implements Command {}
+  /**
+   * Raises the vote of the prepare {@code id} above the commit of a prepare whose value it read.
+   */
+  record RaiseVote(CommitId id, long timestamp) implements Command {}
 }

@@ -69,7 +69,7 @@ public final class GroupState {
   private static final byte FENCES = 9;
   private static final byte STAGED_BOUNDS = 10;
   private static final byte PARTNER = 11;
-private static final byte RAISED_VOTE = 12;
+  private static final byte RAISED_VOTE = 12;
   private static final int COMMIT_KEY_LENGTH = 1 + 3 * Long.BYTES + Integer.BYTES;
 
   private static final Codec<GroupLimits> LIMITS_CODEC = Codec.ofStored(GroupLimits.class);
@@ -119,10 +119,10 @@ private static final byte RAISED_VOTE = 12;
       addPrepare(new UnresolvedPrepare(prepare, 0, nowNanos));
     }
     for (Bytes value : readSection(RAISED_VOTE)) {
- Command.RaiseVote vote = (Command.RaiseVote) COMMAND_CODEC.decode(value);
- Objects.requireNonNull(prepares.get(vote.id())).raiseVote(vote.timestamp());
-}
-readSection(MERGED_GROUP).forEach(value -> mergedGroups.add(MERGED_CODEC.decode(value)));
+      Command.RaiseVote vote = (Command.RaiseVote) COMMAND_CODEC.decode(value);
+      Objects.requireNonNull(prepares.get(vote.id())).raiseVote(vote.timestamp());
+    }
+    readSection(MERGED_GROUP).forEach(value -> mergedGroups.add(MERGED_CODEC.decode(value)));
     readSection(QUEUED_DELTA)
         .forEach(value -> deltaQueues.loadDelta(DeltaQueues.CODEC.decode(value)));
     stagedWrites =
@@ -246,10 +246,10 @@ readSection(MERGED_GROUP).forEach(value -> mergedGroups.add(MERGED_CODEC.decode(
       }
       case Command.Resolve resolve -> applyResolve(resolve, batch);
       case Command.RaiseVote(CommitId id, long timestamp) -> {
- Objects.requireNonNull(prepares.get(id)).raiseVote(timestamp);
- batch.put(encodeCommitKey(RAISED_VOTE, id), encoded);
-}
-case Command.Refuse(CommitId id) -> {
+        Objects.requireNonNull(prepares.get(id)).raiseVote(timestamp);
+        batch.put(encodeCommitKey(RAISED_VOTE, id), encoded);
+      }
+      case Command.Refuse(CommitId id) -> {
         if (findOutcome(id, batch::get) == null) {
           refusals.add(id);
           batch.put(encodeCommitKey(REFUSAL, id), ID_CODEC.encode(id));
@@ -405,7 +405,9 @@ case Command.Refuse(CommitId id) -> {
           stagedWrites.countChunks(id.transaction()) == 0, "a resolved commit has a staged chunk");
     }
     prepare.completeOutcome(resolve.timestamp());
-if (prepare.getVoteTimestamp() > prepare.getCommand().timestamp()) { batch.delete(encodeCommitKey(RAISED_VOTE, id)); }
+    if (prepare.getVoteTimestamp() > prepare.getCommand().timestamp()) {
+      batch.delete(encodeCommitKey(RAISED_VOTE, id));
+    }
     batch.delete(encodeCommitKey(PREPARE, id));
     deltaQueues.resolvePrepare(prepare.getCommand(), resolve.timestamp(), batch);
     if (resolve.timestamp() != Request.Resolve.ABORTED) {

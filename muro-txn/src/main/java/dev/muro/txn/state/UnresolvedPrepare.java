@@ -8,7 +8,7 @@ public final class UnresolvedPrepare {
   private final long index;
   private final long appliedNanos;
   private long undecidedNanos;
-private long raisedTimestamp;
+  private long raisedTimestamp;
   private @Nullable Long outcomeTimestamp;
 
   /** Set by {@link GroupState} when it indexes the writes. */
@@ -62,8 +62,12 @@ private long raisedTimestamp;
     return nanos - appliedNanos >= undecidedNanos;
   }
 
-/** Returns the lowest timestamp at which it may commit. */
-public long getVoteTimestamp() { return Math.max(command.timestamp(), raisedTimestamp); }
+  /** Returns the lowest timestamp at which it may commit. */
+  public long getVoteTimestamp() {
+    return Math.max(command.timestamp(), raisedTimestamp);
+  }
 
-void raiseVote(long timestamp) { raisedTimestamp = timestamp; }
+  void raiseVote(long timestamp) {
+    raisedTimestamp = timestamp;
+  }
 }
