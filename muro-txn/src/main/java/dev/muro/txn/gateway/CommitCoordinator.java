@@ -11,6 +11,7 @@ import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.Write;
 import dev.muro.txn.routing.KeyOwnership;
+import dev.muro.txn.routing.CommitWindows;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  *         -> Locking     a group refused the chunks or was split
  * Voting  -> Voting      a group refused the attempt or was split
  *         -> Locking     a participant is blocked, or the writes must be staged again
+ * any     -> Refusing    instead of Voting, if a participant is overloaded
  * any     -> Finished    committed, rejected, cancelled or unknown
  * </pre>
  *
@@ -39,6 +41,8 @@ import org.jspecify.annotations.Nullable;
 final class CommitCoordinator {
   /** A commit is repeated this often after a refusal or a split before the client sees 40001. */
   private static final int MAX_ATTEMPT_COUNT = 8;
+
+private static final long REFUSAL_DELAY_NANOS = 2 * Timeouts.HOLD_NANOS;
 
   private sealed interface State {}
 
@@ -53,7 +57,9 @@ final class CommitCoordinator {
 
   private record Voting(CommitAttempt attempt) implements State {}
 
-  private record Finished() implements State {}
+  private record Refusing() implements State {}
+
+private record Finished() implements State {}
 
   private final GatewayContext gateway;
   private final LockOwner owner;
@@ -95,7 +101,7 @@ final class CommitCoordinator {
   /** Ends the current wait. Call it after {@code cancelled} has become true. */
   void handleCancellation() {
     switch (state) {
-      case Locking _, Validating _ -> finishWithFailure(LockingSession.createCancellation());
+      case Locking _, Validating _, Refusing _ -> finishWithFailure(LockingSession.createCancellation());
       case Staging(StagingAttempt attempt) -> attempt.cancel();
       case Voting(CommitAttempt attempt) -> attempt.cancel();
       case Created _, Finished _ -> {}
@@ -190,8 +196,15 @@ final class CommitCoordinator {
       finishWithFailure(LockingSession.createCancellation());
       return;
     }
-    CommitAttempt attempt =
-        new CommitAttempt(
+    CommitWindows windows = gateway.caller().getCommitWindows();
+GroupId fullGroup = windows.findFullGroup(parts.keySet(), gateway.node().getMonotonicNanos());
+// A transaction that holds locks was admitted by their leaders.
+if (fullGroup != null && owner.getLockedGroups().isEmpty()) {
+refuseAfterDelay(fullGroup);
+return;
+}
+Runnable releaseWindows = windows.startCommit(parts.keySet());
+CommitAttempt attempt = new CommitAttempt(
             gateway,
             owner.getSchemaVersion(),
             owner.getContender(),
@@ -204,7 +217,9 @@ final class CommitCoordinator {
     votingStartNanos = gateway.node().getMonotonicNanos();
     attempt.start(
         (group, outcome) -> {
-          if (outcome instanceof Response.Committed(long timestamp)) {
+          releaseWindows.run();
+if (outcome instanceof Response.Overloaded) { windows.recordRefusal(group, gateway.node().getMonotonicNanos()); }
+if (outcome instanceof Response.Committed(long timestamp)) {
             finishCommitted(attempt, timestamp);
           } else {
             owner.getLockedGroups().addAll(attempt.getGroups());
@@ -213,7 +228,15 @@ final class CommitCoordinator {
         });
   }
 
-  private void handleRejection(GroupId group, Response outcome) {
+  /** Clients that retry at once would otherwise keep this node busy with refusals. */
+private void refuseAfterDelay(GroupId group) {
+state = new Refusing();
+gateway.node().schedule(REFUSAL_DELAY_NANOS, () -> {
+if (state instanceof Refusing) { handleRejection(group, new Response.Overloaded()); }
+});
+}
+
+private void handleRejection(GroupId group, Response outcome) {
     owner.releaseLocks();
     if (cancelled.getAsBoolean() && !(outcome instanceof Response.Unknown)) {
       finishWithFailure(LockingSession.createCancellation());

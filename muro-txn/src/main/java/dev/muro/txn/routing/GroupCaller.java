@@ -57,6 +57,7 @@ public final class GroupCaller {
   private final Map<NodeId, Long> silentSinceNanos = new HashMap<>();
 
   private final GroupOutages outages = new GroupOutages();
+private final CommitWindows commitWindows = new CommitWindows();
 
   private boolean sweepScheduled;
 
@@ -65,7 +66,9 @@ public final class GroupCaller {
     this.node = node;
   }
 
-  /** Starts to watch for leader changes. */
+  public CommitWindows getCommitWindows() { return commitWindows; }
+
+/** Starts to watch for leader changes. */
   public void start() {
     node.getDirectory().addListener(layout -> scheduleSweep());
   }
