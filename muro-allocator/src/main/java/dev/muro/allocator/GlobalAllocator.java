@@ -65,7 +65,7 @@ final class GlobalAllocator {
   /** The same for a node that the transport cannot reach either. */
   private static final double UNREACHABLE_SUSPECT_AFTER_SECONDS = 2;
 
-  /** After a node has become suspect, its clients are moving, so this many ticks get a round. */
+  /** After a node has failed or returned, its clients are moving, so this many ticks get a round. */
   private static final int FAILOVER_TICKS = 10;
 
   /**
@@ -168,7 +168,7 @@ final class GlobalAllocator {
     }
     ticksUntilRound--;
     Set<NodeId> suspectNodes = findSuspectNodes();
-    if (!lastSuspectNodes.containsAll(suspectNodes)) {
+    if (!lastSuspectNodes.equals(suspectNodes)) {
       lastFailoverTick = tickCount + FAILOVER_TICKS;
     }
     boolean due = ticksUntilRound <= 0 || tickCount <= lastFailoverTick;

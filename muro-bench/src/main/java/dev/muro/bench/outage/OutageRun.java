@@ -156,7 +156,7 @@ public final class OutageRun implements AutoCloseable {
               timeline.recordFault(lastSuccessNanos);
             }
             timeline.recordFailover(nowNanos);
-            routing.removeSite(plan.siteIndex(), lastSuccessNanos);
+            routing.removeSite(plan.siteIndex(), readCheck.getLastCompleteAnswerNanos());
             output.printf("outage   the clients of %s reconnect to the nearest site%n", siteName);
           }
         } else if (!inService && nowNanos - lastFailureNanos > RECOVERY_THRESHOLD.toNanos()) {
