@@ -20,7 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,7 +54,7 @@ final class ConnectionHandler {
 
   /** Serves {@code socket} until it ends. The caller closes it. */
   void serveConnection(ClientConnection socket) {
-    SSLContext tls = config.tls().findContext(socket.getClientAddress());
+    SSLEngine tls = config.tls().createEngine(socket.getClientAddress());
     serveClient(tls == null ? socket : new TlsConnection(socket, tls));
   }
 

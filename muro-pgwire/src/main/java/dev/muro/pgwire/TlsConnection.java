@@ -7,7 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import javax.net.ssl.SSLContext;
+
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLException;
@@ -33,10 +33,9 @@ final class TlsConnection implements ClientConnection {
 
   private boolean encrypted;
 
-  TlsConnection(ClientConnection socket, SSLContext context) {
+  TlsConnection(ClientConnection socket, SSLEngine engine) {
     this.socket = socket;
-    engine = context.createSSLEngine();
-    engine.setUseClientMode(false);
+    this.engine = engine;
   }
 
   void startTls() {
@@ -135,7 +134,7 @@ final class TlsConnection implements ClientConnection {
     if (output == null || output.capacity() < recordBytes) {
       output = ByteBuffer.allocate(recordBytes);
     }
-    if (engine.wrap(source, output.clear()).bytesProduced() == 0) {
+    if (engine.wrap(source, output.clear()).getStatus() != SSLEngineResult.Status.OK) {
       throw new ConnectionClosedException();
     }
     socket.write(output.array(), output.position());

@@ -18,7 +18,8 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
-import javax.net.ssl.SSLContext;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLEngine;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -31,24 +32,24 @@ class TlsTest {
   private static final int SSL_REQUEST_CODE = 80_877_103;
 
   private TlsFiles files;
-  private SSLContext context;
+  private Supplier<SSLEngine> engineFactory;
   @AutoClose private PgServer server;
 
   @BeforeEach
   void startServer(@TempDir Path directory) throws IOException {
     ClusterCertificates.generate(directory, List.of(new NodeId(0)));
     files = TlsFiles.resolve(directory, new NodeId(0));
-    context = files.createSqlPortContext();
-    server = ServerFixture.startServer(new InMemoryEngine(), _ -> context);
+    engineFactory = files.createSqlPortEngineFactory();
+    server = ServerFixture.startServer(new InMemoryEngine(), _ -> engineFactory.get());
   }
 
   @Test
   void onlyLoopbackClientsAreExempt() {
-    ClientTls tls = ClientTls.requireOffLoopback(context);
+    ClientTls tls = ClientTls.requireOffLoopback(engineFactory);
 
-    assertThat(tls.findContext(InetAddress.ofLiteral("192.0.2.1"))).isSameAs(context);
-    assertThat(tls.findContext(InetAddress.ofLiteral("127.0.0.1"))).isNull();
-    assertThat(tls.findContext(InetAddress.ofLiteral("::1"))).isNull();
+    assertThat(tls.createEngine(InetAddress.ofLiteral("192.0.2.1"))).isNotNull();
+    assertThat(tls.createEngine(InetAddress.ofLiteral("127.0.0.1"))).isNull();
+    assertThat(tls.createEngine(InetAddress.ofLiteral("::1"))).isNull();
   }
 
   @ParameterizedTest

@@ -204,7 +204,7 @@ public final class MuroNode implements AutoCloseable {
             config.database(),
             config.user(),
             config.password(),
-            ClientTls.requireOffLoopback(tls.createSqlPortContext()));
+            ClientTls.requireOffLoopback(tls.createSqlPortEngineFactory()));
     PgServer server = register(PgServer.start(serverConfig, engine, environment.controls()));
     InetSocketAddress httpAddress = new InetSocketAddress(config.host(), config.httpPort());
     register(
