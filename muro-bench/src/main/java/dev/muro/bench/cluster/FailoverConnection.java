@@ -188,7 +188,10 @@ public final class FailoverConnection implements AutoCloseable {
     }
   }
 
-  void abortIfRemoved() {
+  /** Closes the connection. The next one goes to the preferred node. */
+public void resetConnection() { close(); candidateIndex = 0; }
+
+void abortIfRemoved() {
     if (isRemoved(candidates.get(candidateIndex))) {
       abort();
     }

@@ -1,12 +1,15 @@
 package dev.muro.bench.cluster;
 
-import java.sql.Connection;
-import java.sql.SQLException;
+
+
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
+import java.util.Objects;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -17,14 +20,15 @@ public final class SiteRouting {
   /** The value of {@link #getFailedSiteIndex} while every site is in service. */
   public static final int NO_SITE = -1;
 
-  /** The first connections then serve requests while the generator still opens the others. */
-  private static final int MAX_CONCURRENT_CONNECTS = 128;
+  
 
   private final Set<FailoverConnection> connections = ConcurrentHashMap.newKeySet();
   private final Set<ClusterFile.Node> failedNodes = ConcurrentHashMap.newKeySet();
   private volatile int failedSiteIndex = NO_SITE;
   private volatile long lastAnswerNanos;
-  private final Semaphore connectPermits = new Semaphore(MAX_CONCURRENT_CONNECTS);
+  
+/** Opens at the next change of {@link #failedSiteIndex}, and is then replaced. */
+private final AtomicReference<CountDownLatch> change = new AtomicReference<>(new CountDownLatch(1));
 
   public int getFailedSiteIndex() {
     return failedSiteIndex;
@@ -33,8 +37,7 @@ public final class SiteRouting {
   /** Breaks the connections to {@code siteIndex}, and allows no new ones. */
   public void removeSite(int siteIndex, long answerNanos) {
     lastAnswerNanos = answerNanos;
-    failedSiteIndex = siteIndex;
-    connections.forEach(FailoverConnection::abortIfRemoved);
+    setFailedSite(siteIndex); connections.forEach(FailoverConnection::abortIfRemoved);
   }
 
   /**
@@ -53,18 +56,19 @@ public final class SiteRouting {
     }
   }
 
-  /** Runs {@code connect}. While a site is out of service, only a few of them run at once. */
-  Connection openConnection(FailoverConnection.SqlCall<Connection> connect) throws SQLException {
-    if (failedSiteIndex == NO_SITE) {
-      return connect.call();
-    }
-    connectPermits.acquireUninterruptibly();
-    try {
-      return connect.call();
-    } finally {
-      connectPermits.release();
-    }
-  }
+  /** Returns whether the site is in the state {@code isRemoved}, after at most {@code timeout}. */
+public boolean awaitSiteState(int siteIndex, boolean isRemoved, Duration timeout) throws InterruptedException {
+CountDownLatch next = Objects.requireNonNull(change.get());
+if ((failedSiteIndex == siteIndex) != isRemoved) {
+boolean _ = next.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
+}
+return (failedSiteIndex == siteIndex) == isRemoved;
+}
+
+private void setFailedSite(int siteIndex) {
+failedSiteIndex = siteIndex;
+change.getAndSet(new CountDownLatch(1)).countDown();
+}
 
   boolean isRemoved(int siteIndex, ClusterFile.Node node) {
     return siteIndex == failedSiteIndex || failedNodes.contains(node);
@@ -77,8 +81,7 @@ public final class SiteRouting {
   }
 
   /** Allows connections to the failed site again. */
-  public void restoreSite() {
-    failedSiteIndex = NO_SITE;
+  public void restoreSite() { setFailedSite(NO_SITE);
   }
 
   /** Creates a connection that follows this routing for the rest of the run. */
