@@ -156,7 +156,11 @@ final class GlobalAllocator {
     }
   }
 
-  /** Called once per reporting interval. Starts a round of the search when one is due. */
+  boolean isSiteSaturated(int siteIndex) {
+return topology.getNodesOf(topology.getSites().get(siteIndex)).stream().anyMatch(node -> resources.getOrDefault(node, NodeResources.DEFAULT).isSaturated());
+}
+
+/** Called once per reporting interval. Starts a round of the search when one is due. */
   void tick(CostModel latestCostModel, @Nullable PlannerAccess planner) {
     costModel = latestCostModel;
     if (tickCount++ % POLICY_RELOAD_TICKS == 0 || policy == null) {

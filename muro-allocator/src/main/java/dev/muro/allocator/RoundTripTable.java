@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /**
  * The round trips that each site has measured to every other.
@@ -29,13 +30,18 @@ record RoundTripTable(List<List<Integer>> micros) {
     return new RoundTripTable(Collections.nCopies(siteCount, Collections.nCopies(siteCount, 0)));
   }
 
-  /** Returns this table with the significant changes in {@code measuredMicros} applied. */
-  RoundTripTable updateRow(int siteIndex, List<Integer> measuredMicros) {
+  /**
+ * Returns this table with the significant changes in {@code measuredMicros} applied.
+ *
+ * @param isSaturated by site index; such a site's queues add to its round trips
+ */
+RoundTripTable updateRow(int siteIndex, List<Integer> measuredMicros, IntPredicate isSaturated) {
     List<Integer> row = new ArrayList<>(micros.get(siteIndex));
     for (int i = 0; i < row.size(); i++) {
       int measured = measuredMicros.get(i);
       double minChange = measured < row.get(i) ? MIN_RELATIVE_DECREASE : MIN_RELATIVE_INCREASE;
-      if (measured > 0 && Math.abs(measured - row.get(i)) > minChange * row.get(i)) {
+      boolean isQueueing = row.get(i) > 0 && measured > row.get(i) && (isSaturated.test(siteIndex) || isSaturated.test(i));
+if (measured > 0 && !isQueueing && Math.abs(measured - row.get(i)) > minChange * row.get(i)) {
         row.set(i, measured);
       }
     }

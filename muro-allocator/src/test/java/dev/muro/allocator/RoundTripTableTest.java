@@ -16,17 +16,26 @@ class RoundTripTableTest {
 
   @Test
   void firstOfEquallyNearSitesIsNearestDespiteNoise() {
-    assertNearestSite(unmeasured.updateRow(0, List.of(0, 22_100, 21_400, 21_100)), 2);
+    assertNearestSite(unmeasured.updateRow(0, List.of(0, 22_100, 21_400, 21_100), _ -> false), 2);
   }
 
   @Test
   void slowFirstMeasurementIsCorrected() {
-    RoundTripTable cold = unmeasured.updateRow(0, List.of(0, 21_100, 21_100, 21_000));
+    RoundTripTable cold = unmeasured.updateRow(0, List.of(0, 21_100, 21_100, 21_000), _ -> false);
 
-    assertNearestSite(cold.updateRow(0, List.of(0, 21_100, 21_100, 20_100)), 3);
+    assertNearestSite(cold.updateRow(0, List.of(0, 21_100, 21_100, 20_100), _ -> false), 3);
   }
 
-  private static void assertNearestSite(RoundTripTable table, int expectedIndex) {
+  @Test
+void saturatedSiteStaysNearest() {
+RoundTripTable table = unmeasured.updateRow(0, List.of(0, 20_000, 21_000, 22_000), _ -> false);
+List<Integer> delayed = List.of(0, 30_000, 21_000, 22_000);
+
+assertNearestSite(table.updateRow(0, delayed, site -> site == 1), 1);
+assertNearestSite(table.updateRow(0, delayed, _ -> false), 2);
+}
+
+private static void assertNearestSite(RoundTripTable table, int expectedIndex) {
     NetworkModel network = table.applyTo(NetworkModel.builder(SITES).build(), SITES);
     assertThat(
             SITES.stream()

@@ -119,7 +119,7 @@ final class NodeChooser {
     double loadBefore = loadOf.applyAsDouble(busyNode);
     Optional<NodeId> sibling =
         findLeastLoaded(topology.getSiteOf(busyNode), group, current.voters());
-    if (loadBefore <= 1 || sibling.isEmpty()) {
+    if (loadBefore <= 1 || sibling.isEmpty() || cluster.getResources(sibling.get()).isSaturated()) {
       return Optional.empty();
     }
     Assignment target = current.replaceNode(busyNode, sibling.get());

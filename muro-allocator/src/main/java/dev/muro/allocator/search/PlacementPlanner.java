@@ -151,21 +151,9 @@ final class PlacementPlanner {
     if (!best.target().leader().equals(home)) {
       return false;
     }
-    if (returned) {
-      considerOption(recentOptions, best, history::isReturnConfirmed);
-    } else if (displaced) {
-      considerOption(
-          recentOptions,
-          current.copies().contains(home) ? recentOptions.findBestWithoutCopying() : best,
-          () -> true);
-    } else if (current.copies().contains(home)) {
-      considerOption(
-          recentOptions,
-          recentOptions.findBestWithoutCopying(),
-          () -> history.isShiftConfirmed(false, nowSeconds));
-    } else {
-      considerOption(recentOptions, best, () -> history.isShiftConfirmed(true, nowSeconds));
-    }
+    boolean needsCopy = !current.copies().contains(home);
+considerOption(recentOptions, needsCopy ? best : recentOptions.findBestWithoutCopying(),
+() -> returned ? history.isReturnConfirmed() : displaced || history.isShiftConfirmed(needsCopy, nowSeconds));
     return true;
   }
 
