@@ -182,7 +182,8 @@ public final class AllocatorNode {
         if (global != null) {
           global.addReport(topology.getSiteOf(source), report);
           int siteIndex = topology.getSites().indexOf(topology.getSiteOf(source));
-          setRoundTrips(roundTrips.updateRow(siteIndex, report.roundTripMicros(), global::isSiteSaturated));
+          setRoundTrips(
+              roundTrips.updateRow(siteIndex, report.roundTripMicros(), global::isSiteSaturated));
           updatePeer(source, report.roundTripsHash());
         }
       }

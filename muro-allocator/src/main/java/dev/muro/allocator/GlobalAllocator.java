@@ -65,7 +65,9 @@ final class GlobalAllocator {
   /** The same for a node that the transport cannot reach either. */
   private static final double UNREACHABLE_SUSPECT_AFTER_SECONDS = 2;
 
-  /** After a node has failed or returned, its clients are moving, so this many ticks get a round. */
+  /**
+   * After a node has failed or returned, its clients are moving, so this many ticks get a round.
+   */
   private static final int FAILOVER_TICKS = 10;
 
   /**
@@ -157,10 +159,11 @@ final class GlobalAllocator {
   }
 
   boolean isSiteSaturated(int siteIndex) {
-return topology.getNodesOf(topology.getSites().get(siteIndex)).stream().anyMatch(node -> resources.getOrDefault(node, NodeResources.DEFAULT).isSaturated());
-}
+    return topology.getNodesOf(topology.getSites().get(siteIndex)).stream()
+        .anyMatch(node -> resources.getOrDefault(node, NodeResources.DEFAULT).isSaturated());
+  }
 
-/** Called once per reporting interval. Starts a round of the search when one is due. */
+  /** Called once per reporting interval. Starts a round of the search when one is due. */
   void tick(CostModel latestCostModel, @Nullable PlannerAccess planner) {
     costModel = latestCostModel;
     if (tickCount++ % POLICY_RELOAD_TICKS == 0 || policy == null) {

@@ -31,17 +31,20 @@ record RoundTripTable(List<List<Integer>> micros) {
   }
 
   /**
- * Returns this table with the significant changes in {@code measuredMicros} applied.
- *
- * @param isSaturated by site index; such a site's queues add to its round trips
- */
-RoundTripTable updateRow(int siteIndex, List<Integer> measuredMicros, IntPredicate isSaturated) {
+   * Returns this table with the significant changes in {@code measuredMicros} applied.
+   *
+   * @param isSaturated by site index; such a site's queues add to its round trips
+   */
+  RoundTripTable updateRow(int siteIndex, List<Integer> measuredMicros, IntPredicate isSaturated) {
     List<Integer> row = new ArrayList<>(micros.get(siteIndex));
     for (int i = 0; i < row.size(); i++) {
       int measured = measuredMicros.get(i);
       double minChange = measured < row.get(i) ? MIN_RELATIVE_DECREASE : MIN_RELATIVE_INCREASE;
-      boolean isQueueing = row.get(i) > 0 && measured > row.get(i) && (isSaturated.test(siteIndex) || isSaturated.test(i));
-if (measured > 0 && !isQueueing && Math.abs(measured - row.get(i)) > minChange * row.get(i)) {
+      boolean isQueueing =
+          row.get(i) > 0
+              && measured > row.get(i)
+              && (isSaturated.test(siteIndex) || isSaturated.test(i));
+      if (measured > 0 && !isQueueing && Math.abs(measured - row.get(i)) > minChange * row.get(i)) {
         row.set(i, measured);
       }
     }

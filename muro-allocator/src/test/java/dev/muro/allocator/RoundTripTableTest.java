@@ -27,15 +27,15 @@ class RoundTripTableTest {
   }
 
   @Test
-void saturatedSiteStaysNearest() {
-RoundTripTable table = unmeasured.updateRow(0, List.of(0, 20_000, 21_000, 22_000), _ -> false);
-List<Integer> delayed = List.of(0, 30_000, 21_000, 22_000);
+  void saturatedSiteStaysNearest() {
+    RoundTripTable table = unmeasured.updateRow(0, List.of(0, 20_000, 21_000, 22_000), _ -> false);
+    List<Integer> delayed = List.of(0, 30_000, 21_000, 22_000);
 
-assertNearestSite(table.updateRow(0, delayed, site -> site == 1), 1);
-assertNearestSite(table.updateRow(0, delayed, _ -> false), 2);
-}
+    assertNearestSite(table.updateRow(0, delayed, site -> site == 1), 1);
+    assertNearestSite(table.updateRow(0, delayed, _ -> false), 2);
+  }
 
-private static void assertNearestSite(RoundTripTable table, int expectedIndex) {
+  private static void assertNearestSite(RoundTripTable table, int expectedIndex) {
     NetworkModel network = table.applyTo(NetworkModel.builder(SITES).build(), SITES);
     assertThat(
             SITES.stream()

@@ -88,8 +88,9 @@ final class LoadBalancer {
     }
     boolean moved =
         rebalancing.isPresent()
-// A copy would take the CPU time that drains the backlog.
-&& !round.histories.hasRecentFailover() && (relievesLeader || !round.isCopyingToNewLeader())
+            // A copy would take the CPU time that drains the backlog.
+            && !round.histories.hasRecentFailover()
+            && (relievesLeader || !round.isCopyingToNewLeader())
             && history.getImbalanceSeconds() >= state.sizeBytes() / MAX_COPY_BYTES_PER_SECOND
             && moveCopy(state, rebalancing.get());
     if (moved) {

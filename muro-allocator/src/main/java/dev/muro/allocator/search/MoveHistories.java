@@ -2,7 +2,6 @@ package dev.muro.allocator.search;
 
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
-import org.jspecify.annotations.Nullable;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
 import java.util.HashMap;
@@ -11,13 +10,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link MoveHistory} of every group. */
 final class MoveHistories {
   /** A group that has not been reported for this long has been merged into another. */
   private static final double RETENTION_SECONDS = 1800;
 
-private static final double BACKLOG_SECONDS = 15;
+  private static final double BACKLOG_SECONDS = 15;
 
   private final Map<GroupId, MoveHistory> histories = new TreeMap<>();
   private final Map<GroupId, Double> lastSeenSeconds = new HashMap<>();
@@ -33,8 +33,8 @@ private static final double BACKLOG_SECONDS = 15;
 
   private double lastSplitSeconds;
   private double nowSeconds;
-private @Nullable Set<NodeId> suspectNodes;
-private double lastFailoverSeconds = Double.NEGATIVE_INFINITY;
+  private @Nullable Set<NodeId> suspectNodes;
+  private double lastFailoverSeconds = Double.NEGATIVE_INFINITY;
 
   MoveHistories(SearchMemory memory, double nowSeconds) {
     memory
@@ -48,8 +48,10 @@ private double lastFailoverSeconds = Double.NEGATIVE_INFINITY;
 
   void beginRound(ClusterState cluster, RoundContext.Times times) {
     nowSeconds = times.nowSeconds();
-if (suspectNodes != null && !suspectNodes.equals(cluster.suspectNodes())) { lastFailoverSeconds = nowSeconds; }
-suspectNodes = cluster.suspectNodes();
+    if (suspectNodes != null && !suspectNodes.equals(cluster.suspectNodes())) {
+      lastFailoverSeconds = nowSeconds;
+    }
+    suspectNodes = cluster.suspectNodes();
     for (GroupState group : cluster.groups()) {
       lastSeenSeconds.put(group.id(), nowSeconds);
       MoveHistory history = getHistory(group);
@@ -67,9 +69,11 @@ suspectNodes = cluster.suspectNodes();
   }
 
   /** Returns whether a node has just failed or returned, so that clients have a backlog. */
-boolean hasRecentFailover() { return nowSeconds - lastFailoverSeconds < BACKLOG_SECONDS; }
+  boolean hasRecentFailover() {
+    return nowSeconds - lastFailoverSeconds < BACKLOG_SECONDS;
+  }
 
-MoveHistory getHistory(GroupState group) {
+  MoveHistory getHistory(GroupState group) {
     // A group can be seen while it still holds several parts.
     MoveHistory inherited = partHistories.isEmpty() ? null : partHistories.remove(group.spans());
     if (inherited != null) {

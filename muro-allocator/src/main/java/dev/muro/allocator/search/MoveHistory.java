@@ -79,6 +79,9 @@ final class MoveHistory {
   /** When each site that held a copy was last seen unavailable. */
   private final Map<SiteId, Double> outageSeconds = new TreeMap<>();
 
+  /** Those of {@link #outageSeconds} that only followed, and so have no clients to return. */
+  private final Set<SiteId> lostFollowers = new HashSet<>();
+
   private int returnCount;
   private double lastReturnSeconds;
 
@@ -293,18 +296,22 @@ final class MoveHistory {
       if (!isAvailable.test(site) && outageSeconds.put(site, nowSeconds) == null) {
         // The failure, not the allocator, is undoing the last move.
         previousShape = null;
+        if (current.leader().equals(provenLeader) && provenSeconds > MIN_CONFIRMATION_SECONDS) {
+          lostFollowers.add(site);
+        }
       }
     }
     outageSeconds.replaceAll((site, seconds) -> isAvailable.test(site) ? seconds : nowSeconds);
     outageSeconds.values().removeIf(seconds -> nowSeconds - seconds > OUTAGE_MEMORY_SECONDS);
+    lostFollowers.retainAll(outageSeconds.keySet());
     if (nowSeconds - lastReturnSeconds > REVERSAL_MEMORY_SECONDS) {
       returnCount = 0;
     }
   }
 
-  /** Returns whether {@code site} had a recent outage, and has not been made the leader since. */
+  /** Returns whether {@code site} lost the leader in a recent outage, and has not regained it. */
   boolean wasUnavailable(SiteId site) {
-    return outageSeconds.containsKey(site);
+    return outageSeconds.containsKey(site) && !lostFollowers.contains(site);
   }
 
   /**

@@ -152,8 +152,13 @@ final class PlacementPlanner {
       return false;
     }
     boolean needsCopy = !current.copies().contains(home);
-considerOption(recentOptions, needsCopy ? best : recentOptions.findBestWithoutCopying(),
-() -> returned ? history.isReturnConfirmed() : displaced || history.isShiftConfirmed(needsCopy, nowSeconds));
+    considerOption(
+        recentOptions,
+        needsCopy ? best : recentOptions.findBestWithoutCopying(),
+        () ->
+            returned
+                ? history.isReturnConfirmed()
+                : displaced || history.isShiftConfirmed(needsCopy, nowSeconds));
     return true;
   }
 

@@ -305,6 +305,21 @@ class AllocationSearchTest extends SyntheticClusterTestBase {
   }
 
   @Test
+  void backlogOfAReturnedFollowerSiteTakesNoLeader() {
+    convergeUnderEvenLoad();
+    int follower = findNearestSite(3);
+    cluster.loseSite(new SiteId(follower));
+    cluster.run(20, createShiftedLoad(follower, findNearestSite(follower)));
+    cluster.restoreSites();
+    List<Source> sources = new ArrayList<>(createEvenLoad(OPERATIONS_PER_SECOND));
+    sources.add(createTellers(follower, 3, 3 * sources.get(3).operationsPerSecond()));
+
+    cluster.run(10, sources);
+
+    assertThat(getRegionPlacement(3).leader()).isEqualTo(new SiteId(3));
+  }
+
+  @Test
   void siteThatKeepsFailingStopsGettingTheLeaderBack() {
     convergeUnderEvenLoad();
     int substitute = findNearestSite(3);

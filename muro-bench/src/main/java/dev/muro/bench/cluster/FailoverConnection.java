@@ -189,9 +189,12 @@ public final class FailoverConnection implements AutoCloseable {
   }
 
   /** Closes the connection. The next one goes to the preferred node. */
-public void resetConnection() { close(); candidateIndex = 0; }
+  public void resetConnection() {
+    close();
+    candidateIndex = 0;
+  }
 
-void abortIfRemoved() {
+  void abortIfRemoved() {
     if (isRemoved(candidates.get(candidateIndex))) {
       abort();
     }

@@ -1,16 +1,14 @@
 package dev.muro.bench.cluster;
 
-
-
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * The clients' load balancer: it keeps all connections away from a failed site or node.
@@ -20,15 +18,14 @@ public final class SiteRouting {
   /** The value of {@link #getFailedSiteIndex} while every site is in service. */
   public static final int NO_SITE = -1;
 
-  
-
   private final Set<FailoverConnection> connections = ConcurrentHashMap.newKeySet();
   private final Set<ClusterFile.Node> failedNodes = ConcurrentHashMap.newKeySet();
   private volatile int failedSiteIndex = NO_SITE;
   private volatile long lastAnswerNanos;
-  
-/** Opens at the next change of {@link #failedSiteIndex}, and is then replaced. */
-private final AtomicReference<CountDownLatch> change = new AtomicReference<>(new CountDownLatch(1));
+
+  /** Opens at the next change of {@link #failedSiteIndex}, and is then replaced. */
+  private final AtomicReference<CountDownLatch> change =
+      new AtomicReference<>(new CountDownLatch(1));
 
   public int getFailedSiteIndex() {
     return failedSiteIndex;
@@ -37,7 +34,8 @@ private final AtomicReference<CountDownLatch> change = new AtomicReference<>(new
   /** Breaks the connections to {@code siteIndex}, and allows no new ones. */
   public void removeSite(int siteIndex, long answerNanos) {
     lastAnswerNanos = answerNanos;
-    setFailedSite(siteIndex); connections.forEach(FailoverConnection::abortIfRemoved);
+    setFailedSite(siteIndex);
+    connections.forEach(FailoverConnection::abortIfRemoved);
   }
 
   /**
@@ -57,18 +55,19 @@ private final AtomicReference<CountDownLatch> change = new AtomicReference<>(new
   }
 
   /** Returns whether the site is in the state {@code isRemoved}, after at most {@code timeout}. */
-public boolean awaitSiteState(int siteIndex, boolean isRemoved, Duration timeout) throws InterruptedException {
-CountDownLatch next = Objects.requireNonNull(change.get());
-if ((failedSiteIndex == siteIndex) != isRemoved) {
-boolean _ = next.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
-}
-return (failedSiteIndex == siteIndex) == isRemoved;
-}
+  public boolean awaitSiteState(int siteIndex, boolean isRemoved, Duration timeout)
+      throws InterruptedException {
+    CountDownLatch next = Objects.requireNonNull(change.get());
+    if ((failedSiteIndex == siteIndex) != isRemoved) {
+      boolean _ = next.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    }
+    return (failedSiteIndex == siteIndex) == isRemoved;
+  }
 
-private void setFailedSite(int siteIndex) {
-failedSiteIndex = siteIndex;
-change.getAndSet(new CountDownLatch(1)).countDown();
-}
+  private void setFailedSite(int siteIndex) {
+    failedSiteIndex = siteIndex;
+    change.getAndSet(new CountDownLatch(1)).countDown();
+  }
 
   boolean isRemoved(int siteIndex, ClusterFile.Node node) {
     return siteIndex == failedSiteIndex || failedNodes.contains(node);
@@ -81,7 +80,8 @@ change.getAndSet(new CountDownLatch(1)).countDown();
   }
 
   /** Allows connections to the failed site again. */
-  public void restoreSite() { setFailedSite(NO_SITE);
+  public void restoreSite() {
+    setFailedSite(NO_SITE);
   }
 
   /** Creates a connection that follows this routing for the rest of the run. */

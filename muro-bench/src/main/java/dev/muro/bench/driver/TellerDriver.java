@@ -45,7 +45,7 @@ public final class TellerDriver implements AutoCloseable {
   /** Authentication costs a node milliseconds of CPU, so the pools do not all connect at once. */
   private static final int MAX_CONCURRENT_CONNECTS = 16;
 
-private static final int MAX_CONNECT_JITTER_MILLIS = 50;
+  private static final int MAX_CONNECT_JITTER_MILLIS = 50;
 
   private final RunContext context;
   private final TrafficPlan plan;
@@ -246,19 +246,23 @@ private static final int MAX_CONNECT_JITTER_MILLIS = 50;
   }
 
   private void runTeller(int site, FailoverConnection connection, RequestQueue<Request> queue) {
-try (connection) {
-try {
-if (!plan.hasStandbyClientsOf(site)) { connectTeller(connection); }
-} finally { connectedTellers.release(); }
+    try (connection) {
+      try {
+        if (!plan.hasStandbyClientsOf(site)) {
+          connectTeller(connection);
+        }
+      } finally {
+        connectedTellers.release();
+      }
       Teller teller = new Teller(context, plan.transferKeys(), connection, this::allocateUpdateId);
       long nextFailbackNanos = System.nanoTime();
       Request request = null;
       while ((serving || !queue.isEmpty()) && !Thread.currentThread().isInterrupted()) {
         if (isInOtherGenerator(site) && queue.isEmpty()) {
-awaitHandover(site, connection);
-continue;
-}
-request = queue.poll(FAILBACK_INTERVAL, request != null);
+          awaitHandover(site, connection);
+          continue;
+        }
+        request = queue.poll(FAILBACK_INTERVAL, request != null);
         if (request != null) {
           long sendNanos = System.nanoTime();
           boolean answered = runRequest(teller, request);
@@ -277,21 +281,22 @@ request = queue.poll(FAILBACK_INTERVAL, request != null);
   }
 
   /** Returns whether another site's generator now runs the clients of {@code site}. */
-private boolean isInOtherGenerator(int site) {
-return plan.generatorSite() != null && (context.routing().getFailedSiteIndex() == site) != plan.hasStandbyClientsOf(site);
-}
+  private boolean isInOtherGenerator(int site) {
+    return plan.generatorSite() != null
+        && (context.routing().getFailedSiteIndex() == site) != plan.hasStandbyClientsOf(site);
+  }
 
-/** Like a pool, a teller takes no request until it has a connection. */
-private void awaitHandover(int site, FailoverConnection connection) throws InterruptedException {
-connection.resetConnection();
-if (context.routing().awaitSiteState(site, plan.hasStandbyClientsOf(site), FAILBACK_INTERVAL)) {
-// The pools then grow together, instead of one after another.
-Thread.sleep(ThreadLocalRandom.current().nextInt(MAX_CONNECT_JITTER_MILLIS));
-connectTeller(connection);
-}
-}
+  /** Like a pool, a teller takes no request until it has a connection. */
+  private void awaitHandover(int site, FailoverConnection connection) throws InterruptedException {
+    connection.resetConnection();
+    if (context.routing().awaitSiteState(site, plan.hasStandbyClientsOf(site), FAILBACK_INTERVAL)) {
+      // The pools then grow together, instead of one after another.
+      Thread.sleep(ThreadLocalRandom.current().nextInt(MAX_CONNECT_JITTER_MILLIS));
+      connectTeller(connection);
+    }
+  }
 
-private boolean runRequest(Teller teller, Request request) throws InterruptedException {
+  private boolean runRequest(Teller teller, Request request) throws InterruptedException {
     // Like a pool's acquisition timeout: otherwise a backlog sends only requests about to expire.
     if (System.nanoTime() - request.intendedNanos() > request.getTimeoutNanos() / 2
         || isHandedOver(request)) {

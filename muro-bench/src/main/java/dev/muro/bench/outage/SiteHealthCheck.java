@@ -14,11 +14,11 @@ import java.util.concurrent.ConcurrentHashMap;
 /** Repeats one query at each node of a site. */
 final class SiteHealthCheck implements AutoCloseable {
   private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(2);
-  
-/** The first probe also opens a connection, perhaps the first one with TLS. */
-private static final Duration FIRST_ANSWER_TIMEOUT = Duration.ofSeconds(3);
 
-private static final String OVERLOADED_SQL_STATE = "53000";
+  /** The first probe also opens a connection, perhaps the first one with TLS. */
+  private static final Duration FIRST_ANSWER_TIMEOUT = Duration.ofSeconds(3);
+
+  private static final String OVERLOADED_SQL_STATE = "53000";
 
   private final ClusterFile cluster;
   private final String query;
@@ -31,7 +31,8 @@ private static final String OVERLOADED_SQL_STATE = "53000";
     this.query = query;
     this.interval = interval;
     List<ClusterFile.Node> nodes = cluster.sites().get(siteIndex).nodes();
-    nodes.forEach(node -> answerNanos.put(node, System.nanoTime() + FIRST_ANSWER_TIMEOUT.toNanos()));
+    nodes.forEach(
+        node -> answerNanos.put(node, System.nanoTime() + FIRST_ANSWER_TIMEOUT.toNanos()));
     threads =
         nodes.stream().map(node -> Thread.ofVirtual().unstarted(() -> probeNode(node))).toList();
   }
@@ -46,9 +47,11 @@ private static final String OVERLOADED_SQL_STATE = "53000";
   }
 
   /** Returns until when all nodes answered. */
-long getLastCompleteAnswerNanos() { return Collections.min(answerNanos.values()); }
+  long getLastCompleteAnswerNanos() {
+    return Collections.min(answerNanos.values());
+  }
 
-long getLastAnswerNanos(ClusterFile.Node node) {
+  long getLastAnswerNanos(ClusterFile.Node node) {
     return Objects.requireNonNull(answerNanos.get(node));
   }
 

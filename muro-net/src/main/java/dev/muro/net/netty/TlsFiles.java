@@ -1,8 +1,8 @@
 package dev.muro.net.netty;
 
 import dev.muro.common.NodeId;
-import io.netty.handler.ssl.ClientAuth;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -41,43 +41,54 @@ public record TlsFiles(Path caCertificate, Path certificate, Path privateKey) {
   }
 
   SslContext createContext(boolean forServer, SslProvider provider) throws IOException {
-    return buildContext((key, chain) -> {
-      // A peer's dial address can be a proxy's, so PeerConnection checks the subject, not the host
-      // name.
-      SslContextBuilder builder =
-          forServer
-              ? SslContextBuilder.forServer(key, chain).clientAuth(ClientAuth.REQUIRE)
-              : SslContextBuilder.forClient()
-                  .keyManager(key, chain)
-                  .endpointIdentificationAlgorithm(null);
-      return builder
-          .sslProvider(provider)
-          .trustManager(readCertificates(caCertificate))
-          .protocols("TLSv1.3")
-          .ciphers(List.of("TLS_AES_128_GCM_SHA256")); });
+    return buildContext(
+        (key, chain) -> {
+          // A peer's dial address can be a proxy's, so PeerConnection checks the subject, not the
+          // host
+          // name.
+          SslContextBuilder builder =
+              forServer
+                  ? SslContextBuilder.forServer(key, chain).clientAuth(ClientAuth.REQUIRE)
+                  : SslContextBuilder.forClient()
+                      .keyManager(key, chain)
+                      .endpointIdentificationAlgorithm(null);
+          return builder
+              .sslProvider(provider)
+              .trustManager(readCertificates(caCertificate))
+              .protocols("TLSv1.3")
+              .ciphers(List.of("TLS_AES_128_GCM_SHA256"));
+        });
   }
 
   /**
- * Returns a factory of the engines with which the SQL port presents this node's certificate. They
- * are native, because a lost site's clients all connect before the JDK's handshake is compiled.
- */
-public Supplier<SSLEngine> createSqlPortEngineFactory() throws IOException {
-SslContext context = buildContext((key, chain) -> SslContextBuilder.forServer(key, chain).sslProvider(SslProvider.OPENSSL).protocols("TLSv1.3", "TLSv1.2"));
-return () -> context.newEngine(ByteBufAllocator.DEFAULT);
-}
+   * Returns a factory of the engines with which the SQL port presents this node's certificate. They
+   * are native, because a lost site's clients all connect before the JDK's handshake is compiled.
+   */
+  public Supplier<SSLEngine> createSqlPortEngineFactory() throws IOException {
+    SslContext context =
+        buildContext(
+            (key, chain) ->
+                SslContextBuilder.forServer(key, chain)
+                    .sslProvider(SslProvider.OPENSSL)
+                    .protocols("TLSv1.3", "TLSv1.2"));
+    return () -> context.newEngine(ByteBufAllocator.DEFAULT);
+  }
 
-private interface BuilderFactory {
-SslContextBuilder createBuilder(PrivateKey key, X509Certificate[] chain) throws IOException, GeneralSecurityException;
-}
+  private interface BuilderFactory {
+    SslContextBuilder createBuilder(PrivateKey key, X509Certificate[] chain)
+        throws IOException, GeneralSecurityException;
+  }
 
-private SslContext buildContext(BuilderFactory factory) throws IOException {
-try {
-X509Certificate[] chain = readCertificates(certificate);
-return factory.createBuilder(readPrivateKey(chain[0].getPublicKey().getAlgorithm()), chain).build();
-} catch (GeneralSecurityException | IllegalArgumentException e) {
-throw new IOException("invalid TLS credentials in " + this + ": " + e.getMessage(), e);
-}
-}
+  private SslContext buildContext(BuilderFactory factory) throws IOException {
+    try {
+      X509Certificate[] chain = readCertificates(certificate);
+      return factory
+          .createBuilder(readPrivateKey(chain[0].getPublicKey().getAlgorithm()), chain)
+          .build();
+    } catch (GeneralSecurityException | IllegalArgumentException e) {
+      throw new IOException("invalid TLS credentials in " + this + ": " + e.getMessage(), e);
+    }
+  }
 
   private static X509Certificate[] readCertificates(Path path)
       throws IOException, GeneralSecurityException {

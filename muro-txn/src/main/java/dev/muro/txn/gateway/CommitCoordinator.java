@@ -10,8 +10,8 @@ import dev.muro.common.SqlState;
 import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.Write;
-import dev.muro.txn.routing.KeyOwnership;
 import dev.muro.txn.routing.CommitWindows;
+import dev.muro.txn.routing.KeyOwnership;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -42,7 +42,7 @@ final class CommitCoordinator {
   /** A commit is repeated this often after a refusal or a split before the client sees 40001. */
   private static final int MAX_ATTEMPT_COUNT = 8;
 
-private static final long REFUSAL_DELAY_NANOS = 2 * Timeouts.HOLD_NANOS;
+  private static final long REFUSAL_DELAY_NANOS = 2 * Timeouts.HOLD_NANOS;
 
   private sealed interface State {}
 
@@ -59,7 +59,7 @@ private static final long REFUSAL_DELAY_NANOS = 2 * Timeouts.HOLD_NANOS;
 
   private record Refusing() implements State {}
 
-private record Finished() implements State {}
+  private record Finished() implements State {}
 
   private final GatewayContext gateway;
   private final LockOwner owner;
@@ -101,7 +101,8 @@ private record Finished() implements State {}
   /** Ends the current wait. Call it after {@code cancelled} has become true. */
   void handleCancellation() {
     switch (state) {
-      case Locking _, Validating _, Refusing _ -> finishWithFailure(LockingSession.createCancellation());
+      case Locking _, Validating _, Refusing _ ->
+          finishWithFailure(LockingSession.createCancellation());
       case Staging(StagingAttempt attempt) -> attempt.cancel();
       case Voting(CommitAttempt attempt) -> attempt.cancel();
       case Created _, Finished _ -> {}
@@ -197,14 +198,15 @@ private record Finished() implements State {}
       return;
     }
     CommitWindows windows = gateway.caller().getCommitWindows();
-GroupId fullGroup = windows.findFullGroup(parts.keySet(), gateway.node().getMonotonicNanos());
-// A transaction that holds locks was admitted by their leaders.
-if (fullGroup != null && owner.getLockedGroups().isEmpty()) {
-refuseAfterDelay(fullGroup);
-return;
-}
-Runnable releaseWindows = windows.startCommit(parts.keySet());
-CommitAttempt attempt = new CommitAttempt(
+    GroupId fullGroup = windows.findFullGroup(parts.keySet(), gateway.node().getMonotonicNanos());
+    // A transaction that holds locks was admitted by their leaders.
+    if (fullGroup != null && owner.getLockedGroups().isEmpty()) {
+      refuseAfterDelay(fullGroup);
+      return;
+    }
+    Runnable releaseWindows = windows.startCommit(parts.keySet());
+    CommitAttempt attempt =
+        new CommitAttempt(
             gateway,
             owner.getSchemaVersion(),
             owner.getContender(),
@@ -218,8 +220,10 @@ CommitAttempt attempt = new CommitAttempt(
     attempt.start(
         (group, outcome) -> {
           releaseWindows.run();
-if (outcome instanceof Response.Overloaded) { windows.recordRefusal(group, gateway.node().getMonotonicNanos()); }
-if (outcome instanceof Response.Committed(long timestamp)) {
+          if (outcome instanceof Response.Overloaded) {
+            windows.recordRefusal(group, gateway.node().getMonotonicNanos());
+          }
+          if (outcome instanceof Response.Committed(long timestamp)) {
             finishCommitted(attempt, timestamp);
           } else {
             owner.getLockedGroups().addAll(attempt.getGroups());
@@ -229,14 +233,20 @@ if (outcome instanceof Response.Committed(long timestamp)) {
   }
 
   /** Clients that retry at once would otherwise keep this node busy with refusals. */
-private void refuseAfterDelay(GroupId group) {
-state = new Refusing();
-gateway.node().schedule(REFUSAL_DELAY_NANOS, () -> {
-if (state instanceof Refusing) { handleRejection(group, new Response.Overloaded()); }
-});
-}
+  private void refuseAfterDelay(GroupId group) {
+    state = new Refusing();
+    gateway
+        .node()
+        .schedule(
+            REFUSAL_DELAY_NANOS,
+            () -> {
+              if (state instanceof Refusing) {
+                handleRejection(group, new Response.Overloaded());
+              }
+            });
+  }
 
-private void handleRejection(GroupId group, Response outcome) {
+  private void handleRejection(GroupId group, Response outcome) {
     owner.releaseLocks();
     if (cancelled.getAsBoolean() && !(outcome instanceof Response.Unknown)) {
       finishWithFailure(LockingSession.createCancellation());

@@ -2,11 +2,11 @@ package dev.muro.txn.routing;
 
 import dev.muro.common.GroupId;
 import dev.muro.txn.protocol.Timeouts;
-import java.util.Objects;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,24 +38,28 @@ public final class CommitWindows {
   private final Map<GroupId, Window> windows = new HashMap<>();
 
   /** Returns one of {@code groups} whose window is full, or null. */
-public @Nullable GroupId findFullGroup(Collection<GroupId> groups, long nowNanos) {
-if (windows.isEmpty()) { return null; }
-windows.values().removeIf(window -> nowNanos - window.refusalNanos >= EXPIRY_NANOS);
-for (GroupId group : groups) {
-Window window = windows.get(group);
-if (window != null && window.runningCount >= window.size) {
-window.refusalNanos = nowNanos;
-return group;
-}
-}
-return null;
-}
+  public @Nullable GroupId findFullGroup(Collection<GroupId> groups, long nowNanos) {
+    if (windows.isEmpty()) {
+      return null;
+    }
+    windows.values().removeIf(window -> nowNanos - window.refusalNanos >= EXPIRY_NANOS);
+    for (GroupId group : groups) {
+      Window window = windows.get(group);
+      if (window != null && window.runningCount >= window.size) {
+        window.refusalNanos = nowNanos;
+        return group;
+      }
+    }
+    return null;
+  }
 
-/** Counts a commit at {@code groups}, and returns what to run when it has ended. */
-public Runnable startCommit(Collection<GroupId> groups) {
-if (windows.isEmpty()) { return NO_RELEASE; }
-List<Window> reserved = groups.stream().map(windows::get).filter(Objects::nonNull).toList();
-reserved.forEach(window -> window.runningCount++);
+  /** Counts a commit at {@code groups}, and returns what to run when it has ended. */
+  public Runnable startCommit(Collection<GroupId> groups) {
+    if (windows.isEmpty()) {
+      return NO_RELEASE;
+    }
+    List<Window> reserved = groups.stream().map(windows::get).filter(Objects::nonNull).toList();
+    reserved.forEach(window -> window.runningCount++);
     return () -> {
       for (Window window : reserved) {
         window.runningCount--;

@@ -57,7 +57,7 @@ public final class GroupCaller {
   private final Map<NodeId, Long> silentSinceNanos = new HashMap<>();
 
   private final GroupOutages outages = new GroupOutages();
-private final CommitWindows commitWindows = new CommitWindows();
+  private final CommitWindows commitWindows = new CommitWindows();
 
   private boolean sweepScheduled;
 
@@ -66,9 +66,11 @@ private final CommitWindows commitWindows = new CommitWindows();
     this.node = node;
   }
 
-  public CommitWindows getCommitWindows() { return commitWindows; }
+  public CommitWindows getCommitWindows() {
+    return commitWindows;
+  }
 
-/** Starts to watch for leader changes. */
+  /** Starts to watch for leader changes. */
   public void start() {
     node.getDirectory().addListener(layout -> scheduleSweep());
   }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.muro.common.GroupId;
 import dev.muro.txn.protocol.Timeouts;
 import java.util.List;
-
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -26,7 +25,8 @@ class CommitWindowsTest {
     assertThat(running).hasSize(CommitWindows.INITIAL_SIZE);
     assertThat(reserveAll(SECOND, IDLE)).hasSize(OFFERED_COUNT);
     running.forEach(Runnable::run);
-    assertThat(reserveAll(2 * SECOND, BUSY)).hasSizeBetween(running.size() + 1, running.size() * 11 / 10);
+    assertThat(reserveAll(2 * SECOND, BUSY))
+        .hasSizeBetween(running.size() + 1, running.size() * 11 / 10);
     assertThat(reserveAll(2 * SECOND + CommitWindows.EXPIRY_NANOS, BUSY)).hasSize(OFFERED_COUNT);
   }
 
@@ -40,6 +40,10 @@ class CommitWindowsTest {
   }
 
   private List<Runnable> reserveAll(long nowNanos, GroupId... groups) {
-    return Stream.generate(() -> List.of(groups)).limit(OFFERED_COUNT).filter(participants -> windows.findFullGroup(participants, nowNanos) == null).map(windows::startCommit).toList();
+    return Stream.generate(() -> List.of(groups))
+        .limit(OFFERED_COUNT)
+        .filter(participants -> windows.findFullGroup(participants, nowNanos) == null)
+        .map(windows::startCommit)
+        .toList();
   }
 }
