@@ -9,6 +9,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.Response;
+import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.protocol.Write;
 import dev.muro.txn.routing.CommitWindows;
 import dev.muro.txn.routing.KeyOwnership;
