@@ -26,7 +26,7 @@ public final class CommitWindows {
   /** Regains one decrease in about twenty round trips. */
   private static final double INCREASE_PER_COMMIT = 0.02;
 
-  private static final Runnable NO_RELEASE = () -> {};
+  
 
   private static final class Window {
     private double size = INITIAL_SIZE;
@@ -56,7 +56,7 @@ public final class CommitWindows {
   /** Counts a commit at {@code groups}, and returns what to run when it has ended. */
   public Runnable startCommit(Collection<GroupId> groups) {
     if (windows.isEmpty()) {
-      return NO_RELEASE;
+      return () -> {};
     }
     List<Window> reserved = groups.stream().map(windows::get).filter(Objects::nonNull).toList();
     reserved.forEach(window -> window.runningCount++);
