@@ -238,6 +238,10 @@ final class GlobalAllocator {
                     LOG.error("the allocation search failed; the layout is unchanged", failure);
                   } else if (!stopped) {
                     result.decisions().forEach(this::startIfAllowed);
+                    if (!result.decisions().isEmpty() && !cluster.deadNodes().isEmpty()) {
+                      // The links are idle between the stages of a repair.
+                      lastFailoverTick = tickCount + FAILOVER_TICKS;
+                    }
                     if (!result.decisions().isEmpty()
                         || (++roundCount % MEMORY_SAVE_ROUNDS == 0
                             && !workload.batches().isEmpty())) {

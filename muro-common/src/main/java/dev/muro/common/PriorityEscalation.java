@@ -22,7 +22,10 @@ final class PriorityEscalation {
   private int remainingHoldCount;
   private int toleratedCount;
 
-  /** An idle set stays idle for {@code graceIntervalCount} starved intervals. It regains one for each interval in which it is idle and does not starve. */
+  /**
+   * An idle set stays idle for {@code graceIntervalCount} starved intervals. It regains one for
+   * each interval in which it is idle and does not starve.
+   */
   void recordInterval(boolean isStarved, int graceIntervalCount) {
     if (isStarved) {
       if (starvedCount == 0 && toleratedCount < graceIntervalCount) {
@@ -33,8 +36,9 @@ final class PriorityEscalation {
       remainingHoldCount = HOLD_INTERVAL_COUNT;
     } else if (remainingHoldCount > 0 && --remainingHoldCount == 0) {
       starvedCount = 0;
-} else if (remainingHoldCount == 0) {
-toleratedCount = Math.max(0, toleratedCount - 1); }
+    } else if (remainingHoldCount == 0) {
+      toleratedCount = Math.max(0, toleratedCount - 1);
+    }
   }
 
   Level getLevel() {

@@ -31,9 +31,12 @@ class PriorityEscalationTest {
   void starvationWithinTheGracePeriodChangesNothing() {
     graceIntervalCount = 10;
     assertThat(recordIntervals(true, 10)).isEqualTo(Level.IDLE);
-    recordIntervals(false, PriorityEscalation.HOLD_INTERVAL_COUNT + 3); assertThat(recordIntervals(true, 3)).isEqualTo(Level.IDLE); assertThat(recordIntervals(true, 1)).isEqualTo(Level.BATCH);
-assertThat(recordIntervals(false, PriorityEscalation.HOLD_INTERVAL_COUNT)).isEqualTo(Level.IDLE);
-assertThat(recordIntervals(true, 1)).isEqualTo(Level.BATCH);
+    recordIntervals(false, PriorityEscalation.HOLD_INTERVAL_COUNT + 3);
+    assertThat(recordIntervals(true, 3)).isEqualTo(Level.IDLE);
+    assertThat(recordIntervals(true, 1)).isEqualTo(Level.BATCH);
+    assertThat(recordIntervals(false, PriorityEscalation.HOLD_INTERVAL_COUNT))
+        .isEqualTo(Level.IDLE);
+    assertThat(recordIntervals(true, 1)).isEqualTo(Level.BATCH);
   }
 
   private Level recordIntervals(boolean isStarved, int intervalCount) {

@@ -43,7 +43,7 @@ public final class TellerDriver implements AutoCloseable {
   private static final long RECORD_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
 
   /** Authentication costs a node milliseconds of CPU, so the pools do not all connect at once. */
-  private static final int MAX_CONCURRENT_CONNECTS = 16;
+  private static final int MAX_CONCURRENT_CONNECTS = 32;
 
   private static final int MAX_CONNECT_JITTER_MILLIS = 50;
 

@@ -26,8 +26,6 @@ public final class CommitWindows {
   /** Regains one decrease in about twenty round trips. */
   private static final double INCREASE_PER_COMMIT = 0.02;
 
-  
-
   private static final class Window {
     private double size = INITIAL_SIZE;
     private int runningCount;
