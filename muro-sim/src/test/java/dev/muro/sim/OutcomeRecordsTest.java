@@ -42,7 +42,7 @@ class OutcomeRecordsTest {
     applyCommand(
         source,
         new Command.Prepare(
-            ID, 6, 0, 0, List.of(SOURCE, PARTNER), List.of(), List.of(), List.of(), List.of()));
+            ID, 6, 0, 0, List.of(SOURCE, PARTNER), List.of(), List.of(), List.of(), List.of(), 0));
     applyCommand(source, new Command.Resolve(ID, 7));
     GroupState target = loadState(TARGET);
     applyCommand(target, createAdvance(HORIZON, List.of(), 0));

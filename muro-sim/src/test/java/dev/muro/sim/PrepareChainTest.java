@@ -74,6 +74,32 @@ class PrepareChainTest {
   }
 
   @Test
+  void successorIsAbortedIfItsVoteWouldOutlastItsLeasedRead() {
+    Bytes farKey = BankKeys.encodeAccountKey(FAR_ACCOUNT);
+    KvTransaction blocker =
+        cluster.getClient(BankFixture.FAR_LEADER).begin(KvClient.ANY_SCHEMA_VERSION, null);
+    cluster.await(blocker.readForUpdate(List.of(new ReadRequest.Get(farKey))));
+    cluster.runFor(Duration.ofMillis(50));
+    KvTransaction predecessor = beginAfterRead();
+    List.of(HOT_KEY, farKey).forEach(key -> predecessor.put(key, Bytes.EMPTY));
+    CompletableFuture<Long> first = predecessor.commit();
+    KvTransaction successor = beginAfterRead();
+    successor.setLeasedReads(true);
+    cluster.await(
+        successor.read(
+            List.of(new ReadRequest.Get(BankKeys.encodeAccountKey(BankFixture.QUIET_ACCOUNT)))));
+    successor.put(HOT_KEY, DOOMED_VALUE);
+    CompletableFuture<Long> second = successor.commit();
+    cluster.runFor(Duration.ofMillis(250));
+    assertThat(first).isNotDone();
+    blocker.rollback();
+
+    cluster.await(first);
+    assertThatThrownBy(() -> cluster.await(second)).hasMessageContaining("serialize");
+    assertThat(cluster.readValue(HOME_NEIGHBOR, HOT_KEY)).isEqualTo(Bytes.EMPTY);
+  }
+
+  @Test
   void speculativeReadIsConfirmedOnlyByACommitWithWrites() {
     startDoomedCommit();
     assertThatThrownBy(() -> cluster.await(beginAfterRead().confirmReads()))

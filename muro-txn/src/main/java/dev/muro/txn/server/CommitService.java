@@ -341,6 +341,7 @@ final class CommitService {
       PartLocks partLocks,
       LockHolder holder,
       Call call) {
+    List<Bytes> chainedKeys = listChainedKeys(request);
     Command.Prepare prepare =
         new Command.Prepare(
             request.id(),
@@ -351,8 +352,9 @@ final class CommitService {
             writes,
             partLocks.readRanges(),
             partLocks.presentKeys(),
-            request.staged() == null ? List.of() : List.copyOf(holder.getStagedSpans()));
-    List<Bytes> chainedKeys = listChainedKeys(request);
+            request.staged() == null ? List.of() : List.copyOf(holder.getStagedSpans()),
+            chainedKeys.isEmpty() ? 0 : request.maxTimestamp());
+
     Call voteCall =
         chainedKeys.isEmpty() ? call : prepares.getChains().withholdVote(request.id(), call, true);
     if (log.appendPrepare(prepare, voteCall)) {

@@ -233,7 +233,8 @@ final class PrepareChains {
     }
     for (Link successor : link.successors) {
       if (successor.voteTimestamp <= timestamp) {
-        if (!log.appendCommand(new Command.RaiseVote(successor.command.id(), timestamp + 1))) {
+        if (successor.command.maxVoteTimestamp() <= timestamp
+            || !log.appendCommand(new Command.RaiseVote(successor.command.id(), timestamp + 1))) {
           return false;
         }
         successor.voteTimestamp = timestamp + 1;
@@ -242,6 +243,22 @@ final class PrepareChains {
       }
     }
     return true;
+  }
+
+  /**
+   * Returns a successor of {@code id} whose leased reads do not last beyond {@code timestamp}, or
+   * null.
+   */
+  @Nullable CommitId findExpiredSuccessor(CommitId id, long timestamp) {
+    Link link = findLink(id);
+    return link == null
+        ? null
+        : link.successors.stream()
+            .map(successor -> successor.command)
+            .filter(command -> command.maxVoteTimestamp() <= timestamp)
+            .map(Command.Prepare::id)
+            .findFirst()
+            .orElse(null);
   }
 
   /** Ends the link of {@code id}, if any, whose outcome is the last entry of the log. */

@@ -204,22 +204,33 @@ final class PrepareTracker {
     } else if (chains.hasPredecessors(request.id())) {
       // They have committed, but the entries with their outcomes were lost with an earlier leader.
       chains.awaitPredecessors(request.id(), call, () -> resolvePrepare(request, call));
+    } else {
+      commitPrepare(request, call);
+    }
+  }
+
+  private void commitPrepare(Request.Resolve request, Call call) {
+    CommitId expired = chains.findExpiredSuccessor(request.id(), request.timestamp());
+    if (expired != null) {
+      abortWithSuccessors(createAbort(expired), new Call(_ -> {}, node.getMonotonicNanos()));
+    }
+    if (expired != null && !openPrepares.containsKey(expired.transaction())) {
+      commitPrepare(request, call);
     } else if (appendOutcome(request, call)) {
-      releaseLocks(transaction);
+      releaseLocks(request.id().transaction());
     } else {
       call.sendReply(group.createNotLeader());
     }
   }
 
+  private Request.Resolve createAbort(CommitId id) {
+    return new Request.Resolve(group.getGroupId(), id, Request.Resolve.ABORTED, 0);
+  }
+
   private void abortWithSuccessors(Request.Resolve request, Call call) {
     List<CommitId> successors = chains.listSuccessors(request.id());
     Call ignored = new Call(_ -> {}, node.getMonotonicNanos());
-    if (!successors.stream()
-            .allMatch(
-                id ->
-                    appendOutcome(
-                        new Request.Resolve(request.group(), id, Request.Resolve.ABORTED, 0),
-                        ignored))
+    if (!successors.stream().allMatch(id -> appendOutcome(createAbort(id), ignored))
         || !appendOutcome(request, call)) {
       call.sendReply(group.createNotLeader());
     }

@@ -29,6 +29,8 @@ public sealed interface Command {
    * @param readRanges the ranges that stay share-locked until the outcome is appended
    * @param presentKeys the keys that may not be deleted until then
    * @param stagedSpans the spans of the transaction's {@link StagedWrites}, which commit with it
+   * @param maxVoteTimestamp in a chain, it is aborted if its vote would have to exceed this;
+   *     otherwise 0
    */
   record Prepare(
       CommitId id,
@@ -39,7 +41,8 @@ public sealed interface Command {
       @EncodedWith(PackedWrites.ListCodec.class) List<Write> writes,
       List<KeyRange> readRanges,
       List<Bytes> presentKeys,
-      List<StagedSpan> stagedSpans)
+      List<StagedSpan> stagedSpans,
+      @AddedField long maxVoteTimestamp)
       implements Command {
     /** Returns every range that it reads or writes. */
     public List<KeyRange> listRanges() {
