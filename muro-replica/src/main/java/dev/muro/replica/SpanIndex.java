@@ -38,26 +38,22 @@ final class SpanIndex {
       int endIndex = findFloorIndex(added.span().start()) + 1;
       copySpans(copiedCount, endIndex, newOwnerIndexes, result);
       copiedCount = endIndex;
-      result.appendSpan(added.span(), added.span().start(), added.ownerIndex());
+      result.appendEntry(added);
     }
     copySpans(copiedCount, size, newOwnerIndexes, result);
     return result;
   }
 
   private void copySpans(int startIndex, int endIndex, int[] newOwnerIndexes, SpanIndex target) {
-    for (int index = startIndex; index < endIndex; index++) {
-      int ownerIndex = newOwnerIndexes[ownerIndexes[index]];
-      if (ownerIndex >= 0) {
-        target.appendSpan(spans[index], starts[index], ownerIndex);
-      }
-    }
-  }
+    int index = startIndex;
+while (index < endIndex) {
+int runStart = index;
+int targetStart = target.size;
+while (index < endIndex && newOwnerIndexes[ownerIndexes[index]] >= 0) { target.ownerIndexes[target.size++] = newOwnerIndexes[ownerIndexes[index++]]; }
+System.arraycopy(spans, runStart, target.spans, targetStart, index - runStart);
+System.arraycopy(starts, runStart, target.starts, targetStart, index - runStart); index++; } }
 
-  private void appendSpan(Span span, Bytes start, int ownerIndex) {
-    spans[size] = span;
-    starts[size] = start;
-    ownerIndexes[size++] = ownerIndex;
-  }
+private void appendEntry(Entry entry) { spans[size] = entry.span(); starts[size] = entry.span().start(); ownerIndexes[size++] = entry.ownerIndex(); }
 
   int getSpanCount() {
     return size;
