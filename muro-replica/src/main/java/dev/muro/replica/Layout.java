@@ -1,6 +1,5 @@
 package dev.muro.replica;
 
-import java.util.TreeSet;
 import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
 import dev.muro.common.Invariants;
@@ -14,9 +13,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -80,36 +78,60 @@ public final class Layout {
   /** Returns the next version, in which {@code addedRoutes} own the keys of {@code removedIds}. */
   public Layout replaceGroups(Set<GroupId> removedIds, Collection<GroupRoute> addedRoutes) {
     // Only whole arrays are copied: reading thousands of routes would miss the cache for each.
-List<GroupRoute> newRoutes = new ArrayList<>(routes);
-int[] newIndexes = new int[routes.size()];
-for (GroupId removedId : new TreeSet<>(removedIds).reversed()) {
-int index = findRouteIndex(removedId);
-if (index >= 0) { newRoutes.remove(index); newIndexes[index] = -1; } }
-List<GroupRoute> sortedRoutes = addedRoutes.stream().sorted(Comparator.comparing(GroupRoute::getGroupId)).toList();
-long[] newIds = mergeGroupIds(sortedRoutes, newIndexes);
-Map<GroupId, GroupId> newSuccessorIds = new HashMap<>(successorIds);
-List<SpanIndex.Entry> addedSpans = new ArrayList<>();
-for (GroupRoute route : sortedRoutes) {
-int index = Arrays.binarySearch(newIds, route.getGroupId().value());
-newRoutes.add(index, route);
-route.descriptor().spans().forEach(span -> addedSpans.add(new SpanIndex.Entry(span, index)));
-route.descriptor().mergedGroups().forEach(merged -> newSuccessorIds.put(merged, route.getGroupId())); }
-addedSpans.sort(Comparator.comparing(entry -> entry.span().start()));
-return new Layout(version + 1, newRoutes, newIds, newSuccessorIds, spans.replaceSpans(newIndexes, addedSpans)); }
+    List<GroupRoute> newRoutes = new ArrayList<>(routes);
+    int[] newIndexes = new int[routes.size()];
+    for (GroupId removedId : new TreeSet<>(removedIds).reversed()) {
+      int index = findRouteIndex(removedId);
+      if (index >= 0) {
+        newRoutes.remove(index);
+        newIndexes[index] = -1;
+      }
+    }
+    List<GroupRoute> sortedRoutes =
+        addedRoutes.stream().sorted(Comparator.comparing(GroupRoute::getGroupId)).toList();
+    long[] newIds = mergeGroupIds(sortedRoutes, newIndexes);
+    Map<GroupId, GroupId> newSuccessorIds = new HashMap<>(successorIds);
+    List<SpanIndex.Entry> addedSpans = new ArrayList<>();
+    for (GroupRoute route : sortedRoutes) {
+      int index = Arrays.binarySearch(newIds, route.getGroupId().value());
+      newRoutes.add(index, route);
+      route.descriptor().spans().forEach(span -> addedSpans.add(new SpanIndex.Entry(span, index)));
+      route
+          .descriptor()
+          .mergedGroups()
+          .forEach(merged -> newSuccessorIds.put(merged, route.getGroupId()));
+    }
+    addedSpans.sort(Comparator.comparing(entry -> entry.span().start()));
+    return new Layout(
+        version + 1,
+        newRoutes,
+        newIds,
+        newSuccessorIds,
+        spans.replaceSpans(newIndexes, addedSpans));
+  }
 
-/**
- * Returns the identifiers of {@code sortedRoutes} and of the present routes whose element of {@code
- * newIndexes} is not negative. Sets those elements to the indexes in the result.
- */
-private long[] mergeGroupIds(List<GroupRoute> sortedRoutes, int[] newIndexes) {
-long[] addedIds = sortedRoutes.stream().mapToLong(route -> route.getGroupId().value()).toArray();
-long[] mergedIds = new long[groupIds.length + addedIds.length];
-int addedCount = 0;
-int count = 0;
-for (int index = 0; index <= groupIds.length; index++) {
-while (addedCount < addedIds.length && (index == groupIds.length || addedIds[addedCount] < groupIds[index])) { mergedIds[count++] = addedIds[addedCount++]; }
-if (index < groupIds.length && newIndexes[index] >= 0) { newIndexes[index] = count; mergedIds[count++] = groupIds[index]; } }
-return Arrays.copyOf(mergedIds, count); }
+  /**
+   * Returns the identifiers of {@code sortedRoutes} and of the present routes whose element of
+   * {@code newIndexes} is not negative. Sets those elements to the indexes in the result.
+   */
+  private long[] mergeGroupIds(List<GroupRoute> sortedRoutes, int[] newIndexes) {
+    long[] addedIds =
+        sortedRoutes.stream().mapToLong(route -> route.getGroupId().value()).toArray();
+    long[] mergedIds = new long[groupIds.length + addedIds.length];
+    int addedCount = 0;
+    int count = 0;
+    for (int index = 0; index <= groupIds.length; index++) {
+      while (addedCount < addedIds.length
+          && (index == groupIds.length || addedIds[addedCount] < groupIds[index])) {
+        mergedIds[count++] = addedIds[addedCount++];
+      }
+      if (index < groupIds.length && newIndexes[index] >= 0) {
+        newIndexes[index] = count;
+        mergedIds[count++] = groupIds[index];
+      }
+    }
+    return Arrays.copyOf(mergedIds, count);
+  }
 
   /** Returns a number that rises with every change on this node, including a leader change. */
   public long getVersion() {

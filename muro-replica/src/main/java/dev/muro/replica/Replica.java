@@ -48,6 +48,9 @@ public interface Replica {
    */
   boolean areLoadsPaused();
 
+  /** Returns whether all large commits must wait, for any split or many moves at this node. */
+  boolean areAllLoadsPaused();
+
   long getTerm();
 
   @Nullable NodeId getLeaderHint();

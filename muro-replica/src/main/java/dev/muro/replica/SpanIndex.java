@@ -46,14 +46,23 @@ final class SpanIndex {
 
   private void copySpans(int startIndex, int endIndex, int[] newOwnerIndexes, SpanIndex target) {
     int index = startIndex;
-while (index < endIndex) {
-int runStart = index;
-int targetStart = target.size;
-while (index < endIndex && newOwnerIndexes[ownerIndexes[index]] >= 0) { target.ownerIndexes[target.size++] = newOwnerIndexes[ownerIndexes[index++]]; }
-System.arraycopy(spans, runStart, target.spans, targetStart, index - runStart);
-System.arraycopy(starts, runStart, target.starts, targetStart, index - runStart); index++; } }
+    while (index < endIndex) {
+      int runStart = index;
+      int targetStart = target.size;
+      while (index < endIndex && newOwnerIndexes[ownerIndexes[index]] >= 0) {
+        target.ownerIndexes[target.size++] = newOwnerIndexes[ownerIndexes[index++]];
+      }
+      System.arraycopy(spans, runStart, target.spans, targetStart, index - runStart);
+      System.arraycopy(starts, runStart, target.starts, targetStart, index - runStart);
+      index++;
+    }
+  }
 
-private void appendEntry(Entry entry) { spans[size] = entry.span(); starts[size] = entry.span().start(); ownerIndexes[size++] = entry.ownerIndex(); }
+  private void appendEntry(Entry entry) {
+    spans[size] = entry.span();
+    starts[size] = entry.span().start();
+    ownerIndexes[size++] = entry.ownerIndex();
+  }
 
   int getSpanCount() {
     return size;

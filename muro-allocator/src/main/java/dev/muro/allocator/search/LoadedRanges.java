@@ -27,6 +27,7 @@ final class LoadedRanges {
   /** Every transaction of the load has a participant in each part. */
   private static final int MAX_SCATTERED_PART_COUNT = 6;
 
+  private static final int MIN_SCATTERED_SITE_COUNT = 4;
   private static final int MIN_SCATTERED_RUNS_PER_SITE = 4;
 
   /**
@@ -37,6 +38,9 @@ final class LoadedRanges {
   private record Write(SiteId origin, Bytes key, Bytes firstValue) {}
 
   private final Map<Family, List<List<Write>>> runsByFamily = new LinkedHashMap<>();
+
+  /** The sites that load any table. Those that are still at an earlier one will follow. */
+  private final long loaderCount;
 
   /**
    * Returns the ranges of the families that several sites write in {@code bulkBatches}. A single
@@ -59,8 +63,9 @@ final class LoadedRanges {
           long siteCount = runs.stream().map(run -> run.getFirst().origin()).distinct().count();
           Map<Bytes, Double> weights = new LinkedHashMap<>();
           runs.forEach(run -> weights.put(run.getFirst().firstValue(), 1.0));
-          long partCount = Math.min(MAX_SCATTERED_PART_COUNT, siteCount / 2);
-          if (partCount > 1 && weights.size() >= MIN_SCATTERED_RUNS_PER_SITE * siteCount) {
+          long partCount = Math.min(MAX_SCATTERED_PART_COUNT, loaderCount / 2);
+          if (siteCount >= MIN_SCATTERED_SITE_COUNT
+              && weights.size() >= MIN_SCATTERED_RUNS_PER_SITE * siteCount) {
             cuts.put(family, KeyCuts.findAtDepth(weights, 1, (double) partCount));
           }
         });
@@ -68,6 +73,7 @@ final class LoadedRanges {
   }
 
   LoadedRanges(List<Workload.Batch> bulkBatches, Families families) {
+    loaderCount = bulkBatches.stream().map(Workload.Batch::origin).distinct().count();
     List<Write> writes = new ArrayList<>();
     for (Workload.Batch batch : bulkBatches) {
       batch.samples().stream()

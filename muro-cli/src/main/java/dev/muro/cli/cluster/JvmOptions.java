@@ -97,7 +97,7 @@ public final class JvmOptions {
             : Math.min(CORES_PER_NODE, machineCores);
     boolean isSmall =
         Files.exists(directory.getSmallNodesFile())
-            || (!isPinned && nodeCount * CORES_PER_NODE > machineCores);
+            || (!isPinned && nodeCount > 1 && nodeCount * CORES_PER_NODE > machineCores);
     long memoryMib =
         isSmall
             ? SMALL_NODE_MIB

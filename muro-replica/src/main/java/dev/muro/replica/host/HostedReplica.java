@@ -485,6 +485,11 @@ final class HostedReplica implements Replica, StateMachine {
   }
 
   @Override
+  public boolean areAllLoadsPaused() {
+    return context.loadPause().isNodePaused();
+  }
+
+  @Override
   public long getTerm() {
     return getRaftGroup().getTerm();
   }

@@ -77,6 +77,9 @@ final class OperationRunner {
     executions.put(request.groupId(), started);
     CompletableFuture<Outcome> outcome = started.awaitOutcome();
     context.loadPause().extendPause(request.groupId(), BULK_PAUSE_NANOS);
+    if (request instanceof AdminProtocol.Split) {
+      context.loadPause().pauseNode(request.groupId());
+    }
     started.step();
     return outcome;
   }

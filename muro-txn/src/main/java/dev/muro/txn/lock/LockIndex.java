@@ -4,6 +4,7 @@ import dev.muro.common.Bytes;
 import dev.muro.common.Invariants;
 import dev.muro.txn.protocol.PackedWrites;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -160,8 +161,12 @@ final class LockIndex {
             conflicts.add(holder);
           }
         });
+    List<Lock> sortedLocks =
+        packedLocksByHolder.size() <= 1
+            ? locks
+            : locks.stream().sorted(Comparator.comparing(lock -> lock.range().start())).toList();
     for (Map.Entry<LockHolder, PackedWrites> held : packedLocksByHolder.entrySet()) {
-      if (!held.getKey().equals(requester) && hasConflict(held.getValue(), locks)) {
+      if (!held.getKey().equals(requester) && hasConflict(held.getValue(), sortedLocks)) {
         conflicts.add(held.getKey());
       }
     }

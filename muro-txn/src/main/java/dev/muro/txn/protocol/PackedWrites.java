@@ -25,7 +25,6 @@ public final class PackedWrites extends AbstractList<Write> implements RandomAcc
   private static final int INSERT_FLAG = 1;
   private static final int DELETION_FLAG = 2;
   private static final int KEY_SPACE_LENGTH = 4;
-  private static final int LINEAR_SEARCH_LENGTH = 6;
 
   private final byte[] data;
 
@@ -132,8 +131,24 @@ public final class PackedWrites extends AbstractList<Write> implements RandomAcc
     if (size == 0 || compareKey(0, key) >= 0) {
       return 0;
     }
-    int low = compareKey(size - 1, key) < 0 ? size : 1;
-    int high = size;
+    return compareKey(size - 1, key) < 0 ? size : searchCeilingIndex(key, 1, size);
+  }
+
+  /** As above, for a result that is at least {@code startIndex} and probably near it. */
+  public int findCeilingIndex(Bytes key, int startIndex) {
+    int low = startIndex;
+    int high = startIndex;
+    while (high < size && compareKey(high, key) < 0) {
+      low = high + 1;
+      high = Math.min(size, low + high - startIndex);
+    }
+    return searchCeilingIndex(key, low, high);
+  }
+
+  /** Returns a result from {@code startIndex} to {@code endIndex}, inclusive. */
+  private int searchCeilingIndex(Bytes key, int startIndex, int endIndex) {
+    int low = startIndex;
+    int high = endIndex;
     while (low < high) {
       int middle = (low + high) >>> 1;
       if (compareKey(middle, key) < 0) {
@@ -143,17 +158,6 @@ public final class PackedWrites extends AbstractList<Write> implements RandomAcc
       }
     }
     return low;
-  }
-
-  /** As above, for a result that is at least {@code startIndex} and probably near it. */
-  public int findCeilingIndex(Bytes key, int startIndex) {
-    int endIndex = Math.min(size, startIndex + LINEAR_SEARCH_LENGTH);
-    for (int index = startIndex; index < endIndex; index++) {
-      if (compareKey(index, key) >= 0) {
-        return index;
-      }
-    }
-    return endIndex == size ? size : findCeilingIndex(key);
   }
 
   /** Compares the key at {@code index} with {@code key}, without copying it. */

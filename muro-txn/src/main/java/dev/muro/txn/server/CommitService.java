@@ -89,6 +89,7 @@ final class CommitService {
             || node.getClock().getTimestamp() - request.id().startTimestamp()
                 < MAX_BLOCKING_PAUSE_NANOS;
     if ((mayPause && group.replica().areLoadsPaused())
+        || group.replica().areAllLoadsPaused()
         || !node.getLoadThrottle().mayStart(node.getMonotonicNanos())) {
       log.scheduleCapacityPoll();
       return false;
