@@ -73,7 +73,7 @@ predecessor did. `FOR UPDATE` then reached 285/s, and `returning` 830 to 890/s. 
 committed, because its leader was lost. Their transactions failed, yet a client can act on a row before it commits. That is a dirty read, so it
 was removed, and those figures below no longer hold.
 
-Not built: passing the lock on at a prepare, for payees in other regions. It needs replicated dependencies between prepares, cascading
+Built [later](chained-prepares.md): passing the lock on at a prepare, for payees in other regions. It needs replicated dependencies between prepares, cascading
 aborts, and votes whose timestamp rises after they are logged. A client that updates the hot account first would still hold it during its
 trip to the payee, which limits it to about 20 a second.
 
@@ -99,7 +99,7 @@ Single runs on a loaded machine:
 | 100 pgbench clients that read and then update one row, for 8 s | 157/s with 99 retries; every client committed at least 12 times. With `FOR UPDATE`: 285/s. Measured before plain queries [waited for replication](plain-begin.md). |
 | 20, 100 and 1,000 updates in one batch of an open transaction, 47 ms from their leader | 65, 52 and 297 to 377 ms, and 100 ms for the commit |
 
-## Why `hot-keys` still falls behind
+## Why `hot-keys` fell behind
 
 The node loop of the hottest account's leader is 97% busy. About a quarter of its samples are reads of hot rows, each of which waits for
 and applies all pending prepares. Those accounts also reach their limit, and 4% of all transfers are refused. Credits are always pending,
@@ -114,3 +114,26 @@ so hardly any debit is certain to fail, and the debits queue until they take the
 
 Next to try: a debit that prepares on the condition that specific prepared credits commit. That needs the dependencies between prepares
 that exact values need too.
+
+## The convoy at the limit
+
+The write lock after 3 s was itself the collapse. Each old debit drained the row, was admitted and prepared, and the next drained it again: eight debits a second.
+`DeltaTest.busyAccountsAtTheirLimitFormNoConvoy` sends 500 transfers a second, mostly among three accounts whose balances are below their amounts in flight.
+Virtual ms, p50 / p99, for three seeds:
+
+| Variant | 1 | 2 | 3 |
+|---|---|---|---|
+| The earlier rules | 234 / 3,230 | 319 / 23,539 | 180 / 3,080 |
+| A replay reports the commit's decline without waiting again | 234 / 3,221 | 298 / 21,027 | 180 / 3,082 |
+| Also: an undecided commit drops its prepares after 20 ms and reserves only the debit | 242 / 2,924 | 445 / 12,798 | 224 / 3,326 |
+| That, and the lock only if the row's queue stands still for 3 s | 242 / 2,959 | 328 / 3,874 | 219 / 3,197 |
+| ... and debits may not overtake each other | 883 / 2,822 | 1,047 / 3,345 | 437 / 3,545 |
+| ... or the queue closes to new transactions after 1 s | 859 / 2,574 | 407 / 1,989 | 318 / 2,500 |
+| ... or after 2 s (chosen, since nothing else prevents starvation) | 633 / 3,687 | 403 / 2,454 | 263 / 2,395 |
+
+Wrong guesses: that first-in, first-out would help, and that a queue could close by arrival at the row. Two such queues deadlock, and p99 reached 54 s.
+They close by the transaction's age. Declining against the available balance would end the waits, but reports a balance that no snapshot has.
+
+Reads then took two thirds of the hottest leader's node loop. Equal ones now share an execution per 8 ms, only on rows with four prepares, where they wait
+for a round anyway. The scenario's pools had allowed 25 ms per read, less than that round, and now allow 300 ms, and 1 s per update. On 3 x 1 nodes with eight cores, single runs
+at 10,200/s missed 16% before (2,500 connections), 0.37% with the new queue (3,119), and none with shared reads too (4,079). Reads still had a p99 of 4.4 s there.
