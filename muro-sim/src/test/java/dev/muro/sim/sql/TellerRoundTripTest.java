@@ -165,6 +165,50 @@ class TellerRoundTripTest {
   }
 
   @Test
+  void foreignKeyChecksEarnALeaseThatServesAllReadsButForShare() {
+    createBank();
+    List.of(
+            "CREATE TABLE rates (id int PRIMARY KEY, quote int)",
+            "INSERT INTO rates VALUES (1, 5)",
+            "CREATE TABLE fees (account_id int NOT NULL REFERENCES accounts, id int, rate_id int REFERENCES rates, PRIMARY KEY (account_id, id))",
+            "CALL muro.place_rows('rates', '0', '9', 'r03', 'r02,r03,r04')",
+            "CALL muro.resume_allocator()")
+        .forEach(sql -> cluster.runStatement(0, sql));
+    String insert = "INSERT INTO fees VALUES (0, %d, 1)";
+    for (int round = 0; round < 400; round++) {
+      measureExcess(0, false, List.of(insert.formatted(++lastTransferId)));
+      // These reads keep the table's leader away.
+      IntStream.range(0, 2)
+          .forEach(
+              _ ->
+                  cluster.submitTask(
+                      3,
+                      node ->
+                          SqlSession.runTransaction(
+                              node, true, "SELECT quote FROM rates WHERE id = 1")));
+      cluster.getSimulation().runFor(Duration.ofMillis(100));
+    }
+
+    String query = "SELECT quote FROM rates WHERE id = 1";
+    for (boolean isInteractive : List.of(false, true)) {
+      assertThat(
+              cluster.await(
+                  measureExcess(
+                      REPLICATION_MILLIS,
+                      isInteractive,
+                      List.of(insert.formatted(++lastTransferId), query))))
+          .isLessThan(LOCAL_MILLIS);
+    }
+    assertThat(
+            cluster.await(
+                measureExcess(
+                    REPLICATION_MILLIS,
+                    true,
+                    List.of(insert.formatted(++lastTransferId), query + " FOR SHARE"))))
+        .isGreaterThan(REMOTE_MILLIS);
+  }
+
+  @Test
   void payrollBatchTakesOneRound() {
     createBank();
     createRemotePayees(300);

@@ -181,6 +181,7 @@ final class LockingSession {
 
   CompletableFuture<Long> commit(
       List<Write> writes, List<Condition> conditions, @Nullable SpilledWrites spill) {
+    getRecorder().recordReferences(writes, conditions);
     getRecorder().reportIfLarge(writes);
     return afterLastRead(
             () -> startCommit(new CommitPart(writes, conditions, readSet.listReads()), spill))

@@ -7,6 +7,8 @@ import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
 import dev.muro.txn.api.WorkloadObserver;
 import dev.muro.txn.api.WorkloadSample;
+import dev.muro.txn.protocol.Condition;
+import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.Write;
 import dev.muro.txn.state.SortedWrites;
 import java.util.ArrayList;
@@ -52,6 +54,20 @@ final class SampleRecorder {
       }
     }
     rounds.add(new WorkloadSample.ReadRound(keys, spans, byteCount));
+  }
+
+  /** Records the presence checks of unwritten keys as reads, since a read lease can serve them. */
+  void recordReferences(List<Write> writes, List<Condition> conditions) {
+    if (isSampled() && writes.size() + conditions.size() <= MAX_KEYS) {
+      recordRound(
+          conditions.stream()
+              .filter(Condition::present)
+              .map(Condition::key)
+              .filter(key -> SortedWrites.selectRange(writes, KeyRange.ofKey(key)).isEmpty())
+              .<ReadRequest>map(ReadRequest.Get::new)
+              .toList(),
+          List.of());
+    }
   }
 
   /** Drops the rounds of a statement that is run again. */
