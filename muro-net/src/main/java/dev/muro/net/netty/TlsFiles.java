@@ -62,15 +62,14 @@ public record TlsFiles(Path caCertificate, Path certificate, Path privateKey) {
 
   /**
    * Returns a factory of the engines with which the SQL port presents this node's certificate. They
-   * are native, because a lost site's clients all connect before the JDK's handshake is compiled.
+   * are native where Netty has BoringSSL, because a lost site's clients all connect before the
+   * JDK's handshake is compiled.
    */
   public Supplier<SSLEngine> createSqlPortEngineFactory() throws IOException {
     SslContext context =
         buildContext(
             (key, chain) ->
-                SslContextBuilder.forServer(key, chain)
-                    .sslProvider(SslProvider.OPENSSL)
-                    .protocols("TLSv1.3", "TLSv1.2"));
+                SslContextBuilder.forServer(key, chain).protocols("TLSv1.3", "TLSv1.2"));
     return () -> context.newEngine(ByteBufAllocator.DEFAULT);
   }
 
