@@ -54,7 +54,8 @@ final class KeyMultiset {
       overflowCounts.merge(key, 1, Integer::sum);
       return;
     }
-    int index = findCeilingIndex(slots, order, slotCount, key);
+    long[] keyWords = encodeKey(key);
+    int index = findCeilingIndex(slots, order, slotCount, keyWords);
     long stamp = lock.writeLock();
     if (slotCount == order.length) {
       slots = Arrays.copyOf(slots, 2 * slots.length);
@@ -66,9 +67,7 @@ final class KeyMultiset {
     short slot = order[slotCount];
     System.arraycopy(order, index, order, index + 1, slotCount++ - index);
     order[index] = slot;
-    for (int wordIndex = 0; wordIndex < KEY_WORD_COUNT; wordIndex++) {
-      slots[slot * SLOT_WORD_COUNT + wordIndex] = encodeWord(key.unwrap(), wordIndex);
-    }
+    System.arraycopy(keyWords, 0, slots, slot * SLOT_WORD_COUNT, KEY_WORD_COUNT);
     slots[slot * SLOT_WORD_COUNT + KEY_WORD_COUNT] = timestamp;
     lock.unlockWrite(stamp);
   }
@@ -79,9 +78,12 @@ final class KeyMultiset {
    * overflow.
    */
   void removeKey(Bytes key, long timestamp) {
-    for (int index = findCeilingIndex(slots, order, slotCount, key); index < slotCount; index++) {
+    long[] keyWords = encodeKey(key);
+    for (int index = findCeilingIndex(slots, order, slotCount, keyWords);
+        index < slotCount;
+        index++) {
       int offset = getOffset(slots, order, index);
-      if (compareSlot(slots, offset, key) != 0) {
+      if (compareSlot(slots, offset, keyWords) != 0) {
         break;
       }
       if (slots[offset + KEY_WORD_COUNT] == timestamp) {
@@ -117,13 +119,12 @@ final class KeyMultiset {
     short[] indexes = order;
     // Before validation, the count may belong to a newer and longer array.
     int count = Math.min(slotCount, indexes.length);
-    Bytes end = range.end();
-    for (int index = findCeilingIndex(words, indexes, count, range.start());
-        index < count;
-        index++) {
+    long[] start = encodeKey(range.start());
+    long[] end = range.end() == null ? null : encodeKey(range.end());
+    for (int index = findCeilingIndex(words, indexes, count, start); index < count; index++) {
       int offset = getOffset(words, indexes, index);
       if (end == null
-          ? compareSlot(words, offset, range.start()) != 0
+          ? compareSlot(words, offset, start) != 0
           : compareSlot(words, offset, end) >= 0) {
         return false;
       }
@@ -144,18 +145,12 @@ final class KeyMultiset {
     return key != null && range.containsKey(key);
   }
 
-  private static int findCeilingIndex(long[] words, short[] indexes, int count, Bytes key) {
-    long firstWord = encodeWord(key.unwrap(), 0);
-    long secondWord = encodeWord(key.unwrap(), 1);
+  private static int findCeilingIndex(long[] words, short[] indexes, int count, long[] key) {
     int low = 0;
     int high = count;
     while (low < high) {
       int middle = (low + high) >>> 1;
-      int offset = getOffset(words, indexes, middle);
-      int comparison = Long.compareUnsigned(words[offset], firstWord);
-      comparison =
-          comparison != 0 ? comparison : Long.compareUnsigned(words[offset + 1], secondWord);
-      if ((comparison != 0 ? comparison : compareSlot(words, offset, key)) < 0) {
+      if (compareSlot(words, getOffset(words, indexes, middle), key) < 0) {
         low = middle + 1;
       } else {
         high = middle;
@@ -164,10 +159,10 @@ final class KeyMultiset {
     return low;
   }
 
-  private static int compareSlot(long[] words, int offset, Bytes key) {
+  private static int compareSlot(long[] words, int offset, long[] key) {
     for (int wordIndex = 0; wordIndex < KEY_WORD_COUNT; wordIndex++) {
       long slotWord = words[offset + wordIndex];
-      long keyWord = encodeWord(key.unwrap(), wordIndex);
+      long keyWord = key[wordIndex];
       if (slotWord != keyWord) {
         return Long.compareUnsigned(slotWord, keyWord);
       }
@@ -176,18 +171,18 @@ final class KeyMultiset {
   }
 
   /** A key that is too long for a slot is truncated, and gets a length above that of any slot. */
-  private static long encodeWord(byte[] key, int wordIndex) {
-    int offset = wordIndex * Long.BYTES;
-    long word = 0;
-    if (offset + Long.BYTES <= key.length) {
-      word = (long) WORD.get(key, offset);
-    } else {
-      for (int index = offset; index < key.length; index++) {
-        word |= (key[index] & 0xFFL) << ((offset + Long.BYTES - 1 - index) * Byte.SIZE);
-      }
+  private static long[] encodeKey(Bytes key) {
+    byte[] bytes =
+        key.length() < Long.BYTES ? Arrays.copyOf(key.unwrap(), Long.BYTES) : key.unwrap();
+    int length = Math.min(bytes.length, KEY_BYTES);
+    long[] words = new long[KEY_WORD_COUNT];
+    for (int offset = 0; offset < length; offset += Long.BYTES) {
+      // The last word overlaps the previous one, and the shift drops the overlap.
+      int start = Math.min(offset, length - Long.BYTES);
+      words[offset / Long.BYTES] = (long) WORD.get(bytes, start) << ((offset - start) * Byte.SIZE);
     }
-    return wordIndex == KEY_WORD_COUNT - 1
-        ? (word & ~0xFFL) | Math.min(key.length, KEY_BYTES)
-        : word;
+    words[KEY_WORD_COUNT - 1] =
+        (words[KEY_WORD_COUNT - 1] & ~0xFFL) | Math.min(key.length(), KEY_BYTES);
+    return words;
   }
 }
