@@ -10,7 +10,9 @@ public enum OperationClass {
   CROSS_TRANSFER_INTERACTIVE(Pool.UPDATES, 10),
   ADDRESS_CHANGE(Pool.UPDATES, 8),
   HOME_SALARY(Pool.SALARIES, 8),
+  HOME_SALARY_INTERACTIVE(Pool.SALARIES, 8),
   CROSS_SALARY(Pool.SALARIES, 8),
+  CROSS_SALARY_INTERACTIVE(Pool.SALARIES, 10),
   PAYROLL(Pool.SALARIES, 25),
   PAYROLL_INTERACTIVE(Pool.SALARIES, 25),
   REFERENCE_READ(Pool.REFERENCE_READS, 2),
@@ -43,6 +45,18 @@ public enum OperationClass {
   OperationClass(Pool pool, int targetExcessMillis) {
     this.pool = pool;
     this.targetExcessMillis = targetExcessMillis;
+  }
+
+  /** Returns the class of the same transfers when they send one statement per round trip. */
+  OperationClass toInteractive() {
+    return switch (this) {
+      case HOME_TRANSFER -> HOME_TRANSFER_INTERACTIVE;
+      case CROSS_TRANSFER -> CROSS_TRANSFER_INTERACTIVE;
+      case HOME_SALARY -> HOME_SALARY_INTERACTIVE;
+      case CROSS_SALARY -> CROSS_SALARY_INTERACTIVE;
+      case PAYROLL -> PAYROLL_INTERACTIVE;
+      default -> throw new IllegalArgumentException(this + " has no interactive form");
+    };
   }
 
   public boolean isSalary() {

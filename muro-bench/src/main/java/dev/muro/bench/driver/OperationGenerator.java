@@ -172,10 +172,7 @@ final class OperationGenerator {
             regions.get(region).firstAccount(),
             drawRetailAccount(payroll.paysHomeRegion() ? region : random.nextInt(regions.size())),
             drawAmountCents(payroll.overdraftShare()));
-    return createTransfer(
-        new Origin(region, region),
-        transfer,
-        transfer.interactive() ? OperationClass.PAYROLL_INTERACTIVE : OperationClass.PAYROLL);
+    return createTransfer(new Origin(region, region), transfer, OperationClass.PAYROLL);
   }
 
   private long drawAmountCents(double overdraftShare) {
@@ -259,16 +256,10 @@ final class OperationGenerator {
 
   private Draw createRetailTransfer(Origin origin, int payer, int payee) {
     Operation.Transfer transfer = drawTransfer(payer, payee, drawAmountCents(OVERDRAFT_SHARE));
-    boolean interactive = transfer.interactive();
-    OperationClass operationClass;
-    if (isHome(origin, payee)) {
-      operationClass =
-          interactive ? OperationClass.HOME_TRANSFER_INTERACTIVE : OperationClass.HOME_TRANSFER;
-    } else {
-      operationClass =
-          interactive ? OperationClass.CROSS_TRANSFER_INTERACTIVE : OperationClass.CROSS_TRANSFER;
-    }
-    return createTransfer(origin, transfer, operationClass);
+    return createTransfer(
+        origin,
+        transfer,
+        isHome(origin, payee) ? OperationClass.HOME_TRANSFER : OperationClass.CROSS_TRANSFER);
   }
 
   private Draw drawSalary(Origin origin) {
@@ -305,7 +296,10 @@ final class OperationGenerator {
     baselineNanos +=
         transfer.form().countTripsPerAccount(transfer.interactive())
             * (payerRttNanos + getRttNanos(origin, payeeRegion));
-    return origin.createDraw(transfer, operationClass, baselineNanos);
+    return origin.createDraw(
+        transfer,
+        transfer.interactive() ? operationClass.toInteractive() : operationClass,
+        baselineNanos);
   }
 
   /** The client cannot know which site owns a global key, so it assumes the mean. */

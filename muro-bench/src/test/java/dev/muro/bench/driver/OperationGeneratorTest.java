@@ -60,8 +60,10 @@ class OperationGeneratorTest {
     assertCount(OperationClass.HOME_TRANSFER_INTERACTIVE, 4_800);
     assertCount(OperationClass.CROSS_TRANSFER, 4_800);
     assertCount(OperationClass.CROSS_TRANSFER_INTERACTIVE, 1_200);
-    assertCount(OperationClass.HOME_SALARY, 7_200);
-    assertCount(OperationClass.CROSS_SALARY, 800);
+    assertCount(OperationClass.HOME_SALARY, 5_760);
+    assertCount(OperationClass.HOME_SALARY_INTERACTIVE, 1_440);
+    assertCount(OperationClass.CROSS_SALARY, 640);
+    assertCount(OperationClass.CROSS_SALARY_INTERACTIVE, 160);
     assertCount(OperationClass.ADDRESS_CHANGE, 2_000);
   }
 

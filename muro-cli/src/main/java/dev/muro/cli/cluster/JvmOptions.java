@@ -41,8 +41,10 @@ public final class JvmOptions {
   private static final List<String> CONCURRENT_COLLECTOR =
       List.of(
           "-XX:+UseZGC",
- // Each cycle slows the loops for milliseconds. See journal/session-thread-cost.md.
- "-XX:-ZProactive", "-Xlog:pagesize=off", "-D" + MemoryPages.PREALLOCATION_PROPERTY + "=true");
+          // Each cycle slows the loops for milliseconds. See journal/session-thread-cost.md.
+          "-XX:-ZProactive",
+          "-Xlog:pagesize=off",
+          "-D" + MemoryPages.PREALLOCATION_PROPERTY + "=true");
 
   /** Under a backlog G1 would shrink the young generation and collect many times a second. */
   private static final List<String> SMALL_HEAP_COLLECTOR = List.of("-XX:+UseG1GC", "-Xmn220m");
