@@ -40,6 +40,7 @@ import java.util.function.Function;
 /** Answers administrative requests for the groups that this node leads. */
 final class AdminServer {
   private final NodeContext context;
+  private final PolledReads polledReads;
   private final ReplicaSet replicas;
   private final OperationRunner operations;
   private final SnapshotSender snapshotSender;
@@ -51,6 +52,7 @@ final class AdminServer {
       OperationRunner operations,
       SnapshotSender snapshotSender) {
     this.context = context;
+    polledReads = new PolledReads(context.loop());
     this.replicas = replicas;
     this.operations = operations;
     this.snapshotSender = snapshotSender;
@@ -126,12 +128,16 @@ final class AdminServer {
         replica -> {
           if (getSpans(request).stream().allMatch(replica.getDescriptor()::containsSpan)) {
             // Sampling keys takes long enough to delay a flush or a snapshot.
-            return context
-                .environment()
-                .loop()
-                .offload(
-                    request instanceof SampleKeys ? WorkClass.BACKGROUND : WorkClass.REBALANCE,
-                    read);
+            return polledReads.pollRead(
+                request,
+                () ->
+                    context
+                        .loop()
+                        .offload(
+                            request instanceof SampleKeys
+                                ? WorkClass.BACKGROUND
+                                : WorkClass.REBALANCE,
+                            read));
           }
           return CompletableFuture.completedFuture(
               new Failed(Reason.GENERATION_MISMATCH, request.groupId() + " has been split"));
