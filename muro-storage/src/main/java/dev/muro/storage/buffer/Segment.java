@@ -79,15 +79,23 @@ final class Segment implements NetWrites {
   /** The order of {@link #visitWrites}, which follows the last append. */
   private int @Nullable [] netIndexes;
 
-  /** Starts with {@code first}. If that exceeds a limit, the segment is as large as it needs. */
-  Segment(WriteBatch first, long createdNanos) {
+  /** The room of a segment. Unused room is still allocated and zeroed. */
+  record Capacity(int entryCount, int byteCount) {
+    static final Capacity MAX = new Capacity(MAX_ENTRY_COUNT, MAX_BYTES);
+  }
+
+  /**
+   * Starts with {@code first}. If that exceeds {@code planned}, the segment is as large as it
+   * needs.
+   */
+  Segment(WriteBatch first, Capacity planned, long createdNanos) {
     this.deletedRanges = List.copyOf(first.getDeletedRanges());
     this.createdNanos = createdNanos;
-    int capacity = Math.max(MAX_ENTRY_COUNT, first.getPointWrites().size());
+    int capacity = Math.max(planned.entryCount(), first.getPointWrites().size());
     slotBits = Integer.SIZE - Integer.numberOfLeadingZeros(2 * capacity - 1);
     slotMask = (1 << slotBits) - 1;
     slots = new AtomicIntegerArray(1 << slotBits);
-    data = new byte[Math.toIntExact(Math.max(MAX_BYTES, first.getSizeBytes()))];
+    data = new byte[Math.toIntExact(Math.max(planned.byteCount(), first.getSizeBytes()))];
     keyOffsets = new int[capacity + 1];
     valueOffsets = new int[capacity];
     deletions = new boolean[capacity];
@@ -128,8 +136,18 @@ final class Segment implements NetWrites {
 
   boolean canAppend(WriteBatch batch) {
     return batch.getDeletedRanges().isEmpty()
-        && entryCount + batch.getPointWrites().size() <= MAX_ENTRY_COUNT
-        && getSizeBytes() + batch.getSizeBytes() <= MAX_BYTES;
+        && entryCount + batch.getPointWrites().size() <= valueOffsets.length
+        && getSizeBytes() + batch.getSizeBytes() <= data.length;
+  }
+
+  /** Returns room for somewhat more than this segment holds. */
+  Capacity planNextCapacity() {
+    return new Capacity(
+        addHeadroom(entryCount, MAX_ENTRY_COUNT), addHeadroom(getSizeBytes(), MAX_BYTES));
+  }
+
+  private static int addHeadroom(int used, int limit) {
+    return Math.min(limit, used + used / 8 + limit / 16);
   }
 
   /** Appends the point writes of {@code batch}, and then publishes them all at once. */

@@ -50,6 +50,9 @@ public final class WriteBehindBuffer implements StoreReader, AutoCloseable {
   /** The last segment, while it accepts batches. Guarded by the monitor. */
   private @Nullable Segment openSegment;
 
+  /** For the successor of a segment that was written before it was full. Guarded by the monitor. */
+  private Segment.Capacity nextCapacity = Segment.Capacity.MAX;
+
   private volatile @Nullable RuntimeException failure;
   private volatile boolean closed;
 
@@ -185,7 +188,9 @@ public final class WriteBehindBuffer implements StoreReader, AutoCloseable {
       openSegment.appendWrites(batch);
       return false;
     }
-    Segment segment = new Segment(batch, System.nanoTime());
+    Segment segment =
+        new Segment(
+            batch, openSegment == null ? nextCapacity : Segment.Capacity.MAX, System.nanoTime());
     List<Segment> extended = new ArrayList<>(segments);
     extended.add(segment);
     segments = List.copyOf(extended);
@@ -223,6 +228,7 @@ public final class WriteBehindBuffer implements StoreReader, AutoCloseable {
   private synchronized void sealSegment(Segment segment) {
     if (segment.equals(openSegment)) {
       openSegment = null;
+      nextCapacity = segment.planNextCapacity();
     }
   }
 
