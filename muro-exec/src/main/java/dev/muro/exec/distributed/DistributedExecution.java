@@ -34,6 +34,9 @@ public final class DistributedExecution implements Operator, AutoCloseable {
   /** After this many restarts for moved data, the tasks read it over the network. */
   private static final int MAX_MOVE_RESTARTS = 3;
 
+  /** The first restart may have been for a node that had only paused. */
+  private static final int MAX_SLOW_RESTARTS = 2;
+
   /**
    * Reserved until the first rows, by when a query accounts for its actual buffers. So a burst of
    * queries waits for memory, instead of starting together and failing together.
@@ -194,7 +197,7 @@ public final class DistributedExecution implements Operator, AutoCloseable {
     boolean isLocal = snapshot.isStale() || lostAttemptCount == MAX_LOST_NODES;
     boolean mayRestart = moveRestartCount < MAX_MOVE_RESTARTS;
     // If the slowness moves from node to node, further attempts would only add to it.
-    boolean mayAvoidNode = mayRestart && slowRestartCount == 0;
+    boolean mayAvoidNode = mayRestart && slowRestartCount < MAX_SLOW_RESTARTS;
     AtomicReference<Phase> attemptPhase = new AtomicReference<>(Phase.RESTARTABLE);
     phase = attemptPhase;
     attempt =

@@ -42,7 +42,10 @@ final class StallDetector {
     availableNanos.computeIfPresent(node, (_, total) -> total + nanos);
   }
 
-  /** Returns the nodes that are stalled {@code elapsedNanos} after the start. Call it regularly. */
+  /**
+   * Returns the nodes that are stalled {@code elapsedNanos} after the start, the slowest first.
+   * Call it regularly.
+   */
   List<NodeId> findStalledNodes(long elapsedNanos) {
     if (elapsedNanos >= START_NANOS) {
       samples.add(new Sample(elapsedNanos, new TreeMap<>(availableNanos)));
@@ -62,7 +65,10 @@ final class StallDetector {
             (node, nanos) ->
                 gains.put(node, (double) (availableNanos.getOrDefault(node, 0L) - nanos)));
     double limit = RateEstimator.findMedian(gains.values()) / STALL_RATIO;
-    gains.values().removeIf(gain -> gain >= limit);
-    return List.copyOf(gains.keySet());
+    return gains.entrySet().stream()
+        .filter(gain -> gain.getValue() < limit)
+        .sorted(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey)
+        .toList();
   }
 }
