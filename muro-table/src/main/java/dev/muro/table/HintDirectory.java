@@ -80,7 +80,8 @@ public final class HintDirectory implements KeyHints {
   /** A load that finds this multiple of the previous one's entries may have missed later rows. */
   private static final double UNSETTLED_GROWTH_FACTOR = 1.005;
 
-  private record LoadResult(long entryCount, long missBudget, boolean hasGrown) {}
+  /** {@code absentKeyCount} counts the later misses for which the load had no hint at all. */
+  private record LoadResult(long entryCount, AtomicLong absentKeyCount, boolean hasGrown) {}
 
   private record Growth(double preloadedRowCount, double lastRowCount, int stableCallCount) {}
 
@@ -192,11 +193,11 @@ public final class HintDirectory implements KeyHints {
     Growth growth = growths.getOrDefault(keySpaceId, new Growth(0, 0, 0));
     int stableCallCount =
         rowCount > STABLE_GROWTH_FACTOR * growth.lastRowCount() ? 0 : growth.stableCallCount() + 1;
-    LoadResult last = lastLoads.getOrDefault(keySpaceId, new LoadResult(0, 0, false));
+    LoadResult last =
+        lastLoads.getOrDefault(keySpaceId, new LoadResult(0, new AtomicLong(), false));
     double loadedCount = Math.max(growth.preloadedRowCount(), (double) last.entryCount());
     AtomicLong budget = getMissBudget(keySpaceId);
-    boolean isIncomplete =
-        last.hasGrown() && last.missBudget() - budget.get() >= FIRST_LOAD_MISS_COUNT;
+    boolean isIncomplete = last.hasGrown() && last.absentKeyCount().get() >= FIRST_LOAD_MISS_COUNT;
     boolean isDue =
         stableCallCount >= MIN_STABLE_CALL_COUNT
             && (isIncomplete || rowCount > RELOAD_GROWTH_FACTOR * loadedCount);
@@ -215,6 +216,15 @@ public final class HintDirectory implements KeyHints {
   public void recordSuffix(Bytes indexKey, Bytes suffix) {
     learnSuffix(indexKey, suffix);
     int keySpaceId = StorageKeys.getKeySpaceId(indexKey);
+    Bytes loaded = findLoadedSuffix(indexKey);
+    if (suffix.equals(loaded)) {
+      return;
+    }
+    LoadResult last = lastLoads.get(keySpaceId);
+    // A wrong hint is usually a hash collision, which the next load would repeat.
+    if (loaded == null && last != null) {
+      last.absentKeyCount().incrementAndGet();
+    }
     AtomicLong budget = getMissBudget(keySpaceId);
     if (budget.decrementAndGet() == 0) {
       executor.execute(() -> budget.set(loadIndex(keySpaceId)));
@@ -260,7 +270,7 @@ public final class HintDirectory implements KeyHints {
         (_, previous) ->
             new LoadResult(
                 entryCount,
-                missBudget,
+                new AtomicLong(),
                 previous == null || entryCount > UNSETTLED_GROWTH_FACTOR * previous.entryCount()));
     loadTimestamps.put(keySpaceId, load.maxTimestamp.get());
     LOG.info("loaded {} hints of key space {}", load.entryCount, keySpaceId);

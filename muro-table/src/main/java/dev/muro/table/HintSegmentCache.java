@@ -190,7 +190,11 @@ final class HintSegmentCache {
 
     ReadRequest scan =
         new ReadRequest.Scan(
-            new Span(startKey, endKey), false, SEGMENT_ENTRY_COUNT, MAX_SCAN_BYTES);
+            new Span(startKey, endKey),
+            false,
+            SEGMENT_ENTRY_COUNT,
+            MAX_SCAN_BYTES,
+            ReadRequest.Scan.BULK);
     long startWallNanos = clock.getWallNanos();
     try (KvSnapshot snapshot = client.beginAdaptiveSnapshot(KvClient.ANY_SCHEMA_VERSION)) {
       ReadResult result = Futures.await(snapshot.read(List.of(scan))).getFirst();

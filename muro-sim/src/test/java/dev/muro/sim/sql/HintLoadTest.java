@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.assertj.core.data.Offset;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Nodes load the hints of an index whose groups are led in several sites. */
@@ -16,8 +17,8 @@ class HintLoadTest {
 
   private final SqlCluster cluster = new SqlCluster(1);
 
-  @Test
-  void nodeDoesNotCopySegmentsThatPrecedeALoad() {
+  @BeforeEach
+  void createTables() {
     List.of(
             "CALL muro.pause_allocator()",
             "CREATE TABLE owners (id int PRIMARY KEY)",
@@ -25,6 +26,29 @@ class HintLoadTest {
             "INSERT INTO owners VALUES (0), (1), (2)",
             "CALL muro.place_rows('items_pkey', '2000', NULL, 'r03', 'r02,r03,r04')")
         .forEach(sql -> cluster.runStatement(0, sql));
+  }
+
+  @Test
+  void lookupsThatConfirmAHintCauseNoLoad() {
+    SqlNode node = cluster.listRunningNodes().getFirst();
+    insertItems(0);
+    missHints(node);
+    cluster.getSimulation().runFor(Duration.ofSeconds(10));
+    insertItems(1);
+    int keySpaceId = node.getCatalog().findIndex("items_pkey").orElseThrow().keySpaceId();
+
+    for (long id = 0; id < 200; id += 2) {
+      node.getHints()
+          .recordSuffix(
+              StorageKeys.createKey(keySpaceId, KeyCodec.encode(id)), KeyCodec.encode(id % 3, id));
+    }
+    cluster.getSimulation().runFor(Duration.ofSeconds(2));
+
+    assertThat(countCorrectHints(node)).isCloseTo(BATCH_ROW_COUNT, Offset.offset(5L));
+  }
+
+  @Test
+  void nodeDoesNotCopySegmentsThatPrecedeALoad() {
     List<SqlNode> nodes = cluster.listRunningNodes();
     insertItems(0);
     nodes.subList(0, nodes.size() - 1).forEach(this::missHints);

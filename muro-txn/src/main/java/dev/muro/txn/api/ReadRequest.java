@@ -20,6 +20,9 @@ public sealed interface ReadRequest {
       implements ReadRequest {
     public static final int NO_ROWS = 0;
 
+    /** Like {@link #NO_ROWS}, for a scan that is known to be too long for a node loop. */
+    public static final int BULK = -1;
+
     /** Creates a scan that names no further rows. */
     public Scan(Span span, boolean reverse, int maxRows, int maxBytes) {
       this(span, reverse, maxRows, maxBytes, NO_ROWS);

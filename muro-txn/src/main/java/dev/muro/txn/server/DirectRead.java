@@ -60,7 +60,9 @@ final class DirectRead {
   }
 
   boolean admitReads(boolean usesMirrors) {
-    if (readArray.length == 0 || readArray.length > SnapshotExecutor.MAX_INLINE_READ_COUNT) {
+    if (readArray.length == 0
+        || SnapshotExecutor.isBulkScan(readArray[0])
+        || readArray.length > SnapshotExecutor.MAX_INLINE_READ_COUNT) {
       return false;
     }
     long pickedTimestamp = 0;
@@ -148,7 +150,7 @@ final class DirectRead {
     List<ReadRequest> rowReads = new ArrayList<>(0);
     for (int index = 0; results != null && index < reads.size(); index++) {
       if (reads.get(index) instanceof ReadRequest.Scan scan
-          && scan.rowKeySpaceId() != ReadRequest.Scan.NO_ROWS) {
+          && scan.rowKeySpaceId() > ReadRequest.Scan.NO_ROWS) {
         for (KeyValue entry : results.get(index).rows()) {
           BytesWriter key = new BytesWriter(Integer.BYTES + entry.value().length());
           rowReads.add(

@@ -28,6 +28,10 @@ final class SnapshotExecutor {
     this.group = group;
   }
 
+  static boolean isBulkScan(ReadRequest read) {
+    return read instanceof ReadRequest.Scan scan && scan.rowKeySpaceId() == ReadRequest.Scan.BULK;
+  }
+
   /**
    * Answers {@code call} with the rows at {@code timestamp}, or runs {@code onUncertain} if {@code
    * mode} checks for newer versions and there is one.
@@ -64,8 +68,8 @@ final class SnapshotExecutor {
         };
     Store store = group.replica().getStore();
     List<ReadRequest> reads = request.reads();
-    boolean isLargeScan = false;
-    if (reads.size() <= MAX_INLINE_READ_COUNT) {
+    boolean isLargeScan = !reads.isEmpty() && isBulkScan(reads.getFirst());
+    if (!isLargeScan && reads.size() <= MAX_INLINE_READ_COUNT) {
       VersionReader reader =
           new VersionReader(store.getNonBlockingReader(), timestamp, MAX_INLINE_SCAN_BYTES);
       List<ReadResult> results = reader.tryReadAll(reads);
