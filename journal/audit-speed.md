@@ -32,7 +32,10 @@ at a guessed timestamp would save a trip, but would push the leaders' clocks ahe
 ## Each site's own copy
 
 A `Replica Scan` is the ordinary range scan over all suffixes, so it uses blocks where the node has a copy, and rows from the site's copy otherwise.
-A broadcast inside each site would give the other nodes blocks' speed too, but needs a stage per site. Only its plans and answers were tested.
+A broadcast inside each site would give the other nodes blocks' speed too, but needs a stage per site.
+
+With the 200,000 parties of `muro skew --rows 2000000` copied to all five sites, the unforced join sent 1.2 KB instead of 2.9 MB. It took 280 to 417 ms
+instead of about 180, on a machine whose load average rose from 24 to 60 meanwhile. Each copy also makes a trip to its leader first, so it may be slower on an idle one too.
 
 ## A slow node
 
