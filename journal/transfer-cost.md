@@ -4,7 +4,9 @@
 
 A home transfer took 830 µs over its three copies and a cross-region one 1,380 µs. The targets were 400 and 700 µs.
 
-## Result
+## Result of the first attempt
+
+The [second attempt](#second-attempt) has the current figures.
 
 **Both targets were missed.** An otherwise idle 32-core machine ran two clusters side by side, as described below. Three
 alternating runs of 40 s (split: 8 s). CPU time is that of all threads of four nodes but the compilers, per transfer.
@@ -33,7 +35,7 @@ What remains of a home transfer, in a run of 90 s on a slower machine that took 
 | The session | 98 | Six statements and one wake-up |
 
 The target needs fewer stored keys. Old versions take about half of the stores' time; they could live in memory or in
-files that expire whole. That changes the stored format and the snapshots, and was not tried.
+files that expire whole. That changes the stored format and the snapshots, and was left to the second attempt.
 
 ## Method
 
@@ -119,3 +121,77 @@ Neither change showed in the p99 of the mix above, which has no backlog.
 |---|---|
 | One `WriteBatch` for several entries | It saves two of eleven buffered keys, which never reach RocksDB. The whole append to the buffer is below 1% of a node. |
 | Followers that acknowledge straight to the coordinator | It adds packets, and it breaks the rule that reads rely on: no client knows of a prepare before its leader has applied it. Reads would have to wait for unapplied prepares too. |
+
+## Second attempt
+
+**Both targets were missed again, and a home transfer costs no less than before.** An idle 32-core machine ran three clusters
+side by side, in three alternating runs of 45 s. 55a262c1 also has all other changes of that period.
+
+| µs | b3ca7f2b | 55a262c1 | p99 in ms, b3ca7f2b | 55a262c1 |
+|---|---|---|---|---|
+| Home, baseline 20 ms | 631, 560, 611 | 662, 578, 615 | 25.5, 26.4, 26.1 | 26.8, 24.8, 24.5 |
+| Cross, 40 ms | 1,109, 1,035, 1,070 | 1,051, 1,015, 1,025 | 48.2, 47.4, 48.0 | 50.0, 46.1, 48.0 |
+| Split, 20 ms | 1,163, 1,095, 1,128 | 1,148, 1,076, 1,078 | 27.0, 26.9, 27.2 | 32.1, 25.1, 25.5 |
+
+The third run by thread, summed over the nodes:
+
+| µs | Home before | After | Cross before | After |
+|---|---|---|---|---|
+| Node loops | 255 | 246 | 595 | 571 |
+| Session | 107 | 117 | 108 | 122 |
+| Logs | 47 | 55 | 99 | 108 |
+| Store writers | 54 | 42 | 84 | 56 |
+| Flushes and compactions | 83 | 101 | 131 | about 117 |
+
+The log's code did not change, and it got slower too. One cause is the new compiler option that forbids uncommon traps: with the
+default limits a leader's loop took 6 to 8% less in four of four windows. The rest was not found.
+
+### Each change by itself
+
+On the virtual machines, one build's figures varied by 60% within minutes. *Paired* figures come from two leaders of one
+site under equal loads, 1,800 transfers/s each, of which one ran the change. Two equal builds differ by up to 5% of their 300 µs.
+
+| Change | Gain per transfer |
+|---|---|
+| [Old versions as patches](version-layout.md#old-versions-as-patches) | 4 to 16 µs per copy |
+| [Resolutions without an answer](outcome-expiry.md) | 6 µs per follower's store |
+| Batches in arrays, one timer for all calls, keys indexed on demand, appends without a future | 9 to 13 µs of a follower's loop for two groups; timed only together, in successive runs |
+| No escrow for a key's only delta, and reused buffers | 0 to 3 µs, paired: within the noise |
+| One Bloom filter per key space | 7 to 11 µs, paired. The absence checks fell from 16% to about 5% of a leader's loop. |
+| A busy follower applies every 20 ms | About 10 µs per follower, with a switch in one run at 25 ms. 100 ms gained little more. |
+| Codecs without shared call sites; segments sized by their predecessor; a leader's turns of 1 ms | Not timed by themselves |
+
+### Tried without gain
+
+| Idea | Result |
+|---|---|
+| Sessions hand their commits to the loop every 1.5 ms | Home 645 against 574 µs, cross 990 against 1,093, split equal. The timer costs the wake-up that it saves. |
+| Urgent appends every 3 ms | 0, 90 and 64 µs less, for 1.5 ms more at the median. Not worth it while latency is the goal. |
+| The other follower every 16 ms | 18 to 75 µs less, but a stall of the near follower would cost 8 ms more. |
+| Flushing sockets after three generations of tasks | 325 and 295 against 333 and 293 µs, paired. |
+| `AllocatePrefetchInstr=3`; the default inlining limits | Equal, paired. |
+| Universal compaction; a level multiplier of 4; 64 MiB memtables; blob files | Compaction took 17 to 20, 23, 19 and 27 µs against 22, for 1.2 million transfers on a store alone. |
+
+### What remains
+
+I had guessed that the stores were a third of the cost and that old versions were half of that. Removing them gained less,
+because compaction is dominated by the inserted rows. The profile of a loop is flat. Sending, receiving and waking up take
+about 30% of it, and nothing else has more than 5%. A thread that has slept finds cold caches: halving the far follower's
+batches saved about 0.4 ms for each batch removed. So the cost follows the number of times that a transfer changes threads,
+four at home and seven or eight in two groups, and fewer of those cost latency.
+
+### The tail
+
+Both nodes of a site served 10,200 mixed operations/s each on an 8-core virtual machine, whose two followers shared two cores.
+These are the ranges over eight windows of 5 s:
+
+| Step at the leader | p50, ms | p99, ms |
+|---|---|---|
+| From the append to its send | 0.3–0.4 | 2.0–2.9 |
+| From there to the first acknowledgement, less the round trip | 2.7–4.9 | 11–17 |
+| Waiting for its own disk after that | 0 | 0 |
+| From the commit to applying | 0.1 | 0.9–12 |
+
+The client's p99 was 33 ms above the baseline, and that of the log 13 to 22 ms. So the tail is queueing for the processor at
+the follower, the emulator and the sessions; it is neither the pacing nor the leader's delayed sync. Seconds with a compaction
+were not separated from the others.

@@ -40,3 +40,30 @@ cache lookup 7%, block parsing 6%, binary search 6%. A cache of hot rows on the 
 The first replicated load took 155 s, with loop delays of up to 605 ms. The cause was the benchmark: RocksDB's thread
 pools belong to the process, so three stores shared one compaction thread and level 0 grew. With one thread per node,
 two runs took 104 s each, with delays of up to 199 and 128 ms.
+
+## Old versions as patches
+
+A changed balance copied its whole row to history, and a later pass found and deleted the copy: four of a transfer's eleven
+operations on each store. Only the last of these options was built.
+
+| Option | Assessment |
+|---|---|
+| Old versions in memory only | A restarted copy in a cut-off site must serve its closed timestamp, which is below its newest versions. |
+| A log in timestamp order that expires whole | Splits and snapshots need history in key order. |
+| A second column family without compaction | Keeps both insertions, and needs atomic flushes. |
+| Reverse patches in the newest value | One key per update, durable, and invisible to snapshots. An older read needs no seek. |
+
+A hot row's chain fills after about 14 updates and then moves to history as one entry. Per home transfer and copy, in one run
+of 40 s each on a virtual machine:
+
+| µs | Before | After |
+|---|---|---|
+| The store's writer | 26 | 20 |
+| Flushes | 11 | 7 |
+| The search for garbage, at the followers | 8 | under 2 |
+
+On an idle machine, with later changes too, the writer fell from 17–19 to 13–16 µs and flushes stayed at 4. Those runs ended
+before most old versions had expired, so they leave out most of the collection.
+
+There are two costs. An expired patch stays until its key is written again, which is why one may have only 24 bytes. And a
+write can no longer go below a key's newest version. The transaction layer never did that, so it is now an invariant.
