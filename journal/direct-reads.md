@@ -127,4 +127,4 @@ so the effect on p99 is unknown. I also didn't measure how many keys are pending
 ## Left
 
 - A hit copies the whole row twice, documents included.
-- A customer with accounts makes one call per join level to a neighbor.
+- A customer with accounts makes one call per join level to a neighbor, unless the node has [mirrors](mirrors.md).
