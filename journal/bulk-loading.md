@@ -67,3 +67,30 @@ With the allocator running on seven sites, the `small` profile loads through one
 same minutes. Accounts load at about half the rate. Blaming the spreading of groups to other sites was a wrong guess:
 without it, on a busier machine, the load took 164 s against 158 s, with 7,300 accounts/s against 12,200. The remaining suspects
 are the prepares that splits make necessary, and the spacing of large commits. Neither was timed by itself.
+
+## Why one site's load had become slow
+
+A trace of every large call showed a leader's loop that was 24% busy, while commits waited 400 to 900 ms. `small` with 1 million history rows,
+7 × 2 nodes on one eight-core virtual machine; the first and last lines were run alternately.
+
+| Version | Load, s |
+|---|---|
+| aa2b1cf | 36, 36, 34 |
+| After each large commit the loop idles twice its time, and each split or move pauses the whole node until 1.5 s after its end | 64, 56 |
+| It idles half that time; only the changing group pauses; no group moves while it is written | 48 |
+| A single loader's group is split only at 256 MiB; packed locks; batched lookups | 38, 41, 40 |
+
+On two pinned cores, with 3 million accounts:
+
+| Change | Gain by itself |
+|---|---|
+| RocksDB's `MultiGet` for the absence of scattered index keys, which took 10 µs each | From 40,000 to 54,000 accounts/s; at the end from 54,000 to 79,000 |
+| A prepare's sorted writes serve as its locks, instead of three objects per key | Not timed. Adding and removing those objects was 8% of the loop. |
+
+History rows loaded at 140,000/s while their leader was in the loader's site, and at about 60,000/s at some other sites. So a group leaves
+only once it is large and no longer written.
+
+**Two of these changes broke the load from 41 sites:** it took 330 s instead of 121. Without the node-wide pause, the first leader moved 40 groups
+while it admitted their commits, and lost its leases. And each unsorted read lock was searched for in each of 41 packed prepares, which took 28% of the loop.
+The pause is back for splits and for more than four moves, and a request's locks are sorted once. The global indexes had also been cut for the
+four sites that reached them first. With 33 loaders on one saturated machine, a series of splits then took 3 to 8 s instead of up to 25 s, and no step was retried.

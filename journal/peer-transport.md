@@ -38,5 +38,4 @@ a second thread.
 
 ## Open
 
-Connections are opened eagerly to every peer: 324 per node at 82 nodes, but 3,996 at 1,000. That size needs dialing on
-demand. A class has one TCP stream per peer, which limits a single transfer on a long link.
+Connections were opened to every peer, until [the grid](cluster-size.md#connections). A class has one TCP stream per peer, which limits a single transfer on a long link.

@@ -9,7 +9,7 @@ regions needed six minutes to leave it. Bulk writes were not sampled, because a 
 
 **Several loaders are evidence; one is not.** If sites write disjoint ranges side by side, each range goes to its site while it has a
 few megabytes. A single loader's rows are cut between values of the first key column and spread, so that the first requests and copies
-meet many nodes. Cutting deeper would leave a region in groups that no later rule joins. The first 32 MiB per node, up to 2 GiB, stay at one site:
+meet many nodes. Cutting deeper would leave a region in groups that no later rule joins. The first 32 MiB per node, up to 2 GiB, stayed at one site ([now more does](bulk-loading.md#why-one-sites-load-had-become-slow)):
 with remote leaders, each `COPY` read its parent rows and prepared over the wide area, and accounts loaded at 12,000 rows/s instead of 22,000.
 History rows gain from spreading, so that whole load of `small` still took 122 s against 127 s.
 
