@@ -278,8 +278,10 @@ class AllocationSearchTest extends SyntheticClusterTestBase {
     sources.set(0, createTellers(1, 0, sources.getFirst().operationsPerSecond()));
 
     cluster.loseSite(new SiteId(0));
-    assertThat(cluster.run(10, sources))
-        .extracting(move -> move.decision().kind())
+    List<Move> moves = new ArrayList<>(cluster.run(3, sources));
+assertThat(getRegionPlacement(0).leader()).isEqualTo(new SiteId(1));
+moves.addAll(cluster.run(7, sources));
+assertThat(moves).extracting(move -> move.decision().kind())
         .containsExactly(Decision.Kind.LEADER, Decision.Kind.REPLICAS);
 
     assertThat(getRegionPlacement(0).leader()).isEqualTo(new SiteId(1));
