@@ -1,5 +1,8 @@
 package dev.muro.catalog;
 
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * The form of a table that readers do not use during an online rewrite: the new one before the
  * switch, and the old one after it. Both forms have their columns at the same indexes, and may
@@ -23,6 +26,25 @@ public record Shadow(long rewriteId, TableDescriptor table, boolean changesPath,
 
   public boolean isWritten() {
     return mode == Mode.FILLED || mode == Mode.WRITTEN;
+  }
+
+  /**
+   * Returns the shadow's form without NOT NULL for the columns that {@code readForm} hides. An
+   * update cannot change those, and a writer of the next version, which has no shadow, leaves them
+   * NULL.
+   */
+  public TableDescriptor allowHiddenNulls(TableDescriptor readForm) {
+    List<ColumnDescriptor> columns = new ArrayList<>(table.columns());
+    for (int index = 0; index < columns.size(); index++) {
+      ColumnDescriptor column = columns.get(index);
+      if (readForm.columns().get(index).hidden()) {
+        columns.set(
+            index,
+            new ColumnDescriptor(
+                column.name(), column.type(), false, column.defaultValue(), column.hidden()));
+      }
+    }
+    return table.withColumns(table.name(), columns);
   }
 
   Shadow withTable(TableDescriptor newTable) {

@@ -65,7 +65,7 @@ final class ShadowWriter {
       TableDescriptor table, List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows) {
     Shadow shadow = requireNonNull(table.shadow());
     if (shadow.isWritten()) {
-      checkConstraints(table, newRows);
+      checkConstraints(table, newRows, /* isUpdate= */ !oldRows.isEmpty());
     }
     replaceEntries(
         table,
@@ -118,9 +118,12 @@ final class ShadowWriter {
     }
   }
 
-  private void checkConstraints(TableDescriptor table, List<@Nullable Object[]> rows) {
-    TableDescriptor form = requireNonNull(table.shadow()).table();
-    checker.checkValues(form, rows);
+  private void checkConstraints(
+      TableDescriptor table, List<@Nullable Object[]> rows, boolean isUpdate) {
+    Shadow shadow = requireNonNull(table.shadow());
+    // Until the backfill has ended, an update can move a row behind it.
+    boolean wasChecked = isUpdate && shadow.mode() == Shadow.Mode.WRITTEN;
+    checker.checkValues(wasChecked ? shadow.allowHiddenNulls(table) : shadow.table(), rows);
     checker
         .listShadowForeignKeys(table)
         .forEach(key -> checker.resolveReferences(table, key, rows));

@@ -279,9 +279,10 @@ class AllocationSearchTest extends SyntheticClusterTestBase {
 
     cluster.loseSite(new SiteId(0));
     List<Move> moves = new ArrayList<>(cluster.run(3, sources));
-assertThat(getRegionPlacement(0).leader()).isEqualTo(new SiteId(1));
-moves.addAll(cluster.run(7, sources));
-assertThat(moves).extracting(move -> move.decision().kind())
+    assertThat(getRegionPlacement(0).leader()).isEqualTo(new SiteId(1));
+    moves.addAll(cluster.run(7, sources));
+    assertThat(moves)
+        .extracting(move -> move.decision().kind())
         .containsExactly(Decision.Kind.LEADER, Decision.Kind.REPLICAS);
 
     assertThat(getRegionPlacement(0).leader()).isEqualTo(new SiteId(1));
