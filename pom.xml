@@ -312,6 +312,21 @@
   </build>
 
   <profiles>
+    <!-- -Dtest.module=NAME skips the tests of all modules but muro-NAME. -->
+    <profile>
+      <id>one-module</id>
+      <activation>
+        <property>
+          <name>test.module</name>
+        </property>
+        <file>
+          <missing>${basedir}/src/test/java/dev/muro/${test.module}</missing>
+        </file>
+      </activation>
+      <properties>
+        <skipTests>true</skipTests>
+      </properties>
+    </profile>
     <!-- -Dquick skips the static checks. -->
     <profile>
       <id>lint</id>
