@@ -130,7 +130,7 @@ public final class AuditRunner implements AutoCloseable {
 
   private boolean runAudit(FailoverConnection connection, Audit audit) {
     try {
-      List<String> rows = fetchRows(connection, audit.sql());
+      List<String> rows = runReadOnlyQuery(connection, audit.sql());
       if (!audit.matchesRows(rows)) {
         context.violations().add(Promise.P3, "%s", audit.describeDifference(rows));
       }
@@ -141,15 +141,18 @@ public final class AuditRunner implements AutoCloseable {
     }
   }
 
-  private static List<String> fetchRows(FailoverConnection connection, String sql)
+  static List<String> fetchRows(FailoverConnection connection, String sql) throws SQLException {
+    try (ResultSet rows = connection.prepare(sql).executeQuery()) {
+      return Audit.formatRows(rows);
+    }
+  }
+
+  private static List<String> runReadOnlyQuery(FailoverConnection connection, String sql)
       throws SQLException {
     // Read-only keeps a database with predicate locks from aborting transfers for an audit.
     connection.getConnection().setReadOnly(true);
     connection.getConnection().setAutoCommit(false);
-    List<String> formattedRows;
-    try (ResultSet rows = connection.prepare(sql).executeQuery()) {
-      formattedRows = Audit.formatRows(rows);
-    }
+    List<String> formattedRows = fetchRows(connection, sql);
     connection.getConnection().commit();
     return formattedRows;
   }

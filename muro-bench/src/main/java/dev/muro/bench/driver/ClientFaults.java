@@ -56,7 +56,7 @@ public final class ClientFaults {
             new FailoverConnection(context.cluster(), 0, 1, SOCKET_TIMEOUT)) {
       auditor.execute("BEGIN");
       checkRows(auditor, trialBalance.sql(), trialBalance.expectedRows());
-      List<String> firstBalance = fetchRows(auditor, selectBalance);
+      List<String> firstBalance = AuditRunner.fetchRows(auditor, selectBalance);
       while (running) {
         holdLock(holder, selectBalance + " FOR UPDATE");
         Thread.sleep(LOCK_DURATION);
@@ -92,7 +92,7 @@ public final class ClientFaults {
 
   private void checkRows(FailoverConnection connection, String sql, List<String> expectedRows)
       throws SQLException {
-    List<String> rows = fetchRows(connection, sql);
+    List<String> rows = AuditRunner.fetchRows(connection, sql);
     if (!rows.equals(expectedRows)) {
       context
           .violations()
@@ -105,10 +105,5 @@ public final class ClientFaults {
     }
   }
 
-  private static List<String> fetchRows(FailoverConnection connection, String sql)
-      throws SQLException {
-    try (ResultSet rows = connection.prepare(sql).executeQuery()) {
-      return Audit.formatRows(rows);
-    }
-  }
+  
 }
