@@ -5,7 +5,6 @@ import dev.muro.bench.bank.Bank;
 import dev.muro.bench.check.Violations;
 import dev.muro.bench.cluster.FailoverConnection;
 import dev.muro.bench.cluster.FailureKind;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -104,6 +103,4 @@ public final class ClientFaults {
               expectedRows);
     }
   }
-
-  
 }

@@ -5,7 +5,6 @@ import dev.muro.common.resource.Timing;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +27,9 @@ final class SessionWorkers implements AutoCloseable {
   private final AtomicInteger idleCount = new AtomicInteger();
   private volatile boolean closed;
 
+  /** A lost update only shifts the sampling. */
+  private int submittedCount;
+
   SessionWorkers(Executor pool, Metrics metrics) {
     this.pool = pool;
     this.metrics = metrics;
@@ -39,10 +41,7 @@ final class SessionWorkers implements AutoCloseable {
 
   /** Queues {@code task} on the loop, or on the pool if {@code debt} would delay the loop. */
   void submitTask(RunTimeDebt debt, Runnable task) {
-    Runnable queued =
-        ThreadLocalRandom.current().nextInt(DELAY_SAMPLING_INTERVAL) == 0
-            ? measureDelay(task)
-            : task;
+    Runnable queued = submittedCount++ % DELAY_SAMPLING_INTERVAL == 0 ? measureDelay(task) : task;
     if (debt.isAboveLimit() || closed) {
       pool.execute(queued);
     } else {
