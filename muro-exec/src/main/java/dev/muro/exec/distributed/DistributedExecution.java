@@ -13,6 +13,7 @@ import dev.muro.exec.schedule.CopySource;
 import dev.muro.exec.schedule.Stage;
 import dev.muro.txn.api.KvSnapshot;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -174,7 +175,10 @@ public final class DistributedExecution implements Operator, AutoCloseable {
     }
     TaskRequest finish = new TaskRequest.Finish(finished.query().getId());
     List<CompletableFuture<Void>> responses = new ArrayList<>();
-    for (NodeId node : finished.query().getGraph().listAllNodes()) {
+    // A node that hears of the gateway's end before its own request discards its counters.
+    List<NodeId> nodes = new ArrayList<>(finished.query().getGraph().listAllNodes());
+    nodes.sort(Comparator.comparing(finished.query().getSelf()::equals));
+    for (NodeId node : nodes) {
       responses.add(
           service
               .sendRequest(node, finish)
