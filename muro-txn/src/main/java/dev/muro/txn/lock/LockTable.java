@@ -273,6 +273,11 @@ public final class LockTable {
     }
     if (blocker == null) {
       blocker = findReservationConflict(holder, request);
+      if (blocker != null && blocker.isWoundingForbidden && holder.mayWound) {
+        // It holds no lock, but its reservation can still close a cycle of waits.
+        blocker.isWoundingForbidden = false;
+        allowWounding(blocker);
+      }
     }
     if (blocker == null) {
       stopWaiting(holder);

@@ -140,6 +140,21 @@ class LockTableTest {
     assertThat(events).containsExactly("granted 1", "granted 2", "granted 3");
   }
 
+  /** Transaction 3 may wait for 2 in another group. */
+  @Test
+  void waiterThatMayNotWoundDoesSoOnceItsReservationBlocksAnother() {
+    LockHolder youngest = acquire(3, lockKey("a", false));
+    LockHolder oldest = acquire(1, lockKey("a", true));
+    oldest.forbidWounding();
+    table.allowWounding(oldest);
+    assertThat(events).containsExactly("granted 3");
+
+    table.allowWounding(acquire(2, lockKey("a", false)));
+
+    assertThat(events).containsExactly("granted 3", "granted 1");
+    assertThat(table.listHolders()).doesNotContain(youngest);
+  }
+
   @Test
   void presenceLockConflictsOnlyWithADeletion() {
     LockHolder delta = acquire(1, Lock.ofKey(toBytes("a"), LockMode.DELTA));
