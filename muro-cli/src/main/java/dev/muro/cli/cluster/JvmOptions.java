@@ -50,14 +50,15 @@ public final class JvmOptions {
   private static final List<String> SMALL_HEAP_COLLECTOR = List.of("-XX:+UseG1GC", "-Xmn220m");
 
   /**
-   * Compiles the tellers' paths at a quiet site's rate, with the branches that only a peak takes. A
-   * site that takes over a peak has no CPU left for that. See journal/failover-at-the-peak.md.
+   * Compiles the tellers' paths at a quiet site's rate, and recompiles them only once for the
+   * branches that a peak takes. A site that takes over a peak has no CPU left for more. A limit of
+   * 0 would also disable intrinsics. See journal/failover-at-the-peak.md.
    */
   private static final List<String> EAGER_COMPILATION =
       List.of(
           "-XX:CompileThresholdScaling=0.05",
-          "-XX:PerMethodTrapLimit=0",
-          "-XX:PerBytecodeTrapLimit=0");
+          "-XX:PerMethodTrapLimit=1",
+          "-XX:PerBytecodeTrapLimit=1");
 
   /** On a small machine, each process's optimizing compiler would take a core for minutes. */
   private static final String QUICK_COMPILER_ONLY = "-XX:TieredStopAtLevel=1";
