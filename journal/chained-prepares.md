@@ -33,6 +33,7 @@ leader appends the raised vote just before the predecessor's outcome and sends i
 | In overload, 700/s with home payees; 41% of the node's CPU evaluated lock requests | Each release evaluated all waiters | They wait behind each other: about 1,600/s. |
 | 40 simultaneous transfers took 6.4 s in the simulator | The first holder saw no chain, made its trip and was wounded, again and again | Waiters also count as contention: 373 ms. |
 | The rest of that, and 200/s in overload with remote payees | A first lock wounded a holder, which then prepared a doomed value | A first lock never wounds: under 240 ms, and about 550/s. |
+| A wider sweep: one seed in about 230 never finished | Wrong guess: that a first lock is in no deadlock. Its reservation blocks older holders. | It may wound once it blocks such a request. |
 | Found by rereading: a raised vote could exceed the promise of a [leased read](leased-reads-in-writers.md) | | The prepare logs its limit, and is aborted there. |
 
 The rates are single runs of 3 x 1 nodes on one virtual machine of eight cores, where `running` sustains 1,000/s to all regions. The row is held while the

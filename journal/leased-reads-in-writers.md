@@ -31,3 +31,6 @@ adds a round to each of their transfers.
 p50 / p99 above the baseline fell from 99 / 135 to 14 / 56 ms. In the simulator, all 200 reads of one row stay in the site while its neighbors get five writes a second.
 
 With the promise and the commit's limit both removed, three tests of `LeasedReadTest` and both seeds of `leasedReadsOfWritersSurviveFaults` fail.
+
+On 7 x 2 nodes, the median of a new `procedure` was still 61 ms above the baseline after 60 s, and 3.6 ms after about 90 s. The likely cause, seen on three sites, is that the allocator must first
+cut the identity key's index into each node's range.

@@ -54,8 +54,8 @@ final class DecidedWrites {
   /**
    * Returns the values at {@code timestamp} that the store lacks in {@code ranges}, sorted by key.
    * The caller has waited for all unapplied commits, and for the outcomes of all prepares, up to
-   * that timestamp. A key then has either one such write or only deltas, since any other write to
-   * it would follow the outcome in the log.
+   * that timestamp. A key then has either only deltas or the writes of one chain, which {@code
+   * prepares} has in their order.
    */
   static List<Write> listOverrides(
       GroupContext group, List<UnresolvedPrepare> prepares, List<KeyRange> ranges, long timestamp) {
