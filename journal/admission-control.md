@@ -51,3 +51,20 @@ would take about 0.75 of the two cores for transfers, and is impossible for read
 
 Not tried: a session loop that runs open transactions before it reads new requests, which would need no second wake-up; and gateways
 that stop sending to a leader that refuses.
+
+## Two queues, and windows at the gateways
+
+During a failover, reads waited for 128 permits that transfers held across the wide area, and other sites' requests waited behind those of the
+site's second node. Reads now have their own limit, and a site's other nodes their own class. A direct read returns its permit at once, so the session
+loop's delay no longer counts. A leader that two gateways overloaded refused 11,000 commits a second, so gateways now keep a window per refusing group.
+
+The method is the same. The first row already has a CPU per loop and the cheaper read and write paths, which I take to be most of the gain over the table above.
+
+| State | 88% reads | Cross-site transfers | One leader |
+|---|---|---|---|
+| One queue, 30 s | 105% | 93, 96% | 91% |
+| Two queues, 30 s | 87% | 103, 107% | 80% |
+| Also the windows, 60 s | 118, 86% | 95, 93% | 118, 113% |
+
+No leader changed. Figures above 100% show that 1,200 closed-loop connections underestimate the capacity, and the two capacity runs of the mix
+differed by up to 31%: against the higher one, its 86% are 76%. The windows halved the median latency at the leader, from 600 to 300 ms.

@@ -3,7 +3,7 @@
 ## TLS
 
 psql and pgjdbc default to `sslmode=prefer`, so a server that offers TLS on loopback makes every local client pay for it. The
-client's address therefore decides: TLS is required off loopback and declined on it. A wrapper around the JDK's `SSLEngine`
+client's address therefore decides: TLS is required off loopback and declined on it. A wrapper around an `SSLEngine` ([now BoringSSL's](failover-at-the-peak.md))
 leaves the plain path unchanged. Buffers for the largest record would take 50 KB per connection, so the input buffers start at
 1 KiB, and the output buffers are shared.
 

@@ -93,3 +93,18 @@ That was not verified.
 that differed, all in a histogram. DataSketches' KLL sketch compacts at random, and its t-digest, which replaced it,
 sorts with a random pivot, so tied centroids merged in another order. `QuantileSketch` is deterministic. My first guess was
 the real clock in the statement statistics; that was a leak too, but not this one.
+
+## Sweeps with mirrors, chained prepares and inferred references
+
+| Commit | First seed | Raft runs | Replica runs | Bank runs | Schema runs | Failures |
+|---|---|---|---|---|---|---|
+| 2f3ac170 with two admission queues | 5,000,000 | 1,200 | 300 | 900 | 600 | None |
+| 01277baa with adjacent followers | 6,000,000 | 12,048 | 3,317 | 2,460 | 1,690 | Both below |
+| 27badefb | 7,000,000 | | | 549 | | None |
+
+| Symptom | Cause | Regression test |
+|---|---|---|
+| 23502 for a column that the statement could not see | `ADD COLUMN ... NOT NULL` was cancelled. The last version with the shadow updated a row that the next one had inserted without the column. `DROP COLUMN` had the same gap. | `HiddenColumnTest` |
+| 51 transactions waited for ever | A waiter that may not wound holds no lock, but it reserves one. Older transactions waited behind it, while it waited for younger ones, across two groups. | `LockTableTest` |
+
+Each seed passed with only its fix added to that build.
