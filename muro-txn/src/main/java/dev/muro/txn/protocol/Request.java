@@ -68,7 +68,7 @@ public sealed interface Request {
       EXCLUSIVE,
       /** Exclusive, for single keys. The values may come from undecided prepares. */
       CHAINED,
-      /** The same for a transaction without locks. It is in no deadlock, so it wounds nobody. */
+      /** The same for a transaction without locks. It wounds only if it blocks another request. */
       FIRST_CHAINED
     }
 
