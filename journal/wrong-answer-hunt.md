@@ -26,6 +26,7 @@ Without faults, on 8-core virtual machines, with 3 to 14 nodes and 50,000 to 3 m
 |---|---|---|---|---|---|
 | aa2b1cf | 33 | 93 | 4,347,182 | 6,543 | 0 |
 | Later builds, up to b3947203 | 13 | 33 | 856,270 | 2,631 | 1 |
+| Builds from 6a4a4318 to 7cbcd6f3; 3 × 2 nodes on a busy 32-core machine | 18 | 54 | 771,913 | Not counted | 0 |
 
 The one was a stale read, 4 s into a run and during its first move. Its balance was one that the account really had, but
 it included a payment that began 7 ms after the read's timestamp. That run allowed 5 ms; the default of 100 ms would have
