@@ -11,7 +11,13 @@ import org.rocksdb.Options;
 /** The tuning of RocksDB, and the native objects that it needs. */
 final class RocksOptions implements AutoCloseable {
   private static final long MIB = 1 << 20;
-  private static final long AUTOMATIC_ENTRY_CHARGE = 0;
+  
+  /**
+   * Selects the cache's wait-free table. The growing one spins on its locks, and a real-time thread
+   * that spins keeps the holder from running.
+   */
+  private static final long ESTIMATED_ENTRY_BYTES = 3072;
+
   private static final int AUTOMATIC_SHARD_BITS = -1;
 
   private static final long MIN_MEMTABLE_BYTES = 16 * MIB;
@@ -40,7 +46,7 @@ final class RocksOptions implements AutoCloseable {
     blockCache =
         new HyperClockCache(
             blockCacheBytes,
-            AUTOMATIC_ENTRY_CHARGE,
+            ESTIMATED_ENTRY_BYTES,
             AUTOMATIC_SHARD_BITS,
             /* strictCapacityLimit= */ false);
     BlockBasedTableConfig table =
