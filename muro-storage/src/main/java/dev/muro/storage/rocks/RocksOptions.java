@@ -11,7 +11,7 @@ import org.rocksdb.Options;
 /** The tuning of RocksDB, and the native objects that it needs. */
 final class RocksOptions implements AutoCloseable {
   private static final long MIB = 1 << 20;
-  
+
   /**
    * Selects the cache's wait-free table. The growing one spins on its locks, and a real-time thread
    * that spins keeps the holder from running.
