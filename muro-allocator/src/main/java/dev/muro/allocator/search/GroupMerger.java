@@ -27,7 +27,7 @@ final class GroupMerger {
   /** What two groups must have in common, so that no rule would separate them again. */
   private record MergeKey(
       Set<NodeId> voters,
-      SiteId leader,
+      NodeId leader,
       Set<NodeId> readLeaseHolders,
       Optional<SiteId> home,
       Set<Integer> keySpaceIds) {}
@@ -65,7 +65,7 @@ final class GroupMerger {
         MergeKey key =
             new MergeKey(
                 Set.copyOf(assignment.voters()),
-                getLeaderSite(state),
+                assignment.leader(),
                 Set.copyOf(assignment.readLeaseHolders()),
                 group.traffic().findHomeSite(),
                 keySpaceIds);

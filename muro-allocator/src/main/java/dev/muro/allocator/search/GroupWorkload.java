@@ -70,6 +70,31 @@ record GroupWorkload(GroupState state, List<Observation> observations, Traffic t
     return factors;
   }
 
+  /**
+   * A site at its peak has the same sample budget as any other, so one of its samples can outweigh
+   * them all.
+   */
+  boolean isDominatedByFewSamples() {
+    return traffic
+        .findHomeSite()
+        .filter(
+            home ->
+                observations.stream()
+                        .filter(observation -> observation.origin().equals(home))
+                        .mapToInt(Observation::sampleIndex)
+                        .distinct()
+                        .count()
+                    < Traffic.MIN_SAMPLE_COUNT / 2)
+        .isPresent();
+  }
+
+  /** Returns whether one of the newest reports has an access from {@code origin}. */
+  boolean hasRecentAccess(SiteId origin, double nowSeconds) {
+    return observations.reversed().stream()
+        .takeWhile(observation -> nowSeconds - observation.receivedAtSeconds() < MIN_RECENT_SECONDS)
+        .anyMatch(observation -> observation.origin().equals(origin));
+  }
+
   /** Returns the group with only its newest accesses: as few as are significant. */
   GroupWorkload selectRecent(double nowSeconds, double windowSeconds) {
     double seconds = MIN_RECENT_SECONDS;

@@ -17,6 +17,9 @@ final class LoadBalancer {
   /** The same for a part of a group that was split for its load, whose shares are averaged. */
   static final double MAX_PART_LEADER_SHARES = 1.3;
 
+  /** An uneven cut shows within this time. Later, only noise takes a part over the lower limit. */
+  private static final double PART_CORRECTION_SECONDS = 120;
+
   /** What the pacer allows one copy, on any link. */
   static final double MAX_COPY_BYTES_PER_SECOND = 60e6;
 
@@ -49,7 +52,9 @@ final class LoadBalancer {
     double maxShareCount =
         history.isUnsettled()
             ? MAX_NEW_LEADER_SHARES
-            : history.isSplitForLoad() ? MAX_PART_LEADER_SHARES : MAX_LEADER_SHARES;
+            : history.isSplitForLoad() && history.getIdleSeconds() < PART_CORRECTION_SECONDS
+                ? MAX_PART_LEADER_SHARES
+                : MAX_LEADER_SHARES;
     List<List<Span>> parts =
         !round.cluster.hasSuspectVoter(state.assignment())
                 && shareCount > maxShareCount

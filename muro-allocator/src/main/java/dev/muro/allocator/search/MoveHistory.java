@@ -66,6 +66,8 @@ final class MoveHistory {
     }
   }
 
+  final LullDetector lulls = new LullDetector();
+
   private @Nullable SiteId provenLeader;
   private double provenSeconds;
   private double provenRequestsPerSecond;
@@ -222,6 +224,21 @@ final class MoveHistory {
   /** Returns whether {@code leader} is not the site that was last chosen or proved right. */
   boolean isDisplacedTo(SiteId leader) {
     return provenLeader != null && !provenLeader.equals(leader);
+  }
+
+  /**
+   * Returns whether the opportunity has outlasted the noise of several sample windows, or follows a
+   * move.
+   */
+  boolean hasOutlastedNoise() {
+    return opportunitySeconds
+        >= Math.min(
+            MAX_CONFIRMATION_SECONDS, (quietSeconds - opportunitySeconds - SETTLING_SECONDS) / 2);
+  }
+
+  /** Returns for how long the group has had no move. */
+  double getIdleSeconds() {
+    return idleSeconds;
   }
 
   boolean hasProvenLeader() {

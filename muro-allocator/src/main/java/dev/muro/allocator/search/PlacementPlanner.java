@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Decides whether and when a group is split by origin, or gets other sites: the storm control. */
 final class PlacementPlanner {
@@ -70,7 +71,8 @@ final class PlacementPlanner {
       history.clearOpportunity();
       return;
     }
-    if (followClients() || canSkipSearch()) {
+    GroupWorkload recent = options.getGroup().selectRecent(nowSeconds, round.times.windowSeconds());
+    if (isInLull(recent) || followClients(recent) || canSkipSearch()) {
       return;
     }
     MoveOption best = options.findBestForWhole();
@@ -90,11 +92,64 @@ final class PlacementPlanner {
     if (round.cluster.policy().mode() == AllocatorPolicy.Mode.REPLICATE_HOT) {
       replicateToReaders(best);
     } else {
+      MoveOption option = keepUsefulCopies(options.considerPartialCopies(best));
       considerOption(
-          options,
-          options.considerPartialCopies(best),
-          () -> history.isConfirmed(current, nowSeconds) && !defersEarlyRepair(best.target()));
+          options, option, () -> isConfirmed(option.target()) && !defersEarlyRepair(best.target()));
     }
+  }
+
+  private boolean isConfirmed(Placement target) {
+    // One window without a sampled write makes any rows look read-mostly.
+    Traffic traffic = options.getGroup().traffic();
+    boolean isRefinement =
+        isHealthy()
+            && target.leader().equals(current.leader())
+            && (traffic.findHomeSite().isPresent()
+                || 3 * traffic.getRequestsPerSecondFrom(current.leader())
+                    > traffic.getRequestsPerSecond());
+    return history.isConfirmed(current, nowSeconds)
+        && (!isRefinement || history.hasOutlastedNoise());
+  }
+
+  private boolean isHealthy() {
+    return !round.cluster.hasSuspectVoter(state.assignment()) && !history.hasRecentOutage();
+  }
+
+  /** Returns {@code option} without dropping copies that clients are likely to use again. */
+  private MoveOption keepUsefulCopies(MoveOption option) {
+    Placement target = option.target();
+    if (option.gain() == 0 || !option.remainingSpans().isEmpty() || !isHealthy()) {
+      return option;
+    }
+    // Without writes, the copy of a reader that has paused costs almost nothing.
+    if (!current.readLeaseSites().isEmpty()
+        && options.getGroup().traffic().getCommitsPerSecond() == 0) {
+      return options.evaluateTarget(
+          PlacementSearch.addLeases(
+              current,
+              Stream.concat(target.readLeaseSites().stream(), Stream.of(target.leader()))
+                  .filter(site -> !site.equals(current.leader()))
+                  .distinct()
+                  .toList()));
+    }
+    return option;
+  }
+
+  private boolean isInLull(GroupWorkload recent) {
+    history.lulls.recordSpans(state.spans());
+    double rate = options.getGroup().traffic().getRequestsPerSecond();
+    // The newest samples show the start of a lull sooner, unless they are too few for a rate.
+    if (options.getGroup().traffic().sampleCount() > SparseSamples.MAX_SAMPLE_COUNT) {
+      rate = Math.min(rate, recent.traffic().getRequestsPerSecond());
+    }
+    return history.lulls.recordRate(
+            rate,
+            recent.hasRecentAccess(current.leader(), nowSeconds),
+            round.times.elapsedSeconds())
+        && isHealthy()
+        && current.readLeaseSites().isEmpty()
+        && history.hasProvenLeader()
+        && !history.isDisplacedTo(current.leader());
   }
 
   /**
@@ -125,8 +180,7 @@ final class PlacementPlanner {
    * Returns whether the newest samples show that the clients have returned to a site that was
    * unavailable, or have left the leader's site. A spike does neither: it adds traffic.
    */
-  private boolean followClients() {
-    GroupWorkload recent = options.getGroup().selectRecent(nowSeconds, round.times.windowSeconds());
+  private boolean followClients(GroupWorkload recent) {
     // A group with read leases serves another site by another lease.
     if (!current.readLeaseSites().isEmpty()) {
       return revokeHarmfulLeases(recent);
@@ -240,7 +294,8 @@ final class PlacementPlanner {
   }
 
   private void considerOption(GroupOptions source, MoveOption option, BooleanSupplier isConfirmed) {
-    if (option.gain() == 0) {
+    if (option.gain() == 0
+        || (history.hasProvenLeader() && source.getGroup().isDominatedByFewSamples())) {
       history.clearOpportunity();
       return;
     }

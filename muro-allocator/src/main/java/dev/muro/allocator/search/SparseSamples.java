@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
  * a large region.
  */
 final class SparseSamples {
-  private static final int MAX_SAMPLE_COUNT = 2 * Traffic.MIN_SAMPLE_COUNT;
+  static final int MAX_SAMPLE_COUNT = 2 * Traffic.MIN_SAMPLE_COUNT;
   private static final double MAX_AGE_SECONDS = 900;
 
   /** By group, oldest first: the observations of each sample, with its weight as their rate. */

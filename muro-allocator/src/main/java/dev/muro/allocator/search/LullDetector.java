@@ -1,0 +1,56 @@
+package dev.muro.allocator.search;
+
+import dev.muro.common.Span;
+import java.util.List;
+
+/**
+ * Tells when a group's request rate has fallen well below its usual one. Its main clients have then
+ * paused, and the requests that remain say nothing about where it belongs.
+ */
+final class LullDetector {
+  private static final double MAX_LULL_RATE_FRACTION = 0.6;
+
+  /** After this long, the lower rate is the usual one. */
+  private static final double MAX_LULL_SECONDS = 300;
+
+  /** The same while the leader's own site still sends requests. */
+  private static final double MAX_SLOWDOWN_SECONDS = 20;
+
+  private static final double RATE_MEMORY_SECONDS = 300;
+
+  /** The logarithm keeps a peak from raising it much. */
+  private double meanLogRate;
+
+  private List<Span> spans = List.of();
+  private double observedSeconds;
+
+  /** The fraction of its longest duration that the present lull has lasted. */
+  private double lullProgress;
+
+  /** Forgets the usual rate if the group now has other {@code newSpans}. */
+  void recordSpans(List<Span> newSpans) {
+    observedSeconds = newSpans.equals(spans) ? observedSeconds : 0;
+    spans = newSpans;
+  }
+
+  /** Records the rate of the last {@code elapsedSeconds}, and returns whether it is a lull. */
+  boolean recordRate(double requestsPerSecond, boolean hasLocalClients, double elapsedSeconds) {
+    boolean isLow =
+        observedSeconds > 0 && requestsPerSecond < MAX_LULL_RATE_FRACTION * Math.expm1(meanLogRate);
+    lullProgress =
+        isLow
+            ? lullProgress
+                + elapsedSeconds / (hasLocalClients ? MAX_SLOWDOWN_SECONDS : MAX_LULL_SECONDS)
+            : 0;
+    if (isLow && lullProgress < 1) {
+      return true;
+    }
+    lullProgress = 0;
+    observedSeconds = Math.min(RATE_MEMORY_SECONDS, (isLow ? 0 : observedSeconds) + elapsedSeconds);
+    if (observedSeconds > 0) {
+      meanLogRate +=
+          (Math.log1p(requestsPerSecond) - meanLogRate) * elapsedSeconds / observedSeconds;
+    }
+    return false;
+  }
+}
