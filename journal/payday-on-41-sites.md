@@ -53,3 +53,22 @@ No answer was wrong. The first such run measured the test network instead, becau
 At 10,200/s the displaced customers also did not reach home latency, which 0.2.0 did in 6 s on seven sites. That fits a half that is led from a third site, since
 several sites are equally near. The next run, at 17,000/s, had merges and a read p99 of 3 s. Check first whether a quiet period lets the allocator merge
 a region's two halves.
+
+## With mirrors, early compilation and real-time loops
+
+| Commit | Load | Home read p99 | Home transfer p99 | CPU per operation at the hot site |
+|---|---|---|---|---|
+| 89c332bb | 121 s | 954, 391, 1,522 ms | 78, 88, 76 ms | About 170 µs |
+| 0e7c299d | About 330 s; two leaders had the global indexes | 4.3 ms | 12 ms | 136 µs |
+| dab51666 | 56 s | 6.7, 3.1, 4.7 ms | 16, 9.3, 25 ms | 129 to 134 µs; 161 µs during a compaction |
+
+[The session thread's entry](session-thread-cost.md) has each change. Salaries seemed 4 to 7 ms slower than other transfers at p99. That was the
+benchmark: their class included the interactive fifth.
+
+**Unexplained stalls of 250 ms.** They decide the transfers' p99 in two of the last three runs, and came about 30 s apart. Remote reads stalled too and home
+reads did not, so I suspect the path between machines, whose retransmission timeout is of that size. In the first run, no log sync of the hot site or
+its nearest sites took over 0.1 s. The emulator's old generation stayed nearly empty. A packet capture should come next.
+
+**A node spun for 7 s.** Just as the first traffic began, one of the 82 nodes used over a core in the kernel and answered nothing. RocksDB's growing clock
+cache waits for its locks with `sched_yield`, which from a real-time thread never lets an ordinary holder run. That cause is inferred, not reproduced. The cache
+now has its fixed, wait-free table, which has not run on 41 sites.

@@ -30,6 +30,9 @@ These machines run under nested virtualization, which explains much:
 | Early compilation without uncommon traps, the assistant thread and cache loads, together | 4 to 21 ms at 20,400/s, from the first window |
 | Real-time priority, switched every 10 s in one run | 2.9, 2.9, 10, 3.7, 3.7 and 4.7 ms against 3.8, 42, 44 and 3.8 |
 
+**Trap limits.** A limit of 0 also disabled the intrinsic that allocates a capturing lambda: 55 ns instead of 11. It is now 1. In one run each, on different machines
+and with unpinned nodes, the hot site used 2.75 cores instead of 3.1, but the second machine lost five times as much to the hypervisor.
+
 **Workers.** A backlog puts all 500 connections in rotation. Each session's stack was then cold and needed the collector's slow path, so
 the loop was slowest when it had to catch up.
 
@@ -52,3 +55,4 @@ per operation, and its profile is flat.
 | More inlining, for fewer compiled methods | 8 to 20% fewer methods, for 50 to 75% more compiler time |
 | Serial with 32 MiB young, G1 with 48 MiB, both promoting at once | Five to seven pauses a second, of 7 to 14 ms |
 | Huge pages and no trimming for `malloc` | Timed with the heap's huge pages; no gain |
+| Generational Shenandoah on one of the two nodes | Three cycles instead of five or six, and half the time in entry barriers. But C2 still took half a core after two minutes, and the session loop's median delay was 5 ms against 0.1. |
