@@ -17,8 +17,7 @@ without requests of its own is reclustered for its descendants.
 | Following foreign keys; later links skip confirmation and payback | 130, 140, 170 s, and 84% after 180 s |
 | A path is confirmed after 10 s instead of 30; rounds follow a rewrite without a pause | 100, 110, 140, 150 s |
 
-Not done: tables without a declared foreign key. A derived path needs its parent row, so orphans, and parents that are inserted later or
-deleted, would need a second place and moves in every write path.
+Tables without a declared foreign key are in [inferred-references.md](inferred-references.md).
 
 Column widths came from sampled rows, whose text is cut at 96 characters, below the threshold of 128 bytes. They now come from the
 column statistics, and the test collects those.
