@@ -218,7 +218,7 @@ class BankSimulationTest {
         seed % 4 < 2,
         RUN_TIME,
         () -> awaitBacklog(fixture));
-    assertThat(committedCount.get()).isGreaterThan(100);
+    assertThat(committedCount.get()).isGreaterThan(200);
   }
 
   @Test
