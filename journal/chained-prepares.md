@@ -40,4 +40,4 @@ The rates are single runs of 3 x 1 nodes on one virtual machine of eight cores, 
 session runs the rest of the transaction, about 0.6 ms. Overload still halves the rate with remote payees; the likely cause, not confirmed, is that queued transactions hold their payees.
 
 Without the raised votes, two tests of `PrepareChainTest` and both seeds of `chainedPreparesSurviveFaults` fail. Thirty seeds of the latter pass. Its
-floor on committed transfers, which only shows that the path ran, was first guessed at 200; one seed had 174, and it is now 100.
+floor on committed transfers, which only shows that the path ran, was first guessed at 200; one seed had 174, and it was lowered to 100. The [independent check](independent-check.md#changed-tests) restored 200.
