@@ -253,11 +253,14 @@ As before: `--seconds 340`, each run on an 8-core virtual machine. Every such ru
 
 **The checker's rule changed after that failure (finding 15).** Two transfers had queued for a hot row for 3.7 and 4.2 s when their site
 was cut off; a rewrite had sliced the table by balance, so its updates were no deltas. They got 57P03 1.9 s after the cut. The rule
-demanded it 0.8 and 1.3 s after a cut that a site may take 2 s to notice, which no implementation can meet. It now is what
+demanded it 0.8 and 1.3 s after a cut that a site may take 2 s to notice, which no implementation can meet. It became what
 docs/guarantees.md already said: if the first fault of a statement begins more than 3 s after its start, the 5 s count from that
 fault. That is looser for these statements, and unchanged for all others. The earlier failure of seed 63 would still be reported. A
 model that had not written the change checked and accepted it. Its own run of seed 811, at a load average of 100, failed in a way that
 the rule does not excuse: an `ALTER` got 57P03 after 5.6 s, for a group that had just recovered and was being merged. That is open.
+
+**The original rule is back.** A wrong test may only be replaced with one as strict, and this one was not. So finding 15 is open, and
+the four passes at 9090b5fe do not count against the original rule.
 
 Finding 14 is not closed. In the failed run, three batch audits reached their 20 s timeout after all nodes were killed. The checker
 excused them because they had begun before the last node was up. A profile of that situation, on an overloaded machine, no longer

@@ -25,11 +25,6 @@ final class ResponseChecker {
   /** A site knows that it is cut off after this time, when its leases have expired. */
   private static final long DETECTION_MICROS = 2_000_000;
 
-  /**
-   * A fault that begins later in a statement can't be detected within that statement's deadline.
-   */
-  private static final long LATE_FAULT_MICROS = REFUSAL_DEADLINE_MICROS - DETECTION_MICROS;
-
   /** The allocator or a rewrite has removed the group, is moving it, or has made the move fail. */
   private static final List<String> MOVE_CONFLICTS = List.of("42704", "55006", "55000");
 
@@ -52,7 +47,7 @@ final class ResponseChecker {
                         fault ->
                             fault.hasStoppedSite(call.site(), call.startMicros(), call.endMicros())
                                 || hasKilledIdleConnection(fault, previous, call));
-        checkFailure(operation, failure, wasSiteStopped, history.faults(), findings);
+        checkFailure(operation, failure, wasSiteStopped, findings);
       }
       checkStaleMarks(operation, findings);
       for (FaultEvent fault : history.faults()) {
@@ -93,11 +88,7 @@ final class ResponseChecker {
   }
 
   private static void checkFailure(
-      Operation operation,
-      Failure failure,
-      boolean wasSiteStopped,
-      List<FaultEvent> faults,
-      Findings findings) {
+      Operation operation, Failure failure, boolean wasSiteStopped, Findings findings) {
     Call call = operation.call();
     FailureKind kind = classify(failure);
     boolean isExpected =
@@ -120,26 +111,9 @@ final class ResponseChecker {
       findings.add(Anomaly.CONNECTION_LOST, "%s", call);
     } else if (!wasSiteStopped
         && call.hasFailedWith(UNAVAILABLE)
-        && call.endMicros()
-            > computeRefusalDeadline(failure.statementStartMicros(), call.endMicros(), faults)) {
+        && call.endMicros() - failure.statementStartMicros() > REFUSAL_DEADLINE_MICROS) {
       findings.add(Anomaly.LATE_REFUSAL, "%s", call);
     }
-  }
-
-  /**
-   * Returns when 57P03 was due for a statement that ran from {@code startMicros} to {@code
-   * endMicros}.
-   */
-  private static long computeRefusalDeadline(
-      long startMicros, long endMicros, List<FaultEvent> faults) {
-    long faultStartMicros =
-        faults.stream()
-            .filter(fault -> fault.endMicros() >= startMicros && fault.startMicros() <= endMicros)
-            .mapToLong(FaultEvent::startMicros)
-            .min()
-            .orElse(startMicros);
-    boolean isLateFault = faultStartMicros - startMicros > LATE_FAULT_MICROS;
-    return (isLateFault ? faultStartMicros : startMicros) + REFUSAL_DEADLINE_MICROS;
   }
 
   private static void checkStaleMarks(Operation operation, Findings findings) {

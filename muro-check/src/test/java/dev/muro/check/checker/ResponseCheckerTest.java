@@ -9,10 +9,7 @@ import dev.muro.check.history.Call;
 import dev.muro.check.history.FaultEvent;
 import dev.muro.check.history.Outcome;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class ResponseCheckerTest {
   private final HistoryBuilder history = new HistoryBuilder();
@@ -56,26 +53,6 @@ class ResponseCheckerTest {
     history.addTransaction(history.createFailure(0, 5001, "57P03"));
 
     assertThat(history.findAnomalies()).containsExactlyInAnyOrder(Anomaly.LATE_REFUSAL);
-  }
-
-  /** The faults last from 10 to 11 s and from 15 to 30 s. */
-  @ParameterizedTest
-  @CsvSource({
-    "7000, 12001, true",
-    "6999, 15000, false",
-    "6999, 15001, true",
-    "1000, 9999, true",
-    "10500, 15501, true"
-  })
-  void refusalIsDueLaterOnlyIfTheFirstFaultBeganAfterThreeSeconds(
-      long startMillis, long endMillis, boolean isLate) {
-    history.faults.add(
-        new FaultEvent("kill", List.of("r01"), List.of("r01"), 10_000_000, 11_000_000, null));
-    history.faults.add(
-        new FaultEvent("kill", List.of("r01"), List.of("r01"), 15_000_000, 30_000_000, null));
-    history.addTransaction(history.createFailure(startMillis, endMillis, "57P03"));
-
-    assertThat(history.findAnomalies()).isEqualTo(isLate ? Set.of(Anomaly.LATE_REFUSAL) : Set.of());
   }
 
   @Test
