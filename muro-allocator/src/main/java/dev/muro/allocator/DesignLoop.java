@@ -61,6 +61,7 @@ final class DesignLoop {
   private long lastCatalogVersion;
   private double maxPauseSeconds;
   private boolean isReading;
+private double rewriteExpectedUntilSeconds = Double.NEGATIVE_INFINITY;
   private volatile @Nullable NetworkModel measuredNetwork;
 
   DesignLoop(Environment environment, AllocatorDependencies dependencies) {
@@ -86,6 +87,11 @@ final class DesignLoop {
     return planning;
   }
 
+  /** Returns whether a rewrite is about to start, for which the running moves must end. */
+  boolean expectsRewrite() {
+    return getNowSeconds() < rewriteExpectedUntilSeconds;
+  }
+
   CopyGains getCopyGains() {
     return copyGains;
   }
@@ -94,6 +100,10 @@ final class DesignLoop {
   void runIfDue(
       PlannerAccess planner, ClusterState cluster, Workload workload, Consumer<Decision> starter) {
     double startSeconds = getNowSeconds();
+    if (cluster.pendingMoves().containsKey(Decision.NO_GROUP)) {
+      // The rewrite of another table often follows.
+      rewriteExpectedUntilSeconds = startSeconds + MIN_INTERVAL_SECONDS;
+    }
     // During a failure the layout is temporary, and the nodes have more urgent work.
     if (startSeconds < nextRoundSeconds
         || isReading
@@ -148,6 +158,7 @@ final class DesignLoop {
                       durationSeconds,
                       result.copyGains());
                   if (result.expectsRewrite()) {
+rewriteExpectedUntilSeconds = getNowSeconds() + 2 * MIN_INTERVAL_SECONDS;
                     nextRoundSeconds = getNowSeconds() + MIN_INTERVAL_SECONDS;
                   }
 

@@ -273,7 +273,7 @@ final class GlobalAllocator {
         new ClusterState(
             topology,
             design.applyCapacities(costModel),
-            Families.of(dependencies.catalog().get(), policy.constraints()),
+            Families.of(dependencies.catalog().get(), policy.constraints(), design.expectsRewrite()),
             listCurrentGroups(suspectNodes, pendingMoves),
             pendingMoves,
             suspectNodes,

@@ -90,6 +90,7 @@ final class ClusteringSearch {
   private final Map<SampledRow, SiteId> originsByRow = new LinkedHashMap<>();
   private final Map<ClusteringPath, Double> localities = new HashMap<>();
   private double remoteScore;
+private double commitsPerSecond;
 
   ClusteringSearch(PlanningEnvironment environment, Objective objective, TableDescriptor table) {
     this.environment = environment;
@@ -113,8 +114,7 @@ final class ClusteringSearch {
           int keySpaceId = StorageKeys.getKeySpaceId(access.key());
           ClusteringSearch search = searches.get(keySpaceId);
           if (search != null && seenKeySpaces.add(keySpaceId)) {
-            search.addAccess(
-                batch.origin(), access.key(), sample.weight() / workload.durationSeconds());
+            search.addAccess(batch.origin(), access, sample.weight() / workload.durationSeconds());
           }
         }
       }
@@ -126,7 +126,8 @@ final class ClusteringSearch {
     return table;
   }
 
-  private void addAccess(SiteId origin, Bytes key, double ratePerSecond) {
+  private void addAccess(SiteId origin, KeyAccess access, double ratePerSecond) {
+Bytes key = access.key();
     IndexDescriptor index = findIndex(StorageKeys.getKeySpaceId(key));
     // Hints replace the reads of such an index, and no path saves its writes.
     if (index.kind() == IndexDescriptor.Kind.GLOBAL
@@ -138,6 +139,9 @@ final class ClusteringSearch {
     GroupRoute route = environment.layout().locateKey(key);
     SiteId leader = environment.topology().getSiteOf(route.leader());
     use.requestsPerSecond += ratePerSecond;
+    if (access.kind() == KeyAccess.Kind.WRITE && StorageKeys.getKeySpaceId(key) == table.id()) {
+      commitsPerSecond += ratePerSecond;
+    }
     if (!leader.equals(origin) && route.descriptor().readLeaseHolders().isEmpty()) {
       use.remoteRequestsPerSecond += ratePerSecond;
       remoteScore +=
@@ -193,7 +197,9 @@ final class ClusteringSearch {
             .toList();
     double tolerance = LOCALITY_TOLERANCE * sumUses(use -> use.requestsPerSecond);
     double bestRate = paths.stream().mapToDouble(this::computeLocalizedRate).max().orElse(0);
-    double scorePerRequest = remoteScore / sumUses(use -> use.remoteRequestsPerSecond);
+    // All rows of one commit reach a global index in the same round.
+double insertingCommitsPerSecond = Math.min(insertsPerSecond, commitsPerSecond);
+double scorePerRequest = remoteScore / sumUses(use -> use.remoteRequestsPerSecond);
     return paths.stream()
         .filter(
             path ->
@@ -211,7 +217,7 @@ final class ClusteringSearch {
                     path,
                     scorePerRequest
                         * (computeLocalizedRate(path)
-                            - (addsGlobalIndex(path) ? insertsPerSecond : 0)),
+                            - (addsGlobalIndex(path) ? insertingCommitsPerSecond : 0)),
                     getLocality(path)))
         .filter(proposal -> proposal.gain() > 0);
   }

@@ -1,5 +1,6 @@
 package dev.muro.allocator.design;
 
+import dev.muro.catalog.Catalog;
 import dev.muro.allocator.policy.AllocatorPolicy;
 import dev.muro.allocator.search.Action;
 import dev.muro.allocator.search.ClusterState;
@@ -53,6 +54,12 @@ public final class DesignSearch {
   private static final double COPY_GAIN_SMOOTHING = 0.3;
 
   private static final int MAX_QUERY_SITE_COUNT = 3;
+
+  /** Each costs two plans of every query that reads it. */
+  private static final int MAX_DIMENSION_COUNT = 4;
+
+  /** Every node that joins with a dimension holds it in memory. */
+  private static final long MAX_DIMENSION_BYTES = 256L << 20;
 
   /** A tenth of a two-core node's CPU cap. More would delay the site's own clients. */
   private static final double MAX_FOLLOWER_CORES_PER_NODE = 0.02;
@@ -158,25 +165,49 @@ public final class DesignSearch {
               analytics.listReadKeySpaces(queries),
               layout -> analytics.computeScore(queries, environment.catalog(), layout));
       if (canApplyWrites(input, site, siteGains.keySet())) {
-        gains.put(site, siteGains);
+        gains.put(site, new TreeMap<>(siteGains));
+      }
+    }
+    for (Set<Integer> dimension : listDimensions(input, analytics)) {
+      List<AnalyticWorkload.Query> queries = analytics.listQueries(query -> dimension.stream().anyMatch(query::readsTable));
+      double gain = CopyGainSearch.findReplicationGain(input.cluster(), environment.layout(), dimension,
+          layout -> analytics.computeScore(queries, environment.catalog(), layout));
+      for (SiteId site : gain > 0 ? input.cluster().topology().getSites() : List.<SiteId>of()) {
+        dimension.forEach(id -> gains.computeIfAbsent(site, _ -> new TreeMap<>()).merge(id, gain, Math::max));
       }
     }
     return new CopyGains(gains);
   }
 
-  /** Returns whether {@code site} has the CPU to follow all writes of {@code keySpaceIds}. */
-  private static boolean canApplyWrites(Input input, SiteId site, Set<Integer> keySpaceIds) {
+  /** Returns the key spaces of the small tables that queries read, that are a family by themselves and that no sample writes. */
+  private static List<Set<Integer>> listDimensions(Input input, AnalyticWorkload analytics) {
+    Catalog catalog = input.environment().catalog();
+    return catalog.tables().values().stream()
+        .filter(table -> table.parentKey() == null && catalog.listChildren(table).isEmpty())
+        .filter(table -> !analytics.listQueries(query -> query.readsTable(table.id()) && query.plan().accesses().size() > 1).isEmpty())
+        .filter(table -> input.environment().statistics().getStatistics(table).storedBytes() <= MAX_DIMENSION_BYTES)
+        .map(table -> Set.copyOf(table.layout().listKeySpaces()))
+        .filter(ids -> computeCommitRate(input, ids) == 0)
+        .limit(MAX_DIMENSION_COUNT)
+        .toList();
+  }
+
+  private static double computeCommitRate(Input input, Set<Integer> keySpaceIds) {
     Predicate<KeyAccess> isCopiedWrite =
         access ->
             access.kind() == KeyAccess.Kind.WRITE
                 && keySpaceIds.contains(StorageKeys.getKeySpaceId(access.key()));
-    double commitsPerSecond =
-        input.workload().batches().stream()
+    return input.workload().batches().stream()
                 .flatMap(batch -> batch.samples().stream())
                 .filter(sample -> sample.accesses().stream().anyMatch(isCopiedWrite))
                 .mapToDouble(OperationSample::weight)
                 .sum()
             / input.workload().durationSeconds();
+  }
+
+  /** Returns whether {@code site} has the CPU to follow all writes of {@code keySpaceIds}. */
+  private static boolean canApplyWrites(Input input, SiteId site, Set<Integer> keySpaceIds) {
+    double commitsPerSecond = computeCommitRate(input, keySpaceIds);
     double cores =
         new PlacementCosts(input.cluster().costModel())
             .estimateFollowerCores(List.of(new Demand(site, 0, 0, commitsPerSecond, 0, 0)));
@@ -190,6 +221,8 @@ public final class DesignSearch {
     Objective objective = Objective.TRANSACTIONAL.withAlpha(input.cluster().policy().alpha());
     List<TableUse> allUses = TableUse.listUses(environment, input.statements());
     List<RewriteOption> options = new ArrayList<>();
+    // A rewrite slows its table's writes. Only a new path relieves a node by more than that.
+    boolean isAtPeak = input.cluster().resources().entrySet().stream().anyMatch(node -> node.getValue().isSaturated() && !input.cluster().deadNodes().contains(node.getKey()));
     List<ClusteringSearch.Proposal> paths = new ArrayList<>();
     for (ClusteringSearch clustering :
         ClusteringSearch.createSearches(environment, objective, input.workload())) {
@@ -207,8 +240,7 @@ public final class DesignSearch {
                   .mapToDouble(TableUse::rowsPerSecond)
                   .sum())
           .ifPresent(paths::add);
-      if (!uses.isEmpty()
-          || !analytics.listQueries(query -> query.readsTable(table.id())).isEmpty()) {
+      if (!isAtPeak && (!uses.isEmpty() || !analytics.listQueries(query -> query.readsTable(table.id())).isEmpty())) {
         new FragmentationSearch(environment, analytics, objective, table, uses)
             .findBest(isJoint(input) ? computeNewestSliceBytes(input, table) : 0)
             .filter(option -> !backoffEndSeconds.containsKey(Subject.of(option.change())))

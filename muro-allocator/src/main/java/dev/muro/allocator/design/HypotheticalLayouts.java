@@ -62,6 +62,17 @@ final class HypotheticalLayouts {
     return new Layout(layout.getVersion(), routes);
   }
 
+  /** Returns {@code layout} without the followers of {@code keySpaceIds}. */
+  static Layout keepOnlyLeaders(Layout layout, Set<Integer> keySpaceIds) {
+    List<Span> spans = SpanSets.normalize(keySpaceIds.stream().map(StorageKeys::createSpan).toList());
+    List<GroupRoute> routes = new ArrayList<>();
+    for (GroupRoute route : layout.getRoutes()) {
+      addRoute(routes, route, SpanSets.subtract(route.descriptor().spans(), spans), route.descriptor().voters());
+      addRoute(routes, route, SpanSets.intersect(route.descriptor().spans(), spans), List.of(route.leader()));
+    }
+    return new Layout(layout.getVersion(), routes);
+  }
+
   /**
    * Returns {@code layout} with the rows of {@code newIds} in the groups of those of {@code
    * sourceId}.

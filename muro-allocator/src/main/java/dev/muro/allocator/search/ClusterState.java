@@ -1,5 +1,8 @@
 package dev.muro.allocator.search;
 
+import java.util.HashMap;
+import org.jspecify.annotations.Nullable;
+import dev.muro.common.StandbyRule;
 import dev.muro.allocator.policy.AllocatorPolicy;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.GroupId;
@@ -78,6 +81,17 @@ public record ClusterState(
   /** Returns whether any node of {@code site} is responsive. */
   boolean isAvailable(SiteId site) {
     return !suspectNodes.containsAll(topology.getNodesOf(site));
+  }
+
+  /** Returns the available site that would take over the clients of {@code site}. */
+  @Nullable SiteId findStandbySite(SiteId site) {
+    Map<SiteId, Long> roundTripNanos = new HashMap<>();
+    for (SiteId other : topology.getSites()) {
+      if (!other.equals(site) && isAvailable(other)) {
+        roundTripNanos.put(other, Math.round(1e9 * costModel.network().getRoundTripSeconds(site, other)));
+      }
+    }
+    return StandbyRule.chooseStandby(roundTripNanos);
   }
 
   /**

@@ -32,7 +32,7 @@ public final class Families {
    * Creates the index of {@code families}.
    *
    * @param constraints by key space
-   * @param rewriting whether an online rewrite is arranging key spaces
+   * @param rewriting whether an online rewrite is arranging key spaces, or is about to
    */
   public Families(
       List<Family> families, Map<Integer, PlacementConstraint> constraints, boolean rewriting) {
@@ -48,6 +48,11 @@ public final class Families {
 
   /** Returns the families of {@code catalog}. A table without a constraint has its parent's. */
   public static Families of(Catalog catalog, Map<String, PlacementConstraint> constraintsByTable) {
+    return of(catalog, constraintsByTable, false);
+  }
+
+  /** The same, where {@code expectsRewrite} if one is about to start. */
+  public static Families of(Catalog catalog, Map<String, PlacementConstraint> constraintsByTable, boolean expectsRewrite) {
     Map<Integer, PlacementConstraint> constraints = new HashMap<>();
     for (TableDescriptor table : catalog.tables().values()) {
       Stream.iterate(table, Objects::nonNull, catalog::findParent)
@@ -63,8 +68,7 @@ public final class Families {
                               constraints.put(
                                   StorageKeys.getKeySpaceId(span.start()), constraint)));
     }
-    boolean rewriting =
-        catalog.tables().values().stream().anyMatch(TableDescriptor::isBeingRewritten);
+    boolean rewriting = expectsRewrite || catalog.tables().values().stream().anyMatch(TableDescriptor::isBeingRewritten);
     return new Families(catalog.listFamilies(), constraints, rewriting);
   }
 

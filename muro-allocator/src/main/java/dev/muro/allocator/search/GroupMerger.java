@@ -64,8 +64,7 @@ final class GroupMerger {
         Assignment assignment = state.assignment();
         MergeKey key =
             new MergeKey(
-                Set.copyOf(assignment.voters()),
-                assignment.leader(),
+                Set.copyOf(assignment.voters()), assignment.leader(),
                 Set.copyOf(assignment.readLeaseHolders()),
                 group.traffic().findHomeSite(),
                 keySpaceIds);

@@ -52,9 +52,7 @@ final class LoadBalancer {
     double maxShareCount =
         history.isUnsettled()
             ? MAX_NEW_LEADER_SHARES
-            : history.isSplitForLoad() && history.getIdleSeconds() < PART_CORRECTION_SECONDS
-                ? MAX_PART_LEADER_SHARES
-                : MAX_LEADER_SHARES;
+            : history.isSplitForLoad() && history.getIdleSeconds() < PART_CORRECTION_SECONDS ? MAX_PART_LEADER_SHARES : MAX_LEADER_SHARES;
     List<List<Span>> parts =
         !round.cluster.hasSuspectVoter(state.assignment())
                 && shareCount > maxShareCount
@@ -95,13 +93,18 @@ final class LoadBalancer {
         rebalancing.isPresent()
             // A copy would take the CPU time that drains the backlog.
             && !round.histories.hasRecentFailover()
-            && (relievesLeader || !round.isCopyingToNewLeader())
+
+            && (relievesLeader || mayMoveFollower(state))
             && history.getImbalanceSeconds() >= state.sizeBytes() / MAX_COPY_BYTES_PER_SECOND
             && moveCopy(state, rebalancing.get());
     if (moved) {
       history.recordRebalancing();
     }
     return moved;
+  }
+
+  private boolean mayMoveFollower(GroupState group) {
+    return !round.isCopyingToNewLeader() && !round.cluster.families().isRewriting() && !round.cluster.getResources(group.assignment().leader()).isSaturated();
   }
 
   private boolean moveCopy(GroupState group, NodeChooser.Rebalancing rebalancing) {

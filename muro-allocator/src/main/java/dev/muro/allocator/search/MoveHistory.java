@@ -67,7 +67,10 @@ final class MoveHistory {
   }
 
   final LullDetector lulls = new LullDetector();
+  final CompetingSites competingSites = new CompetingSites();
 
+  private int newestRequestedRootId;
+private boolean hasBeenAtHome;
   private @Nullable SiteId provenLeader;
   private double provenSeconds;
   private double provenRequestsPerSecond;
@@ -93,8 +96,11 @@ final class MoveHistory {
   /** The time for which the group has had no pending move. */
   private double idleSeconds;
 
-  /** The time for which the group has had no move, and nothing to gain from one. */
-  private double quietSeconds;
+  /** The time for which the group has had no decision and no pending move. */
+private double quietSeconds;
+
+private double secondsSinceOpportunity;
+
 
   private boolean splitForRepair;
   private double lastSearchSeconds;
@@ -115,7 +121,8 @@ final class MoveHistory {
   static MoveHistory restoreFrom(SearchMemory.Entry entry, double nowSeconds) {
     MoveHistory history = new MoveHistory();
     history.provenLeader = entry.provenLeader();
-    history.provenSeconds = entry.provenSeconds();
+    history.hasBeenAtHome = entry.provenLeader() != null;
+history.provenSeconds = entry.provenSeconds();
     history.provenRequestsPerSecond = entry.provenRequestsPerSecond();
     history.previousShape =
         entry.previousLeader() == null
@@ -147,7 +154,8 @@ final class MoveHistory {
   MoveHistory copyForPart(double nowSeconds) {
     MoveHistory copy = restoreFrom(saveEntry(nowSeconds), nowSeconds);
     copy.provenRequestsPerSecond = 0;
-    copy.loaderSite = loaderSite;
+    copy.hasBeenAtHome = hasBeenAtHome;
+copy.loaderSite = loaderSite;
     copy.maySpread = maySpread;
     copy.hasSpread = true;
     copy.recordLoadSplit();
@@ -193,10 +201,11 @@ final class MoveHistory {
 
   void recordQuietTime(double elapsedSeconds) {
     quietSeconds += elapsedSeconds;
+secondsSinceOpportunity = opportunityShapes.isEmpty() ? secondsSinceOpportunity + elapsedSeconds : 0;
   }
 
   double getQuietSeconds() {
-    return opportunityShapes.isEmpty() && imbalanceSeconds == 0 ? quietSeconds : 0;
+    return opportunityShapes.isEmpty() && imbalanceSeconds == 0 ? Math.min(quietSeconds, secondsSinceOpportunity) : 0;
   }
 
   /**
@@ -226,19 +235,37 @@ final class MoveHistory {
     return provenLeader != null && !provenLeader.equals(leader);
   }
 
-  /**
-   * Returns whether the opportunity has outlasted the noise of several sample windows, or follows a
-   * move.
-   */
+  /** Requests for a family that is newer than all earlier ones void what those have proven. */
+  void recordRequestedFamily(int rootKeySpaceId) {
+    if (newestRequestedRootId != 0 && rootKeySpaceId > newestRequestedRootId) {
+      provenLeader = null;
+      previousShape = null;
+    }
+    newestRequestedRootId = Math.max(newestRequestedRootId, rootKeySpaceId);
+  }
+
+  /** Returns whether the opportunity has outlasted the noise of several sample windows, or follows a move. */
   boolean hasOutlastedNoise() {
-    return opportunitySeconds
-        >= Math.min(
-            MAX_CONFIRMATION_SECONDS, (quietSeconds - opportunitySeconds - SETTLING_SECONDS) / 2);
+    return opportunitySeconds >= Math.min(MAX_CONFIRMATION_SECONDS, (quietSeconds - opportunitySeconds - SETTLING_SECONDS) / 2);
   }
 
   /** Returns for how long the group has had no move. */
   double getIdleSeconds() {
     return idleSeconds;
+  }
+
+  /** Returns whether the proven {@code leader} site still has at least half of its requests. */
+  boolean hasRemainingClients(SiteId leader, double requestsPerSecond) {
+    return hasBeenAtHome && leader.equals(provenLeader) && provenSeconds >= MAX_CONFIRMATION_SECONDS && requestsPerSecond > provenRequestsPerSecond / 2;
+  }
+
+  void recordLeaderAtHome() {
+    hasBeenAtHome = true;
+  }
+
+  /** Returns whether the group has ever been led at the site of most of its requests. */
+  boolean hasBeenAtHome() {
+    return hasBeenAtHome;
   }
 
   boolean hasProvenLeader() {
@@ -450,6 +477,12 @@ final class MoveHistory {
     provenRequestsPerSecond = leaderRequestsPerSecond;
     idleSeconds = 0;
     clearOpportunity();
+  }
+
+  /** Records a move on the way to the target of the opportunity, which continues. */
+  void recordInterimMove() {
+    provenLeader = null;
+    idleSeconds = 0;
   }
 
   private boolean isReversal(double nowSeconds) {

@@ -1,5 +1,11 @@
 package dev.muro.allocator.design;
 
+import java.util.Collections;
+import java.util.stream.Collectors;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.allocator.TestTopologies;
@@ -62,7 +68,7 @@ class DesignSearchTest {
       "INSERT INTO events VALUES (5, 6, '2027-03-01 00:00:00+00', 'x')";
 
   private final ClusterTopology topology = ClusterTopology.createUniform(SITE_COUNT, 1);
-  private final Catalog catalog =
+  private Catalog catalog =
       createCatalog(
           "CREATE TABLE devices (id int8 PRIMARY KEY, depot int8 NOT NULL, reading int8 NOT NULL, manual text)",
           "CREATE TABLE events (device int8 NOT NULL REFERENCES devices, id int8, at timestamptz NOT NULL, payload text, PRIMARY KEY (device, id))");
@@ -74,6 +80,10 @@ class DesignSearchTest {
   private double deviceCount = 100_000;
   private double eventCount = 100_000;
   private boolean usesDepots;
+
+/** If not empty, the values that replace the manual of a device. */
+private List<Object> documents = List.of();
+
   private KeyAccess.Kind sampledKind = KeyAccess.Kind.SNAPSHOT_READ;
   private Map<SampledRow.Request, SampledRow> readRows = Map.of();
   private CopyGains copyGains = CopyGains.NONE;
@@ -85,6 +95,20 @@ class DesignSearchTest {
         .containsExactly(
             new LayoutChange.Fragment(
                 "devices", List.of(List.of(3)), TableLayout.UNSLICED, List.of()));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 3000", "40, 50"})
+  void unusedBinaryColumnsGetTheirOwnGroup(int columnCount, int columnBytes) {
+    documentBytes = columnCount * columnBytes;
+    documents = Collections.nCopies(columnCount, Bytes.wrap(new byte[columnBytes]));
+    catalog = createCatalog(
+        IntStream.range(0, columnCount).mapToObj(index -> "d" + index + " bytea")
+            .collect(Collectors.joining(", ", "CREATE TABLE devices (id int8 PRIMARY KEY, depot int8 UNIQUE, reading int8, ", ")")),
+        "CREATE TABLE events (device int8, id int8 PRIMARY KEY, at timestamptz, payload text)");
+    addStatement(UPDATE, false, 1_000);
+    assertThat(runRounds(20)).containsExactly(new LayoutChange.Fragment("devices",
+        List.of(IntStream.range(3, 3 + columnCount).boxed().toList()), TableLayout.UNSLICED, List.of()));
   }
 
   @Test
@@ -260,7 +284,7 @@ class DesignSearchTest {
   }
 
   private Object[] createDevice(long id) {
-    return new Object[] {id, id % SITE_COUNT, id * 7_919 % 1_000, "m".repeat(documentBytes)};
+    return Stream.concat(Stream.of(id, id % SITE_COUNT, id * 7_919 % 1_000), documents.isEmpty() ? Stream.of("m".repeat(documentBytes)) : documents.stream()).toArray();
   }
 
   private Object[] createEvent(long id) {

@@ -95,35 +95,9 @@ class MonthSimulationTest {
 
   /** Dynamic programming over the phases and all placements of three copies. */
   private double computeBestSchedule(List<Phase> phases) {
-    List<Placement> placements = new ArrayList<>();
-    for (int mask = 0; mask < 1 << SITE_COUNT; mask++) {
-      int siteMask = mask;
-      List<SiteId> copies =
-          topology.getSites().stream().filter(site -> (siteMask >> site.value() & 1) == 1).toList();
-      copies.stream()
-          .filter(_ -> copies.size() == 3)
-          .forEach(leader -> placements.add(new Placement(leader, copies, List.of())));
-    }
-    double[][] prices =
-        placements.stream()
-            .map(to -> placements.stream().mapToDouble(from -> computePrice(from, to)).toArray())
-            .toArray(double[][]::new);
-    double[] totals =
-        placements.stream().mapToDouble(placement -> computePrice(initial, placement)).toArray();
-    for (Phase phase : phases) {
-      double[] previous = totals;
-      totals =
-          IntStream.range(0, placements.size())
-              .mapToDouble(
-                  to ->
-                      IntStream.range(0, previous.length)
-                              .mapToDouble(from -> previous[from] + prices[to][from])
-                              .min()
-                              .orElseThrow()
-                          + phase.seconds() * computeScore(placements.get(to), phase))
-              .toArray();
-    }
-    return Arrays.stream(totals).min().orElseThrow();
+    HindsightSchedule schedule = new HindsightSchedule(initial, SITE_COUNT, 3, this::computePrice);
+    phases.forEach(phase -> schedule.addPhase(placement -> phase.seconds() * computeScore(placement, phase)));
+    return schedule.getScore();
   }
 
   /** Skips the rest of a phase once the search has nothing more to do in it. */
