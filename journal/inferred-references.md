@@ -30,10 +30,10 @@ A whole chain is now one rewrite, and a path's gain is expected to last 20 times
 | Build | Presets | Seeds |
 |---|---|---|
 | 4cd17d6e | 114 to 137 | 1, 2, 5 to 10: 62 to 129 |
-| Not released: a rewrite voids the proof of its group's leader | `no-keys` and `late-keys`: 51 | 3, 4, 11, 13 to 15, 17 to 20: 51 to 85 |
-| Not released: an index on a second reference lies under that parent row | `two-accounts`: 31 | |
+| A rewrite voids the proof of its group's leader | `no-keys` and `late-keys`: 51 | 3, 4, 11, 13 to 15, 17 to 20: 51 to 85 |
+| Tried, unreviewed and not released: an index on a second reference lies under that parent row | `two-accounts`: 31 | |
 
 Of the 115 s, 40 were the confirmation for taking the leader from head office, which had been right only for the old keys.
 
 Seed 16 failed twice and seed 12 once in two runs. The likely cause: a new global index is charged per inserted row, and a transfer's two postings
-then cancel the gain. Charging per commit is written and not measured.
+then cancel the gain. With a charge per commit: 62 and 52 s, in single runs on a shared machine.

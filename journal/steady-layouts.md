@@ -20,7 +20,7 @@ Groups now also merge only under the same leader node.
 |---|---|---|
 | The first three rules | 0 | 17 moves, 95 MB |
 | A lull ends after 20 s if the leader's site is active. Payday itself had counted as a lull of the other regions. | 0 | 6 moves, 0 MB |
-| Also 10 samples | 0 | 0 |
+| Also 10 samples; the same at 41 sites | 0 | 0 |
 
 This was not repeated on real machines. There, a pause also started `relieve` moves; that cause is not established.
 
@@ -31,18 +31,17 @@ Thirty minutes of spikes of 20 to 120 s, at two or six times the home rate, in v
 | Policy | Twice the rate, five patterns | Six times, three patterns |
 |---|---|---|
 | Never moving | 1.66 to 1.74 | 3.5 to 3.9 |
-| The allocator | 1.76 to 2.20 | 3.0 to 3.7 |
+| Confirmation and back-off alone | 1.76 to 2.20 | 3.0 to 3.7 |
 | After one confirmed spike, keep all copies for 15 minutes and move only the leader | 1.15 to 1.29 | 1.41, 1.49, 3.72 |
 
-The allocator is mostly worse than never moving: it follows a long spike, and back-off then blocks the return.
+The old rules were mostly worse than never moving: they followed a long spike, and back-off then blocked the return. One pattern still scores 3.72.
+I guessed that its first move, to a copy between the two sites, did not count as a spike; counting it changed nothing, and the cause is open. The price is a leader transfer per
+spike and up to one more copy per competing site.
 
-## Not released
-
-These were finished too late for review. They are on the branch `allocator-full`, with `SpikeBenchmark`.
+## Large groups
 
 | Change | Gain |
 |---|---|
-| The last policy above | As shown |
 | A group of up to 256 MiB goes home for the first time without payback | 6 TB: 99.6% of the balances at home after 8 minutes, instead of 84% after 10. It was 77% while a free move to a nearer copy counted as home. |
 | No merge shortly after an opportunity, and a move to a nearer copy keeps the opportunity | 100% after 6 minutes |
 | Large copies wait for a rewrite that is due | `wide`: the first rewrite began after 36 s instead of 254, though under half the load |

@@ -61,7 +61,7 @@ final class DesignLoop {
   private long lastCatalogVersion;
   private double maxPauseSeconds;
   private boolean isReading;
-private double rewriteExpectedUntilSeconds = Double.NEGATIVE_INFINITY;
+  private double rewriteExpectedUntilSeconds = Double.NEGATIVE_INFINITY;
   private volatile @Nullable NetworkModel measuredNetwork;
 
   DesignLoop(Environment environment, AllocatorDependencies dependencies) {
@@ -158,7 +158,7 @@ private double rewriteExpectedUntilSeconds = Double.NEGATIVE_INFINITY;
                       durationSeconds,
                       result.copyGains());
                   if (result.expectsRewrite()) {
-rewriteExpectedUntilSeconds = getNowSeconds() + 2 * MIN_INTERVAL_SECONDS;
+                    rewriteExpectedUntilSeconds = getNowSeconds() + 2 * MIN_INTERVAL_SECONDS;
                     nextRoundSeconds = getNowSeconds() + MIN_INTERVAL_SECONDS;
                   }
 

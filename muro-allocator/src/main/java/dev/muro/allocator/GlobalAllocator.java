@@ -273,7 +273,8 @@ final class GlobalAllocator {
         new ClusterState(
             topology,
             design.applyCapacities(costModel),
-            Families.of(dependencies.catalog().get(), policy.constraints(), design.expectsRewrite()),
+            Families.of(
+                dependencies.catalog().get(), policy.constraints(), design.expectsRewrite()),
             listCurrentGroups(suspectNodes, pendingMoves),
             pendingMoves,
             suspectNodes,

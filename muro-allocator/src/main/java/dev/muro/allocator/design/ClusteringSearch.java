@@ -90,7 +90,7 @@ final class ClusteringSearch {
   private final Map<SampledRow, SiteId> originsByRow = new LinkedHashMap<>();
   private final Map<ClusteringPath, Double> localities = new HashMap<>();
   private double remoteScore;
-private double commitsPerSecond;
+  private double commitsPerSecond;
 
   ClusteringSearch(PlanningEnvironment environment, Objective objective, TableDescriptor table) {
     this.environment = environment;
@@ -127,7 +127,7 @@ private double commitsPerSecond;
   }
 
   private void addAccess(SiteId origin, KeyAccess access, double ratePerSecond) {
-Bytes key = access.key();
+    Bytes key = access.key();
     IndexDescriptor index = findIndex(StorageKeys.getKeySpaceId(key));
     // Hints replace the reads of such an index, and no path saves its writes.
     if (index.kind() == IndexDescriptor.Kind.GLOBAL
@@ -198,8 +198,8 @@ Bytes key = access.key();
     double tolerance = LOCALITY_TOLERANCE * sumUses(use -> use.requestsPerSecond);
     double bestRate = paths.stream().mapToDouble(this::computeLocalizedRate).max().orElse(0);
     // All rows of one commit reach a global index in the same round.
-double insertingCommitsPerSecond = Math.min(insertsPerSecond, commitsPerSecond);
-double scorePerRequest = remoteScore / sumUses(use -> use.remoteRequestsPerSecond);
+    double insertingCommitsPerSecond = Math.min(insertsPerSecond, commitsPerSecond);
+    double scorePerRequest = remoteScore / sumUses(use -> use.remoteRequestsPerSecond);
     return paths.stream()
         .filter(
             path ->

@@ -75,18 +75,24 @@ public final class CopyGainSearch {
   }
 
   /**
-   * Returns the score per second and byte that each copy of one table's {@code keySpaceIds} gains if all sites have one.
-   * A join then builds its hash table at each site without shipping either input.
+   * Returns the score per second and byte that each copy of one table's {@code keySpaceIds} gains
+   * if all sites have one. A join then builds its hash table at each site without shipping either
+   * input.
    */
-  static double findReplicationGain(ClusterState cluster, Layout layout, Set<Integer> keySpaceIds, ToDoubleFunction<Layout> scorer) {
-    
+  static double findReplicationGain(
+      ClusterState cluster,
+      Layout layout,
+      Set<Integer> keySpaceIds,
+      ToDoubleFunction<Layout> scorer) {
+
     Layout replicated = layout;
     double copiedBytes = 0;
     for (SiteId site : cluster.topology().getSites()) {
       replicated = HypotheticalLayouts.addCopies(replicated, cluster.topology(), site, keySpaceIds);
       copiedBytes += sumBytes(cluster, site, keySpaceIds);
     }
-    double baseScore = scorer.applyAsDouble(HypotheticalLayouts.keepOnlyLeaders(layout, keySpaceIds));
+    double baseScore =
+        scorer.applyAsDouble(HypotheticalLayouts.keepOnlyLeaders(layout, keySpaceIds));
     double gain = baseScore - scorer.applyAsDouble(replicated);
     return gain > MIN_RELATIVE_GAIN * baseScore ? gain / Math.max(1, copiedBytes) : 0;
   }

@@ -1,6 +1,5 @@
 package dev.muro.allocator.design;
 
-import dev.muro.catalog.Catalog;
 import dev.muro.allocator.policy.AllocatorPolicy;
 import dev.muro.allocator.search.Action;
 import dev.muro.allocator.search.ClusterState;
@@ -9,6 +8,7 @@ import dev.muro.allocator.search.Decision;
 import dev.muro.allocator.workload.KeyAccess;
 import dev.muro.allocator.workload.OperationSample;
 import dev.muro.allocator.workload.Workload;
+import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
@@ -169,23 +169,40 @@ public final class DesignSearch {
       }
     }
     for (Set<Integer> dimension : listDimensions(input, analytics)) {
-      List<AnalyticWorkload.Query> queries = analytics.listQueries(query -> dimension.stream().anyMatch(query::readsTable));
-      double gain = CopyGainSearch.findReplicationGain(input.cluster(), environment.layout(), dimension,
-          layout -> analytics.computeScore(queries, environment.catalog(), layout));
+      List<AnalyticWorkload.Query> queries =
+          analytics.listQueries(query -> dimension.stream().anyMatch(query::readsTable));
+      double gain =
+          CopyGainSearch.findReplicationGain(
+              input.cluster(),
+              environment.layout(),
+              dimension,
+              layout -> analytics.computeScore(queries, environment.catalog(), layout));
       for (SiteId site : gain > 0 ? input.cluster().topology().getSites() : List.<SiteId>of()) {
-        dimension.forEach(id -> gains.computeIfAbsent(site, _ -> new TreeMap<>()).merge(id, gain, Math::max));
+        dimension.forEach(
+            id -> gains.computeIfAbsent(site, _ -> new TreeMap<>()).merge(id, gain, Math::max));
       }
     }
     return new CopyGains(gains);
   }
 
-  /** Returns the key spaces of the small tables that queries read, that are a family by themselves and that no sample writes. */
+  /**
+   * Returns the key spaces of the small tables that queries read, that are a family by themselves
+   * and that no sample writes.
+   */
   private static List<Set<Integer>> listDimensions(Input input, AnalyticWorkload analytics) {
     Catalog catalog = input.environment().catalog();
     return catalog.tables().values().stream()
         .filter(table -> table.parentKey() == null && catalog.listChildren(table).isEmpty())
-        .filter(table -> !analytics.listQueries(query -> query.readsTable(table.id()) && query.plan().accesses().size() > 1).isEmpty())
-        .filter(table -> input.environment().statistics().getStatistics(table).storedBytes() <= MAX_DIMENSION_BYTES)
+        .filter(
+            table ->
+                !analytics
+                    .listQueries(
+                        query -> query.readsTable(table.id()) && query.plan().accesses().size() > 1)
+                    .isEmpty())
+        .filter(
+            table ->
+                input.environment().statistics().getStatistics(table).storedBytes()
+                    <= MAX_DIMENSION_BYTES)
         .map(table -> Set.copyOf(table.layout().listKeySpaces()))
         .filter(ids -> computeCommitRate(input, ids) == 0)
         .limit(MAX_DIMENSION_COUNT)
@@ -198,11 +215,11 @@ public final class DesignSearch {
             access.kind() == KeyAccess.Kind.WRITE
                 && keySpaceIds.contains(StorageKeys.getKeySpaceId(access.key()));
     return input.workload().batches().stream()
-                .flatMap(batch -> batch.samples().stream())
-                .filter(sample -> sample.accesses().stream().anyMatch(isCopiedWrite))
-                .mapToDouble(OperationSample::weight)
-                .sum()
-            / input.workload().durationSeconds();
+            .flatMap(batch -> batch.samples().stream())
+            .filter(sample -> sample.accesses().stream().anyMatch(isCopiedWrite))
+            .mapToDouble(OperationSample::weight)
+            .sum()
+        / input.workload().durationSeconds();
   }
 
   /** Returns whether {@code site} has the CPU to follow all writes of {@code keySpaceIds}. */
@@ -222,7 +239,12 @@ public final class DesignSearch {
     List<TableUse> allUses = TableUse.listUses(environment, input.statements());
     List<RewriteOption> options = new ArrayList<>();
     // A rewrite slows its table's writes. Only a new path relieves a node by more than that.
-    boolean isAtPeak = input.cluster().resources().entrySet().stream().anyMatch(node -> node.getValue().isSaturated() && !input.cluster().deadNodes().contains(node.getKey()));
+    boolean isAtPeak =
+        input.cluster().resources().entrySet().stream()
+            .anyMatch(
+                node ->
+                    node.getValue().isSaturated()
+                        && !input.cluster().deadNodes().contains(node.getKey()));
     List<ClusteringSearch.Proposal> paths = new ArrayList<>();
     for (ClusteringSearch clustering :
         ClusteringSearch.createSearches(environment, objective, input.workload())) {
@@ -240,7 +262,9 @@ public final class DesignSearch {
                   .mapToDouble(TableUse::rowsPerSecond)
                   .sum())
           .ifPresent(paths::add);
-      if (!isAtPeak && (!uses.isEmpty() || !analytics.listQueries(query -> query.readsTable(table.id())).isEmpty())) {
+      if (!isAtPeak
+          && (!uses.isEmpty()
+              || !analytics.listQueries(query -> query.readsTable(table.id())).isEmpty())) {
         new FragmentationSearch(environment, analytics, objective, table, uses)
             .findBest(isJoint(input) ? computeNewestSliceBytes(input, table) : 0)
             .filter(option -> !backoffEndSeconds.containsKey(Subject.of(option.change())))

@@ -152,24 +152,43 @@ final class FragmentationSearch {
     return Optional.of(new RewriteOption(change, gain, price, describeChange(changed, required)));
   }
 
-  /** Returns the present groups, and for an undivided table its unused and its least used wide columns apart. */
+  /**
+   * Returns the present groups, and for an undivided table its unused and its least used wide
+   * columns apart.
+   */
   private List<List<List<Integer>>> listColumnGroupings() {
     List<List<List<Integer>>> groupings = new ArrayList<>();
     groupings.add(LayoutChange.Fragment.of(table).columnGroups());
     if (table.layout().columnGroups().size() > 1) {
       return groupings;
     }
-    List<Integer> coldestFirst = IntStream.range(0, columnBytes.length)
-        .filter(column -> columnBytes[column] >= MIN_COLUMN_BYTES && !table.getClusteredIndex().columns().contains(column))
-        .boxed()
-        .sorted(Comparator.comparingDouble(column -> (1 + sumRate(use -> use.columns().get(column))) / columnBytes[column]))
-        .limit(MAX_WIDE_COLUMN_COUNT)
-        .toList();
-    List<Integer> unused = IntStream.range(0, columnBytes.length).filter(column -> !coldestFirst.contains(column) && isUnused(column)).boxed().toList();
-    // A few narrow columns stay with the keys, where a statement that has not been seen yet finds them cheaply.
+    List<Integer> coldestFirst =
+        IntStream.range(0, columnBytes.length)
+            .filter(
+                column ->
+                    columnBytes[column] >= MIN_COLUMN_BYTES
+                        && !table.getClusteredIndex().columns().contains(column))
+            .boxed()
+            .sorted(
+                Comparator.comparingDouble(
+                    column ->
+                        (1 + sumRate(use -> use.columns().get(column))) / columnBytes[column]))
+            .limit(MAX_WIDE_COLUMN_COUNT)
+            .toList();
+    List<Integer> unused =
+        IntStream.range(0, columnBytes.length)
+            .filter(column -> !coldestFirst.contains(column) && isUnused(column))
+            .boxed()
+            .toList();
+    // A few narrow columns stay with the keys, where a statement that has not been seen yet finds
+    // them cheaply.
     List<Integer> coldest = sumBytes(List.of(unused)) >= MIN_GROUP_BYTES ? unused : List.of();
     for (int count = 0; count <= coldestFirst.size(); count++) {
-      List<List<Integer>> groups = List.of(Stream.concat(coldest.stream(), coldestFirst.stream().limit(count)).sorted().toList());
+      List<List<Integer>> groups =
+          List.of(
+              Stream.concat(coldest.stream(), coldestFirst.stream().limit(count))
+                  .sorted()
+                  .toList());
       if (sumBytes(groups) >= MIN_GROUP_BYTES) {
         groupings.add(groups);
       }
@@ -180,9 +199,16 @@ final class FragmentationSearch {
   /** Returns whether only inserts and deletions touch {@code column}. */
   private boolean isUnused(int column) {
     return table.indexes().stream().noneMatch(index -> index.listReadColumns().contains(column))
-        && sumRate(use -> use.columns().get(column) && (use.kind() == TableUse.Kind.READ || use.columns().cardinality() < columnBytes.length)) == 0
-        && queries.stream().flatMap(query -> query.plan().accesses().stream())
-            .noneMatch(access -> access.tableId() == table.id() && access.columns().contains(column));
+        && sumRate(
+                use ->
+                    use.columns().get(column)
+                        && (use.kind() == TableUse.Kind.READ
+                            || use.columns().cardinality() < columnBytes.length))
+            == 0
+        && queries.stream()
+            .flatMap(query -> query.plan().accesses().stream())
+            .noneMatch(
+                access -> access.tableId() == table.id() && access.columns().contains(column));
   }
 
   /**

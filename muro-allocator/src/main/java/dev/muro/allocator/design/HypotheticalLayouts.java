@@ -64,11 +64,20 @@ final class HypotheticalLayouts {
 
   /** Returns {@code layout} without the followers of {@code keySpaceIds}. */
   static Layout keepOnlyLeaders(Layout layout, Set<Integer> keySpaceIds) {
-    List<Span> spans = SpanSets.normalize(keySpaceIds.stream().map(StorageKeys::createSpan).toList());
+    List<Span> spans =
+        SpanSets.normalize(keySpaceIds.stream().map(StorageKeys::createSpan).toList());
     List<GroupRoute> routes = new ArrayList<>();
     for (GroupRoute route : layout.getRoutes()) {
-      addRoute(routes, route, SpanSets.subtract(route.descriptor().spans(), spans), route.descriptor().voters());
-      addRoute(routes, route, SpanSets.intersect(route.descriptor().spans(), spans), List.of(route.leader()));
+      addRoute(
+          routes,
+          route,
+          SpanSets.subtract(route.descriptor().spans(), spans),
+          route.descriptor().voters());
+      addRoute(
+          routes,
+          route,
+          SpanSets.intersect(route.descriptor().spans(), spans),
+          List.of(route.leader()));
     }
     return new Layout(layout.getVersion(), routes);
   }

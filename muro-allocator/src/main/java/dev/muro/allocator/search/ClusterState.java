@@ -1,20 +1,20 @@
 package dev.muro.allocator.search;
 
-import java.util.HashMap;
-import org.jspecify.annotations.Nullable;
-import dev.muro.common.StandbyRule;
 import dev.muro.allocator.policy.AllocatorPolicy;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
+import dev.muro.common.StandbyRule;
 import dev.muro.cost.CostModel;
 import dev.muro.cost.Link;
 import dev.muro.cost.NetworkModel;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything but the workload that one round of the search decides on. Immutable.
@@ -88,7 +88,8 @@ public record ClusterState(
     Map<SiteId, Long> roundTripNanos = new HashMap<>();
     for (SiteId other : topology.getSites()) {
       if (!other.equals(site) && isAvailable(other)) {
-        roundTripNanos.put(other, Math.round(1e9 * costModel.network().getRoundTripSeconds(site, other)));
+        roundTripNanos.put(
+            other, Math.round(1e9 * costModel.network().getRoundTripSeconds(site, other)));
       }
     }
     return StandbyRule.chooseStandby(roundTripNanos);

@@ -1,8 +1,9 @@
 package dev.muro.allocator.search;
 
-import java.util.Map;
 import dev.muro.common.SiteId;
+import java.util.Map;
 import java.util.TreeMap;
+
 /**
  * The sites that have recently been a group's busiest, while the clients of its previous leader
  * site continued. All keep their copies, so that the leader can follow the spikes without copying.

@@ -52,7 +52,10 @@ public final class Families {
   }
 
   /** The same, where {@code expectsRewrite} if one is about to start. */
-  public static Families of(Catalog catalog, Map<String, PlacementConstraint> constraintsByTable, boolean expectsRewrite) {
+  public static Families of(
+      Catalog catalog,
+      Map<String, PlacementConstraint> constraintsByTable,
+      boolean expectsRewrite) {
     Map<Integer, PlacementConstraint> constraints = new HashMap<>();
     for (TableDescriptor table : catalog.tables().values()) {
       Stream.iterate(table, Objects::nonNull, catalog::findParent)
@@ -68,7 +71,9 @@ public final class Families {
                               constraints.put(
                                   StorageKeys.getKeySpaceId(span.start()), constraint)));
     }
-    boolean rewriting = expectsRewrite || catalog.tables().values().stream().anyMatch(TableDescriptor::isBeingRewritten);
+    boolean rewriting =
+        expectsRewrite
+            || catalog.tables().values().stream().anyMatch(TableDescriptor::isBeingRewritten);
     return new Families(catalog.listFamilies(), constraints, rewriting);
   }
 

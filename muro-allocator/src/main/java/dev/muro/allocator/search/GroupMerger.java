@@ -64,7 +64,8 @@ final class GroupMerger {
         Assignment assignment = state.assignment();
         MergeKey key =
             new MergeKey(
-                Set.copyOf(assignment.voters()), assignment.leader(),
+                Set.copyOf(assignment.voters()),
+                assignment.leader(),
                 Set.copyOf(assignment.readLeaseHolders()),
                 group.traffic().findHomeSite(),
                 keySpaceIds);

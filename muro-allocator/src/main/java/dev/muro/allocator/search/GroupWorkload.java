@@ -70,11 +70,21 @@ record GroupWorkload(GroupState state, List<Observation> observations, Traffic t
     return factors;
   }
 
-  /** A site at its peak has the same sample budget as any other, so one of its samples can outweigh them all. */
+  /**
+   * A site at its peak has the same sample budget as any other, so one of its samples can outweigh
+   * them all.
+   */
   boolean isDominatedByFewSamples() {
-    return traffic.findHomeSite()
-        .filter(home -> observations.stream().filter(observation -> observation.origin().equals(home))
-            .mapToInt(Observation::sampleIndex).distinct().count() < Traffic.MIN_SAMPLE_COUNT / 2)
+    return traffic
+        .findHomeSite()
+        .filter(
+            home ->
+                observations.stream()
+                        .filter(observation -> observation.origin().equals(home))
+                        .mapToInt(Observation::sampleIndex)
+                        .distinct()
+                        .count()
+                    < Traffic.MIN_SAMPLE_COUNT / 2)
         .isPresent();
   }
 

@@ -52,7 +52,9 @@ final class LoadBalancer {
     double maxShareCount =
         history.isUnsettled()
             ? MAX_NEW_LEADER_SHARES
-            : history.isSplitForLoad() && history.getIdleSeconds() < PART_CORRECTION_SECONDS ? MAX_PART_LEADER_SHARES : MAX_LEADER_SHARES;
+            : history.isSplitForLoad() && history.getIdleSeconds() < PART_CORRECTION_SECONDS
+                ? MAX_PART_LEADER_SHARES
+                : MAX_LEADER_SHARES;
     List<List<Span>> parts =
         !round.cluster.hasSuspectVoter(state.assignment())
                 && shareCount > maxShareCount
@@ -93,7 +95,6 @@ final class LoadBalancer {
         rebalancing.isPresent()
             // A copy would take the CPU time that drains the backlog.
             && !round.histories.hasRecentFailover()
-
             && (relievesLeader || mayMoveFollower(state))
             && history.getImbalanceSeconds() >= state.sizeBytes() / MAX_COPY_BYTES_PER_SECOND
             && moveCopy(state, rebalancing.get());
@@ -104,7 +105,9 @@ final class LoadBalancer {
   }
 
   private boolean mayMoveFollower(GroupState group) {
-    return !round.isCopyingToNewLeader() && !round.cluster.families().isRewriting() && !round.cluster.getResources(group.assignment().leader()).isSaturated();
+    return !round.isCopyingToNewLeader()
+        && !round.cluster.families().isRewriting()
+        && !round.cluster.getResources(group.assignment().leader()).isSaturated();
   }
 
   private boolean moveCopy(GroupState group, NodeChooser.Rebalancing rebalancing) {

@@ -1,7 +1,8 @@
 package dev.muro.allocator.search;
 
-import java.util.List;
 import dev.muro.common.Span;
+import java.util.List;
+
 /**
  * Tells when a group's request rate has fallen well below its usual one. Its main clients have then
  * paused, and the requests that remain say nothing about where it belongs.
@@ -21,10 +22,10 @@ final class LullDetector {
   private double meanLogRate;
 
   private List<Span> spans = List.of();
-private double observedSeconds;
-  
-/** The fraction of its longest duration that the present lull has lasted. */
-private double lullProgress;
+  private double observedSeconds;
+
+  /** The fraction of its longest duration that the present lull has lasted. */
+  private double lullProgress;
 
   /** Forgets the usual rate if the group now has other {@code newSpans}. */
   void recordSpans(List<Span> newSpans) {
@@ -34,15 +35,21 @@ private double lullProgress;
 
   /** Records the rate of the last {@code elapsedSeconds}, and returns whether it is a lull. */
   boolean recordRate(double requestsPerSecond, boolean hasLocalClients, double elapsedSeconds) {
-    boolean isLow = observedSeconds > 0 && requestsPerSecond < MAX_LULL_RATE_FRACTION * Math.expm1(meanLogRate);
-    lullProgress = isLow ? lullProgress + elapsedSeconds / (hasLocalClients ? MAX_SLOWDOWN_SECONDS : MAX_LULL_SECONDS) : 0;
+    boolean isLow =
+        observedSeconds > 0 && requestsPerSecond < MAX_LULL_RATE_FRACTION * Math.expm1(meanLogRate);
+    lullProgress =
+        isLow
+            ? lullProgress
+                + elapsedSeconds / (hasLocalClients ? MAX_SLOWDOWN_SECONDS : MAX_LULL_SECONDS)
+            : 0;
     if (isLow && lullProgress < 1) {
       return true;
     }
     lullProgress = 0;
-observedSeconds = Math.min(RATE_MEMORY_SECONDS, (isLow ? 0 : observedSeconds) + elapsedSeconds);
+    observedSeconds = Math.min(RATE_MEMORY_SECONDS, (isLow ? 0 : observedSeconds) + elapsedSeconds);
     if (observedSeconds > 0) {
-      meanLogRate += (Math.log1p(requestsPerSecond) - meanLogRate) * elapsedSeconds / observedSeconds;
+      meanLogRate +=
+          (Math.log1p(requestsPerSecond) - meanLogRate) * elapsedSeconds / observedSeconds;
     }
     return false;
   }

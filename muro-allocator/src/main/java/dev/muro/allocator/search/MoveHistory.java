@@ -70,7 +70,7 @@ final class MoveHistory {
   final CompetingSites competingSites = new CompetingSites();
 
   private int newestRequestedRootId;
-private boolean hasBeenAtHome;
+  private boolean hasBeenAtHome;
   private @Nullable SiteId provenLeader;
   private double provenSeconds;
   private double provenRequestsPerSecond;
@@ -97,10 +97,9 @@ private boolean hasBeenAtHome;
   private double idleSeconds;
 
   /** The time for which the group has had no decision and no pending move. */
-private double quietSeconds;
+  private double quietSeconds;
 
-private double secondsSinceOpportunity;
-
+  private double secondsSinceOpportunity;
 
   private boolean splitForRepair;
   private double lastSearchSeconds;
@@ -122,7 +121,7 @@ private double secondsSinceOpportunity;
     MoveHistory history = new MoveHistory();
     history.provenLeader = entry.provenLeader();
     history.hasBeenAtHome = entry.provenLeader() != null;
-history.provenSeconds = entry.provenSeconds();
+    history.provenSeconds = entry.provenSeconds();
     history.provenRequestsPerSecond = entry.provenRequestsPerSecond();
     history.previousShape =
         entry.previousLeader() == null
@@ -155,7 +154,7 @@ history.provenSeconds = entry.provenSeconds();
     MoveHistory copy = restoreFrom(saveEntry(nowSeconds), nowSeconds);
     copy.provenRequestsPerSecond = 0;
     copy.hasBeenAtHome = hasBeenAtHome;
-copy.loaderSite = loaderSite;
+    copy.loaderSite = loaderSite;
     copy.maySpread = maySpread;
     copy.hasSpread = true;
     copy.recordLoadSplit();
@@ -201,11 +200,14 @@ copy.loaderSite = loaderSite;
 
   void recordQuietTime(double elapsedSeconds) {
     quietSeconds += elapsedSeconds;
-secondsSinceOpportunity = opportunityShapes.isEmpty() ? secondsSinceOpportunity + elapsedSeconds : 0;
+    secondsSinceOpportunity =
+        opportunityShapes.isEmpty() ? secondsSinceOpportunity + elapsedSeconds : 0;
   }
 
   double getQuietSeconds() {
-    return opportunityShapes.isEmpty() && imbalanceSeconds == 0 ? Math.min(quietSeconds, secondsSinceOpportunity) : 0;
+    return opportunityShapes.isEmpty() && imbalanceSeconds == 0
+        ? Math.min(quietSeconds, secondsSinceOpportunity)
+        : 0;
   }
 
   /**
@@ -244,9 +246,14 @@ secondsSinceOpportunity = opportunityShapes.isEmpty() ? secondsSinceOpportunity 
     newestRequestedRootId = Math.max(newestRequestedRootId, rootKeySpaceId);
   }
 
-  /** Returns whether the opportunity has outlasted the noise of several sample windows, or follows a move. */
+  /**
+   * Returns whether the opportunity has outlasted the noise of several sample windows, or follows a
+   * move.
+   */
   boolean hasOutlastedNoise() {
-    return opportunitySeconds >= Math.min(MAX_CONFIRMATION_SECONDS, (quietSeconds - opportunitySeconds - SETTLING_SECONDS) / 2);
+    return opportunitySeconds
+        >= Math.min(
+            MAX_CONFIRMATION_SECONDS, (quietSeconds - opportunitySeconds - SETTLING_SECONDS) / 2);
   }
 
   /** Returns for how long the group has had no move. */
@@ -256,7 +263,10 @@ secondsSinceOpportunity = opportunityShapes.isEmpty() ? secondsSinceOpportunity 
 
   /** Returns whether the proven {@code leader} site still has at least half of its requests. */
   boolean hasRemainingClients(SiteId leader, double requestsPerSecond) {
-    return hasBeenAtHome && leader.equals(provenLeader) && provenSeconds >= MAX_CONFIRMATION_SECONDS && requestsPerSecond > provenRequestsPerSecond / 2;
+    return hasBeenAtHome
+        && leader.equals(provenLeader)
+        && provenSeconds >= MAX_CONFIRMATION_SECONDS
+        && requestsPerSecond > provenRequestsPerSecond / 2;
   }
 
   void recordLeaderAtHome() {

@@ -1,6 +1,5 @@
 package dev.muro.allocator.search;
 
-import java.util.stream.Stream;
 import dev.muro.allocator.policy.AllocatorPolicy;
 import dev.muro.allocator.policy.PlacementConstraint;
 import dev.muro.common.NodeId;
@@ -16,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Decides whether and when a group is split by origin, or gets other sites: the storm control. */
 final class PlacementPlanner {
@@ -30,7 +30,10 @@ final class PlacementPlanner {
   /** Of the possible first stages, the one with the most net gain in this time is taken. */
   private static final double STAGE_HORIZON_SECONDS = 600;
 
-  /** How long a further site must be the busiest before it gets a copy of a group that sites compete for. */
+  /**
+   * How long a further site must be the busiest before it gets a copy of a group that sites compete
+   * for.
+   */
   private static final double NEW_COMPETITOR_SECONDS = 6;
 
   /** The number of copies in the mode {@code REPLICATE_HOT}. */
@@ -76,7 +79,10 @@ final class PlacementPlanner {
     }
     recordEvidence();
     GroupWorkload recent = options.getGroup().selectRecent(nowSeconds, round.times.windowSeconds());
-    if (followCompetingSites(recent) || isInLull(recent) || followClients(recent) || canSkipSearch()) {
+    if (followCompetingSites(recent)
+        || isInLull(recent)
+        || followClients(recent)
+        || canSkipSearch()) {
       return;
     }
     MoveOption best = options.findBestForWhole();
@@ -97,16 +103,22 @@ final class PlacementPlanner {
       replicateToReaders(best);
     } else {
       MoveOption option = keepUsefulCopies(options.considerPartialCopies(best));
-      considerOption(options, option, () -> isConfirmed(option.target()) && !defersEarlyRepair(best.target()));
+      considerOption(
+          options, option, () -> isConfirmed(option.target()) && !defersEarlyRepair(best.target()));
     }
   }
 
   private void recordEvidence() {
-    round.cluster.families().groupByFamily(options.getGroup().observations()).forEach((family, observations) -> {
-      if (observations.size() >= Traffic.MIN_SAMPLE_COUNT) {
-        history.recordRequestedFamily(family.keySpaceIds().getFirst());
-      }
-    });
+    round
+        .cluster
+        .families()
+        .groupByFamily(options.getGroup().observations())
+        .forEach(
+            (family, observations) -> {
+              if (observations.size() >= Traffic.MIN_SAMPLE_COUNT) {
+                history.recordRequestedFamily(family.keySpaceIds().getFirst());
+              }
+            });
     if (isHomeSite(current.leader())) {
       history.recordLeaderAtHome();
     }
@@ -115,9 +127,14 @@ final class PlacementPlanner {
   private boolean isConfirmed(Placement target) {
     // One window without a sampled write makes any rows look read-mostly.
     Traffic traffic = options.getGroup().traffic();
-    boolean isRefinement = isHealthy() && target.leader().equals(current.leader())
-        && (traffic.findHomeSite().isPresent() || 3 * traffic.getRequestsPerSecondFrom(current.leader()) > traffic.getRequestsPerSecond());
-    return history.isConfirmed(current, nowSeconds) && (!isRefinement || history.hasOutlastedNoise());
+    boolean isRefinement =
+        isHealthy()
+            && target.leader().equals(current.leader())
+            && (traffic.findHomeSite().isPresent()
+                || 3 * traffic.getRequestsPerSecondFrom(current.leader())
+                    > traffic.getRequestsPerSecond());
+    return history.isConfirmed(current, nowSeconds)
+        && (!isRefinement || history.hasOutlastedNoise());
   }
 
   private boolean isHomeSite(SiteId site) {
@@ -135,9 +152,15 @@ final class PlacementPlanner {
       return option;
     }
     // Without writes, the copy of a reader that has paused costs almost nothing.
-    if (!current.readLeaseSites().isEmpty() && options.getGroup().traffic().getCommitsPerSecond() == 0) {
-      return options.evaluateTarget(PlacementSearch.addLeases(current,
-          Stream.concat(target.readLeaseSites().stream(), Stream.of(target.leader())).filter(site -> !site.equals(current.leader())).distinct().toList()));
+    if (!current.readLeaseSites().isEmpty()
+        && options.getGroup().traffic().getCommitsPerSecond() == 0) {
+      return options.evaluateTarget(
+          PlacementSearch.addLeases(
+              current,
+              Stream.concat(target.readLeaseSites().stream(), Stream.of(target.leader()))
+                  .filter(site -> !site.equals(current.leader()))
+                  .distinct()
+                  .toList()));
     }
     return isSpike(target) ? options.evaluateTarget(addLeader(target.leader())) : option;
   }
@@ -145,19 +168,28 @@ final class PlacementPlanner {
   /** Returns whether {@code target} takes the leader from a site whose clients have not left. */
   private boolean isSpike(Placement target) {
     Traffic traffic = options.getGroup().traffic();
-    return isHealthy() && current.readLeaseSites().isEmpty() && target.readLeaseSites().isEmpty()
+    return isHealthy()
+        && current.readLeaseSites().isEmpty()
+        && target.readLeaseSites().isEmpty()
         && !target.leader().equals(current.leader())
         && traffic.findHomeSite().filter(home -> !home.equals(current.leader())).isPresent()
-        && history.hasRemainingClients(current.leader(), traffic.getRequestsPerSecondFrom(current.leader()));
+        && history.hasRemainingClients(
+            current.leader(), traffic.getRequestsPerSecondFrom(current.leader()));
   }
 
   private Placement addLeader(SiteId site) {
-    return new Placement(site, PlacementSearch.addLeases(current, List.of(site)).copies(), List.of());
+    return new Placement(
+        site, PlacementSearch.addLeases(current, List.of(site)).copies(), List.of());
   }
 
-  /** Returns whether sites compete for the group. Its leader then follows the newest samples, and no copy is dropped. */
+  /**
+   * Returns whether sites compete for the group. Its leader then follows the newest samples, and no
+   * copy is dropped.
+   */
   private boolean followCompetingSites(GroupWorkload recent) {
-    if (!history.competingSites.hasSeveralSites(nowSeconds) || !isHealthy() || !current.readLeaseSites().isEmpty()) {
+    if (!history.competingSites.hasSeveralSites(nowSeconds)
+        || !isHealthy()
+        || !current.readLeaseSites().isEmpty()) {
       return false;
     }
     GroupOptions recentOptions = round.createOptions(recent);
@@ -166,7 +198,12 @@ final class PlacementPlanner {
     if (recent.traffic().findHomeSite().equals(Optional.of(busiest))) {
       history.competingSites.recordBusiestSite(busiest, nowSeconds);
       if (!new LoadBalancer(round).balanceGroup(options.getGroup(), option)) {
-        considerOption(recentOptions, option, () -> current.copies().contains(busiest) || history.getOpportunitySeconds() >= NEW_COMPETITOR_SECONDS);
+        considerOption(
+            recentOptions,
+            option,
+            () ->
+                current.copies().contains(busiest)
+                    || history.getOpportunitySeconds() >= NEW_COMPETITOR_SECONDS);
       }
     }
     return true;
@@ -179,8 +216,14 @@ final class PlacementPlanner {
     if (options.getGroup().traffic().sampleCount() > SparseSamples.MAX_SAMPLE_COUNT) {
       rate = Math.min(rate, recent.traffic().getRequestsPerSecond());
     }
-    return history.lulls.recordRate(rate, recent.hasRecentAccess(current.leader(), nowSeconds), round.times.elapsedSeconds()) && isHealthy() && current.readLeaseSites().isEmpty()
-        && history.hasProvenLeader() && !history.isDisplacedTo(current.leader());
+    return history.lulls.recordRate(
+            rate,
+            recent.hasRecentAccess(current.leader(), nowSeconds),
+            round.times.elapsedSeconds())
+        && isHealthy()
+        && current.readLeaseSites().isEmpty()
+        && history.hasProvenLeader()
+        && !history.isDisplacedTo(current.leader());
   }
 
   /**
@@ -325,7 +368,8 @@ final class PlacementPlanner {
   }
 
   private void considerOption(GroupOptions source, MoveOption option, BooleanSupplier isConfirmed) {
-    if (option.gain() == 0 || (history.hasBeenAtHome() && source.getGroup().isDominatedByFewSamples())) {
+    if (option.gain() == 0
+        || (history.hasBeenAtHome() && source.getGroup().isDominatedByFewSamples())) {
       history.clearOpportunity();
       return;
     }
@@ -346,8 +390,13 @@ final class PlacementPlanner {
       }
     }
     // A rewrite waits for all moves, and may make most of a large copy needless.
-    next.filter(chosen -> chosen.movedBytes() <= BulkLoadPlanner.MAX_MOVED_BYTES || !round.cluster.families().isRewriting() || !isHealthy()
-        || current.copies().containsAll(chosen.target().copies())).ifPresent(chosen -> takeOption(source, chosen));
+    next.filter(
+            chosen ->
+                chosen.movedBytes() <= BulkLoadPlanner.MAX_MOVED_BYTES
+                    || !round.cluster.families().isRewriting()
+                    || !isHealthy()
+                    || current.copies().containsAll(chosen.target().copies()))
+        .ifPresent(chosen -> takeOption(source, chosen));
   }
 
   private double estimateCopySeconds(MoveOption option) {
@@ -390,8 +439,12 @@ final class PlacementPlanner {
    */
   private double computeWaitSeconds(MoveOption option, double gainShare) {
     // Where a load has left a group is arbitrary, so there is no chance that it proves right again.
-    boolean isFirstMoveHome = !history.hasBeenAtHome() && !option.target().leader().equals(current.leader()) && isHomeSite(option.target().leader());
-    if ((history.isPlacedByLoad() || isFirstMoveHome) && option.movedBytes() <= BulkLoadPlanner.MAX_MOVED_BYTES) {
+    boolean isFirstMoveHome =
+        !history.hasBeenAtHome()
+            && !option.target().leader().equals(current.leader())
+            && isHomeSite(option.target().leader());
+    if ((history.isPlacedByLoad() || isFirstMoveHome)
+        && option.movedBytes() <= BulkLoadPlanner.MAX_MOVED_BYTES) {
       return 0;
     }
     Cost migration = estimateMigration(option);
@@ -409,10 +462,19 @@ final class PlacementPlanner {
     return search.estimateMigration(reusable, option.target(), option.movedBytes());
   }
 
-  /** Returns whether {@code target} only brings the leader nearer to clients whose site has no copy. */
+  /**
+   * Returns whether {@code target} only brings the leader nearer to clients whose site has no copy.
+   */
   private boolean isInterimMove(GroupOptions source, Placement target) {
-    return isHealthy() && !target.leader().equals(current.leader()) && current.copies().containsAll(target.copies())
-        && source.getGroup().traffic().findHomeSite().filter(home -> !target.copies().contains(home)).isPresent();
+    return isHealthy()
+        && !target.leader().equals(current.leader())
+        && current.copies().containsAll(target.copies())
+        && source
+            .getGroup()
+            .traffic()
+            .findHomeSite()
+            .filter(home -> !target.copies().contains(home))
+            .isPresent();
   }
 
   /** After a split, the group keeps its opportunity, and so moves in the next round. */

@@ -1,11 +1,5 @@
 package dev.muro.allocator.design;
 
-import java.util.Collections;
-import java.util.stream.Collectors;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.stream.IntStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.allocator.TestTopologies;
@@ -46,6 +40,7 @@ import dev.muro.types.RowCodec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -54,8 +49,13 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Runs the design search with the real binder and planner, on a schema that is not the benchmark's.
@@ -81,8 +81,8 @@ class DesignSearchTest {
   private double eventCount = 100_000;
   private boolean usesDepots;
 
-/** If not empty, the values that replace the manual of a device. */
-private List<Object> documents = List.of();
+  /** If not empty, the values that replace the manual of a device. */
+  private List<Object> documents = List.of();
 
   private KeyAccess.Kind sampledKind = KeyAccess.Kind.SNAPSHOT_READ;
   private Map<SampledRow.Request, SampledRow> readRows = Map.of();
@@ -102,13 +102,24 @@ private List<Object> documents = List.of();
   void unusedBinaryColumnsGetTheirOwnGroup(int columnCount, int columnBytes) {
     documentBytes = columnCount * columnBytes;
     documents = Collections.nCopies(columnCount, Bytes.wrap(new byte[columnBytes]));
-    catalog = createCatalog(
-        IntStream.range(0, columnCount).mapToObj(index -> "d" + index + " bytea")
-            .collect(Collectors.joining(", ", "CREATE TABLE devices (id int8 PRIMARY KEY, depot int8 UNIQUE, reading int8, ", ")")),
-        "CREATE TABLE events (device int8, id int8 PRIMARY KEY, at timestamptz, payload text)");
+    catalog =
+        createCatalog(
+            IntStream.range(0, columnCount)
+                .mapToObj(index -> "d" + index + " bytea")
+                .collect(
+                    Collectors.joining(
+                        ", ",
+                        "CREATE TABLE devices (id int8 PRIMARY KEY, depot int8 UNIQUE, reading int8, ",
+                        ")")),
+            "CREATE TABLE events (device int8, id int8 PRIMARY KEY, at timestamptz, payload text)");
     addStatement(UPDATE, false, 1_000);
-    assertThat(runRounds(20)).containsExactly(new LayoutChange.Fragment("devices",
-        List.of(IntStream.range(3, 3 + columnCount).boxed().toList()), TableLayout.UNSLICED, List.of()));
+    assertThat(runRounds(20))
+        .containsExactly(
+            new LayoutChange.Fragment(
+                "devices",
+                List.of(IntStream.range(3, 3 + columnCount).boxed().toList()),
+                TableLayout.UNSLICED,
+                List.of()));
   }
 
   @Test
@@ -284,7 +295,10 @@ private List<Object> documents = List.of();
   }
 
   private Object[] createDevice(long id) {
-    return Stream.concat(Stream.of(id, id % SITE_COUNT, id * 7_919 % 1_000), documents.isEmpty() ? Stream.of("m".repeat(documentBytes)) : documents.stream()).toArray();
+    return Stream.concat(
+            Stream.of(id, id % SITE_COUNT, id * 7_919 % 1_000),
+            documents.isEmpty() ? Stream.of("m".repeat(documentBytes)) : documents.stream())
+        .toArray();
   }
 
   private Object[] createEvent(long id) {

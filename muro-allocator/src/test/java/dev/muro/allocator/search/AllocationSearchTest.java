@@ -97,7 +97,8 @@ class AllocationSearchTest extends SyntheticClusterTestBase {
 
   @ParameterizedTest(name = "{0} s at {1} sites")
   @CsvSource({"60, 3", "70, 4"})
-  void rotatingSpikesCopyTheRegionOncePerSiteAndThenMoveOnlyItsLeader(int spikeSeconds, int siteCount) {
+  void rotatingSpikesCopyTheRegionOncePerSiteAndThenMoveOnlyItsLeader(
+      int spikeSeconds, int siteCount) {
     convergeUnderEvenLoad();
 
     List<Move> moves =
@@ -110,10 +111,14 @@ class AllocationSearchTest extends SyntheticClusterTestBase {
               return sources;
             });
 
-    assertThat(moves).filteredOn(move -> move.copiedBytes() > 0).hasSizeLessThanOrEqualTo(siteCount * GROUPS_PER_REGION);
-    assertThat(getRegionPlacement(3).leader()).isEqualTo(new SiteId((4 + 8 % siteCount) % SITE_COUNT));
+    assertThat(moves)
+        .filteredOn(move -> move.copiedBytes() > 0)
+        .hasSizeLessThanOrEqualTo(siteCount * GROUPS_PER_REGION);
+    assertThat(getRegionPlacement(3).leader())
+        .isEqualTo(new SiteId((4 + 8 % siteCount) % SITE_COUNT));
 
-    assertThat(cluster.run(8, createEvenLoad(OPERATIONS_PER_SECOND))).allMatch(move -> move.copiedBytes() == 0);
+    assertThat(cluster.run(8, createEvenLoad(OPERATIONS_PER_SECOND)))
+        .allMatch(move -> move.copiedBytes() == 0);
     assertThat(getRegionPlacement(3).leader()).isEqualTo(new SiteId(3));
   }
 
@@ -129,7 +134,9 @@ class AllocationSearchTest extends SyntheticClusterTestBase {
     }
 
     List<Move> moves = cluster.run(200, createShiftedLoad(3, 4));
-assertThat(listRegionLeaders(3)).as("leaders after %s", moves).isSubsetOf(cluster.topology.getNodesOf(new SiteId(4)));
+    assertThat(listRegionLeaders(3))
+        .as("leaders after %s", moves)
+        .isSubsetOf(cluster.topology.getNodesOf(new SiteId(4)));
   }
 
   @Test

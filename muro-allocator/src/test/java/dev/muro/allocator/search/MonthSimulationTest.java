@@ -19,7 +19,6 @@ import dev.muro.cost.Objective;
 import dev.muro.cost.Placement;
 import dev.muro.cost.PlacementCosts;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -96,7 +95,8 @@ class MonthSimulationTest {
   /** Dynamic programming over the phases and all placements of three copies. */
   private double computeBestSchedule(List<Phase> phases) {
     HindsightSchedule schedule = new HindsightSchedule(initial, SITE_COUNT, 3, this::computePrice);
-    phases.forEach(phase -> schedule.addPhase(placement -> phase.seconds() * computeScore(placement, phase)));
+    phases.forEach(
+        phase -> schedule.addPhase(placement -> phase.seconds() * computeScore(placement, phase)));
     return schedule.getScore();
   }
 

@@ -1,19 +1,20 @@
 package dev.muro.allocator.search;
 
-import java.util.ArrayList;
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.muro.cost.Demand;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.muro.cost.Placement;
-import dev.muro.allocator.policy.PlacementConstraint;
-import java.util.Random;
-import dev.muro.common.SiteId;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.function.ToDoubleBiFunction;
+
+import dev.muro.allocator.policy.PlacementConstraint;
 import dev.muro.allocator.search.SyntheticCluster.Move;
 import dev.muro.allocator.search.SyntheticCluster.Source;
+import dev.muro.common.SiteId;
+import dev.muro.cost.Demand;
+import dev.muro.cost.Placement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 /**
  * Prints the score of one region under 30 minutes of spikes, by that of the best schedule with
  * hindsight. That schedule moves only the hot fragments, pays for its copies and has them at once.
@@ -24,14 +25,22 @@ class SpikeBenchmark extends SyntheticClusterTestBase {
   private static final long HOT_BYTES = 146_000_000;
 
   @ParameterizedTest
-  @CsvSource({"2, 2, 0", "3, 2, 0", "5, 2, 0", "2, 2, 1", "5, 2, 1", "2, 6, 0", "5, 6, 0", "5, 6, 1"})
+  @CsvSource({
+    "2, 2, 0", "3, 2, 0", "5, 2, 0", "2, 2, 1", "5, 2, 1", "2, 6, 0", "5, 6, 0", "5, 6, 1"
+  })
   void spikesMoveNoHistory(int guestCount, double spikeFactor, int pauseFactor) {
-    cluster = new SyntheticCluster(SITE_COUNT, 1, REGION_BYTES, 1 - (double) HOT_BYTES / REGION_BYTES);
+    cluster =
+        new SyntheticCluster(SITE_COUNT, 1, REGION_BYTES, 1 - (double) HOT_BYTES / REGION_BYTES);
     cluster.run(200, createEvenLoad(OPERATIONS_PER_SECOND));
-    PlacementSearch search = new PlacementSearch(cluster.describeCluster(), PlacementConstraint.NONE, Margins.DEFAULT);
+    PlacementSearch search =
+        new PlacementSearch(cluster.describeCluster(), PlacementConstraint.NONE, Margins.DEFAULT);
     Placement initial = getRegionPlacement(REGION);
-    HindsightSchedule best = new HindsightSchedule(initial, SITE_COUNT, SITE_COUNT,
-        (from, to) -> search.computePrice(search.estimateMigration(from, to, HOT_BYTES)));
+    HindsightSchedule best =
+        new HindsightSchedule(
+            initial,
+            SITE_COUNT,
+            SITE_COUNT,
+            (from, to) -> search.computePrice(search.estimateMigration(from, to, HOT_BYTES)));
     Random random = new Random(guestCount);
     List<Move> moves = new ArrayList<>();
     double score = 0;
@@ -49,14 +58,22 @@ class SpikeBenchmark extends SyntheticClusterTestBase {
       for (int end = second + phaseSeconds; second < end; second++) {
         Placement before = getRegionPlacement(REGION);
         moves.addAll(cluster.run(1, sources));
-        score += search.computeScore(before, demand)
-            + search.computePrice(search.estimateMigration(before, getRegionPlacement(REGION), HOT_BYTES));
+        score +=
+            search.computeScore(before, demand)
+                + search.computePrice(
+                    search.estimateMigration(before, getRegionPlacement(REGION), HOT_BYTES));
       }
       frozenScore += phaseSeconds * search.computeScore(initial, demand);
       best.addPhase(placement -> phaseSeconds * search.computeScore(placement, demand));
     }
-    System.out.printf("%d sites, %.0f times the home rate, %d pauses per spike: %.2f, never moving %.2f; %d moves, %d MB%n",
-        guestCount, spikeFactor, pauseFactor, score / best.getScore(), frozenScore / best.getScore(), moves.size(),
+    System.out.printf(
+        "%d sites, %.0f times the home rate, %d pauses per spike: %.2f, never moving %.2f; %d moves, %d MB%n",
+        guestCount,
+        spikeFactor,
+        pauseFactor,
+        score / best.getScore(),
+        frozenScore / best.getScore(),
+        moves.size(),
         moves.stream().mapToLong(Move::copiedBytes).sum() / 1_000_000);
     assertThat(moves).allMatch(move -> move.copiedBytes() <= SITE_COUNT * HOT_BYTES);
   }
@@ -64,6 +81,7 @@ class SpikeBenchmark extends SyntheticClusterTestBase {
   private static Demand toDemand(Source source) {
     double rate = source.operationsPerSecond();
     double commits = rate * 4 / 34;
-    return new Demand(new SiteId(source.site()), rate - commits, 2 * commits, commits, 300 * rate, 800 * commits);
+    return new Demand(
+        new SiteId(source.site()), rate - commits, 2 * commits, commits, 300 * rate, 800 * commits);
   }
 }
