@@ -77,7 +77,7 @@ These are the tests whose limits, timing or workload changed since b3ca7f2b. No 
 | Test | Change | As strict? |
 |---|---|---|
 | `BankSimulationTest.chainedPreparesSurviveFaults` (new) | Its floor of committed transfers went from 200 to 100. | No, so 200 is restored. The default seeds commit 870 and 907. Two of 300 seeds stay below it with right answers: 196 loses all nodes four times (138), and 280 refuses 705 transfers with 57P03 (146). |
-| `ResponseCheckerTest`, `muro check` | A statement that is over 3 s old at its first fault gets 5 s from that fault. | Looser for those statements only. That is the documented exception, and both boundaries are tested. |
+| `ResponseCheckerTest`, `muro check` | A statement that is over 3 s old at its first fault gets 5 s from that fault. | Looser for those statements only. That is the documented exception, but the original rule was restored in c149a1a1. |
 | `AllocationSearchTest` | A displaced region's leader is due after 3 s instead of 6 and 8 s; its copy after 10 s instead of 8. | Stricter for the leader, 2 s looser for the copy |
 | `VersionCollectionTest`, `TransactionSemanticsTest` | A small old version is dropped by its key's next write, no longer by time. | Looser, as the design is. Wide versions keep the old limits. |
 | `MvccTest`, `BlockScanTest` | No write below a key's newest version | Narrower: such a write now breaks an invariant. `MvccTest` runs twice as long and covers patches. |

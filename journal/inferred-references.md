@@ -31,7 +31,7 @@ A whole chain is now one rewrite, and a path's gain is expected to last 20 times
 |---|---|---|
 | 4cd17d6e | 114 to 137 | 1, 2, 5 to 10: 62 to 129 |
 | A rewrite voids the proof of its group's leader | `no-keys` and `late-keys`: 51 | 3, 4, 11, 13 to 15, 17 to 20: 51 to 85 |
-| Tried, unreviewed and not released: an index on a second reference lies under that parent row | `two-accounts`: 31 | |
+| Tried, unreviewed and not released (9b88fb0c, branch `allocator-full`): an index on a second reference lies under that parent row | `two-accounts`: 31 | |
 
 Of the 115 s, 40 were the confirmation for taking the leader from head office, which had been right only for the old keys.
 

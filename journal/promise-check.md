@@ -250,6 +250,7 @@ As before: `--seconds 340`, each run on an 8-core virtual machine. Every such ru
 | 03edf028 before its last rebase | 67 | |
 | 7cbcd6f3 | 62, 63, 64 | 61: two `LATE_REFUSAL` |
 | 9090b5fe, with the rule below | 61, 62, 63, 64 | |
+| 1e739659, with the original rule | 61, 62, 64 | 63: one `LATE_REFUSAL` after 5.1 s, of a call that began about 4 s before a wipe |
 
 **The checker's rule changed after that failure (finding 15).** Two transfers had queued for a hot row for 3.7 and 4.2 s when their site
 was cut off; a rewrite had sliced the table by balance, so its updates were no deltas. They got 57P03 1.9 s after the cut. The rule
