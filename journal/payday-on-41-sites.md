@@ -72,3 +72,22 @@ its nearest sites took over 0.1 s. The emulator's old generation stayed nearly e
 **A node spun for 7 s.** Just as the first traffic began, one of the 82 nodes used over a core in the kernel and answered nothing. RocksDB's growing clock
 cache waits for its locks with `sched_yield`, which from a real-time thread never lets an ordinary holder run. That cause is inferred, not reproduced. The cache
 now has its fixed, wait-free table, which has not run on 41 sites.
+
+## The tail on one machine
+
+With 7 × 2 nodes on one machine, p99 is [worse than that of 0.2.0](../docs/performance.md#against-020). Two guesses were needless moves, and
+real-time loops that starve the generator. So the same command ran on the code of d8776dd5, alternately without and with `CAP_SYS_NICE` for the
+nodes. The first run of each exceeded a 170 s timeout that was set too low, and left no output. That leaves two runs each, all with right answers.
+
+| p99, ms above the baseline | Without real-time priority | With it |
+|---|---|---|
+| Home read, all sites | 54, 27 | 8.5, 20 |
+| Home transfer, all sites | 58, 30 | 14, 35 |
+| The worst window, which was the first 10 s in every run | 91, 42 | 52, 65 |
+| The generator's own timer lag | 38, 20 | 2.5, 6.9 |
+| Home read, hot site at the peak | 3.1, 3.2 | 1.9, 1.9 |
+| Home transfer, hot site at the peak | 9.4, 9.3 | 5.6, 5.2 |
+| Cross-region transfer, hot site at the peak; its p99.9 | 8.0, 8.8; 18, 15 | 5.6, 5.8; 124, 141 |
+
+Neither guess holds: nothing moved, and reads are slower without that priority. The generator's own start may be part of the tail, but that is
+not shown, and the p99.9 in the last row is unexplained. The next experiment is one generator build against both versions of the nodes.
