@@ -316,7 +316,7 @@ final class PlacementPlanner {
   /** Most groups are where their clients are, and searching for them is most of a round's work. */
   private boolean canSkipSearch() {
     return round.cluster.suspectNodes().isEmpty()
-        && options.getGroup().traffic().findHomeSite().equals(Optional.of(current.leader()))
+        && isHomeSite(current.leader())
         && round.loads.getPresentLoad(state.assignment().leader()) < NodeLoads.URGENT_LOAD
         && round.loads.countLeaderShares(state) <= LoadBalancer.MAX_PART_LEADER_SHARES
         && history.skipSearch(current.leader(), nowSeconds);

@@ -64,8 +64,7 @@ final class CpuThrottle {
       intervalStartQueryNanos = queryNanos;
     }
     // Two queries share the tasks' time, and each further one adds as much again. A fixed share
-    // would
-    // let their queue grow without a bound.
+    // would let their queue grow without a bound.
     return (long) (Math.max(0, (1 + pauseRatio) / Math.max(1, queryCount - 1) - 1) * workNanos);
   }
 }

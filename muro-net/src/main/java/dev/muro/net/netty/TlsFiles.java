@@ -44,8 +44,7 @@ public record TlsFiles(Path caCertificate, Path certificate, Path privateKey) {
     return buildContext(
         (key, chain) -> {
           // A peer's dial address can be a proxy's, so PeerConnection checks the subject, not the
-          // host
-          // name.
+          // host name.
           SslContextBuilder builder =
               forServer
                   ? SslContextBuilder.forServer(key, chain).clientAuth(ClientAuth.REQUIRE)

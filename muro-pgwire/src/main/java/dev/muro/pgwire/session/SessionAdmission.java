@@ -20,21 +20,24 @@ final class SessionAdmission {
           "this node is overloaded and did not start the transaction; retry after a delay");
 
   private final ResourceControls controls;
-  private boolean isReadPermit;
+
+  /** The queue of the last request, to which {@link #permit} returns. */
+  private AdmissionQueue queue;
+
   private Admission.@Nullable Permit permit;
 
   SessionAdmission(ResourceControls controls) {
     this.controls = controls;
+    queue = controls.admission();
   }
 
   /** Blocks until the transaction has a permit, or fails with 53000. */
   void acquirePermit(boolean isReadOnly, Cancellation cancellation) {
-
-    isReadPermit = permit == null ? isReadOnly : isReadPermit;
-    AdmissionQueue queue = getQueue();
-    if (permit == null) {
-      permit = queue.tryAdmit(AdmissionClass.LOCAL_TRANSACTION);
+    if (permit != null) {
+      return;
     }
+    queue = isReadOnly ? controls.readAdmission() : controls.admission();
+    permit = queue.tryAdmit(AdmissionClass.LOCAL_TRANSACTION);
     if (permit == null) {
       CompletableFuture<Admission> decision =
           queue.enqueueRequest(AdmissionClass.LOCAL_TRANSACTION);
@@ -51,12 +54,8 @@ final class SessionAdmission {
   /** Idempotent. */
   void releasePermit() {
     if (permit != null) {
-      getQueue().releasePermit(permit);
+      queue.releasePermit(permit);
       permit = null;
     }
-  }
-
-  private AdmissionQueue getQueue() {
-    return isReadPermit ? controls.readAdmission() : controls.admission();
   }
 }

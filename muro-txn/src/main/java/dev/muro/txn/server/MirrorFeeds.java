@@ -9,6 +9,7 @@ import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.routing.NodeServices;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -148,14 +149,14 @@ final class MirrorFeeds implements PendingWrites.Listener {
   }
 
   void runTick() {
-    feedsByMirrorId.values().stream()
-        .filter(MirrorFeed::isAbandoned)
-        .forEach(
-            feed -> {
-              feed.observeReads();
-              feed.close();
-            });
-    feedsByMirrorId.values().removeIf(MirrorFeed::isAbandoned);
+    for (Iterator<MirrorFeed> feeds = feedsByMirrorId.values().iterator(); feeds.hasNext(); ) {
+      MirrorFeed feed = feeds.next();
+      if (feed.isAbandoned()) {
+        feed.observeReads();
+        feed.close();
+        feeds.remove();
+      }
+    }
   }
 
   void close() {
