@@ -9,6 +9,7 @@
   <packaging>pom</packaging>
 
   <modules>
+    <module>muro-testing</module>
     <module>muro-common</module>
     <module>muro-net</module>
     <module>muro-simenv</module>
@@ -312,6 +313,23 @@
   </build>
 
   <profiles>
+    <!-- A dependency of the parent itself would make muro-testing depend on muro-testing. -->
+    <profile>
+      <id>has-tests</id>
+      <activation>
+        <file>
+          <exists>${basedir}/src/test/java</exists>
+        </file>
+      </activation>
+      <dependencies>
+        <dependency>
+          <groupId>dev.muro</groupId>
+          <artifactId>muro-testing</artifactId>
+          <version>${project.version}</version>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+    </profile>
     <!-- -Dtest.module=NAME skips the tests of all modules but muro-NAME. -->
     <profile>
       <id>one-module</id>

@@ -150,12 +150,17 @@ final class TestCluster implements AutoCloseable {
         bootstrap);
   }
 
-  /** Searches below the ephemeral range, from which the nodes' own connections take ports. */
+  /**
+   * Searches below the ephemeral range, from which the nodes' own connections take ports.
+   * Concurrent builds on one machine set MURO_TEST_BASE_PORT to stay apart.
+   */
   private static int[] findFreePorts(int count) {
-    return IntStream.range(12_000 + (int) (ProcessHandle.current().pid() % 30) * 100, 32_000)
-        .filter(TestCluster::isFree)
-        .limit(count)
-        .toArray();
+    String basePort = System.getenv("MURO_TEST_BASE_PORT");
+    int firstPort =
+        basePort == null
+            ? 12_000 + (int) (ProcessHandle.current().pid() % 30) * 100
+            : Integer.parseInt(basePort);
+    return IntStream.range(firstPort, 32_000).filter(TestCluster::isFree).limit(count).toArray();
   }
 
   private static boolean isFree(int port) {
