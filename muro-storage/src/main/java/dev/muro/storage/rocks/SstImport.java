@@ -1,6 +1,7 @@
 package dev.muro.storage.rocks;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.CorruptDataException;
 import dev.muro.common.Invariants;
 import dev.muro.common.Span;
 import dev.muro.storage.Direction;
@@ -14,12 +15,15 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.ReadOptions;
@@ -34,6 +38,9 @@ import org.rocksdb.SstFileWriter;
  * <p>Clearing the ranges and ingesting are two durable steps. The clearing batch also writes an
  * intent key that names the directory, and one of the ingested files deletes that key. So after a
  * crash, an intent key means exactly that the ingestion must be repeated.
+ *
+ * <p>The directory is listed only to find the parts of earlier transfers. From then on the parts
+ * are tracked in memory and in the intent's value, so a file that goes missing fails the import.
  */
 final class SstImport implements RangeImport {
   private static final String DIRECTORY_PREFIX = "import-";
@@ -44,10 +51,15 @@ final class SstImport implements RangeImport {
 
   private static final String INTENT_DELETION_FILE_NAME = "intent-deletion";
 
+  private static final Bytes INTENT_PREFIX = Bytes.ofUtf8("\0import/");
+
   private final RocksStore store;
   private final Path directory;
   private @Nullable OutputStream currentFile;
-  private int lastPart = -1;
+
+  /** The parts that must be ingested; null until the first use. */
+  private @Nullable NavigableSet<Integer> parts;
+
   private boolean staged;
   private boolean intentWritten;
 
@@ -80,28 +92,79 @@ final class SstImport implements RangeImport {
     store.runNative(
         "recovery of imports",
         () -> {
+          for (Map.Entry<Path, String> intent : readIntents(store, transferDirectory).entrySet()) {
+            Path directory = intent.getKey();
+            // The intents of formats 1 and 2 list no files.
+            List<String> fileNames =
+                intent.getValue().isEmpty()
+                    ? listFileNames(directory)
+                    : intent.getValue().lines().toList();
+            // Nothing is cached yet.
+            ingestFiles(store, directory, fileNames, List.of());
+            TransferFiles.deleteRecursively(directory);
+          }
           for (Path path : TransferFiles.listSorted(transferDirectory)) {
-            if (store.get(encodeIntentKey(path)) != null) {
-              // Nothing is cached yet.
-              store.ingestFiles(TransferFiles.listSorted(path), List.of());
-            } else if (String.valueOf(path.getFileName()).startsWith(DIRECTORY_PREFIX)) {
-              continue;
+            if (!String.valueOf(path.getFileName()).startsWith(DIRECTORY_PREFIX)) {
+              TransferFiles.deleteRecursively(path);
             }
-            TransferFiles.deleteRecursively(path);
           }
           TransferFiles.sync(transferDirectory);
         });
   }
 
+  /** Returns the value of each intent by its staging directory. */
+  private static Map<Path, String> readIntents(RocksStore store, Path transferDirectory) {
+    Map<Path, String> intents = new TreeMap<>();
+    try (StoreIterator iterator =
+        store.openIterator(Span.ofPrefix(INTENT_PREFIX), Direction.FORWARD)) {
+      while (iterator.next()) {
+        String key = new String(iterator.getKey().unwrap(), StandardCharsets.UTF_8);
+        intents.put(
+            transferDirectory.resolve(key.substring(INTENT_PREFIX.length())),
+            new String(iterator.getValue().unwrap(), StandardCharsets.UTF_8));
+      }
+    }
+    return intents;
+  }
+
+  /** The ranges are cleared by now, so a missing file is damage to the store. */
+  private static void ingestFiles(
+      RocksStore store, Path directory, List<String> fileNames, List<Span> clearedRanges)
+      throws CorruptDataException {
+    if (!fileNames.contains(INTENT_DELETION_FILE_NAME) || !hasAllFiles(directory, fileNames)) {
+      throw new CorruptDataException("a file of the import in " + directory + " is missing");
+    }
+    store.ingestFiles(fileNames.stream().map(directory::resolve).toList(), clearedRanges);
+  }
+
+  private static boolean hasAllFiles(Path directory, List<String> fileNames) {
+    return fileNames.stream().map(directory::resolve).allMatch(Files::exists);
+  }
+
   private static Bytes encodeIntentKey(Path directory) {
-    return Bytes.wrap(("\0import/" + directory.getFileName()).getBytes(StandardCharsets.UTF_8));
+    return INTENT_PREFIX.concat(Bytes.ofUtf8(String.valueOf(directory.getFileName())));
   }
 
   @Override
   public List<Integer> listParts() {
-    return listFileNames(directory).stream()
-        .filter(name -> name.endsWith(PART_SUFFIX))
-        .map(name -> Integer.valueOf(name.substring(0, name.length() - PART_SUFFIX.length())))
+    return List.copyOf(getParts());
+  }
+
+  private NavigableSet<Integer> getParts() {
+    if (parts == null) {
+      parts =
+          listFileNames(directory).stream()
+              .filter(name -> name.endsWith(PART_SUFFIX))
+              .map(name -> Integer.valueOf(name.substring(0, name.length() - PART_SUFFIX.length())))
+              .collect(Collectors.toCollection(TreeSet::new));
+    }
+    return parts;
+  }
+
+  private List<String> listStagedFileNames() {
+    return Stream.concat(
+            getParts().stream().map(SstImport::formatPartName),
+            Stream.of(INTENT_DELETION_FILE_NAME))
         .toList();
   }
 
@@ -129,6 +192,7 @@ final class SstImport implements RangeImport {
         () -> {
           if (entries.isEmpty()) {
             Files.delete(getFilePath(part));
+            getParts().remove(part);
           } else {
             try (EnvOptions environment = new EnvOptions();
                 SstFileWriter writer = new SstFileWriter(environment, store.getOptions())) {
@@ -169,7 +233,11 @@ final class SstImport implements RangeImport {
   }
 
   private Path getFilePath(int index) {
-    return directory.resolve(String.format(Locale.ROOT, "%08d", index) + PART_SUFFIX);
+    return directory.resolve(formatPartName(index));
+  }
+
+  private static String formatPartName(int index) {
+    return String.format(Locale.ROOT, "%08d", index) + PART_SUFFIX;
   }
 
   /** Syncs each file as it ends, so that no single fsync has a whole snapshot to write. */
@@ -179,10 +247,7 @@ final class SstImport implements RangeImport {
     }
     currentFile.close();
     currentFile = null;
-    if (lastPart < 0) {
-      lastPart = listParts().stream().max(Comparator.naturalOrder()).orElse(0);
-    }
-    publishPart(++lastPart);
+    publishPart(getParts().isEmpty() ? 1 : getParts().getLast() + 1);
   }
 
   private void publishPart(int part) throws IOException {
@@ -190,6 +255,7 @@ final class SstImport implements RangeImport {
     TransferFiles.sync(file);
     readFile(file, SstFileReader::verifyChecksum);
     Files.move(file, getFilePath(part), StandardCopyOption.ATOMIC_MOVE);
+    getParts().add(part);
   }
 
   private interface FileReading {
@@ -218,6 +284,9 @@ final class SstImport implements RangeImport {
           finishFile();
           Files.deleteIfExists(directory.resolve(UNFINISHED_FILE_NAME));
           writeIntentDeletion();
+          if (!hasAllFiles(directory, listStagedFileNames())) {
+            throw new IOException("a staged file is missing");
+          }
           TransferFiles.sync(directory);
           TransferFiles.sync(directory.resolve(".."));
         });
@@ -237,7 +306,7 @@ final class SstImport implements RangeImport {
   public void commit(List<Span> clearedRanges) {
     writeIntent(clearedRanges);
     store.runNative(
-        "import", () -> store.ingestFiles(TransferFiles.listSorted(directory), clearedRanges));
+        "import", () -> ingestFiles(store, directory, listStagedFileNames(), clearedRanges));
     intentWritten = false;
     discard();
   }
@@ -254,7 +323,7 @@ final class SstImport implements RangeImport {
         }
       }
     }
-    batch.put(encodeIntentKey(directory), Bytes.EMPTY);
+    batch.put(encodeIntentKey(directory), Bytes.ofUtf8(String.join("\n", listStagedFileNames())));
     intentWritten = true;
     store.write(batch);
     store.flush();

@@ -4,44 +4,59 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
  * The empty file whose name is the store's format version. The version covers the key layout and
- * the encoding of all values, including those of higher layers.
+ * the encoding of all values, including those of higher layers. A second copy among the tables
+ * tells a store that has lost the file from one of release 0.1.0, which had none.
  */
 final class StoreFormat {
   private static final String PREFIX = "format-";
 
   /** Oldest first. Each format only adds to the previous one, so an upgrade rewrites no data. */
-  private static final List<String> READABLE_NAMES = List.of(PREFIX + 1, PREFIX + 2);
+  private static final List<String> READABLE_NAMES = List.of(PREFIX + 1, PREFIX + 2, PREFIX + 3);
 
   private StoreFormat() {}
 
   /**
-   * Refuses an unreadable format, and otherwise marks {@code directory} with the current one, which
-   * older releases refuse. It precedes RocksDB, which could change the files of another version or
-   * report them as corrupt.
+   * Refuses an unreadable format, and marks a new store. It precedes RocksDB, which could change
+   * the files of another version or report them as corrupt.
    */
-  static void checkAndUpgrade(Path directory) throws IOException {
-    List<String> names =
-        TransferFiles.listSorted(directory).stream()
-            .map(path -> String.valueOf(path.getFileName()))
-            .filter(name -> name.startsWith(PREFIX))
-            .toList();
+  static void checkFormat(Path directory, Path tables) throws IOException {
+    List<String> names = new ArrayList<>(listNames(directory));
+    if (Files.exists(tables)) {
+      names.addAll(listNames(tables));
+    }
     if (!READABLE_NAMES.containsAll(names)) {
       throw new IOException(
           "unknown format version " + names + ", expected one of " + READABLE_NAMES);
     }
-    Path marker = directory.resolve(READABLE_NAMES.getLast());
-    if (!names.isEmpty()) {
-      Files.move(directory.resolve(names.getFirst()), marker, StandardCopyOption.ATOMIC_MOVE);
-    } else if (Files.exists(directory.resolve("tables"))) {
+    if (!Files.exists(tables)) {
+      markCurrent(directory);
+    } else if (names.isEmpty()) {
       throw new IOException(
           "the store has no format file, like those of release 0.1.0; only data of release 0.2.0 or later can be opened");
-    } else {
+    }
+  }
+
+  /** Marks {@code directory} with the current format, which older releases refuse. */
+  static void markCurrent(Path directory) throws IOException {
+    List<String> names = listNames(directory);
+    Path marker = directory.resolve(READABLE_NAMES.getLast());
+    if (names.isEmpty()) {
       Files.createFile(marker);
+    } else {
+      Files.move(directory.resolve(names.getFirst()), marker, StandardCopyOption.ATOMIC_MOVE);
     }
     TransferFiles.sync(directory);
+  }
+
+  private static List<String> listNames(Path directory) throws IOException {
+    return TransferFiles.listSorted(directory).stream()
+        .map(path -> String.valueOf(path.getFileName()))
+        .filter(name -> name.startsWith(PREFIX))
+        .toList();
   }
 }
