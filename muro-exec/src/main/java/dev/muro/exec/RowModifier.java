@@ -12,6 +12,7 @@ import dev.muro.exec.operator.TaskContext;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.table.TableWriter;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.expr.Expressions;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -34,6 +35,7 @@ public final class RowModifier {
   private final RowProjector assignedValues;
   private final RowProjector returning;
   private final boolean mayRepeatRows;
+  private final boolean ignoresOldValues;
   private final @Nullable BitSet loadedColumns;
   private final @Nullable ConflictResolver conflicts;
 
@@ -56,6 +58,11 @@ public final class RowModifier {
         new RowProjector(assignments.stream().map(BoundStatement.Assignment::value).toList());
     this.returning = new RowProjector(modification.returning());
     this.mayRepeatRows = modification.mayRepeatRows();
+    this.ignoresOldValues =
+        kind == Kind.UPDATE
+            && assignments.size()
+                == table.columns().stream().filter(column -> !column.hidden()).count()
+            && assignments.stream().allMatch(entry -> Expressions.isRowIndependent(entry.value()));
     this.conflicts =
         modification instanceof BoundStatement.Insert insert && insert.onConflict() != null
             ? new ConflictResolver(table, insert.onConflict(), assignedValues)
@@ -64,6 +71,11 @@ public final class RowModifier {
 
   public TableDescriptor getTable() {
     return table;
+  }
+
+  /** Returns whether it is an UPDATE that assigns a row-independent value to every column. */
+  public boolean ignoresOldValues() {
+    return ignoresOldValues;
   }
 
   /** Returns whether it changes no stored row, so that its checks can wait for the commit. */

@@ -228,6 +228,9 @@ final class StatementExecution {
     TableReader reader =
         new TableReader(plan.getCatalog(), source, node.hints())
             .reportRoundsTo(memory::recordInputBatch);
+    if (plan.overwritesRows()) {
+      reader.acceptEmptyRows();
+    }
     if (routines != null) {
       reader.setReadCheck(routines::checkReadable);
     }

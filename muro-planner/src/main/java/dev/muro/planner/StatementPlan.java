@@ -19,6 +19,7 @@ import dev.muro.planner.shipping.ShippablePlan;
 import dev.muro.sql.plan.FunctionEffects;
 import dev.muro.table.DeferredUpdate;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.expr.Expression;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -158,6 +159,17 @@ public final class StatementPlan {
 
   @Nullable DeferredUpdate getDeferredUpdate() {
     return deferredUpdate;
+  }
+
+  /**
+   * Returns whether it overwrites rows that only their keys select, and so can repair empty ones.
+   */
+  boolean overwritesRows() {
+    return modifier != null
+        && modifier.ignoresOldValues()
+        && steps == null
+        && physical.root() instanceof PlanNode.IndexSeek seek
+        && seek.read().filter().equals(Expression.Constant.TRUE);
   }
 
   /** Returns the steps that run in place of the root, if it has any. */

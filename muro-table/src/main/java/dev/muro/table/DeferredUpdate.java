@@ -205,6 +205,9 @@ public final class DeferredUpdate {
           ? OptionalInt.of(1)
           : OptionalInt.empty();
     } catch (DeltaDeclinedException declined) {
+      if (declined.getValue().isEmpty()) {
+        return OptionalInt.empty();
+      }
       @Nullable Object[] row =
           Arrays.copyOf(RowCodec.decode(declined.getValue()), table.columns().size());
       checkConstraints(row, encoded.arguments(), evaluation);

@@ -49,7 +49,7 @@ public record GuardedReader(KvTransaction transaction, Map<Integer, BitSet> colu
     if (requests.size() == 1 && requests.getFirst() instanceof ReadRequest.Get(Bytes key)) {
       BitSet columns = columnsByTableId.get(StorageKeys.getKeySpaceId(key));
       Bytes value = columns == null ? null : Futures.await(transaction.peekValue(key)).getValue();
-      if (columns != null && value != null) {
+      if (columns != null && value != null && !value.isEmpty()) {
         Bytes guard = encodeGuard(value, columns);
         if (guard.length() <= MAX_GUARD_BYTES && transaction.addGuardAtCommit(key, guard)) {
           return CompletableFuture.completedFuture(List.of(ReadResult.ofValue(key, value)));

@@ -74,6 +74,9 @@ final class RowEscrow implements Escrow {
 
   @Override
   public boolean admitsDelta(Bytes value, Bytes delta) {
+    if (value.isEmpty()) {
+      return false;
+    }
     RowOperation added = decoder.apply(delta);
     if (pendingCount == 0) {
       return added.hasExpectedValues(value)
@@ -129,7 +132,7 @@ final class RowEscrow implements Escrow {
   public boolean declinesDelta(Bytes value, Bytes delta) {
     RowOperation added = decoder.apply(delta);
     // A guarded transaction is replayed with locks, which is quicker than a wait.
-    if (!satisfiesGuard(value, added)) {
+    if (value.isEmpty() || !satisfiesGuard(value, added)) {
       return true;
     }
     if (intervals.size() > MAX_COLUMN_COUNT || dependsOnAssignment(added)) {

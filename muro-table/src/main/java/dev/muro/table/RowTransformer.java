@@ -22,6 +22,10 @@ public final class RowTransformer implements ValueTransformer {
 
   @Override
   public @Nullable Bytes transformValue(Bytes value, Bytes operation) {
+    if (value.isEmpty()) {
+      // The gateway's ordinary execution reports the damaged row.
+      return null;
+    }
     RowOperation decoded = decodeOperation(operation);
     @Nullable Object[] newRow =
         decoded.program().updateRow(decoded.program().decodeRow(value), decoded.arguments());

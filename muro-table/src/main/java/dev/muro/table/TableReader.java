@@ -15,6 +15,8 @@ import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
 import dev.muro.types.KeyCodec;
+import dev.muro.types.RowCodec;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -45,6 +47,7 @@ public final class TableReader {
   private final @Nullable RecentRows recentRows;
 
   private long fetchedBytes;
+  private boolean acceptsEmptyRows;
   private @Nullable Consumer<TableDescriptor> readCheck;
   private LongConsumer roundListener = _ -> {};
 
@@ -65,6 +68,11 @@ public final class TableReader {
     if (readCheck != null) {
       readCheck.accept(table);
     }
+  }
+
+  /** Makes a row whose stored value is empty consist of its key columns, in place of XX001. */
+  public void acceptEmptyRows() {
+    acceptsEmptyRows = true;
   }
 
   /** Passes the bytes that each round has fetched to {@code listener}. Returns this reader. */
@@ -233,10 +241,22 @@ public final class TableReader {
         Futures.await(
             forUpdate ? ((KvTransaction) source).readForUpdate(requests) : source.read(requests));
     long roundBytes = 0;
+    boolean hasEmptyRow = false;
     for (ReadResult result : results) {
       for (KeyValue row : result.rows()) {
         roundBytes += row.key().length() + row.value().length();
+        hasEmptyRow |= row.value().isEmpty();
       }
+    }
+    if (hasEmptyRow) {
+      results =
+          results.stream()
+              .map(
+                  result ->
+                      new ReadResult(
+                          result.rows().stream().map(this::replaceEmptyRow).toList(),
+                          result.resumeSpan()))
+              .toList();
     }
     roundListener.accept(roundBytes);
     if (requests.size() > MAX_UNCOUNTED_REQUESTS) {
@@ -246,6 +266,19 @@ public final class TableReader {
       recentRows.addResults(results);
     }
     return results;
+  }
+
+  private KeyValue replaceEmptyRow(KeyValue entry) {
+    TableDescriptor table = catalog.tables().get(StorageKeys.getKeySpaceId(entry.key()));
+    if (table == null || !entry.value().isEmpty()) {
+      return entry;
+    }
+    ViolationFactory violations = new ViolationFactory(catalog, ZoneOffset.UTC);
+    if (!acceptsEmptyRows) {
+      throw violations.createEmptyRowError(table, entry.key());
+    }
+    return new KeyValue(
+        entry.key(), RowCodec.encode(violations.decodeKeyColumns(table, entry.key())));
   }
 
   /** Returns the keys of {@code rangesByIndex}, under verified parent suffixes. */

@@ -353,7 +353,18 @@ public final class TableWriter {
       }
       oldEntries.keySet().forEach(transaction::delete);
     }
-    putUniqueEntries(newUniqueEntries);
+    if (oldRows.isEmpty()) {
+      putUniqueEntries(newUniqueEntries);
+      return;
+    }
+    for (KeyValue stored : reader.lockEntries(newUniqueEntries.keySet())) {
+      // An index entry can already name its row if the update replaces an empty row.
+      if (StorageKeys.getKeySpaceId(stored.key()) == table.id()
+          || !stored.value().equals(newUniqueEntries.get(stored.key()))) {
+        throw createUniqueViolation(stored.key());
+      }
+    }
+    newUniqueEntries.forEach(transaction::put);
   }
 
   /** Writes only the parts that change. A group that was not loaded is NULL in both rows. */

@@ -104,6 +104,30 @@ record ViolationFactory(Catalog catalog, ZoneId timeZone) {
   }
 
   /**
+   * Returns the XX001 error for the row of {@code table} whose stored value at {@code key} is
+   * empty.
+   */
+  MuroException createEmptyRowError(TableDescriptor table, Bytes key) {
+    return new MuroException(
+        SqlState.DATA_CORRUPTED,
+        "a stored row of table \"%s\" is empty: %s"
+            .formatted(
+                table.name(),
+                describeKey(table, table.primaryKey(), decodeKeyColumns(table, key))));
+  }
+
+  /** Returns the row with the storage key {@code key}, whose columns outside that key are NULL. */
+  @Nullable Object[] decodeKeyColumns(TableDescriptor table, Bytes key) {
+    @Nullable Object[] row = new Object[table.columns().size()];
+    decodeKey(
+            table,
+            table.getClusteredIndex(),
+            KeyCodec.decode(StorageKeys.getSuffix(key)).iterator())
+        .forEach((column, value) -> row[column] = value);
+    return row;
+  }
+
+  /**
    * Returns the value of each of the columns of {@code index}, from the {@code values} of a suffix.
    */
   private Map<Integer, @Nullable Object> decodeKey(

@@ -3,6 +3,8 @@ package dev.muro.types;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
 import dev.muro.common.BytesWriter;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
 import dev.muro.types.json.Json;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -66,7 +68,7 @@ public final class RowCodec {
    */
   public static void decodeInto(Bytes bytes, BitSet projection, @Nullable Object[] destination) {
     BytesReader reader = new BytesReader(bytes);
-    int valueCount = Math.min(reader.readVarInt(), projection.length());
+    int valueCount = Math.min(readValueCount(reader), projection.length());
     for (int index = 0; index < valueCount; index++) {
       if (projection.get(index)) {
         destination[index] = readValue(reader);
@@ -86,11 +88,21 @@ public final class RowCodec {
 
   /** Reads one row that {@link #writeRow} wrote. */
   public static @Nullable Object[] readRow(BytesReader reader) {
-    @Nullable Object[] values = new @Nullable Object[reader.readVarInt()];
+    @Nullable Object[] values = new @Nullable Object[readValueCount(reader)];
     for (int index = 0; index < values.length; index++) {
       values[index] = readValue(reader);
     }
     return values;
+  }
+
+  /** Reads the header of a row. Fails with XX001 for an empty row; see docs/upgrades.md. */
+  public static int readValueCount(BytesReader reader) {
+    if (!reader.hasRemaining()) {
+      throw new MuroException(
+          SqlState.DATA_CORRUPTED,
+          "a stored row is empty; SELECT ... FOR SHARE on its table reports its key");
+    }
+    return reader.readVarInt();
   }
 
   /** Encodes a single value. */

@@ -198,7 +198,7 @@ final class BlockLoader implements AutoCloseable {
 
   /** Appends the {@code columns} of an encoded row, which are NULL if it is too short. */
   private void appendRow(ColumnBatch rows, int[] columns, BytesReader key, BytesReader values) {
-    int valueCount = values.readVarInt();
+    int valueCount = RowCodec.readValueCount(values);
     int nextColumn = 0;
     for (int index = 0; index < columns.length; index++) {
       for (; nextColumn < Math.min(columns[index], valueCount); nextColumn++) {

@@ -73,8 +73,8 @@ public interface KvTransaction extends KvReader {
    * That read fails with the same exception if the transformer declines. So does a write that such
    * a read does not precede.
    *
-   * @return false, with no effect, if this transaction has written {@code key} or has too many such
-   *     operations
+   * @return false, with no effect, if this transaction has written {@code key}, has a savepoint or
+   *     has too many such operations
    */
   boolean transformAtCommit(Bytes key, Bytes operation);
 

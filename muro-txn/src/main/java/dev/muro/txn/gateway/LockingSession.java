@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.muro.common.Bytes;
 import dev.muro.common.Futures;
 import dev.muro.common.GroupId;
+import dev.muro.common.Invariants;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
@@ -259,6 +260,8 @@ final class LockingSession {
   }
 
   private <T> CompletableFuture<T> afterLastRead(Supplier<CompletableFuture<T>> operation) {
+    Invariants.check(
+        gateway.node().getLoop().isInLoop(), "a locking session was used outside the node loop");
     if (policy == ReadPolicy.LOCK) {
       owner.releaseTryLocks();
     }

@@ -5,6 +5,7 @@ import dev.muro.common.Futures;
 import dev.muro.common.Invariants;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
+import dev.muro.common.SqlState;
 import dev.muro.replica.Layout;
 import dev.muro.txn.api.ConditionFailedException;
 import dev.muro.txn.api.DeferredWrites;
@@ -306,17 +307,23 @@ final class Transaction implements KvTransaction {
   @Override
   public CompletableFuture<Long> commit() {
     SpilledWrites spill;
+    CommitPart part;
     try {
       validateUndoneDeltas();
       spill = buffer.finishSpilling(this::checkNotEnded);
-    } catch (MuroException refusal) {
+      part = buffer.toCommitPart();
+    } catch (RuntimeException failure) {
       rollback();
-      return CompletableFuture.failedFuture(refusal);
+      return CompletableFuture.failedFuture(
+          failure instanceof MuroException
+              ? failure
+              : new MuroException(
+                  SqlState.INTERNAL_ERROR, "the commit was not sent after " + failure, failure));
     }
     if (ended.getAndSet(true)) {
       return CompletableFuture.failedFuture(LockingSession.createCancellation());
     }
-    CommitPart part = buffer.toCommitPart();
+
     return gateway.submit(
         () -> {
           CompletableFuture<Long> result = session.commit(part.writes(), part.conditions(), spill);
@@ -340,8 +347,19 @@ final class Transaction implements KvTransaction {
     }
     List<ReadRequest> reads =
         deltas.keySet().stream().<ReadRequest>map(ReadRequest.Get::new).toList();
-    Iterator<ReadResult> results =
-        Futures.await(gateway.submit(() -> session.read(reads, false))).iterator();
+    Futures.await(
+        gateway.submit(
+            () ->
+                session
+                    .read(reads, false)
+                    .thenAccept(results -> checkDeltas(deltas, results.iterator()))));
+  }
+
+  /**
+   * Fails unless each of {@code deltas} applies to its one of {@code results}. Confined to the node
+   * loop.
+   */
+  private void checkDeltas(Map<Bytes, Bytes> deltas, Iterator<ReadResult> results) {
     deltas.forEach(
         (key, delta) -> {
           Bytes value = results.next().getValue();

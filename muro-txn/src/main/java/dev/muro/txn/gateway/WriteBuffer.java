@@ -69,6 +69,9 @@ final class WriteBuffer {
   /** A smaller buffer does not spill when memory is short, since a staged commit needs as much. */
   private static final int MIN_SPILL_BYTES = 64 << 10;
 
+  /** The value of a write that its condition's operation will compute. Compared by identity. */
+  private static final Bytes PLACEHOLDER = Bytes.wrap(new byte[0]);
+
   private final NavigableMap<Bytes, Write> writes = new TreeMap<>();
   private final Map<Bytes, Condition> conditions = new LinkedHashMap<>();
 
@@ -180,8 +183,8 @@ final class WriteBuffer {
     chargeBytes(write.getSizeBytes() + KEY_OVERHEAD_BYTES);
     writeBytes += write.getSizeBytes() + KEY_OVERHEAD_BYTES;
     Write replaced = writes.put(write.key(), write);
-    // The result of a delta has the same effect as the delta, so no savepoint needs that back.
-    if (replaced == null || replaced.kind() != Write.Kind.DELTA) {
+    // The result of an operation has the same effect as the operation, so no undo restores that.
+    if (replaced == null || !needsOperation(replaced)) {
       undoLog.recordWrite(write.key(), replaced);
     }
     subtractSize(replaced);
@@ -316,11 +319,12 @@ final class WriteBuffer {
   }
 
   boolean addTransform(Bytes key, Bytes operation) {
-    if (!acceptsOperation(key) || deferral != null) {
+    // An undo would remove the placeholder and keep its condition. A deferral has a savepoint too.
+    if (!acceptsOperation(key) || undoLog.hasSavepoint()) {
       return false;
     }
     chargeBytes(key.length() + operation.length());
-    addWrite(key, Bytes.EMPTY);
+    addWrite(key, PLACEHOLDER);
     // An earlier condition without a write requires presence, which this one includes.
     conditions.put(key, new Condition(key, true, operation));
     operations.put(key, operation);
@@ -427,6 +431,7 @@ final class WriteBuffer {
     if (moved.isEmpty()) {
       return;
     }
+    moved.forEach(this::checkOperation);
     long movedBytes =
         SortedWrites.computeSizeBytes(moved) + (long) moved.size() * KEY_OVERHEAD_BYTES;
     if (spilledBytes + movedBytes > spillArea.getLimits().totalBytes()) {
@@ -493,6 +498,7 @@ final class WriteBuffer {
 
   /** Returns a copy of all writes and conditions, without reads. */
   CommitPart toCommitPart() {
+    writes.values().forEach(this::checkOperation);
     List<Condition> allConditions = new ArrayList<>(conditions.values());
     if (writes.size() > MAX_SMALL_COUNT && operations.isEmpty()) {
       return new CommitPart(PackedWrites.pack(writes.values()), allConditions, List.of());
@@ -509,6 +515,24 @@ final class WriteBuffer {
       }
     }
     return new CommitPart(unpacked, allConditions, List.of());
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Callers may write empty values.
+  private static boolean needsOperation(Write write) {
+    return write.isDelta() || write.value() == PLACEHOLDER;
+  }
+
+  /** Fails the request if {@code write} would store a placeholder, or a delta as a value. */
+  private void checkOperation(Write write) {
+    if (needsOperation(write)) {
+      Condition condition = conditions.get(write.key());
+      if (!operations.containsKey(write.key())
+          || (!write.isDelta() && (condition == null || condition.operation() == null))) {
+        throw new MuroException(
+            SqlState.INTERNAL_ERROR,
+            "the deferred write of key " + write.key() + " has no operation");
+      }
+    }
   }
 
   private void requireKnownValue(Bytes key) {
