@@ -36,25 +36,8 @@ class RandomQueryTest {
     Set<String> operators = new TreeSet<>();
     int shippedReadCount = 0;
     for (int seed = 0; seed < SEED_COUNT; seed++) {
-      Random random = new Random(seed);
-      QueryGenerator generator = new QueryGenerator(random);
       try (TestCluster cluster = new TestCluster(128 << 20, blockDirectory)) {
-        cluster.execute(QueryGenerator.SCHEMA);
-        cluster.execute(generator.generateInserts());
-        for (int index = 0; index < QUERIES_PER_SEED; index++) {
-          String sql = generator.generateQuery();
-          LogicalPlan logical = ((BoundStatement.Query) cluster.bind(sql).action()).plan();
-          List<String> expected =
-              new ReferenceEvaluator(cluster)
-                  .evaluate(logical).stream().map(TestCluster::formatRow).toList();
-          for (int variant = 0; variant < 2; variant++) {
-            randomizeCluster(cluster, random);
-            cluster.setSettings(
-                variant == 0 ? Map.of() : drawSettings(new Random(seed * 1000L + index)));
-            checkQuery(cluster, sql, expected, "seed " + seed, operators);
-          }
-        }
-        cluster.waitUntilIdle();
+        checkRandomQueries(cluster, seed, operators);
         shippedReadCount += cluster.shippedReads.size();
       }
     }
@@ -78,6 +61,40 @@ class RandomQueryTest {
             "Repartition",
             "Partial Aggregate",
             "Index Seek");
+  }
+
+  @Test
+  void returnsTheSameRowsWhenEveryOperatorSpills() throws InterruptedException {
+    for (int seed = 0; seed < SEED_COUNT / 4; seed++) {
+      try (TestCluster cluster = new TestCluster(128 << 20, blockDirectory)) {
+        cluster.engines.forEach(engine -> engine.getTaskService().getMemoryPool().forceSpills());
+        checkRandomQueries(cluster, seed, new TreeSet<>());
+        assertThat(cluster.engines)
+            .allMatch(engine -> engine.getTaskService().getMemoryPool().getTotalSpilledBytes() > 0);
+      }
+    }
+  }
+
+  private static void checkRandomQueries(TestCluster cluster, int seed, Set<String> operators)
+      throws InterruptedException {
+    Random random = new Random(seed);
+    QueryGenerator generator = new QueryGenerator(random);
+    cluster.execute(QueryGenerator.SCHEMA);
+    cluster.execute(generator.generateInserts());
+    for (int index = 0; index < QUERIES_PER_SEED; index++) {
+      String sql = generator.generateQuery();
+      LogicalPlan logical = ((BoundStatement.Query) cluster.bind(sql).action()).plan();
+      List<String> expected =
+          new ReferenceEvaluator(cluster)
+              .evaluate(logical).stream().map(TestCluster::formatRow).toList();
+      for (int variant = 0; variant < 2; variant++) {
+        randomizeCluster(cluster, random);
+        cluster.setSettings(
+            variant == 0 ? Map.of() : drawSettings(new Random(seed * 1000L + index)));
+        checkQuery(cluster, sql, expected, "seed " + seed, operators);
+      }
+      cluster.waitUntilIdle();
+    }
   }
 
   private static void checkQuery(

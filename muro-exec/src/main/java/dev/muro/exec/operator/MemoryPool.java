@@ -19,6 +19,7 @@ public final class MemoryPool {
   private final Path spillDirectory;
   private final AtomicLong spillBytes = new AtomicLong();
   private final AtomicLong totalSpilledBytes = new AtomicLong();
+  private volatile boolean forcesSpills;
 
   /** Creates a pool in {@code ledger} that spills to {@code spillDirectory}. */
   public MemoryPool(MemoryLedger ledger, Path spillDirectory) {
@@ -64,6 +65,15 @@ public final class MemoryPool {
   boolean hasRoomFor(long usedBytes, long bytes) {
     return usedBytes + bytes <= capacityBytes / 3
         && getReservedBytes() + bytes <= capacityBytes / 3 * 2;
+  }
+
+  /** Makes every operator spill that can, however few its rows. For tests. */
+  public void forceSpills() {
+    forcesSpills = true;
+  }
+
+  boolean forcesSpills() {
+    return forcesSpills;
   }
 
   Path getSpillDirectory() {

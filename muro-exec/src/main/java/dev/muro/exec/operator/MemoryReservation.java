@@ -25,8 +25,9 @@ final class MemoryReservation {
 
   /** Records the structure's new size, or returns false if it should spill instead. */
   boolean tryResize(long newSizeBytes) {
-    if (newSizeBytes > Math.max(sizeBytes, MIN_SPILL_BYTES)
-        && !account.hasRoomFor(newSizeBytes - sizeBytes)) {
+    if (newSizeBytes > sizeBytes
+        && (account.getPool().forcesSpills()
+            || (newSizeBytes > MIN_SPILL_BYTES && !account.hasRoomFor(newSizeBytes - sizeBytes)))) {
       return false;
     }
     resize(newSizeBytes);

@@ -3,6 +3,7 @@ package dev.muro.exec.operator;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
+import dev.muro.common.Invariants;
 import dev.muro.exec.column.ColumnBatch;
 import dev.muro.exec.column.Vector;
 import dev.muro.exec.column.VectorKind;
@@ -28,6 +29,9 @@ final class PathInput {
   byte[] keyBytes = {};
   long[] keySlices = {};
   private boolean @Nullable [] keyNulls;
+
+  /** The last key of the earlier batches. Before the first, its empty suffix matches any key. */
+  private byte[] lastKey = new byte[StorageKeys.KEY_SPACE_BYTES];
 
   PathInput(Operator input, int keyColumn) {
     this.input = ColumnOperator.from(input);
@@ -146,7 +150,26 @@ final class PathInput {
       if (keys.getKind() == VectorKind.OBJECT) {
         flattenKeys(keys);
       }
+      checkOrder();
     }
+  }
+
+  /** Fails unless the keys ascend, since a merge would silently lose the rows out of order. */
+  private void checkOrder() {
+    byte[] previousBytes = lastKey;
+    long previousSlice = Vector.createSlice(0, lastKey.length);
+    boolean isOrdered = true;
+    for (int index = 0; index < batch.getRowCount(); index++) {
+      if (!hasNullKey(index)) {
+        isOrdered &= compareKey(index, previousBytes, previousSlice) >= 0;
+        previousBytes = keyBytes;
+        previousSlice = keySlices[index];
+      }
+    }
+    Invariants.check(isOrdered, "an input of a path join is not in storage key order");
+    int offset = Vector.getSliceOffset(previousSlice);
+    lastKey =
+        Arrays.copyOfRange(previousBytes, offset, offset + Vector.getSliceLength(previousSlice));
   }
 
   /** Very long keys arrive as objects. */

@@ -4,6 +4,7 @@ import static dev.muro.exec.operator.OperatorFixture.createColumn;
 import static dev.muro.exec.operator.OperatorFixture.createInput;
 import static dev.muro.exec.operator.OperatorFixture.readSortedRows;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.muro.common.Bytes;
 import dev.muro.exec.plan.JoinKind;
@@ -109,6 +110,31 @@ class JoinOperatorsTest {
                 LongStream.range(buildStart, 9)
                     .mapToObj(number -> List.of(number, number).toString())
                     .toList());
+      }
+    }
+  }
+
+  @Test
+  void pathJoinRejectsUnorderedInput() {
+    TaskContext context = new OperatorFixture(64 << 20, directory).context;
+    PlanNode.PathJoin join =
+        new PlanNode.PathJoin(
+            null,
+            null,
+            0,
+            0,
+            new JoinSpecification(JoinKind.FULL, 2, 2, Expression.Constant.TRUE, List.of(1, 3)));
+    List<Object[]> rows = createKeyRows(0, 4, number -> Bytes.of(0, 0, 1, 0, (int) number));
+    for (int batchRowCount : List.of(1, 4)) {
+      for (var inputs : List.of(List.of(rows, rows.reversed()), List.of(rows.reversed(), rows))) {
+        Operator operator =
+            new PathJoinOperator(
+                context,
+                join,
+                createInput(inputs.getFirst(), batchRowCount),
+                createInput(inputs.getLast(), batchRowCount));
+        assertThatThrownBy(() -> readSortedRows(operator))
+            .hasMessageContaining("not in storage key order");
       }
     }
   }

@@ -180,7 +180,6 @@ final class AggregationPlanner {
     }
     Cost memory =
         search.pricer.priceMemory(taskBytes / input.getTaskCount()).times(input.getTaskCount());
-    Distribution distribution = input.distribution().withoutGoalOrder();
     return input
         .addOperator(
             node ->
@@ -194,7 +193,7 @@ final class AggregationPlanner {
                     input.rows().expected(), rows.expected(), groupKeys.size(), calls.size())
                 .then(memory),
             () -> describe(step))
-        .withDistribution(distribution.withKeys(Set.of(), distribution.partitionKeys()));
+        .withDistribution(input.distribution().withoutOrder());
   }
 
   private List<AggregateCall> resolveCalls(Candidate input, AggregationStep step) {

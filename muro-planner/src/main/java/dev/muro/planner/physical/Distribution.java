@@ -49,9 +49,11 @@ record Distribution(
     return kind != Kind.GATEWAY && kind != Kind.ORDERED_GATEWAY;
   }
 
-  /** Returns this distribution without a claim about the order of the goal. */
-  Distribution withoutGoalOrder() {
-    return kind == Kind.ORDERED_GATEWAY ? of(Kind.GATEWAY, footprint, List.of()) : this;
+  /** Returns this distribution without any claim about the order of its rows. */
+  Distribution withoutOrder() {
+    return kind == Kind.ORDERED_GATEWAY
+        ? of(Kind.GATEWAY, footprint, List.of())
+        : withKeys(Set.of(), partitionKeys);
   }
 
   Distribution withKeys(Set<Integer> newOrderedKeys, List<PartitionKey> newPartitionKeys) {

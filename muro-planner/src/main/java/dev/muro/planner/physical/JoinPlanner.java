@@ -321,8 +321,10 @@ final class JoinPlanner {
       Candidate probe,
       Candidate build,
       int buildCopyCount,
-      Distribution distribution,
+      Distribution placement,
       Cardinality outputRows) {
+    // A join that spills outputs its rows partition by partition.
+    Distribution distribution = placement.withoutOrder();
     int taskCount = distribution.footprint().getNodeCount();
     double buildRows = build.rows().expected() * buildCopyCount;
     Cost work =
@@ -386,11 +388,7 @@ final class JoinPlanner {
     BitSet needed = Variables.addReferences(required, remaining);
     List<Integer> buildVariables =
         table.getVariables().stream().filter(needed::get).boxed().toList();
-    Distribution distribution =
-        probe
-            .distribution()
-            .withoutGoalOrder()
-            .withKeys(Set.of(), probe.distribution().partitionKeys());
+    Distribution distribution = probe.distribution().withoutOrder();
     List<Integer> outputs = selectOutputs(probe, buildVariables, distribution);
     // A batch seeks each of its distinct keys once.
     int batchCount =

@@ -117,11 +117,11 @@ final class RelationPlanner {
         planInnerJoin(join, Variables.addReferences(required, computed.values()), eager);
     Cardinality groups = planner.estimateGroups(plans.plain().rows(), 1);
     List<Candidate> candidates = new ArrayList<>();
-    if (forced == PartialAggregation.AUTO || plans.aggregated().isEmpty()) {
-      candidates.addAll(
-          planner.planAggregation(
-              computeVariables(plans.plain().candidates(), required, computed), groups));
-    }
+    // The plain plans stay even if the other form is forced, since only they may be executable.
+    boolean isViolation = forced != PartialAggregation.AUTO && !plans.aggregated().isEmpty();
+    planner
+        .planAggregation(computeVariables(plans.plain().candidates(), required, computed), groups)
+        .forEach(plain -> candidates.add(plain.addViolationIf(isViolation)));
     if (eager != null && !plans.aggregated().isEmpty()) {
       BitSet keys = Variables.toSet(aggregate.groupKeys());
       Map<Integer, Expression> computedKeys = new LinkedHashMap<>(computed);
@@ -314,12 +314,14 @@ final class RelationPlanner {
       keys.add(
           new OrderKey(input.getColumn(key.columnIndex()), key.descending(), key.nullsFirst()));
     }
-    return input.addOperator(
-        node -> new PlanNode.Sort(node, keys, goal.limit()),
-        input.variables(),
-        input.rows().limit(goal.estimateRowCount() * input.getTaskCount()),
-        search.model.estimateSort(input.rows().expected(), goal.estimateRowCount()),
-        () -> (goal.hasLimit() ? "Top-N Sort by " : "Sort by ") + describeOrder(goal.order()));
+    return input
+        .addOperator(
+            node -> new PlanNode.Sort(node, keys, goal.limit()),
+            input.variables(),
+            input.rows().limit(goal.estimateRowCount() * input.getTaskCount()),
+            search.model.estimateSort(input.rows().expected(), goal.estimateRowCount()),
+            () -> (goal.hasLimit() ? "Top-N Sort by " : "Sort by ") + describeOrder(goal.order()))
+        .withDistribution(input.distribution().withoutOrder());
   }
 
   private String describeOrder(List<OrderKey> order) {
