@@ -4,6 +4,8 @@ import dev.muro.common.Bytes;
 import dev.muro.types.Interval;
 import dev.muro.types.PaddedString;
 import dev.muro.types.RowCodec;
+import dev.muro.types.SqlArray;
+import dev.muro.types.json.Json;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -18,10 +20,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Mergeable sketches and a random sample of a table's rows. */
 public final class TableSketch {
-  /** Longer strings of the sample are cut, since every node keeps every table's sample. */
+  /** Longer values of the sample are cut, since every node keeps every table's sample. */
   private static final int MAX_SAMPLED_LENGTH = 96;
 
   private static final int MAX_SAMPLE_BYTES = 256 * 1024;
+  private static final int MAX_PARSED_BYTES = 4096;
 
   private final List<ColumnSketch> columns = new ArrayList<>();
   private final int sampleSize;
@@ -30,6 +33,11 @@ public final class TableSketch {
   private final NavigableMap<Long, Bytes> sample = new TreeMap<>();
 
   private final SplittableRandom random;
+  private long sampleBytes;
+
+  /** The lowest priority of a discarded row, so that the sample does not favor small rows. */
+  private long priorityLimit = Long.MAX_VALUE;
+
   private long rowCount;
   private long alternateRowCount;
 
@@ -56,10 +64,15 @@ public final class TableSketch {
     long rowBytes = 0;
     for (int column = 0; column < columns.size(); column++) {
       int valueBytes = estimateStoredBytes(row[column]);
-      columns.get(column).addValue(row[column], valueBytes, maxLevel, isInAlternateBlock);
+      // The hash of a document needs its tree, which takes many times the heap of its text.
+      boolean isLargeDocument =
+          valueBytes > MAX_PARSED_BYTES
+              && (row[column] instanceof Json || row[column] instanceof SqlArray);
+      Object value = isLargeDocument ? RowCodec.encodeValue(row[column]) : row[column];
+      columns.get(column).addValue(value, valueBytes, maxLevel, isInAlternateBlock);
       rowBytes += valueBytes;
     }
-    if (sample.size() < sampleSize || priority < sample.lastKey()) {
+    if (priority < priorityLimit) {
       addSampleRow(
           priority,
           RowCodec.encode(
@@ -77,13 +90,7 @@ public final class TableSketch {
       return new TableStatistics(0, storedBytes, List.of());
     }
     List<@Nullable Object[]> sampleRows = new ArrayList<>();
-    long sampleBytes = 0;
-    for (Bytes row : sample.values()) {
-      sampleBytes += row.length();
-      if (sampleBytes <= MAX_SAMPLE_BYTES) {
-        sampleRows.add(RowCodec.decode(row));
-      }
-    }
+    sample.values().forEach(row -> sampleRows.add(RowCodec.decode(row)));
     return new TableStatistics(
         totalRowCount,
         storedBytes,
@@ -115,9 +122,14 @@ public final class TableSketch {
   }
 
   private void addSampleRow(long priority, Bytes row) {
-    sample.put(priority, row);
-    if (sample.size() > sampleSize) {
-      sample.pollLastEntry();
+    if (priority >= priorityLimit || sample.putIfAbsent(priority, row) != null) {
+      return;
+    }
+    sampleBytes += row.length();
+    while (sample.size() > sampleSize || sampleBytes > MAX_SAMPLE_BYTES) {
+      Map.Entry<Long, Bytes> discarded = sample.pollLastEntry();
+      priorityLimit = discarded.getKey();
+      sampleBytes -= discarded.getValue().length();
     }
   }
 
@@ -131,6 +143,9 @@ public final class TableSketch {
       case BigDecimal number -> 3 + number.precision() / 2;
       case UUID _, Interval _ -> 17;
       case Boolean _ -> 1;
+      case Json json -> 2 + json.text().length();
+      case SqlArray array ->
+          2 + array.getElements().stream().mapToInt(TableSketch::estimateStoredBytes).sum();
       case LocalDate _ -> 4;
       default -> 9;
     };
@@ -142,6 +157,7 @@ public final class TableSketch {
           text.substring(0, text.offsetByCodePoints(0, MAX_SAMPLED_LENGTH));
       case Bytes bytes when bytes.length() > MAX_SAMPLED_LENGTH ->
           bytes.slice(0, MAX_SAMPLED_LENGTH);
+      case Json json when json.text().length() > MAX_PARSED_BYTES -> new Json("{}", json.isJsonb());
       case null, default -> value;
     };
   }
