@@ -9,11 +9,13 @@ import java.util.concurrent.locks.ReentrantLock;
 /**
  * Refuses large allocations while the live heap is nearly full. It covers what the {@link
  * MemoryLedger} cannot: wrong estimates, and objects without one owner, such as computed values and
- * shared plans. Thread-safe. It may block, so the node loop must not call it.
+ * shared plans. Thread-safe. It may block, except within {@link #runUnguarded}.
  */
 public final class HeapGuard {
   /** The heap belongs to the process, so all nodes in one JVM share its guard. */
   public static final HeapGuard PROCESS = new HeapGuard();
+
+  private static final ScopedValue<Boolean> UNGUARDED = ScopedValue.newInstance();
 
   private static final long MIN_COUNTED_BYTES = 1024;
   private static final long CHECK_INTERVAL_BYTES = 256 * 1024;
@@ -51,9 +53,17 @@ public final class HeapGuard {
 
   private HeapGuard() {}
 
+  /**
+   * Runs {@code body} so that {@link #checkRoomFor} neither fails nor blocks in its thread. The
+   * node loop needs this, since a replica must decode and apply every committed entry.
+   */
+  public static void runUnguarded(Runnable body) {
+    ScopedValue.where(UNGUARDED, true).run(body);
+  }
+
   /** Fails with 53200 unless the heap has room for {@code bytes} that no ledger has reserved. */
   public void checkRoomFor(long bytes) {
-    if (bytes < MIN_COUNTED_BYTES) {
+    if (bytes < MIN_COUNTED_BYTES || UNGUARDED.isBound()) {
       return;
     }
     // Counting more than short statements allocate would force collections on a healthy node.

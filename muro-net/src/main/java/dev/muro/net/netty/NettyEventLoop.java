@@ -4,6 +4,7 @@ import dev.muro.common.Cancellable;
 import dev.muro.common.EventLoop;
 import dev.muro.common.ThreadClass;
 import dev.muro.common.WorkClass;
+import dev.muro.common.resource.HeapGuard;
 import io.netty.channel.Channel;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
@@ -24,6 +25,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -68,10 +70,14 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     this.fatalErrorHandler = fatalErrorHandler;
     IoHandlerFactory ioHandlers =
         Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    ThreadFactory loopThreads =
+        ThreadClass.NODE_LOOP.wrapFactory(new DefaultThreadFactory(name + "-loop"));
+    ThreadFactory unguardedThreads =
+        body -> loopThreads.newThread(() -> HeapGuard.runUnguarded(body));
     nettyLoop =
         new SingleThreadIoEventLoop(
             null,
-            ThreadClass.NODE_LOOP.wrapFactory(new DefaultThreadFactory(name + "-loop")),
+            unguardedThreads,
             ioHandlers,
             Integer.MAX_VALUE,
             RejectedExecutionHandlers.reject(),
