@@ -50,6 +50,10 @@ class ShippedReadTest extends ClusterTestBase {
         "SET application_name = 'teller'");
     assertThat(executeSql("SELECT current_setting('application_name'), b.id" + join))
         .containsExactly("teller|2");
+    assertThat(executeSql("SELECT current_setting('application_name', true), b.id" + join))
+        .containsExactly("teller|2");
+    assertThat(executeSql("SELECT current_setting('app.missing', true), b.id" + join))
+        .containsExactly("null|2");
     assertSqlState("22012", "SELECT 1 / b.next_id" + join);
   }
 }

@@ -66,12 +66,13 @@ final class SystemFunctions {
   }
 
   private static @Nullable String findSetting(String name, EvaluationContext context) {
-    if (context.getSettings().isEmpty()) {
-      // A shipped read has no settings. Its failure makes the gateway run the query itself.
+    String value = context.getSettings().get(name.toLowerCase(Locale.ROOT));
+    if (value == null && !context.getSettings().containsKey(SessionValues.USER)) {
+      // A shipped read lacks the session's settings. Its failure makes the gateway run the query.
       throw new MuroException(
           SqlState.INTERNAL_ERROR, "setting " + name + " is not available here");
     }
-    return context.getSettings().get(name.toLowerCase(Locale.ROOT));
+    return value;
   }
 
   private static String getSetting(String name, EvaluationContext context) {
