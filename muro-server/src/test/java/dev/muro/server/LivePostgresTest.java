@@ -1,6 +1,7 @@
 package dev.muro.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import dev.muro.server.differential.ReportGenerator;
 import dev.muro.server.differential.SqlClient;
@@ -28,13 +29,15 @@ class LivePostgresTest extends ClusterTestBase {
       assertThat(SqlScript.compareServers(readRequests("schema"), postgres, muro)).isEmpty();
       fragmentTables();
       List<String> requests = new ArrayList<>();
-      for (String name : List.of("types", "queries", "functions", "evaluation")) {
+      for (String name : List.of("types", "queries", "functions", "evaluation", "subqueries")) {
         requests.addAll(readRequests(name));
       }
       Stream.generate(new ReportGenerator(SEED)::generateQuery)
           .limit(QUERY_COUNT)
           .forEach(requests::add);
-      assertThat(SqlScript.compareServers(requests, postgres, muro)).isEmpty();
+      List<String> differences = SqlScript.compareServers(requests, postgres, muro);
+      assertAll(
+          () -> assertThat(differences).isEmpty(), () -> QueryMemory.assertReleased(cluster, 4));
     }
   }
 

@@ -16,14 +16,29 @@ public final class MemoryAccount implements AutoCloseable {
   private static final long REFERENCE_BYTES = 8;
 
   private final MemoryPool pool;
+
+  /** The account of the task, if this is the account of one run of a subplan. */
+  private final @Nullable MemoryAccount parent;
+
   private long usedBytes;
   private long reservedBytes;
   private long maxInputBatchBytes;
+  private boolean isClosed;
   private @Nullable List<TaskResource> resources;
 
   /** Creates an empty account. */
   public MemoryAccount(MemoryPool pool) {
+    this(pool, null);
+  }
+
+  private MemoryAccount(MemoryPool pool, @Nullable MemoryAccount parent) {
     this.pool = pool;
+    this.parent = parent;
+  }
+
+  /** Returns an account for one run of a subplan, which is closed before this one. */
+  MemoryAccount createChild() {
+    return new MemoryAccount(pool, this);
   }
 
   /** Estimates the heap that {@code row} retains. */
@@ -39,7 +54,8 @@ public final class MemoryAccount implements AutoCloseable {
   public void allocate(long bytes) {
     usedBytes += bytes;
     long missingBytes = usedBytes - reservedBytes - LedgerAccount.FREE_BYTES;
-    if (missingBytes > 0) {
+    // Nothing would release a reservation of a closed account.
+    if (missingBytes > 0 && !isClosed) {
       long stepBytes = missingBytes + Math.min(usedBytes, CHUNK_BYTES);
       pool.reserve(stepBytes);
       reservedBytes += stepBytes;
@@ -48,6 +64,11 @@ public final class MemoryAccount implements AutoCloseable {
 
   /** Accounts for the largest input batch so far, with its decoded copy. */
   public void recordInputBatch(long batchBytes) {
+    if (parent != null) {
+      // The task's table reader goes on reporting after a subplan has ended.
+      parent.recordInputBatch(batchBytes);
+      return;
+    }
     long growthBytes = batchBytes - maxInputBatchBytes;
     if (growthBytes > 0) {
       maxInputBatchBytes = batchBytes;
@@ -88,6 +109,7 @@ public final class MemoryAccount implements AutoCloseable {
   /** Returns the whole reservation to the pool and closes the resources. Idempotent. */
   @Override
   public void close() {
+    isClosed = true;
     if (resources != null) {
       List.copyOf(resources).forEach(TaskResource::close);
     }

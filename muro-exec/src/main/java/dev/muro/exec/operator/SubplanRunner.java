@@ -18,7 +18,7 @@ final class SubplanRunner implements TaskResource {
   Operator startRun(EvaluationContext evaluation) {
     context.checkpoint();
     close();
-    MemoryAccount account = new MemoryAccount(context.memory().getPool());
+    MemoryAccount account = context.memory().createChild();
     memory = account;
     context.memory().addResource(this);
     return subplan.createOperator(

@@ -67,8 +67,8 @@ public sealed interface Expr {
   record InSubquery(Expr operand, Query query) implements Expr {}
 
   /**
-   * {@code operand symbol ANY (values)}, or ALL; {@code values} is an array or an {@link
-   * ArraySubquery}.
+   * {@code operand symbol ANY (values)}, or ALL; {@code values} is an array or a {@link
+   * QuantifiedSubquery}.
    */
   record Quantified(Expr operand, String symbol, boolean all, Expr values) implements Expr {}
 
@@ -77,6 +77,9 @@ public sealed interface Expr {
 
   /** {@code ARRAY(query)}. */
   record ArraySubquery(Query query) implements Expr {}
+
+  /** The subquery of ANY or ALL, unless the comparison is an {@link InSubquery}. */
+  record QuantifiedSubquery(Query query) implements Expr {}
 
   /** {@code array[index]}, or the slice {@code array[index:lastIndex]}. */
   record Subscript(Expr array, Expr index, @Nullable Expr lastIndex) implements Expr {}

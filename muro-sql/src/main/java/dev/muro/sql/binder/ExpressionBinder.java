@@ -119,6 +119,7 @@ final class ExpressionBinder {
       case Expr.Array(List<Expr> elements) -> builder.buildArray(bindAll(elements), null);
       case Expr.ArraySubquery(Query query) ->
           new ArraySubqueries(context).collectRows(bindSubquery(query));
+      case Expr.QuantifiedSubquery(Query query) -> bindNode(new Expr.ArraySubquery(query));
       case Expr.Subscript subscript -> bindSubscript(subscript);
       case Expr.Quantified quantified -> bindQuantified(quantified);
       case Expr.Case choice -> bindCase(choice);
@@ -249,7 +250,7 @@ final class ExpressionBinder {
     Expression any;
     if (operator != null) {
       Expression values =
-          quantified.values() instanceof Expr.ArraySubquery(Query query)
+          quantified.values() instanceof Expr.QuantifiedSubquery(Query query)
               ? new ArraySubqueries(context).collectExtremes(bindSubquery(query))
               : bind(quantified.values());
       any =

@@ -208,7 +208,7 @@ final class ExpressionParser {
     }
     Query query = queries.parseParenthesizedQuery();
     if (!symbol.equals(all ? "<>" : "=")) {
-      return new Expr.Quantified(left, symbol, all, new Expr.ArraySubquery(query));
+      return new Expr.Quantified(left, symbol, all, new Expr.QuantifiedSubquery(query));
     }
     Expr membership = new Expr.InSubquery(left, query);
     return all ? new Expr.Not(membership) : membership;
