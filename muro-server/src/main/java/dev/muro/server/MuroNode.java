@@ -16,6 +16,7 @@ import dev.muro.exec.distributed.LocalStorage;
 import dev.muro.net.PeerGrid;
 import dev.muro.net.RelayingTransport;
 import dev.muro.net.Transport;
+import dev.muro.net.netty.ClusterIdentity;
 import dev.muro.net.netty.FileDisk;
 import dev.muro.net.netty.NettyEventLoop;
 import dev.muro.net.netty.NettyTransport;
@@ -132,6 +133,8 @@ public final class MuroNode implements AutoCloseable {
                 (long) (Runtime.getRuntime().maxMemory() * BLOCK_CACHE_HEAP_RATIO),
                 (long) (Runtime.getRuntime().maxMemory() * ROW_CACHE_HEAP_RATIO),
                 fatalErrors::restartIfRepairable));
+    FileDisk logDisk = new FileDisk(directory.getLogDirectory());
+    StoredIdentity identity = StoredIdentity.verifyOrCreate(config, store, logDisk);
     ColumnStore columns =
         new ColumnStore(
             store, directory.getColumnDirectory(), BlockLimits.createDefault(directory.root()));
@@ -149,19 +152,19 @@ public final class MuroNode implements AutoCloseable {
                 loop,
                 new PeerGrid(topology, nodeId),
                 new InetSocketAddress(config.host(), config.peerPort()),
-                tls));
+                tls,
+                new ClusterIdentity(
+                    identity.clusterId(),
+                    clusterId -> {
+                      identity.withClusterId(clusterId).write(store);
+                      executeUnlessClosed(store::flush);
+                    })));
     PrometheusMetrics metrics = register(new PrometheusMetrics());
     ResourceControls controls =
         ResourceControls.create(metrics, MemoryLedger.createForHeap(), System::nanoTime);
     metrics.registerGauges(controls);
     Environment environment =
-        new Environment(
-            nodeId,
-            new SystemClock(),
-            loop,
-            new FileDisk(directory.getLogDirectory()),
-            new SplittableRandom(),
-            controls);
+        new Environment(nodeId, new SystemClock(), loop, logDisk, new SplittableRandom(), controls);
     new LoopMonitor(environment).scheduleProbe();
     Transport transport = new RelayingTransport(environment, topology, sockets);
     DataServices data =

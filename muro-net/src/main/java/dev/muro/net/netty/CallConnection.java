@@ -1,9 +1,7 @@
 package dev.muro.net.netty;
 
 import dev.muro.common.Bytes;
-import dev.muro.common.NodeId;
 import dev.muro.common.SocketPoller;
-import dev.muro.net.TrafficClass;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -69,7 +67,7 @@ final class CallConnection {
   }
 
   /** Dials {@code peer}, and hands the socket to the poller. Blocks until then or a close. */
-  void connectToPeer(NodeId localNode, PeerAddress peer, SslContext clientTls) {
+  void connectToPeer(Bytes hello, PeerAddress peer, SslContext clientTls) {
     SSLEngine engine = clientTls.newEngine(ByteBufAllocator.DEFAULT);
     try {
       InetAddress address = InetAddress.getByName(peer.host());
@@ -81,7 +79,7 @@ final class CallConnection {
       socket.performHandshake();
       PeerConnection.verifyIdentity(engine, peer.node());
       opened.configureBlocking(false);
-      poller.submitTask(() -> registerSocket(opened, socket, localNode));
+      poller.submitTask(() -> registerSocket(opened, socket, hello));
     } catch (IOException e) {
       LOG.debug("Dialing {} for direct calls failed: {}", peer, e.toString());
       ReferenceCountUtil.release(engine);
@@ -136,10 +134,9 @@ final class CallConnection {
   }
 
   private synchronized void registerSocket(
-      SocketChannel opened, TlsClientSocket socket, NodeId localNode) {
+      SocketChannel opened, TlsClientSocket socket, Bytes hello) {
     try {
-      frames.offerFrame(
-          new Frame(Frame.CALL, PeerConnection.encodeHello(localNode, TrafficClass.FOREGROUND)));
+      frames.offerFrame(new Frame(Frame.CALL, hello));
       established = new Established(socket, poller.registerChannel(opened, this::handleReadiness));
       flushCalls();
     } catch (IOException e) {

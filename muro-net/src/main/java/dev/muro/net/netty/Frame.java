@@ -9,13 +9,13 @@ import dev.muro.common.Bytes;
 record Frame(byte type, Bytes payload) {
   static final int HEADER_BYTES = 5;
 
-  /** The dialer's first frame: protocol version, its node identifier and the traffic class. */
+  /** The first frame in each direction: a {@link PeerConnection.Hello}. */
   static final byte HELLO = -1;
 
-  /** Carries the sender's monotonic time. */
+  /** A {@link PeerConnection.Ping}. */
   static final byte PING = -2;
 
-  /** Returns a ping's payload. */
+  /** A {@link PeerConnection.Pong}. */
   static final byte PONG = -3;
 
   /** Names a node that has stopped answering the sender. */
@@ -28,6 +28,9 @@ record Frame(byte type, Bytes payload) {
 
   /** Lists the nodes of the sender's site that it reaches. */
   static final byte SITE_REPORT = -6;
+
+  /** The {@link ClusterIdentity} that the sender has adopted since its hello. */
+  static final byte CLUSTER_ID = -7;
 
   int getWireBytes() {
     return HEADER_BYTES + payload.length();

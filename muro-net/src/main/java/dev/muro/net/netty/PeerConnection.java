@@ -31,23 +31,53 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   /**
    * Nodes of different versions do not connect. {@code FormatTest} pins each version's messages.
    */
-  private static final int PROTOCOL_VERSION = 4;
+  static final int PROTOCOL_VERSION = 4;
 
   /** Also limits the handshake. An idle connection stays open until it fails a ping. */
   private static final int CLOSE_AFTER_SILENT_TICKS = 20;
 
+  /** At least one second, which exceeds a lease. */
+  private static final int RECENT_INPUT_TICKS = 5;
+
   private static final List<Service> SERVICES = List.of(Service.values());
 
-  /** Later versions must keep {@code protocolVersion} first. */
-  record Hello(int protocolVersion, NodeId source, TrafficClass trafficClass) {}
+  /**
+   * Later versions must keep {@code protocolVersion} first.
+   *
+   * @param fencedProcessIds the processes of the receiver's node that the sender refuses
+   */
+  record Hello(
+      int protocolVersion,
+      NodeId source,
+      TrafficClass trafficClass,
+      long topologyDigest,
+      long clusterId,
+      long processId,
+      long uptimeNanos,
+      List<Long> fencedProcessIds) {}
+
+  /** The send time, by {@link System#nanoTime} and by the {@link BootClock}. */
+  record Ping(long sentNanos, long sentBootNanos) {}
+
+  /** On a control connection, it reports each process that the sender knows of once. */
+  record Pong(Ping ping, List<ProcessRegistry.Observation> observations) {}
 
   private final NettyTransport transport;
+  private final PeerAdmission admission;
   private final Channel channel;
   private final SslHandler tls;
   private final FrameDecoder decoder = new FrameDecoder();
 
   /** Null on the accepting side until the dialer's hello arrives. */
   private @Nullable PeerLink link;
+
+  /** Null until the peer is admitted. No other frame is handled before. */
+  private @Nullable Hello peerHello;
+
+  private final long openedNanos = BootClock.readNanos();
+
+  /** The version of the {@link ProcessRegistry} that the last pong covered. */
+  private long reportedVersion;
 
   private final boolean dialed;
   private int silentTickCount;
@@ -59,6 +89,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   PeerConnection(
       NettyTransport transport, Channel channel, SslHandler tls, @Nullable PeerLink dialedLink) {
     this.transport = transport;
+    this.admission = transport.getAdmission();
     this.channel = channel;
     this.tls = tls;
     this.link = dialedLink;
@@ -73,8 +104,27 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     return dialed;
   }
 
+  @Nullable Hello getPeerHello() {
+    return peerHello;
+  }
+
+  boolean hasRecentInputFromOtherProcess(Hello hello) {
+    return peerHello != null
+        && peerHello.source().equals(hello.source())
+        && peerHello.processId() != hello.processId()
+        && silentTickCount < RECENT_INPUT_TICKS;
+  }
+
+  void sendIfAttached(Frame frame) {
+    if (link != null && link.isAttached(this)) {
+      link.sendFrame(frame);
+    }
+  }
+
   void tick() {
-    if (++silentTickCount >= CLOSE_AFTER_SILENT_TICKS
+    if (failed) {
+      abort();
+    } else if (++silentTickCount >= CLOSE_AFTER_SILENT_TICKS
         && (link == null || !link.isAttached(this) || link.isSilentFor(CLOSE_AFTER_SILENT_TICKS))) {
       LOG.debug("Closing the silent connection {}", channel);
       abort();
@@ -96,15 +146,11 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
         && handshake.isSuccess()
         && link != null) {
       verifyIdentity(tls.engine(), link.peer);
-      writeFrame(Frame.HELLO, encodeHello(transport.getLocalNode(), link.trafficClass));
+      writeFrame(Frame.HELLO, admission.encodeHello(link.peer, link.trafficClass));
       channel.flush();
       link.attachConnection(this);
       transport.dialPeer(link.peer);
     }
-  }
-
-  static Bytes encodeHello(NodeId source, TrafficClass trafficClass) {
-    return Codec.of(Hello.class).encode(new Hello(PROTOCOL_VERSION, source, trafficClass));
   }
 
   private void writeFrame(byte type, Bytes payload) {
@@ -157,13 +203,26 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
       transport.answerCall(
           channel.isWritable() ? frame.payload() : Bytes.EMPTY,
           response -> writeFrame(Frame.CALL, response));
-    } else if (link == null) {
+    } else if (link == null || peerHello == null) {
       acceptHello(frame);
     } else if (frame.type() == Frame.PING) {
       transport.sendSiteReport(link);
-      link.sendFrame(new Frame(Frame.PONG, frame.payload()));
+      answerPing(link, Codec.of(Ping.class).decode(frame.payload()));
     } else if (frame.type() == Frame.PONG) {
-      link.recordPong(new BytesReader(frame.payload()).readLong());
+      Pong pong = Codec.of(Pong.class).decode(frame.payload());
+      link.recordPong(pong.ping().sentNanos());
+      admission
+          .getProcesses()
+          .recordAlive(link.peer, peerHello.processId(), pong.ping().sentBootNanos());
+      admission.recordObservations(pong.observations(), pong.ping().sentBootNanos());
+    } else if (frame.type() == Frame.CLUSTER_ID) {
+      String refusal =
+          admission.admitClusterId(
+              link.peer,
+              Codec.of(PeerAdmission.ClusterIdUpdate.class).decode(frame.payload()).clusterId());
+      if (refusal != null) {
+        refusePeer(refusal);
+      }
     } else if (frame.type() == Frame.SUSPICION) {
       transport.handleSuspicion(Codec.of(NodeId.class).decode(frame.payload()));
     } else if (frame.type() == Frame.SITE_REPORT) {
@@ -177,6 +236,28 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  static Bytes encodePing() {
+    return Codec.of(Ping.class).encode(new Ping(System.nanoTime(), BootClock.readNanos()));
+  }
+
+  private void answerPing(PeerLink pingedLink, Ping ping) {
+    ProcessRegistry processes = admission.getProcesses();
+    Pong pong =
+        new Pong(
+            ping,
+            pingedLink.trafficClass == TrafficClass.CONTROL
+                ? processes.listObservations(reportedVersion)
+                : List.of());
+    reportedVersion = processes.getVersion();
+    pingedLink.sendFrame(new Frame(Frame.PONG, Codec.of(Pong.class).encode(pong)));
+  }
+
+  /** The next tick closes the connection, so that the peer can read the reason from the hello. */
+  private void refusePeer(String reason) {
+    failed = true;
+    transport.logRejection(channel, new SSLException(reason));
+  }
+
   private void acceptHello(Frame frame) throws IOException {
     if (frame.type() != Frame.HELLO && frame.type() != Frame.CALL) {
       throw new SSLException("expected a hello, got frame type " + frame.type());
@@ -188,13 +269,23 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     }
     Hello hello = Codec.of(Hello.class).decode(frame.payload());
     verifyIdentity(tls.engine(), hello.source());
-    if (frame.type() == Frame.CALL) {
-      var _ = transport.getLink(hello.source(), hello.trafficClass());
-      servesCalls = true;
+    PeerLink helloLink = transport.getLink(hello.source(), hello.trafficClass());
+    String refusal = admission.admitPeer(hello, openedNanos);
+    boolean acceptsLink = !dialed && frame.type() == Frame.HELLO;
+    if (acceptsLink) {
+      writeFrame(Frame.HELLO, admission.encodeHello(hello.source(), hello.trafficClass()));
+      channel.flush();
+    }
+    if (refusal != null) {
+      refusePeer(refusal);
       return;
     }
-    link = transport.getLink(hello.source(), hello.trafficClass());
-    link.attachConnection(this);
+    peerHello = hello;
+    servesCalls = frame.type() == Frame.CALL;
+    if (acceptsLink) {
+      link = helloLink;
+      link.attachConnection(this);
+    }
   }
 
   @Override

@@ -1,6 +1,5 @@
 package dev.muro.net.netty;
 
-import dev.muro.common.BytesWriter;
 import dev.muro.common.NodeId;
 import dev.muro.net.TrafficClass;
 import io.netty.buffer.ByteBuf;
@@ -267,8 +266,7 @@ final class PeerLink {
   }
 
   private void sendPing() {
-    sendFrame(
-        new Frame(Frame.PING, new BytesWriter(Long.BYTES).writeLong(System.nanoTime()).toBytes()));
+    sendFrame(new Frame(Frame.PING, PeerConnection.encodePing()));
   }
 
   void recordPong(long pingSentNanos) {

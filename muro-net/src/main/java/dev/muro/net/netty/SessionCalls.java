@@ -4,6 +4,7 @@ import dev.muro.common.Bytes;
 import dev.muro.common.NodeId;
 import dev.muro.common.SocketPoller;
 import dev.muro.net.DirectCalls;
+import dev.muro.net.TrafficClass;
 import io.netty.handler.ssl.SslContext;
 import java.util.Collection;
 import java.util.Map;
@@ -15,14 +16,14 @@ import java.util.function.UnaryOperator;
 final class SessionCalls implements DirectCalls {
   private record Route(SocketPoller poller, NodeId peer) {}
 
-  private final NodeId localNode;
+  private final PeerAdmission admission;
   private final SslContext clientTls;
   private final Map<NodeId, PeerAddress> addresses = new ConcurrentHashMap<>();
   private final Map<Route, CallConnection> connections = new ConcurrentHashMap<>();
   private volatile UnaryOperator<Bytes> handler = _ -> Bytes.EMPTY;
 
-  SessionCalls(NodeId localNode, SslContext clientTls) {
-    this.localNode = localNode;
+  SessionCalls(PeerAdmission admission, SslContext clientTls) {
+    this.admission = admission;
     this.clientTls = clientTls;
   }
 
@@ -65,10 +66,11 @@ final class SessionCalls implements DirectCalls {
         (route, connection) -> {
           PeerAddress address = addresses.get(route.peer());
           if (connection.tick() == 1 && address != null) {
+            Bytes hello = admission.encodeHello(route.peer(), TrafficClass.FOREGROUND);
             Thread.ofPlatform()
                 .name("peer-call-connect")
                 .daemon()
-                .start(() -> connection.connectToPeer(localNode, address, clientTls));
+                .start(() -> connection.connectToPeer(hello, address, clientTls));
           }
         });
   }

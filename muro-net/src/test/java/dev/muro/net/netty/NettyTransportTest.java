@@ -250,7 +250,9 @@ class NettyTransportTest {
             .createSocket(InetAddress.getLoopbackAddress(), listener.getPort())) {
       Bytes hello =
           Codec.of(PeerConnection.Hello.class)
-              .encode(new PeerConnection.Hello(Integer.MAX_VALUE, DIALER, TrafficClass.CONTROL));
+              .encode(
+                  new PeerConnection.Hello(
+                      Integer.MAX_VALUE, DIALER, TrafficClass.CONTROL, 0, 0, 0, 0, List.of()));
       ByteBuffer frames = ByteBuffer.allocate(2 * Frame.HEADER_BYTES + hello.length());
       frames.putInt(hello.length()).put(Frame.HELLO).put(hello.unwrap());
       frames.putInt(0).put((byte) Service.RAFT.ordinal());

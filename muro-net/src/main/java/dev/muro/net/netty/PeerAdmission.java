@@ -1,0 +1,151 @@
+package dev.muro.net.netty;
+
+import dev.muro.common.Bytes;
+import dev.muro.common.Codec;
+import dev.muro.common.NodeId;
+import dev.muro.net.PeerGrid;
+import dev.muro.net.TrafficClass;
+import dev.muro.net.netty.PeerConnection.Hello;
+import dev.muro.net.netty.ProcessRegistry.Observation;
+import java.nio.charset.StandardCharsets;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether a process that has a node's certificate may act as that node: it must have the
+ * same list of nodes, the data of the same cluster, and no second process. Confined to the node
+ * loop.
+ */
+final class PeerAdmission {
+  /** The payload of {@link Frame#CLUSTER_ID}. */
+  record ClusterIdUpdate(long clusterId) {}
+
+  private final NettyEventLoop loop;
+  private final PeerGrid grid;
+  private final ClusterIdentity identity;
+  private final Collection<PeerConnection> connections;
+  private final ProcessRegistry processes = new ProcessRegistry();
+  private final long topologyDigest;
+
+  /** {@code connections} is a view of the open connections. */
+  PeerAdmission(
+      NettyEventLoop loop,
+      PeerGrid grid,
+      ClusterIdentity identity,
+      Collection<PeerConnection> connections) {
+    this.loop = loop;
+    this.grid = grid;
+    this.identity = identity;
+    this.connections = connections;
+    String nodeList =
+        grid.getTopology().getNodeIds().stream()
+            .map(grid.getTopology()::getNode)
+            .map(node -> node.siteName() + "/" + node.name())
+            .collect(Collectors.joining("\n"));
+    topologyDigest =
+        UUID.nameUUIDFromBytes(nodeList.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits();
+  }
+
+  ProcessRegistry getProcesses() {
+    return processes;
+  }
+
+  Bytes encodeHello(NodeId destination, TrafficClass trafficClass) {
+    return Codec.of(Hello.class)
+        .encode(
+            new Hello(
+                PeerConnection.PROTOCOL_VERSION,
+                grid.getSelf(),
+                trafficClass,
+                topologyDigest,
+                identity.getClusterId(),
+                processes.getLocalProcessId(),
+                processes.getUptimeNanos(),
+                processes.listFencedProcesses(destination)));
+  }
+
+  /**
+   * Returns why the sender of {@code hello} is refused, or null once it is admitted. Stops this
+   * node if that peer has fenced it.
+   *
+   * @param openedNanos a time before the connection's TLS handshake
+   */
+  @Nullable String admitPeer(Hello hello, long openedNanos) {
+    NodeId peer = hello.source();
+    if (hello.topologyDigest() != topologyDigest) {
+      return "node " + getName(peer) + " is configured with another list of nodes";
+    }
+    String conflict = findClusterConflict(peer, hello.clusterId());
+    if (conflict != null) {
+      return conflict;
+    }
+    if (hello.fencedProcessIds().contains(processes.getLocalProcessId())) {
+      String reason =
+          "node %s has seen another process run as %s since this one started; stop one of them for good, then start the other"
+              .formatted(getName(peer), getName(grid.getSelf()));
+      loop.runTask(
+          () -> {
+            throw new IllegalStateException(reason);
+          });
+      return reason;
+    }
+    processes.recordUptime(peer, hello.processId(), hello.uptimeNanos());
+    // A process that still sends may hold a lease, although no pong has yet proven the overlap.
+    if (processes.listFencedProcesses(peer).contains(hello.processId())
+        || connections.stream()
+            .anyMatch(connection -> connection.hasRecentInputFromOtherProcess(hello))) {
+      return "another process runs as node " + getName(peer);
+    }
+    processes.recordAlive(peer, hello.processId(), openedNanos);
+    closeFencedConnections(Set.of(peer));
+    return admitClusterId(peer, hello.clusterId());
+  }
+
+  /** Returns why {@code peer} is refused now that it has {@code clusterId}, or null. */
+  @Nullable String admitClusterId(NodeId peer, long clusterId) {
+    String conflict = findClusterConflict(peer, clusterId);
+    if (conflict == null && identity.recordPeer(grid, peer, clusterId)) {
+      Frame update =
+          new Frame(
+              Frame.CLUSTER_ID,
+              Codec.of(ClusterIdUpdate.class).encode(new ClusterIdUpdate(identity.getClusterId())));
+      connections.forEach(connection -> connection.sendIfAttached(update));
+    }
+    return conflict;
+  }
+
+  private @Nullable String findClusterConflict(NodeId peer, long clusterId) {
+    return identity.conflictsWith(clusterId)
+        ? "the data directories of %s and %s belong to different clusters (%016x and %016x)"
+            .formatted(getName(grid.getSelf()), getName(peer), identity.getClusterId(), clusterId)
+        : null;
+  }
+
+  /** Records the processes that a peer has reported at or after {@code requestNanos}. */
+  void recordObservations(List<Observation> observations, long requestNanos) {
+    if (!observations.isEmpty()) {
+      observations.forEach(observation -> processes.recordObservation(observation, requestNanos));
+      closeFencedConnections(
+          observations.stream().map(Observation::node).collect(Collectors.toSet()));
+    }
+  }
+
+  private void closeFencedConnections(Set<NodeId> nodes) {
+    for (PeerConnection connection : List.copyOf(connections)) {
+      Hello hello = connection.getPeerHello();
+      if (hello != null
+          && nodes.contains(hello.source())
+          && processes.listFencedProcesses(hello.source()).contains(hello.processId())) {
+        connection.abort();
+      }
+    }
+  }
+
+  private String getName(NodeId node) {
+    return grid.getTopology().getNode(node).name();
+  }
+}
