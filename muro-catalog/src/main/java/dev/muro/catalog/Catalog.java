@@ -143,6 +143,11 @@ public record Catalog(
     return new Catalog(newVersion, nextKeySpaceId, tables, views, objects);
   }
 
+  /** Returns this version, in which no key space below {@code endId} can be allocated any more. */
+  public Catalog raiseNextKeySpaceId(int endId) {
+    return new Catalog(version, Math.max(nextKeySpaceId, endId), tables, views, objects);
+  }
+
   Catalog withObjects(List<SchemaObject> newObjects) {
     return new Catalog(version, nextKeySpaceId, tables, views, newObjects);
   }

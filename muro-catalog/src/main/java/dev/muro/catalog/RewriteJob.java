@@ -37,9 +37,11 @@ public record RewriteJob(
     BACKFILLING,
     /** Writers stop filling in an added column, before clients can set it to NULL. */
     BACKFILLED,
-    /** Readers use the new form. Writers still write both. */
+    /**
+     * Readers use the new form. Writers still write both. The rewrite can't be cancelled any more.
+     */
     SWITCHED,
-    /** Writers delete the unused form. From here on the rewrite can't be cancelled. */
+    /** Writers delete the unused form. */
     RETIRED,
     /** The unused key spaces are cleared. */
     CLEARING,
@@ -48,15 +50,29 @@ public record RewriteJob(
 
   /** The error that a statement which waits for the rewrite reports. */
   public record Failure(SqlState sqlState, String message, @Nullable Violation violation) {
+    /** The catalog stores the failures of finished jobs, and a message can quote a whole value. */
+    private static final int MAX_TEXT_LENGTH = 16 * 1024;
+
+    /** Also truncates a message that an earlier release has stored. */
+    public Failure {
+      message = truncateText(message);
+    }
+
     /** The further fields of a {@link ConstraintViolationException}. */
     public record Violation(String detail, String tableName, String objectName) {}
 
     public static Failure of(MuroException error) {
       Violation violation =
           error instanceof ConstraintViolationException e
-              ? new Violation(e.getDetail(), e.getTableName(), e.getObjectName())
+              ? new Violation(truncateText(e.getDetail()), e.getTableName(), e.getObjectName())
               : null;
       return new Failure(error.getSqlState(), String.valueOf(error.getMessage()), violation);
+    }
+
+    private static String truncateText(String text) {
+      return text.codePointCount(0, text.length()) <= MAX_TEXT_LENGTH
+          ? text
+          : text.substring(0, text.offsetByCodePoints(0, MAX_TEXT_LENGTH - 3)) + "...";
     }
 
     public MuroException toException() {

@@ -99,6 +99,19 @@ public final class Rewrites {
     return List.copyOf(used);
   }
 
+  /**
+   * Returns {@code key}, a foreign key of a shadow, with the form of its target that readers use.
+   */
+  public static ForeignKey redirectToReadForm(Catalog catalog, ForeignKey key) {
+    return catalog.tables().values().stream()
+        .filter(
+            table ->
+                table.shadow() != null && table.shadow().table().id() == key.referencedTableId())
+        .findFirst()
+        .map(table -> key.withTarget(table.id()))
+        .orElse(key);
+  }
+
   /** Sets the mode of all shadows of {@code rewriteId}. */
   public static Catalog setMode(Catalog catalog, long rewriteId, Shadow.Mode mode) {
     return mapTables(

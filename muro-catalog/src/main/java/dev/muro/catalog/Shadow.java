@@ -21,17 +21,19 @@ public record Shadow(long rewriteId, TableDescriptor table, boolean changesPath,
     /** As {@link #WRITTEN}, and gives an added column its default where it is NULL. */
     FILLED,
     /** Also writes the new entries, and checks the shadow's constraints. */
-    WRITTEN
+    WRITTEN,
+    /** As {@link #WRITTEN}, for the old form after the switch. Its dropped columns may be NULL. */
+    SUPERSEDED
   }
 
   public boolean isWritten() {
-    return mode == Mode.FILLED || mode == Mode.WRITTEN;
+    return mode == Mode.FILLED || mode == Mode.WRITTEN || mode == Mode.SUPERSEDED;
   }
 
   /**
-   * Returns the shadow's form without NOT NULL for the columns that {@code readForm} hides. An
-   * update cannot change those, and a writer of the next version, which has no shadow, leaves them
-   * NULL.
+   * Returns the shadow's form without NOT NULL, and after the switch without CHECK, for the columns
+   * that {@code readForm} hides. A statement cannot assign those, and a writer of the next version,
+   * which has no shadow, leaves them NULL.
    */
   public TableDescriptor allowHiddenNulls(TableDescriptor readForm) {
     List<ColumnDescriptor> columns = new ArrayList<>(table.columns());
@@ -44,7 +46,17 @@ public record Shadow(long rewriteId, TableDescriptor table, boolean changesPath,
                 column.name(), column.type(), false, column.defaultValue(), column.hidden()));
       }
     }
-    return table.withColumns(table.name(), columns);
+    return table
+        .withColumns(table.name(), columns)
+        .withConstraints(
+            table.foreignKeys(),
+            table.checks().stream()
+                .filter(
+                    check ->
+                        mode != Mode.SUPERSEDED
+                            || check.listColumns().stream()
+                                .noneMatch(column -> readForm.columns().get(column).hidden()))
+                .toList());
   }
 
   Shadow withTable(TableDescriptor newTable) {

@@ -5,6 +5,7 @@ import dev.muro.catalog.CheckConstraint;
 import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.IndexDescriptor;
+import dev.muro.catalog.Rewrites;
 import dev.muro.catalog.Shadow;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
@@ -12,6 +13,7 @@ import dev.muro.common.Bytes;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.KeyCodec;
 import dev.muro.types.expr.Evaluator;
+import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.ExpressionCompiler;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -94,8 +96,8 @@ final class ConstraintChecker {
   }
 
   /**
-   * Returns the foreign keys that only the written shadow of {@code table} has, and that a complete
-   * index supports.
+   * Returns the foreign keys that only the written shadow of {@code table} has, with the targets'
+   * forms that readers use. A key that was dropped with its unique index is omitted.
    */
   List<ForeignKey> listShadowForeignKeys(TableDescriptor table) {
     Shadow shadow = table.shadow();
@@ -103,7 +105,8 @@ final class ConstraintChecker {
       return List.of();
     }
     return shadow.table().listForeignKeysNotIn(table).stream()
-        .filter(key -> catalog.tables().containsKey(key.referencedTableId()))
+        .map(key -> Rewrites.redirectToReadForm(catalog, key))
+        .filter(key -> !table.foreignKeys().contains(key))
         .filter(
             key ->
                 catalog
@@ -159,6 +162,13 @@ final class ConstraintChecker {
       return reader.scanSuffixes(
           scan, targetRows.stream().map(IndexKeys::getDescendantSuffixes).toList());
     }
+    List<Expression> nonNullConditions =
+        key.columns().stream()
+            .map(
+                column ->
+                    new Expression.ColumnReference(column, source.columns().get(column).type()))
+            .<Expression>map(column -> new Expression.Not(new Expression.IsNull(column)))
+            .toList();
     for (IndexDescriptor index : source.indexes()) {
       List<Integer> targetColumns =
           index.columns().stream()
@@ -166,7 +176,9 @@ final class ConstraintChecker {
               .map(column -> key.referencedColumns().get(key.columns().indexOf(column)))
               .toList();
       // Other indexes are reached through the parent row, which this statement may have moved.
-      if (index.requiredEqualityColumns() == 0 && targetColumns.size() == key.columns().size()) {
+      if (index.requiredEqualityColumns() == 0
+          && targetColumns.size() == key.columns().size()
+          && index.hasAllRowsOf(nonNullConditions)) {
         return reader.seek(
             new TableScan(source, index, projection, false, false),
             selectKeys(targetRows, targetColumns).stream().map(IndexRange::of).toList());

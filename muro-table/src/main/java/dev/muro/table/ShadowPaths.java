@@ -39,7 +39,7 @@ final class ShadowPaths {
 
   /**
    * Returns copies of {@code rows}, which belong to {@code table}, with their keys in its shadow. A
-   * row whose parent there is missing is omitted: a constraint fails, or the shadow is retired.
+   * row whose parent there is missing is omitted: the backfill fails, or the shadow is retired.
    */
   List<@Nullable Object[]> toShadowRows(TableDescriptor table, List<@Nullable Object[]> rows) {
     Shadow shadow = requireNonNull(table.shadow());
@@ -73,7 +73,9 @@ final class ShadowPaths {
           key == null
               ? Bytes.EMPTY
               : parentSuffixes.get(ConstraintChecker.encodeKey(row, key.columns()));
-      if (prefix == null && key != null && key.isInferred()) {
+      if (prefix == null
+          && key != null
+          && (key.isInferred() || IndexKeys.selectValues(row, key.columns()).contains(null))) {
         prefix = OrphanPaths.encodeSuffix(switched, key, row);
       }
       suffixes.add(
@@ -103,6 +105,28 @@ final class ShadowPaths {
         && !switched.tables().containsKey(table.id());
   }
 
+  /** Returns the table that {@code key}, a parent key of the switched catalog, references. */
+  TableDescriptor getReadParent(ForeignKey key) {
+    return getReadForm(switched.getTable(key.referencedTableId()));
+  }
+
+  /** Returns the existing parents of {@code rows}, with the columns of their switched suffixes. */
+  List<@Nullable Object[]> findParentRows(ForeignKey key, List<@Nullable Object[]> rows) {
+    TableDescriptor parent = getReadParent(key);
+    BitSet projection = new BitSet();
+    getSwitchedForm(parent).getClusteredIndex().columns().forEach(projection::set);
+    return reader
+        .findRows(
+            parent,
+            parent.primaryKey(),
+            ConstraintChecker.selectKeys(rows, key.columns()),
+            projection)
+        .stream()
+        .filter(Objects::nonNull)
+        .distinct()
+        .toList();
+  }
+
   /** Returns the switched suffixes of the parents of {@code rows}, by encoded primary key. */
   private Map<Bytes, Bytes> findParentSuffixes(
       TableDescriptor form, List<@Nullable Object[]> rows) {
@@ -111,21 +135,8 @@ final class ShadowPaths {
     if (key == null || rows.isEmpty()) {
       return suffixesByKey;
     }
-    TableDescriptor parentForm = switched.getTable(key.referencedTableId());
-    TableDescriptor parent = getReadForm(parentForm);
-    BitSet projection = new BitSet();
-    parentForm.getClusteredIndex().columns().forEach(projection::set);
-    List<@Nullable Object[]> parentRows =
-        reader
-            .findRows(
-                parent,
-                parent.primaryKey(),
-                ConstraintChecker.selectKeys(rows, key.columns()),
-                projection)
-            .stream()
-            .filter(Objects::nonNull)
-            .distinct()
-            .toList();
+    TableDescriptor parent = getReadParent(key);
+    List<@Nullable Object[]> parentRows = findParentRows(key, rows);
     List<@Nullable Bytes> suffixes = computeSuffixes(parent, parentRows);
     for (int position = 0; position < parentRows.size(); position++) {
       Bytes suffix = suffixes.get(position);

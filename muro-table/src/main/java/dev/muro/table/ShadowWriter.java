@@ -3,16 +3,19 @@ package dev.muro.table;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.Shadow;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
+import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.KvTransaction;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -79,6 +82,27 @@ final class ShadowWriter {
     replaceRows(table, List.of(), rows);
   }
 
+  /** As {@link #copyRows}, but fails with 23503 if a row has no parent in the shadow. */
+  void backfillRows(TableDescriptor table, List<@Nullable Object[]> rows) {
+    checkConstraints(table, rows, /* isUpdate= */ false);
+    List<@Nullable Object[]> shadowRows = paths.toShadowRows(table, rows);
+    if (shadowRows.size() < rows.size()) {
+      throw createOrphanViolation(
+          table, rows.get(paths.computeSuffixes(table, rows).indexOf(null)));
+    }
+    replaceEntries(table, List.of(), shadowRows, rows);
+  }
+
+  /** Returns the violation of {@code row}, or of its ancestor whose parent row is missing. */
+  private MuroException createOrphanViolation(TableDescriptor table, @Nullable Object[] row) {
+    TableDescriptor form = paths.getSwitchedForm(table);
+    ForeignKey key = requireNonNull(form.parentKey());
+    List<@Nullable Object[]> parents = paths.findParentRows(key, Collections.singletonList(row));
+    return parents.isEmpty()
+        ? violations.createMissingKeyViolation(form, key, row)
+        : createOrphanViolation(paths.getReadParent(key), parents.getFirst());
+  }
+
   /**
    * Moves the shadow rows that descend from rows of {@code table} whose switched suffix changed,
    * and those that have lost or gained a parent row.
@@ -123,7 +147,8 @@ final class ShadowWriter {
     Shadow shadow = requireNonNull(table.shadow());
     // Until the backfill has ended, an update can move a row behind it.
     boolean wasChecked = isUpdate && shadow.mode() == Shadow.Mode.WRITTEN;
-    checker.checkValues(wasChecked ? shadow.allowHiddenNulls(table) : shadow.table(), rows);
+    boolean allowsNulls = wasChecked || shadow.mode() == Shadow.Mode.SUPERSEDED;
+    checker.checkValues(allowsNulls ? shadow.allowHiddenNulls(table) : shadow.table(), rows);
     checker
         .listShadowForeignKeys(table)
         .forEach(key -> checker.resolveReferences(table, key, rows));

@@ -3,6 +3,8 @@ package dev.muro.table;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.IndexDescriptor;
+import dev.muro.catalog.Shadow;
 import dev.muro.catalog.SliceRange;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TableLayout;
@@ -13,10 +15,15 @@ import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.Values;
+import dev.muro.types.expr.Evaluator;
+import dev.muro.types.expr.ExpressionCompiler;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +37,15 @@ public record TableBackfill(Catalog catalog, TableDescriptor table, Pass pass) {
     /** Checks it against the shadow's constraints, and writes it to the shadow. */
     COPY,
     /** Deletes it from a key space that another slice has kept. */
-    TRIM
+    TRIM,
+    /** Adds it to the {@link RowChecksums checksum} of the form that readers use. */
+    CHECKSUM_TABLE,
+    /** Adds its copy in the shadow to that form's checksum. */
+    CHECKSUM_SHADOW;
+
+    public boolean isReadOnly() {
+      return this == CHECKSUM_TABLE || this == CHECKSUM_SHADOW;
+    }
   }
 
   /**
@@ -44,11 +59,15 @@ public record TableBackfill(Catalog catalog, TableDescriptor table, Pass pass) {
    * Returns the key space at whose groups the pass should run, or empty if it has nothing to do.
    */
   public Optional<Integer> findSourceKeySpace() {
-    SliceRange range = findSlices();
-    int end = Math.min(range.end(), table.layout().slices().size());
-    return range.start() < end
-        ? Optional.of(table.layout().getKeySpaceId(end - 1, 0))
-        : Optional.empty();
+    if (pass.isReadOnly()) {
+      return new RowChecksums(this).findSourceKeySpace();
+    }
+    return findLastKeySpace(table.layout(), findSlices());
+  }
+
+  static Optional<Integer> findLastKeySpace(TableLayout layout, SliceRange range) {
+    int end = Math.min(range.end(), layout.slices().size());
+    return range.start() < end ? Optional.of(layout.getKeySpaceId(end - 1, 0)) : Optional.empty();
   }
 
   /**
@@ -64,7 +83,7 @@ public record TableBackfill(Catalog catalog, TableDescriptor table, Pass pass) {
             new TableScan(table, table.getClusteredIndex(), projection, false, false),
             suffixes,
             rowCount,
-            new ArrayList<>());
+            _ -> 0);
     return remainder == null ? suffixes.end() : remainder.start();
   }
 
@@ -75,41 +94,121 @@ public record TableBackfill(Catalog catalog, TableDescriptor table, Pass pass) {
   public Batch processBatch(
       KvTransaction transaction, EvaluationContext evaluation, Span suffixes, int rowCount) {
     boolean updatesRows = pass == Pass.COPY && !table.listUnfilledColumns().isEmpty();
-    List<@Nullable Object[]> rows = new ArrayList<>();
-    Span remainder =
-        readRows(transaction, TableScan.ofWholeRows(table, updatesRows), suffixes, rowCount, rows);
     TableWriter writer =
         new TableWriter(catalog, transaction, KeyHints.NONE, evaluation, DeferredChecks.NONE);
-    List<@Nullable Object[]> newRows = rows;
+    Consumer<@Nullable Object[]> filler = createColumnFiller(table, evaluation);
+    Shadow shadow = requireNonNull(table.shadow());
+    List<IndexDescriptor> newIndexes =
+        pass == Pass.TRIM
+            ? List.of()
+            : shadow.table().indexes().stream()
+                .filter(index -> !table.indexes().contains(index))
+                .toList();
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    List<@Nullable Object[]> newRows = new ArrayList<>();
+    Span remainder =
+        readRows(
+            transaction,
+            TableScan.ofWholeRows(table, updatesRows),
+            suffixes,
+            rowCount,
+            row -> {
+              @Nullable Object[] newRow = updatesRows ? row.clone() : row;
+              filler.accept(newRow);
+              rows.add(row);
+              newRows.add(newRow);
+              return estimateAddedBytes(row, newRow, newIndexes);
+            });
     if (updatesRows) {
-      // The writer fills in the defaults of the added columns.
-      newRows = rows.stream().map(Object[]::clone).toList();
       writer.updateRows(table, rows, newRows);
     }
-    ShadowWriter shadows = writer.getShadowWriter(requireNonNull(table.shadow()));
-    // After the switch the shadow is delete-only, so an update without a change trims the row.
-    shadows.replaceRows(table, pass == Pass.TRIM ? rows : List.of(), newRows);
+    ShadowWriter shadows = writer.getShadowWriter(shadow);
+    if (pass == Pass.TRIM) {
+      // After the switch the shadow is delete-only, so an update without a change trims the row.
+      shadows.replaceRows(table, rows, rows);
+    } else {
+      shadows.backfillRows(table, newRows);
+    }
     return new Batch(remainder, shadows.getWrittenBytes());
   }
 
-  /** Adds a batch to {@code rows}, and returns the suffixes after it, or null at the end. */
-  private @Nullable Span readRows(
-      KvReader source, TableScan scan, Span suffixes, int rowCount, List<@Nullable Object[]> rows) {
-    TableCursor cursor =
-        new TableReader(catalog, source, KeyHints.NONE)
-            .scanSuffixes(scan.withSlices(findSlices()), suffixes);
-    long heapBytes = 0;
-    for (var page = cursor.readNext(rowCount);
-        page != null;
-        page = cursor.readNext(rowCount - rows.size())) {
-      for (TableCursor.Match match : page) {
-        rows.add(match.getRow());
-        for (Object value : match.getRow()) {
-          heapBytes += Values.estimateHeapBytes(value);
+  /**
+   * Returns the action that gives a row's NULLs in the columns that are being added their defaults.
+   */
+  static Consumer<@Nullable Object[]> createColumnFiller(
+      TableDescriptor table, EvaluationContext evaluation) {
+    List<Integer> columns = table.listUnfilledColumns();
+    List<Evaluator> defaults = new ArrayList<>(columns.size());
+    for (int column : columns) {
+      defaults.add(
+          ExpressionCompiler.compile(requireNonNull(table.columns().get(column).defaultValue())));
+    }
+    return row -> {
+      for (int index = 0; index < columns.size(); index++) {
+        if (row[columns.get(index)] == null) {
+          row[columns.get(index)] = defaults.get(index).evaluate(row, evaluation);
         }
       }
-      if (rows.size() >= rowCount || heapBytes >= MAX_BATCH_BYTES) {
-        return new Span(IndexKeys.getSuffix(rows.getLast()).successor(), suffixes.end());
+    };
+  }
+
+  /** Returns the size of the filled values of {@code newRow} and of its keys in {@code indexes}. */
+  private static long estimateAddedBytes(
+      @Nullable Object[] row, @Nullable Object[] newRow, List<IndexDescriptor> indexes) {
+    long heapBytes =
+        estimateHeapBytes(Arrays.asList(newRow)) - estimateHeapBytes(Arrays.asList(row));
+    for (IndexDescriptor index : indexes) {
+      if (IndexExpressions.hasEntry(index, newRow)) {
+        heapBytes += estimateHeapBytes(IndexExpressions.computeKey(index, newRow));
+      }
+    }
+    return heapBytes;
+  }
+
+  private static long estimateHeapBytes(List<@Nullable Object> values) {
+    long heapBytes = 0;
+    for (Object value : values) {
+      heapBytes += Values.estimateHeapBytes(value);
+    }
+    return heapBytes;
+  }
+
+  private @Nullable Span readRows(
+      KvReader source,
+      TableScan scan,
+      Span suffixes,
+      int rowCount,
+      ToLongFunction<@Nullable Object[]> consumer) {
+    return readBatch(
+        new TableReader(catalog, source, KeyHints.NONE),
+        scan.withSlices(findSlices()),
+        suffixes,
+        rowCount,
+        consumer);
+  }
+
+  /**
+   * Passes a batch to {@code consumer}, which returns the heap bytes that it has derived from a
+   * row. Returns the suffixes after the batch, or null at the end.
+   */
+  static @Nullable Span readBatch(
+      TableReader reader,
+      TableScan scan,
+      Span suffixes,
+      int rowCount,
+      ToLongFunction<@Nullable Object[]> consumer) {
+    TableCursor cursor = reader.scanSuffixes(scan, suffixes);
+    long heapBytes = 0;
+    int remainingCount = rowCount;
+    for (var page = cursor.readNext(rowCount);
+        page != null;
+        page = cursor.readNext(remainingCount)) {
+      for (TableCursor.Match match : page) {
+        @Nullable Object[] row = match.getRow();
+        heapBytes += estimateHeapBytes(Arrays.asList(row)) + consumer.applyAsLong(row);
+        if (--remainingCount == 0 || heapBytes >= MAX_BATCH_BYTES) {
+          return new Span(IndexKeys.getSuffix(row).successor(), suffixes.end());
+        }
       }
     }
     return null;
@@ -121,6 +220,11 @@ public record TableBackfill(Catalog catalog, TableDescriptor table, Pass pass) {
     if (pass == Pass.COPY && needsEveryRow(form)) {
       return SliceRange.ALL;
     }
+    return findMovedSlices(form);
+  }
+
+  /** Returns the slices with rows that {@code form} stores in another key space. */
+  SliceRange findMovedSlices(TableDescriptor form) {
     TableLayout layout = table.layout();
     int start = Integer.MAX_VALUE;
     int end = 0;
@@ -147,7 +251,7 @@ public record TableBackfill(Catalog catalog, TableDescriptor table, Pass pass) {
     List<Integer> used = table.listKeySpaces();
     return shadowSlice.keySpaceIds().stream()
         .filter(id -> id != table.id() && !slice.keySpaceIds().contains(id))
-        .anyMatch(id -> pass == Pass.COPY || used.contains(id));
+        .anyMatch(id -> pass != Pass.TRIM || used.contains(id));
   }
 
   private boolean needsEveryRow(TableDescriptor form) {

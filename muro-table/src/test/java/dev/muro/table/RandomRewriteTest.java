@@ -80,6 +80,8 @@ class RandomRewriteTest {
     enterPhase(Rewrites.setMode(catalog, rewriteId, Shadow.Mode.DELETE_ONLY));
     enterPhase(Rewrites.setMode(catalog, rewriteId, Shadow.Mode.WRITTEN));
     runPass(rewriteId, TableBackfill.Pass.COPY);
+    Rewrites.listTables(catalog, rewriteId)
+        .forEach(table -> RowChecksums.verifyShadow(catalog, table, store, () -> {}));
     for (int switchCount = isCancelled ? 2 * random.nextInt(2) : 1;
         switchCount > 0;
         switchCount--) {

@@ -24,8 +24,6 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Reads and changes the catalog in the system group, and keeps the node's cache current. All
@@ -38,7 +36,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class CatalogStore {
 
-  private static final Logger LOG = LoggerFactory.getLogger(CatalogStore.class);
   private static final List<ReadRequest> CATALOG_READ =
       List.of(new ReadRequest.Get(SystemKeys.CATALOG));
 
@@ -229,18 +226,6 @@ public final class CatalogStore {
   /** Fails with 57P03 unless every group of {@code spans} can commit. */
   void checkWritable(List<Span> spans) {
     Futures.await(client.checkWritable(spans, client.begin(KvClient.ANY_SCHEMA_VERSION, null)));
-  }
-
-  /** Deletes the data of {@code spans}, whose key spaces the committed catalog no longer has. */
-  void clearSpans(List<Span> spans) {
-    try {
-      if (!spans.isEmpty()) {
-        Futures.await(client.clearSpans(spans));
-      }
-    } catch (MuroException e) {
-      // The change has taken effect, and key spaces are never reused: only disk space is lost.
-      LOG.warn("cannot delete the dropped data in {}: {}", spans, e.getMessage());
-    }
   }
 
   Transactions.Committed<Optional<Bytes>> readFresh(Bytes key) {

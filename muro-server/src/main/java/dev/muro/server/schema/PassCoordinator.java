@@ -10,12 +10,15 @@ import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
 import dev.muro.common.Futures;
+import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
+import dev.muro.common.SqlState;
 import dev.muro.replica.Layout;
 import dev.muro.server.schema.RewriteProtocol.Chunk;
 import dev.muro.server.schema.RewriteProtocol.PassProgress;
 import dev.muro.server.schema.RewriteProtocol.RunPass;
 import dev.muro.table.TableBackfill;
+import dev.muro.txn.api.KvSnapshot;
 import dev.muro.types.EvaluationContext;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -58,6 +61,8 @@ final class PassCoordinator {
   private List<Chunk> chunks = new ArrayList<>();
   private long writtenBytes;
   private long timestamp;
+  private long snapshotTimestamp;
+  private long checksum;
   private RewriteJob.@Nullable Failure failure;
 
   PassCoordinator(
@@ -76,7 +81,7 @@ final class PassCoordinator {
         .forEach(tableId -> chunks.add(new Chunk(tableId, StorageKeys.ALL_SUFFIXES)));
   }
 
-  /** Blocks. */
+  /** Blocks. The caller deletes the checkpoint when the phase ends. */
   Result runPass() {
     if (chunks.isEmpty()) {
       return Result.EMPTY;
@@ -88,7 +93,7 @@ final class PassCoordinator {
             .readFresh(SystemKeys.createSessionKey(job.id()))
             .value()
             .orElseGet(EvaluationContext.EMPTY::encode);
-    boolean hasCheckpoint = loadCheckpoint();
+    loadCheckpoint();
     long checkpointNanos = context.getNowNanos();
     while (!chunks.isEmpty() && failure == null && !isObsolete()) {
       if (context.getNowNanos() - checkpointNanos > CHECKPOINT_INTERVAL.toNanos()) {
@@ -96,19 +101,36 @@ final class PassCoordinator {
             Checkpoint.CODEC.encode(
                 new Checkpoint(job.phaseVersion(), chunks, writtenBytes, timestamp));
         context.store().writeSystemKeys(transaction -> transaction.put(checkpointKey, checkpoint));
-        hasCheckpoint = true;
+
         checkpointNanos = context.getNowNanos();
       }
       runRound(evaluationContext);
     }
-    if (hasCheckpoint) {
-      context.store().writeSystemKeys(transaction -> transaction.delete(checkpointKey));
-    }
+
     if (failure != null && pass == TableBackfill.Pass.TRIM) {
       // Without the shadow, readers would no longer skip the rows that are left.
       throw failure.toException();
     }
     return new Result(writtenBytes, timestamp, failure);
+  }
+
+  /** Runs a read-only pass at {@code snapshot}, and returns its sum. Blocks. */
+  long sumChecksums(KvSnapshot snapshot) {
+    snapshotTimestamp = snapshot.getTimestamp();
+    while (!chunks.isEmpty()) {
+      if (isObsolete()) {
+        throw new MuroException(SqlState.QUERY_CANCELED, "the phase ended during pass " + pass);
+      }
+      runRound(Bytes.EMPTY);
+      if (failure != null) {
+        throw failure.toException();
+      }
+    }
+    return checksum;
+  }
+
+  boolean hasWork() {
+    return !chunks.isEmpty();
   }
 
   private void runRound(Bytes evaluationContext) {
@@ -132,15 +154,22 @@ final class PassCoordinator {
                 chunk,
                 context.callNode(
                     node,
-                    new RunPass(job.id(), job.phaseVersion(), pass, chunk, evaluationContext),
+                    new RunPass(
+                        job.id(),
+                        job.phaseVersion(),
+                        pass,
+                        chunk,
+                        evaluationContext,
+                        snapshotTimestamp),
                     PassProgress.class,
                     WORK_TIMEOUT)));
     boolean hasAdvanced = calls.isEmpty();
     for (Map.Entry<Chunk, CompletableFuture<Optional<PassProgress>>> call : calls.entrySet()) {
       Chunk chunk = call.getKey();
       PassProgress progress =
-          Futures.await(call.getValue()).orElse(new PassProgress(chunk.suffixes(), 0, 0, null));
+          Futures.await(call.getValue()).orElse(PassProgress.createInitial(chunk));
       writtenBytes += progress.writtenBytes();
+      checksum += progress.checksum();
       timestamp = Math.max(timestamp, progress.timestamp());
       failure = failure == null ? progress.failure() : failure;
       hasAdvanced |= !chunk.suffixes().equals(progress.remainder());
@@ -166,7 +195,7 @@ final class PassCoordinator {
         || (pass == TableBackfill.Pass.COPY && current.failure() != null);
   }
 
-  private boolean loadCheckpoint() {
+  private void loadCheckpoint() {
     Optional<Checkpoint> stored =
         context.store().readFresh(checkpointKey).value().map(Checkpoint.CODEC::decode);
     stored
@@ -177,6 +206,5 @@ final class PassCoordinator {
               writtenBytes = checkpoint.writtenBytes();
               timestamp = checkpoint.timestamp();
             });
-    return stored.isPresent();
   }
 }

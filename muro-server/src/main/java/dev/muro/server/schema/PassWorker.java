@@ -10,6 +10,7 @@ import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.server.schema.RewriteProtocol.PassProgress;
 import dev.muro.server.schema.RewriteProtocol.RunPass;
+import dev.muro.table.RowChecksums;
 import dev.muro.table.TableBackfill;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.SnapshotRestartException;
@@ -20,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -80,7 +82,7 @@ final class PassWorker {
   }
 
   private PassProgress runBatches(RunPass request) {
-    PassProgress progress = new PassProgress(request.chunk().suffixes(), 0, 0, null);
+    PassProgress progress = PassProgress.createInitial(request.chunk());
     long deadlineNanos = context.getNowNanos() + WORK_DURATION.toNanos();
     while (progress.remainder() != null && context.getNowNanos() < deadlineNanos) {
       try {
@@ -91,20 +93,24 @@ final class PassWorker {
           break;
         }
         Catalog catalog = stored.catalog();
+        TableBackfill backfill =
+            new TableBackfill(catalog, catalog.getTable(request.chunk().tableId()), request.pass());
         progress =
-            runBatch(
-                new TableBackfill(
-                    catalog, catalog.getTable(request.chunk().tableId()), request.pass()),
-                EvaluationContext.decode(request.evaluationContext()),
-                progress);
+            request.pass().isReadOnly()
+                ? sumBatch(backfill, request.snapshotTimestamp(), progress)
+                : runBatch(
+                    backfill, EvaluationContext.decode(request.evaluationContext()), progress);
       } catch (StaleSchemaException e) {
         context.store().awaitVersion(e.getMinimumVersion());
       } catch (MuroException e) {
-        if (!isTransient(e)) {
+        // Only the coordinator can replace a snapshot that is no longer readable.
+        if (!isTransient(e)
+            || (request.pass().isReadOnly() && e.getSqlState() == SqlState.SERIALIZATION_FAILURE)) {
           return new PassProgress(
               progress.remainder(),
               progress.writtenBytes(),
               progress.timestamp(),
+              progress.checksum(),
               RewriteJob.Failure.of(e));
         }
         LOG.debug("a batch of rewrite {} failed: {}", request.rewriteId(), e.getMessage());
@@ -159,7 +165,24 @@ final class PassWorker {
         isLast ? null : new Span(next, suffixes.end()),
         before.writtenBytes() + batch.writtenBytes(),
         Math.max(before.timestamp(), committed.timestamp()),
+        0,
         null);
+  }
+
+  private PassProgress sumBatch(TableBackfill backfill, long timestamp, PassProgress before) {
+    long startNanos = context.getNowNanos();
+    LongAdder sum = new LongAdder();
+    Span remainder;
+    try (KvSnapshot snapshot =
+        context.client().openSnapshotAt(backfill.catalog().version(), timestamp)) {
+      remainder =
+          new RowChecksums(backfill)
+              .readBatch(snapshot, requireNonNull(before.remainder()), sum::add);
+    }
+    if (remainder != null) {
+      context.sleepFor(Duration.ofNanos((context.getNowNanos() - startNanos) / PAUSE_DIVISOR));
+    }
+    return new PassProgress(remainder, 0, 0, before.checksum() + sum.sum(), null);
   }
 
   /**

@@ -10,10 +10,13 @@ import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.server.schema.DroppedSpanCollector.DroppedSpans;
 import dev.muro.server.schema.RewriteProtocol.CountTransactions;
+import dev.muro.table.RowChecksums;
 import dev.muro.table.TableBackfill;
+import dev.muro.txn.api.KvSnapshot;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +46,9 @@ final class RewriteDriver {
   private long fencedVersion;
 
   private volatile @Nullable MuroException obstacle;
+
+  /** The result of the finished copy pass, which a repeated verification does not run again. */
+  private PassCoordinator.@Nullable Result copyResult;
 
   RewriteDriver(RewriteContext context, long rewriteId) {
     this.context = context;
@@ -95,8 +101,7 @@ final class RewriteDriver {
             new KeySpacePlacer(context, catalog, job).placeKeySpaces();
             yield PassCoordinator.Result.EMPTY;
           }
-          case BACKFILLING ->
-              new PassCoordinator(context, catalog, job, TableBackfill.Pass.COPY).runPass();
+          case BACKFILLING -> backfillShadows(catalog, job);
           case RETIRED ->
               new PassCoordinator(context, catalog, job, TableBackfill.Pass.TRIM).runPass();
           case DELETE_ONLY, BACKFILLED, SWITCHED, CLEARING, FINISHED ->
@@ -109,6 +114,9 @@ final class RewriteDriver {
           RewriteJob nextJob = next.findRewrite(rewriteId);
           if (nextJob != null && nextJob.isFinished()) {
             transaction.delete(SystemKeys.createSessionKey(rewriteId));
+          }
+          if (job.phase() == Phase.BACKFILLING || job.phase() == Phase.RETIRED) {
+            transaction.delete(SystemKeys.createCheckpointKey(rewriteId));
           }
           if (uncleared != null) {
             DroppedSpanCollector.recordSpans(transaction, uncleared);
@@ -123,6 +131,38 @@ final class RewriteDriver {
         (drainedNanos - startNanos) / 1_000_000,
         (fencedNanos - drainedNanos) / 1_000_000,
         (context.getNowNanos() - fencedNanos) / 1_000_000);
+  }
+
+  /** Copies the rows, and compares the copies with the originals at one snapshot. */
+  private PassCoordinator.Result backfillShadows(Catalog catalog, RewriteJob job) {
+    Function<TableBackfill.Pass, PassCoordinator> passes =
+        pass -> new PassCoordinator(context, catalog, job, pass);
+    if (copyResult == null) {
+      copyResult = passes.apply(TableBackfill.Pass.COPY).runPass();
+    }
+    PassCoordinator.Result result = copyResult;
+    if (result.failure() != null
+        || job.failure() != null
+        || !passes.apply(TableBackfill.Pass.CHECKSUM_TABLE).hasWork()) {
+      return result;
+    }
+    List<Span> spans =
+        Rewrites.listTables(catalog, rewriteId).stream()
+            .flatMap(table -> table.listSpans().stream())
+            .toList();
+    try (KvSnapshot snapshot =
+        Futures.await(context.client().beginFixedSnapshot(catalog.version(), spans))) {
+      snapshot.requireConfirmed(spans);
+      RowChecksums.checkEqual(job.tableName(), pass -> passes.apply(pass).sumChecksums(snapshot));
+      return result;
+    } catch (MuroException e) {
+      if (e.getSqlState() != SqlState.DATA_CORRUPTED) {
+        throw e;
+      }
+      LOG.error("rewrite {} is undone: {}", rewriteId, e.getMessage());
+      return new PassCoordinator.Result(
+          result.writtenBytes(), result.timestamp(), RewriteJob.Failure.of(e));
+    }
   }
 
   /** Returns the shadow's spans if an open snapshot keeps them from being cleared, or else null. */

@@ -35,14 +35,15 @@ final class RewriteProtocol {
 
   /**
    * Runs the pass of the phase that began at {@code phaseVersion} on {@code chunk}, for about a
-   * second.
+   * second. A read-only pass reads at {@code snapshotTimestamp}, which the sender keeps open.
    */
   record RunPass(
       long rewriteId,
       long phaseVersion,
       TableBackfill.Pass pass,
       Chunk chunk,
-      Bytes evaluationContext)
+      Bytes evaluationContext,
+      long snapshotTimestamp)
       implements Request {}
 
   /**
@@ -50,14 +51,20 @@ final class RewriteProtocol {
    *
    * @param remainder the suffixes that are left, or null
    * @param timestamp the highest commit timestamp
+   * @param checksum the sum of the rows' checksums, in a read-only pass
    * @param failure why the pass can never succeed, or null
    */
   record PassProgress(
       @Nullable Span remainder,
       long writtenBytes,
       long timestamp,
+      long checksum,
       RewriteJob.@Nullable Failure failure)
-      implements Response {}
+      implements Response {
+    static PassProgress createInitial(Chunk chunk) {
+      return new PassProgress(chunk.suffixes(), 0, 0, 0, null);
+    }
+  }
 
   record ProbeDriver(long rewriteId) implements Request {}
 

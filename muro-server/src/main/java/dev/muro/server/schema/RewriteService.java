@@ -225,6 +225,9 @@ public final class RewriteService implements LayoutRewriter {
             break;
           }
         }
+        if (isCancelled && hasTakenEffect(rewriteId)) {
+          return;
+        }
         context.sleepFor(POLL_INTERVAL);
       }
     } catch (MuroException e) {
@@ -243,6 +246,14 @@ public final class RewriteService implements LayoutRewriter {
           SqlState.STATEMENT_COMPLETION_UNKNOWN,
           "the outcome of rewrite " + rewriteId + " is unknown; see muro.rewrites");
     }
+  }
+
+  /** Returns whether only the removal of the job's old form remains. */
+  private boolean hasTakenEffect(long rewriteId) {
+    RewriteJob job = store.getCache().getCurrent().findRewrite(rewriteId);
+    return job != null
+        && job.failure() == null
+        && job.phase().compareTo(RewriteJob.Phase.RETIRED) >= 0;
   }
 
   /**
@@ -278,13 +289,7 @@ public final class RewriteService implements LayoutRewriter {
             .changeCatalog(
                 stored -> {
                   RewriteJob job = stored.findRewrite(rewriteId);
-                  return job == null
-                          || job.failure() != null
-                          || !RewriteSteps.isReversible(stored.catalog(), job)
-                      ? stored
-                      : stored
-                          .withCatalog(stored.catalog().incrementVersion())
-                          .withRewrite(job.withFailure(failure));
+                  return job == null ? stored : RewriteSteps.cancelJob(stored, job, failure);
                 })
             .findRewrite(rewriteId);
     return result != null && result.failure() != null;

@@ -38,17 +38,18 @@ final class RewriteSteps {
     return enterPhase(stored, catalog, job, phase);
   }
 
-  /** Returns whether a cancellation of {@code job} can still undo it. */
-  static boolean isReversible(Catalog catalog, RewriteJob job) {
-    if (job.phase() != Phase.SWITCHED) {
-      return job.phase().compareTo(Phase.SWITCHED) < 0;
+  /**
+   * Starts to undo {@code job} with {@code failure}, unless clients may have used the new form. The
+   * new form's constraints end with the resulting version.
+   */
+  static StoredCatalog cancelJob(StoredCatalog stored, RewriteJob job, RewriteJob.Failure failure) {
+    if (job.failure() != null || job.phase().compareTo(Phase.SWITCHED) >= 0) {
+      return stored;
     }
-    // A dropped foreign key may have lost the index that enforced it.
-    return Rewrites.listTables(catalog, job.id()).stream()
-        .allMatch(
-            table ->
-                requireNonNull(table.shadow()).table().foreignKeys().size()
-                    <= table.foreignKeys().size());
+    RewriteJob failed = job.withFailure(failure);
+    return job.phase().compareTo(Phase.BACKFILLING) >= 0
+        ? enterPhase(stored, stored.catalog(), failed, Phase.RETIRED)
+        : stored.withCatalog(stored.catalog().incrementVersion()).withRewrite(failed);
   }
 
   /**
@@ -66,6 +67,7 @@ final class RewriteSteps {
                   ? choosePhaseAfterWrites(catalog, job)
                   : hasUnfilledColumns(catalog, job) ? Phase.BACKFILLED : Phase.SWITCHED;
           case BACKFILLED -> isUndone ? choosePhaseAfterWrites(catalog, job) : Phase.SWITCHED;
+          // Only a job that an earlier release has cancelled is undone from here.
           case SWITCHED -> isUndone ? Phase.BACKFILLED : choosePhaseAfterWrites(catalog, job);
           case RETIRED -> Phase.CLEARING;
           case CLEARING, FINISHED -> Phase.FINISHED;
@@ -99,7 +101,8 @@ final class RewriteSteps {
           case PLACING, CLEARING -> Rewrites.setMode(catalog, job.id(), Shadow.Mode.UNMAINTAINED);
           case DELETE_ONLY, RETIRED -> Rewrites.setMode(catalog, job.id(), Shadow.Mode.DELETE_ONLY);
           case BACKFILLING -> Rewrites.setMode(catalog, job.id(), Shadow.Mode.FILLED);
-          case BACKFILLED, SWITCHED -> Rewrites.setMode(catalog, job.id(), Shadow.Mode.WRITTEN);
+          case BACKFILLED -> Rewrites.setMode(catalog, job.id(), Shadow.Mode.WRITTEN);
+          case SWITCHED -> Rewrites.setMode(catalog, job.id(), Shadow.Mode.SUPERSEDED);
           case FINISHED -> Rewrites.finish(catalog, job.id());
         };
     long version = stored.catalog().version() + 1;

@@ -16,6 +16,7 @@ import dev.muro.pgwire.engine.StatementContext;
 import dev.muro.server.schema.DroppedSpanCollector.DroppedSpans;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.table.KeyHints;
+import dev.muro.table.RowChecksums;
 import dev.muro.table.TableBackfill;
 import dev.muro.table.TableCursor;
 import dev.muro.table.TableReader;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,10 +79,14 @@ public final class SchemaTransaction {
 
   /**
    * Returns to {@code earlier}, a result of {@link #getSchema}, or to the locked catalog if that is
-   * null. The caller undoes the writes.
+   * null. The caller undoes the writes. The undone key spaces stay allocated, since the commit
+   * clears them.
    */
   public void restoreSchema(@Nullable StoredCatalog earlier) {
-    setCatalog((earlier == null ? original : earlier).catalog());
+    setCatalog(
+        (earlier == null ? original : earlier)
+            .catalog()
+            .raiseNextKeySpaceId(current.catalog().nextKeySpaceId()));
   }
 
   /** Applies {@code change}, which is bound to {@link #getSchema}. */
@@ -208,6 +214,7 @@ public final class SchemaTransaction {
     after.tables().values().forEach(table -> table.listSpans().forEach(usedSpans::remove));
     DroppedSpans dropped = new DroppedSpans(version, List.copyOf(usedSpans));
     try {
+      dropped.checkUnused(after);
       store.writeCatalog(transaction, result);
       if (!usedSpans.isEmpty()) {
         DroppedSpanCollector.recordSpans(transaction, dropped);
@@ -236,7 +243,7 @@ public final class SchemaTransaction {
     }
     for (TableDescriptor table : after.tables().values()) {
       if (!table.equals(before.tables().get(table.id()))) {
-        table.foreignKeys().stream()
+        Stream.concat(table.foreignKeys().stream(), Stream.ofNullable(table.parentKey()))
             .map(key -> before.tables().get(key.referencedTableId()))
             .filter(Objects::nonNull)
             .forEach(target -> spans.addAll(target.listSpans()));
@@ -267,6 +274,10 @@ public final class SchemaTransaction {
     long rewriteId = current.catalog().version();
     setCatalog(Rewrites.setMode(current.catalog(), rewriteId, Shadow.Mode.FILLED));
     runPass(rewriteId, TableBackfill.Pass.COPY, context);
+    for (TableDescriptor table : Rewrites.listTables(current.catalog(), rewriteId)) {
+      RowChecksums.verifyShadow(
+          current.catalog(), table, transaction, context.getCancellation()::throwIfCancelled);
+    }
     setCatalog(
         Rewrites.setMode(
             Rewrites.switchForms(current.catalog(), rewriteId),

@@ -1,0 +1,66 @@
+package dev.muro.server;
+
+import static dev.muro.server.TestCluster.executeSql;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Opens data in which commit 6e147985 has left orphans, and records that drop live key spaces. */
+@Timeout(120)
+class DamagedSchemaTest {
+  private static final int UNDONE_KEY_SPACE_COUNT = 6;
+
+  private TestCluster cluster;
+  private Connection connection;
+
+  @BeforeEach
+  void openReleasedData(@TempDir Path directory) throws Exception {
+    ReleasedData.extractArchive("damaged-schema", directory);
+    cluster = new TestCluster(directory, 1, /* bootstrap= */ false);
+    connection = cluster.connect(0);
+  }
+
+  @AfterEach
+  void stopCluster() throws SQLException {
+    connection.close();
+    cluster.close();
+  }
+
+  @Test
+  void droppedKeySpacesAreNeitherClearedInUseNorAllocatedAgain() throws Exception {
+    int endId =
+        cluster.getNode(0).getCatalog().getTable("payments").id() + 1 + UNDONE_KEY_SPACE_COUNT;
+    // The record that names the key space of payments is processed before the one that raises this.
+    boolean isCollected = false;
+    while (!isCollected) {
+      Thread.sleep(50);
+      isCollected = cluster.getNode(0).getCatalog().nextKeySpaceId() >= endId;
+      assertThat(executeSql(connection, "SELECT count(*) FROM payments")).containsExactly("100");
+    }
+  }
+
+  @Test
+  void rewriteFailsUntilOrphansHaveAParent() throws SQLException {
+    String rewrite = "ALTER TABLE postings SET (clustering_path = postings_account_id_fkey)";
+    for (String sql : List.of(rewrite, rewrite + "; SELECT 1")) {
+      assertThatThrownBy(() -> executeSql(connection, sql))
+          .hasMessageContaining("Key (account_id)=(4) is not present in table \"accounts\"");
+    }
+    assertThat(
+            executeSql(
+                connection,
+                "INSERT INTO accounts VALUES (4)",
+                rewrite,
+                "SELECT count(*) FROM postings"))
+        .containsExactly("30");
+  }
+}

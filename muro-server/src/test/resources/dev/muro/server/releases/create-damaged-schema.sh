@@ -1,0 +1,48 @@
+#!/usr/bin/env bash
+# Creates damaged-schema.zip in the current directory, with the muro command of commit 6e147985.
+# Usage: create-damaged-schema.sh MURO_COMMAND BASE_PORT
+set -euo pipefail
+muro=$1
+cluster=$(mktemp -d)/cluster
+
+"$muro" cluster start --dir "$cluster" --sites 1 --nodes-per-site 1 --base-port "$2"
+trap '"$muro" cluster stop --dir "$cluster"' EXIT
+read -r PGPASSWORD PGPORT data < <(jq -r '[.password, (.sites[0].nodes[0] | .sql_port, .data_directory)] | @tsv' "$cluster/cluster.json")
+export PGPASSWORD PGPORT PGHOST=127.0.0.1 PGUSER=muro PGDATABASE=muro
+
+psql -Xq -v ON_ERROR_STOP=1 <<'SQL'
+CALL muro.pause_allocator();
+CREATE TABLE accounts (id int PRIMARY KEY);
+CREATE TABLE postings (id int PRIMARY KEY, account_id int NOT NULL, is_pending boolean);
+ALTER TABLE postings ADD FOREIGN KEY (account_id) REFERENCES accounts;
+CREATE INDEX ON postings (account_id) WHERE is_pending;
+INSERT INTO accounts SELECT generate_series(0, 9);
+INSERT INTO postings SELECT i, i % 10, false FROM generate_series(0, 29) i;
+DELETE FROM accounts WHERE id = 4;
+CREATE TABLE first_draft (id int PRIMARY KEY);
+CREATE TABLE second_draft (id int PRIMARY KEY);
+
+-- This reader keeps both records of dropped key spaces pending until the node is killed.
+\! psql -Xq -c BEGIN -c 'TABLE accounts' -c '\! sleep 10' >/dev/null 2>&1 & sleep 2
+BEGIN;
+DROP TABLE first_draft;
+SAVEPOINT optional_step;
+CREATE TABLE undone (id int PRIMARY KEY);
+ROLLBACK TO optional_step;
+COMMIT;
+CREATE TABLE payments (id int PRIMARY KEY);
+INSERT INTO payments SELECT generate_series(1, 100);
+BEGIN;
+DROP TABLE second_draft;
+SAVEPOINT optional_step;
+CREATE TABLE undone (id int PRIMARY KEY, a int UNIQUE, b int UNIQUE, c int UNIQUE, d int UNIQUE, e int UNIQUE);
+ROLLBACK TO optional_step;
+COMMIT;
+SQL
+
+"$muro" cluster fault --dir "$cluster" kill hq
+archive=$(mktemp -d)
+mkdir "$archive/node0"
+cp -r "$data"/{log,store,catalog} "$archive/node0"
+rm "$archive"/node0/store/tables/LOG*
+jar --create --no-manifest --file damaged-schema.zip -C "$archive" .

@@ -1,0 +1,103 @@
+package dev.muro.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.ColumnDescriptor;
+import dev.muro.catalog.LayoutChange;
+import dev.muro.catalog.Rewrites;
+import dev.muro.catalog.Shadow;
+import dev.muro.catalog.StorageKeys;
+import dev.muro.catalog.TableAlteration;
+import dev.muro.catalog.TableDefinition;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.Span;
+import dev.muro.common.SqlState;
+import dev.muro.txn.api.KeyValue;
+import dev.muro.types.EvaluationContext;
+import dev.muro.types.SqlType;
+import dev.muro.types.expr.Expression;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The bounds of a backfill's batch, and the comparison of its result with the table. */
+class TableBackfillTest {
+  private static final int ROW_COUNT = 100;
+  private static final List<ColumnDescriptor> COLUMNS =
+      List.of(
+          new ColumnDescriptor("id", SqlType.INT8, true, null, false),
+          new ColumnDescriptor("code", SqlType.INT8, true, null, false));
+
+  private final MemoryTransaction store = new MemoryTransaction();
+  private final Catalog original =
+      Catalog.EMPTY.createTable(
+          defineTable(COLUMNS, new TableDefinition.KeyDefinition("items_pkey", List.of(0))),
+          _ -> 0);
+
+  @BeforeEach
+  void insertRows() {
+    new TableWriter(original, store, KeyHints.NONE, EvaluationContext.EMPTY, DeferredChecks.NONE)
+        .insertRows(
+            original.getTable("items"),
+            LongStream.range(0, ROW_COUNT)
+                .mapToObj(id -> new Object[] {id, id % 7, null})
+                .toList());
+  }
+
+  @Test
+  void batchCountsTheBytesOfAddedDefaults() {
+    List<ColumnDescriptor> columns = new ArrayList<>(COLUMNS);
+    columns.add(
+        new ColumnDescriptor(
+            "terms",
+            SqlType.TEXT,
+            false,
+            Expression.Constant.of("x".repeat(500_000), SqlType.TEXT),
+            false));
+    copyFirstBatch(
+        original.alterTable(
+            new TableAlteration("items", defineTable(columns, null), List.of(), false), _ -> 0));
+    assertThat(
+            store.listEntries(Span.USER).stream().mapToInt(entry -> entry.value().length()).sum())
+        .isBetween(500_000, 5_000_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"missing", "additional", "different"})
+  void verificationFindsAWrongCopy(String defect) {
+    Catalog catalog =
+        copyFirstBatch(
+            original.applyLayoutChange(new LayoutChange.Recluster("items", null, List.of(1))));
+    TableDescriptor table = catalog.getTable("items");
+    RowChecksums.verifyShadow(catalog, table, store, () -> {});
+
+    List<KeyValue> copies = store.listEntries(table.shadow().table().getClusteredIndex().getSpan());
+    switch (defect) {
+      case "missing" -> store.delete(copies.getFirst().key());
+      case "additional" ->
+          store.put(copies.getFirst().key().successor(), copies.getFirst().value());
+      default -> store.put(copies.getFirst().key(), copies.getLast().value());
+    }
+    assertThatThrownBy(() -> RowChecksums.verifyShadow(catalog, table, store, () -> {}))
+        .hasFieldOrPropertyWithValue("sqlState", SqlState.DATA_CORRUPTED);
+  }
+
+  private Catalog copyFirstBatch(Catalog target) {
+    Catalog begun = Rewrites.begin(original, target, EvaluationContext.EMPTY);
+    Catalog catalog = Rewrites.setMode(begun, begun.version(), Shadow.Mode.FILLED);
+    new TableBackfill(catalog, catalog.getTable("items"), TableBackfill.Pass.COPY)
+        .processBatch(store, EvaluationContext.EMPTY, StorageKeys.ALL_SUFFIXES, ROW_COUNT);
+    return catalog;
+  }
+
+  private static TableDefinition defineTable(
+      List<ColumnDescriptor> columns, TableDefinition.KeyDefinition key) {
+    return new TableDefinition("items", columns, key, List.of(), List.of(), List.of());
+  }
+}
