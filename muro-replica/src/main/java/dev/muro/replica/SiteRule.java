@@ -8,18 +8,27 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** With three or more sites, the loss of any one site must leave a group a majority of voters. */
+/**
+ * A group needs three voters, or all nodes of a smaller cluster. With three or more sites, the loss
+ * of any one site must leave it a majority.
+ */
 public final class SiteRule {
   private static final int MIN_SITE_COUNT = 3;
+  private static final int MIN_VOTER_COUNT = 3;
 
   private SiteRule() {}
 
+  public static int getMinVoterCount(ClusterTopology topology) {
+    return Math.min(MIN_VOTER_COUNT, topology.getNodeIds().size());
+  }
+
   /** Returns why {@code voters} is not a legal placement, or null if it is. */
   public static @Nullable String findViolation(ClusterTopology topology, List<NodeId> voters) {
-    if (voters.isEmpty()
+    if (voters.size() < getMinVoterCount(topology)
         || voters.stream().distinct().count() != voters.size()
         || !topology.getNodeIds().containsAll(voters)) {
-      return "voters " + voters + " must be one or more distinct nodes of the cluster";
+      return "voters %s must be at least %d distinct nodes of the cluster"
+          .formatted(voters, getMinVoterCount(topology));
     }
     Map<SiteId, Integer> voterCounts = new TreeMap<>();
     for (NodeId voter : voters) {

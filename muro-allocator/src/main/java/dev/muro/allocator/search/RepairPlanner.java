@@ -5,6 +5,7 @@ import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
 import dev.muro.common.Span;
+import dev.muro.replica.SiteRule;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -71,7 +72,13 @@ final class RepairPlanner {
           .ifPresent(
               target ->
                   round.reassignGroup(
-                      state, target, Decision.Kind.REPAIR, "a copy's node is dead", 0));
+                      state,
+                      target,
+                      Decision.Kind.REPAIR,
+                      target.voters().size() > state.assignment().voters().size()
+                          ? "too few copies"
+                          : "a copy's node is dead",
+                      0));
     } else {
       history.setSplitForRepair(true);
       round.histories.recordSplit(history, List.of(coldSpans));
@@ -80,7 +87,10 @@ final class RepairPlanner {
     }
   }
 
-  /** Returns the assignment of {@code group} with its dead voters replaced, if any can be. */
+  /**
+   * Returns the assignment of {@code group} with its dead or missing voters replaced, if any can
+   * be.
+   */
   private Optional<Assignment> findRepair(GroupState group) {
     Assignment current = group.assignment();
     List<NodeId> voters = new ArrayList<>(current.voters());
@@ -90,12 +100,24 @@ final class RepairPlanner {
             .ifPresent(replacement -> voters.set(voters.indexOf(voter), replacement));
       }
     }
+    for (int count = voters.size(); count < SiteRule.getMinVoterCount(round.topology); count++) {
+      findAddition(group, voters).ifPresent(voters::add);
+    }
     if (voters.equals(current.voters())) {
       return Optional.empty();
     }
     List<NodeId> leaseHolders =
         current.readLeaseHolders().stream().filter(voters::contains).toList();
     return Optional.of(new Assignment(current.leader(), voters, leaseHolders));
+  }
+
+  /** Prefers a site without a copy. Only a cluster of fewer than three sites can lack voters. */
+  private Optional<NodeId> findAddition(GroupState group, List<NodeId> voters) {
+    List<SiteId> occupiedSites = voters.stream().map(round.topology::getSiteOf).toList();
+    return round.topology.getSites().stream()
+        .sorted(Comparator.comparing(occupiedSites::contains))
+        .flatMap(site -> round.nodeChooser.findLeastLoaded(site, group, voters).stream())
+        .findFirst();
   }
 
   /** Prefers the dead node's site, and then the site without a copy nearest to the leader. */

@@ -7,6 +7,7 @@ import dev.muro.common.SiteId;
 import dev.muro.common.Span;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupRoute;
+import dev.muro.replica.SiteRule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -17,7 +18,7 @@ final class InitialLayout {
 
   static List<GroupRoute> createRoutes(ClusterTopology topology) {
     List<NodeId> nodes = interleaveSites(topology, _ -> true);
-    int userVoterCount = Math.min(3, nodes.size());
+    int userVoterCount = SiteRule.getMinVoterCount(topology);
     int systemVoterCount = topology.getSites().size() >= 5 ? 5 : userVoterCount;
     return List.of(
         createRoute(GroupDescriptor.SYSTEM_GROUP, Span.SYSTEM, nodes.subList(0, systemVoterCount)),
