@@ -6,23 +6,21 @@ import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TableLayout;
-import dev.muro.common.Bytes;
 import dev.muro.common.Span;
-import dev.muro.types.KeyCodec;
+import dev.muro.types.Identifiers;
+import dev.muro.types.expr.ExpressionPrinter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One key space in the terms of SQL: an index, or one column group of one slice of a table.
  *
- * @param sliceConditions what the rows of its slice satisfy
+ * @param sliceConditions what the rows of its slice, or of a partial index, satisfy
  */
 public record StoredRelation(
     String name,
     int keySpaceId,
-    List<String> keyColumnNames,
+    List<KeyColumn> keyColumns,
     List<String> columnNames,
     List<String> sliceConditions) {
 
@@ -38,7 +36,7 @@ public record StoredRelation(
               new StoredRelation(
                   table.name(),
                   layout.getKeySpaceId(slice, group),
-                  listKeyNames(catalog, table, clustered),
+                  KeyColumn.listKeyColumns(catalog, table, clustered),
                   listNames(table, layout.columnGroups().get(group)),
                   listSliceConditions(table, slice)));
         }
@@ -50,9 +48,9 @@ public record StoredRelation(
             new StoredRelation(
                 index.name(),
                 index.keySpaceId(),
-                listKeyNames(catalog, table, index),
+                KeyColumn.listKeyColumns(catalog, table, index),
                 listNames(table, index.listReadColumns()),
-                List.of()));
+                listIndexConditions(table, index)));
       }
     }
     return relations;
@@ -65,15 +63,12 @@ public record StoredRelation(
   /** Returns an SQL condition for the rows of {@code span}, which lies within this key space. */
   public String formatPredicate(Span span) {
     List<String> bounds = new ArrayList<>();
-    addBound(bounds, keyColumnNames, ">=", span.start());
-    addBound(bounds, keyColumnNames, "<", span.end());
+    KeyBounds.formatBound(keyColumns, StorageKeys.getSuffix(span.start()), /* isStart= */ true)
+        .ifPresent(bounds::add);
+    KeyBounds.formatBound(keyColumns, StorageKeys.getSuffix(span.end()), /* isStart= */ false)
+        .ifPresent(bounds::add);
     bounds.addAll(sliceConditions);
     return bounds.isEmpty() ? "true" : String.join(" AND ", bounds);
-  }
-
-  private static List<String> listKeyNames(
-      Catalog catalog, TableDescriptor table, IndexDescriptor index) {
-    return KeyColumn.listKeyColumns(catalog, table, index).stream().map(KeyColumn::name).toList();
   }
 
   private static List<String> listNames(TableDescriptor table, List<Integer> columns) {
@@ -90,40 +85,24 @@ public record StoredRelation(
     for (int bound = Math.max(1, sliceIndex);
         bound <= Math.min(sliceIndex + 1, slices.size() - 1);
         bound++) {
-      conditions.add(
-          table.columns().get(table.layout().sliceColumn()).name()
-              + (bound == sliceIndex ? " >= " : " < ")
-              + formatLiteral(KeyCodec.decode(slices.get(bound).lowerBound()).getFirst()));
+      ColumnDescriptor column = table.columns().get(table.layout().sliceColumn());
+      KeyColumn key =
+          new KeyColumn(
+              Identifiers.quoteIfNeeded(column.name()), column.type(), false, !column.notNull());
+      KeyBounds.formatBound(List.of(key), slices.get(bound).lowerBound(), bound == sliceIndex)
+          .ifPresent(conditions::add);
     }
     return conditions;
   }
 
-  private static void addBound(
-      List<String> bounds, List<String> keyColumnNames, String operator, Bytes key) {
-    List<@Nullable Object> values = KeyCodec.decode(StorageKeys.getSuffix(key));
-    int columnCount = Math.min(values.size(), keyColumnNames.size());
-    if (columnCount == 0) {
-      return;
-    }
-    // An ancestor's row sorts before a cut among its descendants.
-    String ancestorOperator = operator.equals("<") ? "<=" : ">";
-    String columns = String.join(", ", keyColumnNames.subList(0, columnCount));
-    String literals =
-        values.stream()
-            .limit(columnCount)
-            .map(StoredRelation::formatLiteral)
-            .collect(Collectors.joining(", "));
-    bounds.add(
-        (columnCount == 1 ? "%s %s %s" : "(%s) %s (%s)")
-            .formatted(
-                columns, columnCount < values.size() ? ancestorOperator : operator, literals));
-  }
-
-  private static String formatLiteral(@Nullable Object value) {
-    return switch (value) {
-      case null -> "NULL";
-      case Number _, Boolean _ -> value.toString();
-      default -> "'" + value.toString().replace("'", "''") + "'";
-    };
+  private static List<String> listIndexConditions(TableDescriptor table, IndexDescriptor index) {
+    return index.predicate() == null
+        ? List.of()
+        : List.of(
+            "("
+                + ExpressionPrinter.print(
+                    index.predicate(),
+                    column -> Identifiers.quoteIfNeeded(table.columns().get(column).name()))
+                + ")");
   }
 }

@@ -1,0 +1,114 @@
+package dev.muro.allocator;
+
+import dev.muro.common.Bytes;
+import dev.muro.types.EnumType;
+import dev.muro.types.KeyCodec;
+import dev.muro.types.NamedOid;
+import dev.muro.types.SqlArray;
+import dev.muro.types.format.TextFormat;
+import java.math.BigDecimal;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a bound of storage keys into an SQL condition on the key's columns. */
+final class KeyBounds {
+  private KeyBounds() {}
+
+  /**
+   * Returns the condition for the keys from {@code suffix} on if {@code isStart}, or else for those
+   * below it. Empty if {@code suffix} has no value.
+   */
+  static Optional<String> formatBound(List<KeyColumn> columns, Bytes suffix, boolean isStart) {
+    List<@Nullable Object> values = KeyCodec.decode(suffix);
+    List<Comparison> comparisons =
+        IntStream.range(0, Math.min(values.size(), columns.size()))
+            .mapToObj(
+                index ->
+                    new Comparison(
+                        columns.get(index),
+                        values.get(index),
+                        isStart != columns.get(index).descending()))
+            .toList();
+    // An ancestor's row sorts before a cut among its descendants.
+    boolean inclusive = isStart != (comparisons.size() < values.size());
+    return comparisons.isEmpty()
+        ? Optional.empty()
+        : Optional.of(formatLexicographic(comparisons, inclusive));
+  }
+
+  private static String formatLexicographic(List<Comparison> comparisons, boolean inclusive) {
+    Comparison first = comparisons.getFirst();
+    if (comparisons.size() == 1) {
+      return first.formatOrder(inclusive);
+    }
+    if (comparisons.stream().allMatch(each -> each.greater == first.greater && !each.hasNull())) {
+      return "(%s) %s (%s)"
+          .formatted(
+              comparisons.stream()
+                  .map(each -> each.column.name())
+                  .collect(Collectors.joining(", ")),
+              first.formatOperator(inclusive),
+              comparisons.stream()
+                  .map(Comparison::formatLiteral)
+                  .collect(Collectors.joining(", ")));
+    }
+    return "(%s OR %s AND %s)"
+        .formatted(
+            first.formatOrder(false),
+            first.formatEquality(),
+            formatLexicographic(comparisons.subList(1, comparisons.size()), inclusive));
+  }
+
+  /** Compares {@code column} with {@code value} as keys do: NULL is the greatest value. */
+  private record Comparison(KeyColumn column, @Nullable Object value, boolean greater) {
+    boolean hasNull() {
+      return value == null || column.nullable();
+    }
+
+    String formatOperator(boolean inclusive) {
+      return (greater ? ">" : "<") + (inclusive ? "=" : "");
+    }
+
+    String formatEquality() {
+      return column.name() + (value == null ? " IS NULL" : " = " + formatLiteral());
+    }
+
+    String formatOrder(boolean inclusive) {
+      if (value == null) {
+        return greater == inclusive
+            ? column.name() + (greater ? " IS NULL" : " IS NOT NULL")
+            : String.valueOf(inclusive);
+      }
+      String condition = column.name() + " " + formatOperator(inclusive) + " " + formatLiteral();
+      return greater && column.nullable()
+          ? "(%s OR %s IS NULL)".formatted(condition, column.name())
+          : condition;
+    }
+
+    String formatLiteral() {
+      return switch (value) {
+        case null -> "NULL";
+        case Long _, Boolean _ -> value.toString();
+        case BigDecimal number -> number.toPlainString();
+        default ->
+            "'" + TextFormat.format(restoreLabels(value), ZoneOffset.UTC).replace("'", "''") + "'";
+      };
+    }
+
+    /** A key holds only the position of an enum label. */
+    private Object restoreLabels(Object decoded) {
+      EnumType enumType = column.type().enumType();
+      if (enumType != null && decoded instanceof NamedOid position) {
+        return enumType.labels().stream()
+            .filter(label -> label.oid() == position.oid())
+            .findFirst()
+            .orElse(position);
+      }
+      return decoded instanceof SqlArray array ? array.mapElements(this::restoreLabels) : decoded;
+    }
+  }
+}
