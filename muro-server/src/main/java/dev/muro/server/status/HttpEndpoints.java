@@ -25,6 +25,16 @@ import java.util.function.IntSupplier;
  * data.
  */
 public final class HttpEndpoints implements AutoCloseable {
+  private static final int MAX_CONNECTION_COUNT = 256;
+
+  // The port needs no login. The JDK's server takes its limits only from system properties.
+  static {
+    System.setProperty("jdk.httpserver.maxConnections", String.valueOf(MAX_CONNECTION_COUNT));
+    System.setProperty("sun.net.httpserver.maxReqHeaderSize", "32768");
+    System.setProperty("sun.net.httpserver.maxReqTime", "10");
+    System.setProperty("sun.net.httpserver.maxRspTime", "60");
+  }
+
   private final HttpServer server;
   private final StatusService statusService;
 
@@ -42,7 +52,7 @@ public final class HttpEndpoints implements AutoCloseable {
     this.statusService = statusService;
 
     this.sessionCount = sessionCount;
-    server = HttpServer.create(address, 0);
+    server = HttpServer.create(address, MAX_CONNECTION_COUNT);
     server.setExecutor(executor);
     server.createContext(
         "/health", exchange -> sendResponse(exchange, fetchStatus().map(_ -> "ok\n")));

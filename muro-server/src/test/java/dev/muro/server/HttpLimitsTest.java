@@ -1,0 +1,64 @@
+package dev.muro.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** The HTTP port needs no login, so it bounds what a client can make the node hold. */
+class HttpLimitsTest extends ClusterTestBase {
+  private static final String REQUEST_START = "GET /health HTTP/1.1\r\nConnection: close\r\n";
+
+  private final List<Socket> sockets = new ArrayList<>();
+
+  @AfterEach
+  void closeSockets() throws IOException {
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+  }
+
+  @Test
+  void oversizedHeaderClosesTheConnection() throws IOException {
+    String request = REQUEST_START + "Cookie: %s\r\n\r\n";
+    assertThat(sendRequest(0, request.formatted("a".repeat(20_000)))).startsWith("HTTP/1.1");
+    assertThat(sendRequest(0, request.formatted("a".repeat(40_000)))).isEmpty();
+  }
+
+  @Test
+  void unfinishedRequestTimesOut() throws IOException {
+    assertThat(sendRequest(1, REQUEST_START)).isEmpty();
+  }
+
+  @Test
+  void connectionBeyondTheLimitIsClosed() throws IOException {
+    for (int count = 0; count < 256; count++) {
+      openSocket(2);
+    }
+    assertThat(sendRequest(2, REQUEST_START + "\r\n")).isEmpty();
+  }
+
+  private Socket openSocket(int nodeIndex) throws IOException {
+    Socket socket = new Socket("127.0.0.1", cluster.getHttpPort(nodeIndex));
+    sockets.add(socket);
+    socket.setSoTimeout(60_000);
+    return socket;
+  }
+
+  /** Returns what the node sends before it closes the connection; empty if it resets it. */
+  private String sendRequest(int nodeIndex, String request) throws IOException {
+    Socket socket = openSocket(nodeIndex);
+    try {
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    } catch (SocketException _) {
+      return "";
+    }
+  }
+}
