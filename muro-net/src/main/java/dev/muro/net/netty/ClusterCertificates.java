@@ -36,8 +36,9 @@ public final class ClusterCertificates {
   private ClusterCertificates() {}
 
   /**
-   * Writes the files that {@link TlsFiles#resolve} names, and the authority's key as ca.key, all
-   * with mode 0600. Existing files are replaced.
+   * Writes the files that {@link TlsFiles#resolve} names, with mode 0600. Existing files are
+   * replaced. The authority's key is discarded: the set of nodes is fixed, and it could certify any
+   * process as a node.
    */
   public static void generate(Path directory, Collection<NodeId> nodes) throws IOException {
     Files.createDirectories(directory);
@@ -49,7 +50,6 @@ public final class ClusterCertificates {
           directory.resolve("ca.crt"),
           "CERTIFICATE",
           issueCertificate(AUTHORITY_SUBJECT, authority.getPublic(), authority.getPrivate()));
-      writePem(directory.resolve("ca.key"), "PRIVATE KEY", authority.getPrivate().getEncoded());
       for (NodeId node : nodes) {
         KeyPair keys = generator.generateKeyPair();
         TlsFiles files = TlsFiles.resolve(directory, node);
