@@ -19,22 +19,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Opens the data of three nodes that were killed under release 0.2.0. A split, schema changes and
- * commits are only in their logs. The script beside the archive created it.
+ * Opens the data of three nodes that were killed under an earlier release. A split, schema changes
+ * and commits are only in their logs. The script beside the archives created them.
  */
 class UpgradeTest {
   private static final Path RELEASES = Path.of("src/test/resources/dev/muro/server/releases");
 
   @Test
   void releasedDataKeepsItsRowsSchemaAndLayout(@TempDir Path directory) throws Exception {
-    extractArchive(directory);
+    extractArchive("0.2.0", directory);
     try (TestCluster cluster = new TestCluster(directory, 3, /* bootstrap= */ false)) {
       try (Connection connection = cluster.connect(0)) {
-        List<String> rows = new ArrayList<>();
-        for (String query : Files.readAllLines(RELEASES.resolve("0.2.0.sql"))) {
-          rows.addAll(executeSql(connection, query));
-        }
-        assertThat(rows).isEqualTo(Files.readAllLines(RELEASES.resolve("0.2.0.expected")));
+        assertRecordedAnswers("0.2.0", connection);
 
         assertRefused(
             connection, "UPDATE accounts SET balance = balance - 71 WHERE id = 1", "23514");
@@ -64,6 +60,39 @@ class UpgradeTest {
     }
   }
 
+  @Test
+  void releasedDataKeepsItsSequencesEnumsRoutinesAndIndexes(@TempDir Path directory)
+      throws Exception {
+    extractArchive("0.3.0", directory);
+    try (TestCluster cluster = new TestCluster(directory, 3, /* bootstrap= */ false)) {
+      try (Connection connection = cluster.connect(0)) {
+        assertRecordedAnswers("0.3.0", connection);
+
+        assertRefused(connection, "INSERT INTO cards (account_id) VALUES (9)", "23505");
+        assertRefused(connection, "INSERT INTO cards (issued_at) VALUES ('2025-01-01')", "23514");
+        executeSql(
+            connection, "INSERT INTO cards (account_id) VALUES (0)", "CALL charge_card(5, 1)");
+      }
+
+      cluster.restart();
+      try (Connection connection = cluster.connect(0)) {
+        assertThat(
+                executeSql(
+                    connection, "SELECT count(*), count_cards('valid'), sum(spent) FROM cards"))
+            .containsExactly("21|17|13.75");
+      }
+    }
+  }
+
+  private static void assertRecordedAnswers(String release, Connection connection)
+      throws IOException, SQLException {
+    List<String> rows = new ArrayList<>();
+    for (String query : Files.readAllLines(RELEASES.resolve(release + ".sql"))) {
+      rows.addAll(executeSql(connection, query));
+    }
+    assertThat(rows).isEqualTo(Files.readAllLines(RELEASES.resolve(release + ".expected")));
+  }
+
   private static void assertRefused(Connection connection, String sql, String expectedState) {
     assertThat(
             catchThrowableOfType(SQLException.class, () -> executeSql(connection, sql))
@@ -71,8 +100,8 @@ class UpgradeTest {
         .isEqualTo(expectedState);
   }
 
-  private static void extractArchive(Path directory) throws IOException {
-    try (FileSystem archive = FileSystems.newFileSystem(RELEASES.resolve("0.2.0.zip"));
+  private static void extractArchive(String release, Path directory) throws IOException {
+    try (FileSystem archive = FileSystems.newFileSystem(RELEASES.resolve(release + ".zip"));
         Stream<Path> entries = Files.walk(archive.getPath("/"))) {
       for (Path entry : entries.skip(1).toList()) {
         Files.copy(entry, directory.resolve(entry.toString().substring(1)));

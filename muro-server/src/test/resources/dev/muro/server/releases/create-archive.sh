@@ -1,8 +1,10 @@
 #!/usr/bin/env bash
-# Creates 0.2.0.zip and 0.2.0.expected in the current directory, with the muro command of that release.
-# Usage: create-0.2.0.sh MURO_COMMAND BASE_PORT
+# Creates RELEASE.zip and RELEASE.expected in the current directory, with the muro command of that release.
+# RELEASE-flushed.sql and RELEASE-logged.sql add what 0.2.0 could not store. RELEASE.sql has the queries.
+# Usage: create-archive.sh MURO_COMMAND BASE_PORT RELEASE
 set -euo pipefail
 muro=$1
+release=$3
 cluster=$(mktemp -d)/cluster
 
 run_sql() {
@@ -32,6 +34,7 @@ INSERT INTO samples VALUES (-7, 123456789012345678901234.5, 1.5, -2.25, 'ab', tr
 CALL muro.place_rows('regions', '1', '2', 'r01', 'r01,r02,hq');
 CALL muro.set_constraint('regions', 3, 'hq,r01,r02');
 SQL
+[ "$release" = 0.2.0 ] || run_sql <"$release-flushed.sql"
 sleep 5
 
 # A clean stop flushes the store. What follows is only in the logs when the nodes are killed.
@@ -54,7 +57,8 @@ UPDATE accounts SET balance = balance + 0.25 WHERE id = 3;
 UPDATE postings SET note = 'checked' WHERE account_id = 4;
 DELETE FROM postings WHERE account_id = 5;
 SQL
-run_sql <0.2.0.sql >0.2.0.expected
+[ "$release" = 0.2.0 ] || run_sql <"$release-logged.sql"
+run_sql <"$release.sql" >"$release.expected"
 
 archive=$(mktemp -d)
 index=0
@@ -66,4 +70,4 @@ for site in hq r01 r02; do
   index=$((index + 1))
 done
 rm "$archive"/*/store/tables/LOG*
-jar --create --no-manifest --file 0.2.0.zip -C "$archive" .
+jar --create --no-manifest --file "$release.zip" -C "$archive" .

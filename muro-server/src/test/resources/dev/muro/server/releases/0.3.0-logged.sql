@@ -1,0 +1,13 @@
+ALTER TYPE card_state ADD VALUE 'blocked' BEFORE 'closed';
+ALTER TABLE cards DROP COLUMN obsolete;
+UPDATE cards SET state = 'blocked' WHERE id <= 3;
+UPDATE cards SET state = 'closed' WHERE id = 4;
+CALL charge_card(5, 12.5);
+CALL charge_card(5, 0.25);
+BEGIN;
+UPDATE letters SET sent = '2026-06-01' WHERE id = 1;
+SAVEPOINT before_delete;
+DELETE FROM letters;
+ROLLBACK TO before_delete;
+COMMIT;
+CREATE VIEW card_balances AS SELECT c.id, holder, balance - spent AS available FROM cards c JOIN accounts a ON a.id = account_id;
