@@ -8,17 +8,21 @@ import dev.muro.common.Bytes;
 import dev.muro.exec.operator.Operator;
 import dev.muro.exec.operator.RowBatch;
 import dev.muro.exec.operator.RowProjector;
+import dev.muro.exec.operator.Rows;
 import dev.muro.exec.operator.TaskContext;
 import dev.muro.sql.plan.BoundStatement;
+import dev.muro.sql.plan.FunctionEffects;
 import dev.muro.table.TableWriter;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.expr.Expressions;
+import dev.muro.types.function.GatewayFunctions;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the rows of a plan into the changes of an INSERT, UPDATE or DELETE. Thread-safe. */
@@ -36,6 +40,7 @@ public final class RowModifier {
   private final RowProjector returning;
   private final boolean mayRepeatRows;
   private final boolean ignoresOldValues;
+  private final boolean hasSideEffects;
   private final @Nullable BitSet loadedColumns;
   private final @Nullable ConflictResolver conflicts;
 
@@ -58,6 +63,11 @@ public final class RowModifier {
         new RowProjector(assignments.stream().map(BoundStatement.Assignment::value).toList());
     this.returning = new RowProjector(modification.returning());
     this.mayRepeatRows = modification.mayRepeatRows();
+    this.hasSideEffects =
+        Stream.concat(
+                assignments.stream().map(BoundStatement.Assignment::value),
+                modification.returning().stream())
+            .anyMatch(GatewayFunctions::hasSideEffects);
     this.ignoresOldValues =
         kind == Kind.UPDATE
             && assignments.size()
@@ -76,6 +86,23 @@ public final class RowModifier {
   /** Returns whether it is an UPDATE that assigns a row-independent value to every column. */
   public boolean ignoresOldValues() {
     return ignoresOldValues;
+  }
+
+  public boolean resolvesConflicts() {
+    return conflicts != null;
+  }
+
+  /**
+   * Returns {@code source} in full batches if each takes a round of lookups and no row's
+   * expressions can tell.
+   */
+  public Operator mergeLookups(Operator source, FunctionEffects effects) {
+    return conflicts != null
+            && effects.needsGateway()
+            && effects.readSpans().isEmpty()
+            && !hasSideEffects
+        ? Rows.mergeBatches(source)
+        : source;
   }
 
   /** Returns whether it changes no stored row, so that its checks can wait for the commit. */

@@ -123,7 +123,8 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
   }
 
   @Override
-  public Result runStatement(EmbeddedStatement statement, @Nullable Object[] values) {
+  public Result runStatement(
+      EmbeddedStatement statement, @Nullable Object[] values, int maxRowCount) {
     EvaluationContext arguments = createEvaluation(values);
     StatementPlan plan = cache.getPlan(statement, engine, arguments);
     plan.listModifiers().forEach(this::recordWrite);
@@ -134,7 +135,9 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
             : engine.executeOnSnapshot(plan, (KvSnapshot) source, arguments, cancellationCheck)) {
       List<@Nullable Object[]> rows = new ArrayList<>();
       long heapBytes = 0;
-      for (var row = cursor.nextRow(); row != null; row = cursor.nextRow()) {
+      for (var row = cursor.nextRow();
+          row != null;
+          row = rows.size() < maxRowCount ? cursor.nextRow() : null) {
         rows.add(row);
         heapBytes += MemoryAccount.estimateRowBytes(row);
         memory.allocate(MemoryAccount.estimateRowBytes(row));

@@ -22,6 +22,7 @@ import dev.muro.exec.schedule.Schedule;
 import dev.muro.planner.physical.PlanningEnvironment;
 import dev.muro.table.DeferredChecks;
 import dev.muro.table.DeferredUpdate;
+import dev.muro.table.PostponedChecks;
 import dev.muro.table.TableReader;
 import dev.muro.table.TableWriter;
 import dev.muro.txn.api.KvReader;
@@ -46,6 +47,7 @@ final class StatementExecution {
 
   private final Runnable cancellationCheck;
   private final MemoryAccount memory;
+  private final PostponedChecks postponedChecks = new PostponedChecks(this::tryReserveRows);
 
   /** Present for EXPLAIN ANALYZE at the gateway. */
   private @Nullable PlanCounters counters;
@@ -102,6 +104,7 @@ final class StatementExecution {
   }
 
   ResultCursor runInTransaction(KvTransaction transaction, KvReader reader, boolean deferChecks) {
+    boolean isInRoutine = evaluation.findAttachment(RoutineExecution.class) != null;
     attachFunctions(transaction, deferChecks);
     DeferredUpdate update = plan.getDeferredUpdate();
     OptionalInt rowCount =
@@ -123,6 +126,7 @@ final class StatementExecution {
                     steps,
                     context,
                     deferChecks,
+                    postponedChecks,
                     modifier -> createWriter(modifier, transaction, deferChecks),
                     (pointPlan, arguments) ->
                         runPointUpdate(pointPlan, arguments, transaction, deferChecks))
@@ -131,11 +135,17 @@ final class StatementExecution {
           Operator source = plan.getRoot().createOperator(context);
           RowModifier modifier = plan.getModifier();
           if (modifier == null) {
-            return ResultCursor.ofRows(Rows.readAll(source, memory), 0, memory::close);
+            // A routine takes the rows that it needs before its next statement.
+            return isInRoutine
+                ? new ResultCursor(source, 0, memory::close)
+                : ResultCursor.ofRows(Rows.readAll(source, memory), 0, memory::close);
           }
           TableWriter writer = createWriter(modifier, transaction, deferChecks);
-          RowChanges changes = modifier.computeChanges(source, context, writer, null);
+          RowChanges changes =
+              modifier.computeChanges(
+                  modifier.mergeLookups(source, plan.getEffects()), context, writer, null);
           changes.writeRows(writer);
+          postponedChecks.finishChecks();
           return ResultCursor.ofRows(
               changes.getReturnedRows(), changes.getRowCount(), memory::close);
         });
@@ -240,12 +250,29 @@ final class StatementExecution {
 
   private TableWriter createWriter(
       RowModifier modifier, KvTransaction transaction, boolean deferChecks) {
-    return new TableWriter(
-        plan.getCatalog(),
-        transaction,
-        node.hints(),
-        evaluation,
-        deferChecks && modifier.isInsertOnly() ? DeferredChecks.ALL : DeferredChecks.NONE);
+    // A routine in the statement would act on rows that ON CONFLICT only assumes to be absent.
+    TableWriter writer =
+        new TableWriter(
+            plan.getCatalog(),
+            transaction,
+            node.hints(),
+            evaluation,
+            deferChecks
+                    && modifier.isInsertOnly()
+                    && !(modifier.resolvesConflicts() && plan.getEffects().callsRoutines())
+                ? DeferredChecks.ALL
+                : DeferredChecks.NONE);
+    writer.setPostponedChecks(postponedChecks);
+    return writer;
+  }
+
+  private boolean tryReserveRows(List<@Nullable Object[]> rows) {
+    try {
+      memory.allocate(rows.stream().mapToLong(MemoryAccount::estimateRowBytes).sum());
+      return true;
+    } catch (MuroException _) {
+      return false;
+    }
   }
 
   private boolean runPointUpdate(

@@ -66,11 +66,13 @@ record StatementPlanner(
             ? UpdateProjection.of(update)
             : new UpdateProjection(modification.source(), null);
     PhysicalPlan physical = planAtGateway(projection.source());
-    // EXPLAIN must show and measure the ordinary execution.
+    // EXPLAIN must show and measure the ordinary execution. A deferred update evaluates its values
+    // before it knows its row, and again if it falls back, which a routine could observe.
     DeferredUpdate deferredUpdate =
         action instanceof BoundStatement.Update update
                 && output == StatementPlan.Output.ROWS
                 && steps == null
+                && !effects.callsRoutines()
             ? UpdateDeferral.compileUpdate(
                 environment.catalog(),
                 update,

@@ -15,6 +15,7 @@ import dev.muro.exec.operator.Rows;
 import dev.muro.exec.operator.SharedRows;
 import dev.muro.exec.operator.TaskContext;
 import dev.muro.table.DeferredUpdate;
+import dev.muro.table.PostponedChecks;
 import dev.muro.table.TableWriter;
 import dev.muro.txn.api.ConditionFailedException;
 import dev.muro.types.EvaluationContext;
@@ -43,6 +44,7 @@ final class StepExecution {
 
   private final StepPlans plans;
   private final boolean deferChecks;
+  private final PostponedChecks postponedChecks;
   private final Function<RowModifier, TableWriter> writers;
   private final BiPredicate<StatementPlan, EvaluationContext> pointUpdater;
   private final ModifiedRows modified;
@@ -59,11 +61,13 @@ final class StepExecution {
       StepPlans plans,
       TaskContext context,
       boolean deferChecks,
+      PostponedChecks postponedChecks,
       Function<RowModifier, TableWriter> writers,
       BiPredicate<StatementPlan, EvaluationContext> pointUpdater) {
     this.plans = plans;
     this.context = context;
     this.deferChecks = deferChecks;
+    this.postponedChecks = postponedChecks;
     this.writers = writers;
     this.pointUpdater = pointUpdater;
     this.modified = new ModifiedRows(context.memory(), plans.conflictTableIds());
@@ -88,7 +92,11 @@ final class StepExecution {
                 });
       }
     }
-    plans.writeOrder().forEach(index -> results.get(index).writer().run());
+    for (int index : plans.writeOrder()) {
+      postponedChecks.retryChecks();
+      results.get(index).writer().run();
+    }
+    postponedChecks.finishChecks();
     return ResultCursor.ofRows(
         requireNonNull(mainResult).rows(), mainResult.affectedRowCount(), context.memory()::close);
   }
@@ -112,13 +120,17 @@ final class StepExecution {
       return new StepResult(Rows.readAll(source, context.memory()), 0, () -> {});
     }
     TableWriter writer = writers.apply(modifier);
-    RowChanges changes = modifier.computeChanges(source, context, writer, modified);
+    RowChanges changes =
+        modifier.computeChanges(
+            modifier.mergeLookups(source, step.plan().getEffects()), context, writer, modified);
     return new StepResult(
         changes.getReturnedRows(),
         changes.getRowCount(),
         () ->
             changes.writeRows(
-                writer, writesAncestor(modifier.getTable(), step.plan().getCatalog())));
+                writer,
+                postponedChecks.mayHaveMovedRows()
+                    || writesAncestor(modifier.getTable(), step.plan().getCatalog())));
   }
 
   /** Returns whether a step can move rows of {@code table} by writing one of its ancestors. */

@@ -44,11 +44,16 @@ record StepPlans(List<Step> steps, List<Integer> writeOrder, Set<Integer> confli
     if (!(action instanceof BoundStatement.ModifyingWith with)) {
       return null;
     }
-    Set<Integer> insertedTableIds = new HashSet<>();
+    Set<Integer> newKeyTableIds = new HashSet<>();
     Set<Integer> conflictTableIds = new HashSet<>();
     for (BoundStatement.Step step : with.steps()) {
+      if (step.action() instanceof BoundStatement.Update update
+          && update.assignments().stream()
+              .anyMatch(entry -> update.table().primaryKey().contains(entry.columnIndex()))) {
+        newKeyTableIds.add(update.table().id());
+      }
       if (step.action() instanceof BoundStatement.Insert insert) {
-        insertedTableIds.add(insert.table().id());
+        newKeyTableIds.add(insert.table().id());
         if (insert.onConflict() != null) {
           conflictTableIds.add(insert.table().id());
         }
@@ -58,13 +63,13 @@ record StepPlans(List<Step> steps, List<Integer> writeOrder, Set<Integer> confli
     for (BoundStatement.Step step : with.steps()) {
       BoundStatement.Update update =
           step.action() instanceof BoundStatement.Update found ? found : null;
-      // A point update finds its row only when it is written, and so would see an inserted one.
+      // A point update finds its row only when it is written, and so would see a new key.
       steps.add(
           new Step(
               step,
               planner.planStep(
                   step.action(), update != null && conflictTableIds.contains(update.table().id())),
-              update == null || insertedTableIds.contains(update.table().id())
+              update == null || newKeyTableIds.contains(update.table().id())
                   ? null
                   : planPoints(update, planner)));
     }

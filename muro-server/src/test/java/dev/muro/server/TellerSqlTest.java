@@ -45,7 +45,16 @@ class TellerSqlTest extends ClusterTestBase {
    */
   @ParameterizedTest
   @ValueSource(
-      strings = {"conflicts", "modifying-with", "sequences", "routines", "enums", "indexes"})
+      strings = {
+        "conflicts",
+        "modifying-with",
+        "sequences",
+        "routines",
+        "enums",
+        "indexes",
+        "statement-rows",
+        "statement-references"
+      })
   void agreesWithAndWithoutDeferredChecks(String name) throws Exception {
     List<String> script =
         RecordedAnswersTest.readResource("teller-" + name + ".sql")

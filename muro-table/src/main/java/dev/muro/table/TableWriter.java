@@ -28,6 +28,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -51,6 +52,7 @@ public final class TableWriter {
   private final ViolationFactory violations;
   private final DeferredChecks deferredChecks;
   private final EvaluationContext evaluation;
+  private PostponedChecks postponed = new PostponedChecks(_ -> false);
 
   /** By rewrite. Null until a shadow is written. */
   private @Nullable Map<Long, ShadowWriter> shadowWriters;
@@ -69,6 +71,11 @@ public final class TableWriter {
     this.checker = new ConstraintChecker(catalog, reader, evaluation, violations);
     this.deferredChecks = deferredChecks;
     this.evaluation = evaluation;
+  }
+
+  /** Makes foreign key violations wait in {@code checks} for the end of the statement. */
+  public void setPostponedChecks(PostponedChecks checks) {
+    postponed = checks;
   }
 
   public boolean defersChecks() {
@@ -103,13 +110,13 @@ public final class TableWriter {
     try {
       assignStorageKeys(table, rows);
     } catch (ConstraintViolationException missingParent) {
-      checkConstraintsBeforeParentKey(table, rows);
-      throw missingParent;
+      postponeInsertion(table, rows, missingParent);
+      return;
     }
     replaceEntries(table, List.of(), rows);
     for (ForeignKey key : table.foreignKeys()) {
       if (!key.equals(table.parentKey())) {
-        resolveReferences(table, key, rows);
+        checkReferences(table, key, rows);
       }
     }
     replaceDependentRows(table, List.of(), rows);
@@ -137,18 +144,96 @@ public final class TableWriter {
     replaceEntries(table, oldRows, newRows);
     for (ForeignKey key : table.foreignKeys()) {
       if (!key.equals(table.parentKey())) {
-        resolveReferences(table, key, selectChanged(oldRows, newRows, key.columns()));
+        checkReferences(table, key, selectChanged(oldRows, newRows, key.columns()));
       }
     }
-    checker.checkUnreferenced(table, oldRows, newRows);
+    checkUnreferenced(table, oldRows, newRows);
     replaceDependentRows(table, oldRows, newRows);
   }
 
   /** Deletes {@code rows}. */
   public void deleteRows(TableDescriptor table, List<@Nullable Object[]> rows) {
     replaceEntries(table, rows, List.of());
-    checker.checkUnreferenced(table, rows, List.of());
+    checkUnreferenced(table, rows, List.of());
     replaceDependentRows(table, rows, List.of());
+  }
+
+  private void postponeInsertion(
+      TableDescriptor table,
+      List<@Nullable Object[]> rows,
+      ConstraintViolationException missingParent) {
+    try {
+      postponed.postponeCheck(missingParent, rows, () -> insertCheckedRows(table, rows));
+    } catch (ConstraintViolationException violation) {
+      checkConstraintsBeforeParentKey(table, rows);
+      throw violation;
+    }
+  }
+
+  private void checkReferences(
+      TableDescriptor table, ForeignKey key, List<@Nullable Object[]> rows) {
+    try {
+      resolveReferences(table, key, rows);
+    } catch (ConstraintViolationException violation) {
+      postponed.postponeCheck(violation, rows, () -> checkReferences(table, key, rows));
+    }
+  }
+
+  private void checkUnreferenced(
+      TableDescriptor table, List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows) {
+    try {
+      checker.checkUnreferenced(table, oldRows, newRows);
+    } catch (ConstraintViolationException violation) {
+      // An update moves the children at once, and a shadow's children have no parent to wait for.
+      if ((!selectChanged(oldRows, newRows, table.primaryKey()).isEmpty()
+              && !catalog.listChildren(table).isEmpty())
+          || catalog.tables().values().stream()
+              .anyMatch(other -> other.shadow() != null && other.shadow().changesPath())) {
+        throw violation;
+      }
+      postponed.postponeCheck(
+          violation, oldRows, () -> recheckUnreferenced(table, oldRows, newRows.isEmpty()));
+    }
+  }
+
+  /** Repeats the check for the keys of {@code oldRows} that no row of {@code table} has now. */
+  private void recheckUnreferenced(
+      TableDescriptor table, List<@Nullable Object[]> oldRows, boolean areDeleted) {
+    BitSet allColumns = TableScan.ofWholeRows(table, false).projection();
+    if (areDeleted) {
+      Iterator<@Nullable Object[]> deleted = oldRows.iterator();
+      for (@Nullable Object[] successor :
+          reader.findRows(
+              table,
+              table.primaryKey(),
+              ConstraintChecker.selectKeys(oldRows, table.primaryKey()),
+              allColumns)) {
+        List<@Nullable Object[]> predecessor = Collections.singletonList(deleted.next());
+        if (successor != null) {
+          moveChildren(table, predecessor, Collections.singletonList(successor), new HashMap<>());
+        }
+      }
+    }
+    List<@Nullable Object[]> presentRows = new ArrayList<>();
+    for (IndexDescriptor index : table.indexes()) {
+      if (index.unique() && index.isPlain()) {
+        reader
+            .findRows(
+                table,
+                index.columns(),
+                ConstraintChecker.selectKeys(oldRows, index.columns()),
+                allColumns)
+            .stream()
+            .filter(Objects::nonNull)
+            .forEach(presentRows::add);
+      }
+    }
+    try {
+      checker.checkUnreferenced(table, oldRows, presentRows);
+    } catch (ConstraintViolationException violation) {
+      postponed.postponeCheck(
+          violation, List.of(), () -> recheckUnreferenced(table, oldRows, areDeleted));
+    }
   }
 
   /** Adapts the descendants and the shadows to an insertion, an update or a deletion. */

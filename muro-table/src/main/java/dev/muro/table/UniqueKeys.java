@@ -1,11 +1,11 @@
 package dev.muro.table;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
 import dev.muro.types.KeyCodec;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -48,7 +48,13 @@ public final class UniqueKeys {
         new TableScan(table, index, TableScan.ofWholeRows(table, true).projection(), false, true);
     Map<Bytes, @Nullable Object[]> storedRows = new HashMap<>();
     for (@Nullable Object[] stored : reader.seek(scan, ranges).readAllRows()) {
-      storedRows.put(requireNonNull(encodeKey(index, stored)), stored);
+      Bytes key = encodeKey(index, stored);
+      if (key == null) {
+        // Only a transaction that has lost its lock on an entry can see its row without that key.
+        throw new MuroException(
+            SqlState.SERIALIZATION_FAILURE, "index " + index.name() + " changed concurrently");
+      }
+      storedRows.put(key, stored);
     }
     return storedRows;
   }

@@ -42,17 +42,30 @@ final class ApplyOperator implements Operator {
   }
 
   static OperatorFactory compile(
-      PlanNode.Apply node, OperatorFactory input, OperatorFactory subplan) {
+      PlanNode.Apply node, OperatorFactory input, OperatorFactory subplan, boolean hasSideEffects) {
     RowProjector arguments = new RowProjector(node.arguments());
     Evaluator guard = ExpressionCompiler.compile(node.guard());
-    return context ->
-        new ApplyOperator(context, node, arguments, guard, input.createOperator(context), subplan);
+    return context -> {
+      ApplyOperator operator =
+          new ApplyOperator(
+              context, node, arguments, guard, input.createOperator(context), subplan);
+      return hasSideEffects ? operator::computeSingleRowBatch : operator;
+    };
+  }
+
+  private @Nullable RowBatch computeSingleRowBatch() {
+    batchRunCount = 0;
+    @Nullable Object[] output = computeNextRow();
+    return finishBatch(output == null ? null : RowBatch.ofRow(output));
   }
 
   @Override
   public @Nullable RowBatch nextBatch() {
     batchRunCount = 0;
-    RowBatch batch = Rows.fillBatch(this::computeNextRow);
+    return finishBatch(Rows.fillBatch(this::computeNextRow));
+  }
+
+  private @Nullable RowBatch finishBatch(@Nullable RowBatch batch) {
     return (batch == null && batchRunCount == MAX_RUNS_PER_BATCH) ? new RowBatch() : batch;
   }
 

@@ -18,12 +18,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Compiles the expressions of one stage of a plan, so that executions only create operators. */
 public final class PlanCompiler {
   private final Map<Integer, PlanNode> replacements;
   private int nextNodeId;
+
+  /** The operators so far that have side effects. Each computes one row per batch. */
+  private int rowAtATimeCount;
 
   private PlanCompiler(int firstNodeId, Map<Integer, PlanNode> replacements) {
     this.replacements = replacements;
@@ -102,8 +106,12 @@ public final class PlanCompiler {
       }
       case PlanNode.Unnest node -> UnnestOperator.compile(node, compileCounted(node.input()));
       case PlanNode.Window node -> WindowOperator.compile(node, compileCounted(node.input()));
-      case PlanNode.Apply node ->
-          ApplyOperator.compile(node, compileCounted(node.input()), compileCounted(node.subplan()));
+      case PlanNode.Apply node -> {
+        int earlierCount = rowAtATimeCount;
+        OperatorFactory input = compileCounted(node.input());
+        OperatorFactory subplan = compileCounted(node.subplan());
+        yield ApplyOperator.compile(node, input, subplan, rowAtATimeCount > earlierCount);
+      }
       case PlanNode.Recursion node ->
           RecursionOperator.compile(
               node, compileCounted(node.anchor()), compileCounted(node.step()));
@@ -135,14 +143,31 @@ public final class PlanCompiler {
     return context -> new RangeScanOperator(context, read, compiled, ranges.apply(context.host()));
   }
 
-  private static OperatorFactory compileValues(PlanNode.ValueRows node) {
+  /** Returns whether an operator with {@code expressions} must compute each row on demand. */
+  private boolean recordSideEffects(Stream<Expression> expressions) {
+    boolean hasSideEffects = expressions.anyMatch(GatewayFunctions::hasSideEffects);
+    rowAtATimeCount += hasSideEffects ? 1 : 0;
+    return hasSideEffects;
+  }
+
+  private static OperatorFactory splitBatches(OperatorFactory input) {
+    return context -> Rows.splitBatches(input.createOperator(context));
+  }
+
+  private OperatorFactory compileValues(PlanNode.ValueRows node) {
+    int maxRowCount =
+        recordSideEffects(node.rows().stream().flatMap(List::stream))
+            ? 1
+            : RowBatch.TARGET_ROW_COUNT;
     List<RowProjector> rows = node.rows().stream().map(RowProjector::new).toList();
     return context -> {
       Iterator<RowProjector> remaining = rows.iterator();
       return () -> {
         RowBatch batch = new RowBatch();
         long batchBytes = 0;
-        while (remaining.hasNext() && !batch.isFull() && batchBytes < RowBatch.TARGET_BYTES) {
+        while (remaining.hasNext()
+            && batch.size() < maxRowCount
+            && batchBytes < RowBatch.TARGET_BYTES) {
           @Nullable Object[] row = remaining.next().project(Rows.EMPTY, context.evaluation());
           batchBytes += MemoryAccount.estimateRowBytes(row);
           batch.add(row);
@@ -153,7 +178,9 @@ public final class PlanCompiler {
   }
 
   private OperatorFactory compileFilter(PlanNode.Filter node) {
-    OperatorFactory input = compileCounted(node.input());
+    OperatorFactory source = compileCounted(node.input());
+    OperatorFactory input =
+        recordSideEffects(Stream.of(node.condition())) ? splitBatches(source) : source;
     Evaluator condition = ExpressionCompiler.compile(node.condition());
     return context -> {
       Operator operator = input.createOperator(context);
@@ -177,11 +204,13 @@ public final class PlanCompiler {
   private OperatorFactory compileProject(PlanNode.Project node) {
     OperatorFactory source = compileCounted(node.input());
     // The input must not see the writes of the calls for its own earlier rows.
-    OperatorFactory input =
+    OperatorFactory rows =
         !(node.input() instanceof PlanNode.ValueRows)
                 && node.expressions().stream().anyMatch(GatewayFunctions::callsWritingRoutine)
             ? SharedRows.compileReadAhead(source)
             : source;
+    OperatorFactory input =
+        recordSideEffects(node.expressions().stream()) ? splitBatches(rows) : rows;
     RowProjector projector = new RowProjector(node.expressions());
     if (projector.computesStrings()) {
       return context -> new ProjectOperator(context, input.createOperator(context), projector);
@@ -220,7 +249,13 @@ public final class PlanCompiler {
   }
 
   private OperatorFactory compileLookupJoin(PlanNode.LookupJoin node) {
-    OperatorFactory probe = compileCounted(node.probe());
+    int earlierCount = rowAtATimeCount;
+    OperatorFactory source = compileCounted(node.probe());
+    // Each batch of lookups is a round trip.
+    OperatorFactory probe =
+        rowAtATimeCount == earlierCount
+            ? source
+            : context -> Rows.mergeBatches(source.createOperator(context));
     CompiledRead read = new CompiledRead(node.read(), node.access().index(), false);
     CompiledAccess access = new CompiledAccess(node.access());
     JoinMatcher.Factory matcher = new JoinMatcher.Factory(node.specification());

@@ -25,6 +25,12 @@ public final class RowBatch implements Iterable<@Nullable Object[]> {
     this.rows = rows;
   }
 
+  static RowBatch ofRow(@Nullable Object[] row) {
+    RowBatch batch = new RowBatch(new ArrayList<>(1));
+    batch.add(row);
+    return batch;
+  }
+
   /** Appends {@code row}. */
   public void add(@Nullable Object[] row) {
     rows.add(row);

@@ -78,6 +78,18 @@ public final class Rows {
     return batch.isEmpty() ? null : batch;
   }
 
+  /** Returns the rows of {@code source} in batches of one. */
+  static Operator splitBatches(Operator source) {
+    RowIterator rows = new RowIterator(source);
+    return () -> rows.hasRow() ? RowBatch.ofRow(rows.takeRow()) : null;
+  }
+
+  /** Returns the rows of {@code source} in full batches. */
+  public static Operator mergeBatches(Operator source) {
+    RowIterator rows = new RowIterator(source);
+    return () -> fillBatch(() -> rows.hasRow() ? rows.takeRow() : null);
+  }
+
   /** Returns all rows of {@code source}, which stay charged to {@code memory}. */
   public static List<@Nullable Object[]> readAll(Operator source, MemoryAccount memory) {
     List<@Nullable Object[]> rows = new ArrayList<>();

@@ -53,6 +53,7 @@ final class Interpreter {
   private static final Set<String> UNCATCHABLE_CLASSES = Set.of("08", "40", "53", "57", "58", "XX");
 
   private static final Pattern PLACEHOLDER = Pattern.compile("%%?");
+  private static final int ALL_ROWS = Integer.MAX_VALUE;
 
   private final CompiledRoutine routine;
   private final Frame frame;
@@ -248,7 +249,10 @@ final class Interpreter {
           loop.label(),
           loop.steps());
     }
-    List<@Nullable Object[]> rows = host.runStatement(source, frame.copyValues()).rows();
+    List<@Nullable Object[]> rows = host.runStatement(source, frame.copyValues(), ALL_ROWS).rows();
+    if (rows.isEmpty()) {
+      frame.assignRow(loop.targets(), new Object[columns.size()], columns);
+    }
     long heapBytes = rows.stream().mapToLong(MemoryAccount::estimateRowBytes).sum();
     frame.changeHeapBytes(heapBytes);
     try {
@@ -286,7 +290,7 @@ final class Interpreter {
         throw SqlErrors.createUnsupported(
             "CALL of a procedure with output parameters from a routine");
       }
-      host.runStatement(statement, frame.copyValues());
+      host.runStatement(statement, frame.copyValues(), ALL_ROWS);
       return;
     }
     if (!execute.discardsRows() && bound.returnsRows() != hasTargets) {
@@ -295,13 +299,14 @@ final class Interpreter {
               ? "INTO used with a command that cannot return data"
               : "query has no destination for result data");
     }
-    List<@Nullable Object[]> rows = runAndCountRows(statement);
+    boolean needsSingleRow =
+        execute.strict() || bound.getMainAction() instanceof BoundStatement.Modification;
+    List<@Nullable Object[]> rows =
+        runAndCountRows(statement, !hasTargets ? ALL_ROWS : needsSingleRow ? 2 : 1);
     if (execute.strict() && rows.isEmpty()) {
       throw new MuroException(SqlState.NO_DATA_FOUND, "query returned no rows");
     }
-    if (hasTargets
-        && rows.size() > 1
-        && (execute.strict() || bound.getMainAction() instanceof BoundStatement.Modification)) {
+    if (hasTargets && rows.size() > 1 && needsSingleRow) {
       throw new MuroException(SqlState.TOO_MANY_ROWS, "query returned more than one row");
     }
     if (hasTargets) {
@@ -312,8 +317,8 @@ final class Interpreter {
     }
   }
 
-  private List<@Nullable Object[]> runAndCountRows(EmbeddedStatement statement) {
-    RoutineHost.Result result = host.runStatement(statement, frame.copyValues());
+  private List<@Nullable Object[]> runAndCountRows(EmbeddedStatement statement, int maxRowCount) {
+    RoutineHost.Result result = host.runStatement(statement, frame.copyValues(), maxRowCount);
     lastRowCount = result.rowCount();
     frame.setValue(routine.body.foundSlot(), lastRowCount > 0);
     return result.rows();
@@ -344,9 +349,7 @@ final class Interpreter {
     EmbeddedStatement statement = routine.bindStatement(query, frame);
     List<ResultColumn> columns = statement.getBound().resultColumns();
     List<SqlType> types = matchResultTypes(columns);
-    List<@Nullable Object[]> rows = runAndCountRows(statement);
-    rows.stream()
-        .limit(routine.descriptor.returnsSet() ? rows.size() : 1)
+    runAndCountRows(statement, routine.descriptor.returnsSet() ? ALL_ROWS : 1)
         .forEach(row -> addResult(frame.convertRow(row, columns, types)));
   }
 
@@ -494,7 +497,7 @@ final class Interpreter {
     if (columnCount != 1) {
       throw SqlErrors.createSyntaxError("query returned " + columnCount + " columns");
     }
-    List<@Nullable Object[]> rows = host.runStatement(statement, frame.copyValues()).rows();
+    List<@Nullable Object[]> rows = host.runStatement(statement, frame.copyValues(), 2).rows();
     if (rows.size() > 1) {
       throw new MuroException(SqlState.CARDINALITY_VIOLATION, "query returned more than one row");
     }

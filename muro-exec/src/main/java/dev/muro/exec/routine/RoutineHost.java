@@ -15,8 +15,11 @@ public interface RoutineHost {
   /** Returns the context of an expression or statement whose parameters are {@code values}. */
   EvaluationContext createEvaluation(@Nullable Object[] values);
 
-  /** Runs {@code statement} in the caller's transaction. */
-  Result runStatement(EmbeddedStatement statement, @Nullable Object[] values);
+  /**
+   * Runs {@code statement} in the caller's transaction. A query stops after {@code maxRowCount}
+   * rows.
+   */
+  Result runStatement(EmbeddedStatement statement, @Nullable Object[] values, int maxRowCount);
 
   /**
    * Runs {@code body}. If it fails with an error that {@code isHandled}, undoes its writes and

@@ -25,6 +25,8 @@ final class RoutineUsage {
 
   private final RelationResolver relations;
   private final Set<Span> readSpans = new LinkedHashSet<>();
+  private final Set<Span> stableReadSpans = new LinkedHashSet<>();
+  private boolean callsRoutines;
   private boolean needsGateway;
   private boolean writesRows;
   private boolean sharesLocks;
@@ -64,6 +66,9 @@ final class RoutineUsage {
           table != null;
           table = catalog.findParent(table)) {
         readSpans.addAll(table.listSpans());
+        if (routine.volatility() != Volatility.VOLATILE) {
+          stableReadSpans.addAll(table.listSpans());
+        }
       }
     }
     boolean hasForShare = words.containsAll(List.of("for", "share"));
@@ -72,6 +77,7 @@ final class RoutineUsage {
         routine.volatility() == Volatility.VOLATILE
             && (!Collections.disjoint(words, WRITING_KEYWORDS) || hasForShare);
     needsGateway = true;
+    callsRoutines = true;
     writesRows |= writes;
     return writes;
   }
@@ -79,7 +85,13 @@ final class RoutineUsage {
   FunctionEffects getEffects() {
     return needsGateway || sharesLocks
         ? new FunctionEffects(
-            needsGateway, writesRows, sharesLocks, List.copyOf(readSpans), relations.systemViews())
+            needsGateway,
+            callsRoutines,
+            writesRows,
+            sharesLocks,
+            List.copyOf(readSpans),
+            List.copyOf(stableReadSpans),
+            relations.systemViews())
         : FunctionEffects.NONE;
   }
 

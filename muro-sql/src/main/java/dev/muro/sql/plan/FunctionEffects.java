@@ -7,17 +7,21 @@ import java.util.List;
  * What the functions of a statement need beyond their arguments.
  *
  * @param needsGateway whether one uses the session, a sequence or a routine
+ * @param callsRoutines whether one is a routine
  * @param writesRows whether a routine may write or lock rows
  * @param sharesLocks whether the statement or a routine may have FOR SHARE
  * @param readSpans the keys that routines may read
+ * @param stableReadSpans those that routines read from the snapshot of the statement
  * @param systemViews the views that the statements of routines are bound with
  */
 public record FunctionEffects(
     boolean needsGateway,
+    boolean callsRoutines,
     boolean writesRows,
     boolean sharesLocks,
     List<Span> readSpans,
+    List<Span> stableReadSpans,
     List<SystemView> systemViews) {
   public static final FunctionEffects NONE =
-      new FunctionEffects(false, false, false, List.of(), List.of());
+      new FunctionEffects(false, false, false, false, List.of(), List.of(), List.of());
 }

@@ -48,6 +48,18 @@ public final class GatewayFunctions {
   private static final String VOLATILE_CALL = "routine_volatile";
   private static final String WRITING_CALL = "routine_writing";
 
+  private static final Set<String> SIDE_EFFECT_NAMES =
+      Set.of(
+          "nextval",
+          "currval",
+          "setval",
+          "lastval",
+          "set_config",
+          "pg_cancel_backend",
+          "pg_terminate_backend",
+          PlanFunctions.PREFIX + VOLATILE_CALL,
+          PlanFunctions.PREFIX + WRITING_CALL);
+
   private GatewayFunctions() {}
 
   static void register(FunctionList functions) {
@@ -161,6 +173,16 @@ public final class GatewayFunctions {
 
   public static boolean callsWritingRoutine(Expression expression) {
     return hasCall(expression, PlanFunctions.PREFIX + WRITING_CALL);
+  }
+
+  /**
+   * Returns whether the number and the order of the evaluations of {@code expression} are
+   * observable.
+   */
+  public static boolean hasSideEffects(Expression expression) {
+    return Expressions.containsNode(
+        expression,
+        node -> node instanceof Expression.Call call && SIDE_EFFECT_NAMES.contains(call.getName()));
   }
 
   /** Returns the call of {@code nextval} as the binder writes it for a constant name. */

@@ -1,0 +1,17 @@
+# Foreign keys were checked before the statement's end
+
+**Found by** the tester of transactions; one form was documented.
+
+**Symptom.** 23503 for an upsert whose updated row references a row that it inserts, and for a `WITH` that deletes a referenced row
+and inserts it again.
+
+**Cause.** Each group of rows was checked as soon as it was written.
+
+**Fix.** A failed check waits in `PostponedChecks`, and is repeated after each part and at the end. Checks that pass need no
+repetition, since a later write that breaks them fails its own check. If a deleted parent returns under another grandparent, its
+descendants move there. Two cases still fail at once, because a child's storage key needs its parent: a change of a clustering
+parent's primary key, and a deletion while a clustering path is being rewritten.
+
+**Cost.** A statement that fails with 23503 reads its keys once more.
+
+**Test.** `TellerSqlTest`, script `teller-statement-references.sql`.

@@ -1,0 +1,51 @@
+package dev.muro.table;
+
+import dev.muro.catalog.ConstraintViolationException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The foreign key checks of one statement that have failed so far. Such a constraint must hold only
+ * when the statement ends, so its later writes can still satisfy them.
+ */
+public final class PostponedChecks {
+  private final Predicate<List<@Nullable Object[]>> rowReserver;
+  private final List<Runnable> checks = new ArrayList<>(0);
+  private boolean isFinishing;
+  private boolean mayHaveMovedRows;
+
+  /** {@code rowReserver} accounts for rows that stay in memory, or returns false. */
+  public PostponedChecks(Predicate<List<@Nullable Object[]>> rowReserver) {
+    this.rowReserver = rowReserver;
+  }
+
+  /** Returns whether a retry may have moved rows below a parent that replaces a deleted one. */
+  public boolean mayHaveMovedRows() {
+    return mayHaveMovedRows;
+  }
+
+  /** Repeats the checks, and keeps those that still fail. */
+  public void retryChecks() {
+    List<Runnable> pending = List.copyOf(checks);
+    checks.clear();
+    pending.forEach(Runnable::run);
+  }
+
+  /** Repeats the checks after the statement's last write, and throws the first violation. */
+  public void finishChecks() {
+    isFinishing = true;
+    retryChecks();
+  }
+
+  /** Keeps {@code retry}, which holds {@code rows}, or throws {@code violation}. */
+  void postponeCheck(
+      ConstraintViolationException violation, List<@Nullable Object[]> rows, Runnable retry) {
+    if (isFinishing || !rowReserver.test(rows)) {
+      throw violation;
+    }
+    checks.add(retry);
+    mayHaveMovedRows = true;
+  }
+}
