@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -114,10 +115,11 @@ public final class GroupState {
     limits = storedLimits == null ? GroupLimits.INITIAL : LIMITS_CODEC.decode(storedLimits);
     Bytes storedFences = store.get(encodeSectionKey(groupId, FENCES));
     fences = storedFences == null ? SchemaFences.NONE : SchemaFences.CODEC.decode(storedFences);
-    for (Bytes value : readSection(PREPARE)) {
-      Command.Prepare prepare = (Command.Prepare) COMMAND_CODEC.decode(value);
-      addPrepare(new UnresolvedPrepare(prepare, 0, nowNanos));
-    }
+    scanSection(
+        PREPARE,
+        value ->
+            addPrepare(
+                new UnresolvedPrepare((Command.Prepare) COMMAND_CODEC.decode(value), 0, nowNanos)));
     for (Bytes value : readSection(RAISED_VOTE)) {
       Command.RaiseVote vote = (Command.RaiseVote) COMMAND_CODEC.decode(value);
       Objects.requireNonNull(prepares.get(vote.id())).raiseVote(vote.timestamp());
@@ -130,8 +132,8 @@ public final class GroupState {
             store,
             encodeSectionKey(groupId, STAGED_BOUNDS),
             encodeSectionKey(groupId, STAGED_CHUNK));
-    readSection(STAGED_BOUNDS)
-        .forEach(value -> stagedWrites.addBounds(StagedWrites.BOUNDS_CODEC.decode(value)));
+    scanSection(
+        STAGED_BOUNDS, value -> stagedWrites.addBounds(StagedWrites.BOUNDS_CODEC.decode(value)));
     partners =
         new CommitPartners(
             number -> encodeNumberedKey(groupId, PARTNER, number), readSection(PARTNER));
@@ -442,16 +444,20 @@ public final class GroupState {
   }
 
   private List<Bytes> readSection(byte section) {
+    List<Bytes> values = new ArrayList<>();
+    scanSection(section, values::add);
+    return values;
+  }
+
+  private void scanSection(byte section, Consumer<Bytes> valueConsumer) {
     Span range =
         new Span(
             encodeSectionKey(groupId, section), encodeSectionKey(groupId, (byte) (section + 1)));
-    List<Bytes> values = new ArrayList<>();
     try (StoreIterator iterator = store.openIterator(range, Direction.FORWARD)) {
       while (iterator.next()) {
-        values.add(iterator.getValue());
+        valueConsumer.accept(iterator.getValue());
       }
     }
-    return values;
   }
 
   /** Returns the records of the commits that started in [{@code lowest}, {@code horizon}). */

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
 import dev.muro.common.Span;
+import dev.muro.storage.Direction;
+import dev.muro.storage.StoreIterator;
 import dev.muro.storage.StoreReader;
 import dev.muro.storage.WriteBatch;
 import dev.muro.txn.protocol.KeyRange;
@@ -12,21 +14,36 @@ import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.txn.protocol.TransactionId;
 import dev.muro.txn.protocol.Write;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The writes that large transactions have staged at one replica. Each chunk is a group record, and
- * only its bounds are in memory.
+ * so are its bounds. Only short bounds are also in memory, since those of long keys are as large as
+ * their chunks.
  */
 public final class StagedWrites {
   /** The keys of one chunk lie in {@code span}. The chunks of a transaction are disjoint. */
   record ChunkBounds(TransactionId transaction, Span span) {}
+
+  /** The chunks of one transaction. */
+  private static final class ChunkIndex {
+    int count;
+
+    /** The end of each chunk by its first key; null once a chunk's bounds were too long. */
+    @Nullable NavigableMap<Bytes, Bytes> cachedBounds = new TreeMap<>();
+
+    /** No chunk starts below it. It spares a scan of the store the records of removed chunks. */
+    Bytes lowestKey = Bytes.EMPTY;
+  }
+
+  /** The largest transaction then caches at most 16 MiB of keys. */
+  private static final int MAX_CACHED_BOUNDS_BYTES = 256;
 
   static final Codec<ChunkBounds> BOUNDS_CODEC = Codec.ofStored(ChunkBounds.class);
   private static final Codec<TransactionId> ID_CODEC = Codec.ofStored(TransactionId.class);
@@ -36,8 +53,8 @@ public final class StagedWrites {
   private final Bytes boundsSection;
   private final Bytes chunkSection;
 
-  /** By transaction: the end of each chunk by its first key. No inner map is empty. */
-  private final Map<TransactionId, NavigableMap<Bytes, Bytes>> chunks = new LinkedHashMap<>();
+  /** No index is empty. */
+  private final Map<TransactionId, ChunkIndex> chunks = new LinkedHashMap<>();
 
   StagedWrites(StoreReader store, Bytes boundsSection, Bytes chunkSection) {
     this.store = store;
@@ -51,7 +68,8 @@ public final class StagedWrites {
   }
 
   public int countChunks(TransactionId transaction) {
-    return getChunks(transaction).size();
+    ChunkIndex index = chunks.get(transaction);
+    return index == null ? 0 : index.count;
   }
 
   /**
@@ -61,10 +79,9 @@ public final class StagedWrites {
   public int countChunkReads(TransactionId transaction, List<KeyRange> ranges, int limit) {
     int count = 0;
     for (KeyRange range : ranges) {
-      for (Bytes _ : findChunks(transaction, range)) {
-        if (++count == limit) {
-          return count;
-        }
+      count += findChunks(transaction, range, limit - count).size();
+      if (count == limit) {
+        break;
       }
     }
     return count;
@@ -73,23 +90,34 @@ public final class StagedWrites {
   /** Reads the writes of {@code transaction} in {@code range} that are still staged. */
   public List<Write> listWrites(TransactionId transaction, KeyRange range) {
     List<Write> writes = new ArrayList<>();
-    for (Bytes firstKey : findChunks(transaction, range)) {
+    for (Bytes firstKey : findChunks(transaction, range, Integer.MAX_VALUE)) {
       writes.addAll(SortedWrites.selectRange(readChunk(transaction, firstKey), range));
     }
     return writes;
   }
 
   void addBounds(ChunkBounds bounds) {
-    chunks
-        .computeIfAbsent(bounds.transaction(), _ -> new TreeMap<>())
-        .put(bounds.span().start(), bounds.span().end());
+    ChunkIndex index = chunks.computeIfAbsent(bounds.transaction(), _ -> new ChunkIndex());
+    index.count++;
+    index.lowestKey = Bytes.EMPTY;
+    Span span = bounds.span();
+    if (span.start().length() + span.end().length() > MAX_CACHED_BOUNDS_BYTES) {
+      index.cachedBounds = null;
+    } else if (index.cachedBounds != null) {
+      index.cachedBounds.put(span.start(), span.end());
+    }
   }
 
   void addChunk(Command.Stage stage, WriteBatch batch) {
     ChunkBounds bounds =
         new ChunkBounds(stage.transaction(), ((PackedWrites) stage.writes()).getCoveringSpan());
-    addBounds(bounds);
     Bytes firstKey = bounds.span().start();
+    boolean repeated =
+        findChunks(stage.transaction(), KeyRange.ofKey(firstKey), 1).contains(firstKey);
+    addBounds(bounds);
+    if (repeated) {
+      requireNonNull(chunks.get(stage.transaction())).count--;
+    }
     batch.put(encodeKey(boundsSection, stage.transaction(), firstKey), BOUNDS_CODEC.encode(bounds));
     batch.put(
         encodeKey(chunkSection, stage.transaction(), firstKey),
@@ -100,10 +128,20 @@ public final class StagedWrites {
    * Deletes the first chunk of {@code transaction}, which must have one, and returns its writes.
    */
   List<Write> removeFirstChunk(TransactionId transaction, WriteBatch batch) {
-    NavigableMap<Bytes, Bytes> remaining =
-        requireNonNull(chunks.get(transaction), "no chunk is staged");
-    Bytes firstKey = remaining.pollFirstEntry().getKey();
-    if (remaining.isEmpty()) {
+    ChunkIndex index = requireNonNull(chunks.get(transaction), "no chunk is staged");
+    Bytes firstKey =
+        index.cachedBounds != null
+            ? index.cachedBounds.pollFirstEntry().getKey()
+            : readBounds(
+                    new Span(
+                        encodeKey(boundsSection, transaction, index.lowestKey),
+                        Span.ofPrefix(encodeKey(boundsSection, transaction, Bytes.EMPTY)).end()),
+                    Direction.FORWARD,
+                    1)
+                .getFirst()
+                .start();
+    index.lowestKey = firstKey;
+    if (--index.count == 0) {
       chunks.remove(transaction);
     }
     batch.delete(encodeKey(boundsSection, transaction, firstKey));
@@ -118,20 +156,49 @@ public final class StagedWrites {
     }
   }
 
-  /** Returns the first keys of the chunks that overlap {@code range}. */
-  private Set<Bytes> findChunks(TransactionId transaction, KeyRange range) {
-    NavigableMap<Bytes, Bytes> all = getChunks(transaction);
+  /** Returns the first keys of up to {@code limit} chunks that overlap {@code range}. */
+  private List<Bytes> findChunks(TransactionId transaction, KeyRange range, int limit) {
+    ChunkIndex index = chunks.get(transaction);
     Span span = range.toSpan();
-    Map.Entry<Bytes, Bytes> floor = all.floorEntry(span.start());
-    Bytes start =
-        floor != null && span.start().compareTo(floor.getValue()) < 0
-            ? floor.getKey()
-            : span.start();
-    return all.subMap(start, span.end()).keySet();
+    if (index == null || span.end().compareTo(index.lowestKey) <= 0) {
+      return List.of();
+    }
+    if (index.cachedBounds != null) {
+      Map.Entry<Bytes, Bytes> floor = index.cachedBounds.floorEntry(span.start());
+      Bytes start =
+          floor != null && span.start().compareTo(floor.getValue()) < 0
+              ? floor.getKey()
+              : span.start();
+      return index.cachedBounds.subMap(start, span.end()).keySet().stream().limit(limit).toList();
+    }
+    Bytes start = index.lowestKey;
+    if (span.start().compareTo(start) > 0) {
+      List<Span> previous =
+          readBounds(encodeBoundsRange(transaction, start, span.start()), Direction.REVERSE, 1);
+      start =
+          !previous.isEmpty() && previous.getFirst().contains(span.start())
+              ? previous.getFirst().start()
+              : span.start();
+    }
+    return readBounds(encodeBoundsRange(transaction, start, span.end()), Direction.FORWARD, limit)
+        .stream()
+        .map(Span::start)
+        .toList();
   }
 
-  private NavigableMap<Bytes, Bytes> getChunks(TransactionId transaction) {
-    return chunks.getOrDefault(transaction, Collections.emptyNavigableMap());
+  private Span encodeBoundsRange(TransactionId transaction, Bytes start, Bytes end) {
+    return new Span(
+        encodeKey(boundsSection, transaction, start), encodeKey(boundsSection, transaction, end));
+  }
+
+  private List<Span> readBounds(Span storeRange, Direction direction, int limit) {
+    List<Span> spans = new ArrayList<>();
+    try (StoreIterator iterator = store.openIterator(storeRange, direction)) {
+      while (spans.size() < limit && iterator.next()) {
+        spans.add(BOUNDS_CODEC.decode(iterator.getValue()).span());
+      }
+    }
+    return spans;
   }
 
   private List<Write> readChunk(TransactionId transaction, Bytes firstKey) {
