@@ -13,20 +13,17 @@ import dev.muro.types.EvaluationContext;
 import dev.muro.types.SqlArray;
 import dev.muro.types.TypeKind;
 import dev.muro.types.Values;
+import dev.muro.types.regex.RegexMatcher;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
-import java.util.function.BooleanSupplier;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The operators and functions of regular expressions. */
 final class RegexFunctions {
-  private static final Pattern LAZY_QUANTIFIER = Pattern.compile("(?<!\\\\)[*+?}]\\?");
 
   private RegexFunctions() {}
 
@@ -38,7 +35,7 @@ final class RegexFunctions {
             List.of(kind, TEXT),
             BOOLEAN,
             (values, context) ->
-                findAny(createMatcher(values, symbol.equals("~") ? "" : "i", context)));
+                createMatcher(values, symbol.equals("~") ? "" : "i", context).hasMatch());
       }
     }
     functions.addBinary(
@@ -52,16 +49,16 @@ final class RegexFunctions {
         List.of(TEXT, TEXT),
         TEXT,
         (values, context) -> {
-          Matcher matcher = createMatcher(values, "", context);
-          return findNext(matcher) ? matcher.group(Math.min(1, matcher.groupCount())) : null;
+          RegexMatcher matcher = createMatcher(values, "", context);
+          return matcher.findNext() ? matcher.getGroup(Math.min(1, matcher.getGroupCount())) : null;
         });
-    registerMatching(functions, "regexp_like", 2, BOOLEAN, (matcher, _) -> findAny(matcher));
+    registerMatching(functions, "regexp_like", 2, BOOLEAN, (matcher, _) -> matcher.hasMatch());
     registerMatching(
         functions,
         "regexp_match",
         2,
         TEXT_ARRAY,
-        (matcher, _) -> findNext(matcher) ? listGroups(matcher) : null);
+        (matcher, _) -> matcher.findNext() ? listGroups(matcher) : null);
     registerMatching(
         functions,
         "$regexp_matches",
@@ -95,8 +92,8 @@ final class RegexFunctions {
         List.of(TEXT, TEXT),
         TEXT,
         (values, context) -> {
-          Matcher matcher = createMatcher(values, "", context);
-          return findNext(matcher) ? matcher.group() : null;
+          RegexMatcher matcher = createMatcher(values, "", context);
+          return matcher.findNext() ? matcher.getGroup(0) : null;
         });
   }
 
@@ -106,7 +103,7 @@ final class RegexFunctions {
       String name,
       int arity,
       TypeKind result,
-      BiFunction<Matcher, Object[], @Nullable Object> body) {
+      BiFunction<RegexMatcher, Object[], @Nullable Object> body) {
     for (int count : List.of(arity, arity + 1)) {
       functions.addImmutable(
           name,
@@ -128,75 +125,36 @@ final class RegexFunctions {
     return index < values.length ? (String) values[index] : "";
   }
 
-  private static Matcher createMatcher(Object[] values, String options, EvaluationContext context) {
-    return RegexPatterns.compile((String) values[1], options)
-        .matcher(new CancellableText(values[0].toString(), context));
+  private static RegexMatcher createMatcher(
+      Object[] values, String options, EvaluationContext context) {
+    return new RegexMatcher(
+        RegexPatterns.compile((String) values[1], options), values[0].toString(), context);
   }
 
-  private static boolean findAny(Matcher matcher) {
-    return runMatcher(matcher::find);
-  }
-
-  /**
-   * Finds the next match. PostgreSQL takes the longest one at a position, and the JDK the first
-   * that its backtracking reaches, so this fails where they differ.
-   */
-  @SuppressWarnings("JdkObsolete") // Only hitEnd tells whether more input could match.
-  private static boolean findNext(Matcher matcher) {
-    if (!findAny(matcher)) {
-      return false;
-    }
-    if (LAZY_QUANTIFIER.matcher(matcher.pattern().pattern()).find()) {
-      return true;
-    }
-    int start = matcher.start();
-    int textLength = matcher.regionEnd();
-    matcher.useTransparentBounds(true).useAnchoringBounds(false);
-    boolean mayBeLonger = true;
-    for (int end = matcher.end() + 1; end <= textLength && mayBeLonger; end++) {
-      if (runMatcher(matcher.region(start, end)::matches)) {
-        throw new MuroException(
-            SqlState.FEATURE_NOT_SUPPORTED,
-            "a regular expression whose first match is not its longest is not supported; put longer alternatives first");
-      }
-      mayBeLonger = matcher.hitEnd();
-    }
-    return runMatcher(() -> matcher.find(start));
-  }
-
-  private static boolean runMatcher(BooleanSupplier operation) {
-    try {
-      return operation.getAsBoolean();
-    } catch (StackOverflowError _) {
-      // The JDK's matcher recurses once per repetition of a group.
-      throw RegexPatterns.createError("it is too complex for a string of this length");
-    }
-  }
-
-  private static SqlArray listGroups(Matcher matcher) {
+  private static SqlArray listGroups(RegexMatcher matcher) {
     return SqlArray.of(
-        IntStream.rangeClosed(Math.min(1, matcher.groupCount()), matcher.groupCount())
-            .mapToObj(matcher::group)
+        IntStream.rangeClosed(Math.min(1, matcher.getGroupCount()), matcher.getGroupCount())
+            .mapToObj(matcher::getGroup)
             .toList());
   }
 
-  private static SqlArray listMatches(Matcher matcher, boolean isGlobal) {
+  private static SqlArray listMatches(RegexMatcher matcher, boolean isGlobal) {
     List<SqlArray> matches = new ArrayList<>();
-    while ((isGlobal || matches.isEmpty()) && findNext(matcher)) {
+    while ((isGlobal || matches.isEmpty()) && matcher.findNext()) {
       matches.add(listGroups(matcher));
       SqlArray.checkLength(matches.size());
     }
     return SqlArray.of(matches);
   }
 
-  private static SqlArray splitText(Matcher matcher, String text) {
+  private static SqlArray splitText(RegexMatcher matcher, String text) {
     List<String> fields = new ArrayList<>();
     int start = 0;
-    while (findNext(matcher)) {
-      if (matcher.end() > start && matcher.start() < text.length()) {
-        fields.add(text.substring(start, matcher.start()));
+    while (matcher.findNext()) {
+      if (matcher.getEnd() > start && matcher.getStart() < text.length()) {
+        fields.add(text.substring(start, matcher.getStart()));
         SqlArray.checkLength(fields.size());
-        start = matcher.end();
+        start = matcher.getEnd();
       }
     }
     fields.add(text.substring(start));
@@ -204,18 +162,20 @@ final class RegexFunctions {
   }
 
   private static String replaceMatches(
-      Matcher matcher, String text, String replacement, boolean isGlobal) {
+      RegexMatcher matcher, String text, String replacement, boolean isGlobal) {
     StringBuilder result = new StringBuilder();
     int start = 0;
-    for (boolean isMatch = findNext(matcher); isMatch; isMatch = isGlobal && findNext(matcher)) {
-      result.append(text, start, matcher.start());
-      start = matcher.end();
+    for (boolean isMatch = matcher.findNext(); isMatch; isMatch = isGlobal && matcher.findNext()) {
+      result.append(text, start, matcher.getStart());
+      start = matcher.getEnd();
       for (int index = 0; index < replacement.length(); index++) {
         boolean isEscape = replacement.charAt(index) == '\\' && index + 1 < replacement.length();
         int group = isEscape ? "&123456789".indexOf(replacement.charAt(index + 1)) : -1;
         if (group >= 0) {
           result.append(
-              group <= matcher.groupCount() ? Objects.toString(matcher.group(group), "") : "");
+              group <= matcher.getGroupCount()
+                  ? Objects.toString(matcher.getGroup(group), "")
+                  : "");
         } else {
           result.append(replacement.charAt(index));
         }
@@ -226,42 +186,5 @@ final class RegexFunctions {
       }
     }
     return result.append(text, start, text.length()).toString();
-  }
-
-  /** Lets a statement be cancelled while the matcher backtracks. */
-  private static final class CancellableText implements CharSequence {
-    private static final int READS_PER_CHECK = 1 << 16;
-
-    private final String text;
-    private final EvaluationContext context;
-    private int readCount;
-
-    CancellableText(String text, EvaluationContext context) {
-      this.text = text;
-      this.context = context;
-    }
-
-    @Override
-    public char charAt(int index) {
-      if (++readCount % READS_PER_CHECK == 0) {
-        context.checkCancellation();
-      }
-      return text.charAt(index);
-    }
-
-    @Override
-    public int length() {
-      return text.length();
-    }
-
-    @Override
-    public CharSequence subSequence(int start, int end) {
-      return text.substring(start, end);
-    }
-
-    @Override
-    public String toString() {
-      return text;
-    }
   }
 }

@@ -1,0 +1,13 @@
+# Regular expressions returned other text than in PostgreSQL
+
+- **Found by:** a review of the documented differences from PostgreSQL.
+- **Symptom:** Non-greedy quantifiers and groups gave other matches, `a|ab` got 0A000, and a group that repeated
+  thousands of times got 2201B.
+- **Cause:** The JDK takes the first match that its backtracking reaches. PostgreSQL takes the longest or shortest match
+  of the whole pattern, and then divides it from left to right.
+- **Fix:** The package `regex` parses the pattern. The JDK still finds where a match starts. `PositionSearch` finds its
+  end by advancing sets of positions, and also the start if the JDK overflows its stack. `GroupAssigner` divides the
+  match. Sets of positions cannot express a back reference, so there the JDK still assigns the groups.
+- **Test:** `RandomScalarTest` (`REGEX`; 40,000 expressions agreed) and `LivePostgresTest`, with `live-edge-cases.sql`.
+- **Cost:** A function that returns text reads each match again, and once more per group. Syntax that only the JDK has,
+  such as `a++`, gets 2201B.

@@ -1,0 +1,37 @@
+package dev.muro.types.regex;
+
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
+
+/** A compiled regular expression. Thread-safe. */
+public final class Regex {
+  /** Matches the same texts, but may choose another of several matches. */
+  final Pattern jdkPattern;
+
+  final RegexNode root;
+
+  /** If so, {@code root} has only the traits, and cannot be matched. */
+  final boolean hasBackReference;
+
+  /** Compiles {@code pattern} with PostgreSQL's {@code options}, or fails with 2201B. */
+  public Regex(String pattern, String options) {
+    try {
+      RegexParser parser = new RegexParser(pattern, options);
+      root = parser.parsePattern();
+      jdkPattern = parser.compileTranslation();
+      hasBackReference = parser.hasBackReference();
+    } catch (PatternSyntaxException e) {
+      throw createError(e.getDescription());
+    } catch (StackOverflowError _) {
+      throw createError("it is nested too deeply");
+    }
+  }
+
+  /** Creates the error 2201B. */
+  public static MuroException createError(String reason) {
+    return new MuroException(
+        SqlState.INVALID_REGULAR_EXPRESSION, "invalid regular expression: " + reason);
+  }
+}

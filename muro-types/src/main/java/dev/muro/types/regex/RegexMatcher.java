@@ -1,0 +1,210 @@
+package dev.muro.types.regex;
+
+import dev.muro.types.EvaluationContext;
+import java.util.Arrays;
+import java.util.function.BooleanSupplier;
+import java.util.regex.Matcher;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the matches of a {@link Regex} in one text. The JDK's matcher, which is faster, finds where
+ * a match starts. It would take the first match there that its backtracking reaches, whereas
+ * PostgreSQL takes the longest or the shortest.
+ */
+public final class RegexMatcher {
+  private static final int MIN_WINDOW_LENGTH = 64;
+
+  private final Regex regex;
+  private final CharSequence text;
+  private final Matcher jdkMatcher;
+
+  /** The start and the end of the match and of each group, or -1. */
+  private final int[] bounds;
+
+  private int searchStart;
+
+  /** The distances of all starts of matches from the end, once the JDK's stack has overflowed. */
+  private int @Nullable [] startDistances;
+
+  public RegexMatcher(Regex regex, String text, EvaluationContext context) {
+    this.regex = regex;
+    this.text = new CancellableText(text, context);
+    jdkMatcher =
+        regex.jdkPattern.matcher(this.text).useTransparentBounds(true).useAnchoringBounds(false);
+    bounds = new int[2 * (jdkMatcher.groupCount() + 1)];
+  }
+
+  /** Returns whether the text has any match. */
+  public boolean hasMatch() {
+    return runSearch(() -> findStart() >= 0);
+  }
+
+  /** Moves to the next match, or returns false. */
+  public boolean findNext() {
+    return searchStart <= text.length() && runSearch(this::findMatch);
+  }
+
+  public int getStart() {
+    return bounds[0];
+  }
+
+  public int getEnd() {
+    return bounds[1];
+  }
+
+  public int getGroupCount() {
+    return jdkMatcher.groupCount();
+  }
+
+  /** Returns the text of a group, or of the match for 0. */
+  public @Nullable String getGroup(int number) {
+    return bounds[2 * number] < 0
+        ? null
+        : text.subSequence(bounds[2 * number], bounds[2 * number + 1]).toString();
+  }
+
+  private static boolean runSearch(BooleanSupplier search) {
+    try {
+      return search.getAsBoolean();
+    } catch (StackOverflowError _) {
+      throw Regex.createError("it is too complex for a string of this length");
+    }
+  }
+
+  private boolean findMatch() {
+    int start = findStart();
+    if (start < 0) {
+      return false;
+    }
+    Arrays.fill(bounds, -1);
+    boolean prefersShortest = regex.root.traits().preference() == RegexNode.Preference.SHORTEST;
+    if (regex.hasBackReference) {
+      matchByBacktracking(start, prefersShortest);
+    } else {
+      bounds[0] = start;
+      bounds[1] = start + findLength(start, prefersShortest);
+      new GroupAssigner(text, bounds).assignGroups(regex.root, start, getEnd());
+    }
+    searchStart = Math.max(getEnd(), start + 1);
+    return true;
+  }
+
+  /** Returns the start of the first match from {@code searchStart} on, or -1. */
+  private int findStart() {
+    int[] distances = startDistances;
+    if (distances == null) {
+      try {
+        return findStartByBacktracking();
+      } catch (StackOverflowError e) {
+        // The JDK's matcher recurses once per repetition of a group.
+        if (regex.hasBackReference) {
+          throw e;
+        }
+        distances = listStartDistances();
+        startDistances = distances;
+      }
+    }
+    int index = Arrays.binarySearch(distances, text.length() - searchStart);
+    index = index < 0 ? -index - 2 : index;
+    return index < 0 ? -1 : text.length() - distances[index];
+  }
+
+  private int findStartByBacktracking() {
+    for (int from = searchStart; jdkMatcher.find(from); from = jdkMatcher.start() + 1) {
+      if (isCharacterBoundary(jdkMatcher.start())) {
+        return jdkMatcher.start();
+      }
+    }
+    return -1;
+  }
+
+  private int[] listStartDistances() {
+    int[] ends = PositionSearch.allocateSet(Character.codePointCount(text, 0, text.length()) + 1);
+    for (int index = 1; index < ends.length; index++) {
+      ends[index] =
+          ends[index - 1] + (isCharacterBoundary(text.length() - ends[index - 1] - 1) ? 1 : 2);
+    }
+    return new PositionSearch(text, text.length(), 0).advance(regex.root, ends);
+  }
+
+  private boolean isCharacterBoundary(int position) {
+    return position == text.length() || !Character.isLowSurrogate(text.charAt(position));
+  }
+
+  /** Looks for a shortest match in a growing window, so that it does not read the whole text. */
+  private int findLength(int start, boolean prefersShortest) {
+    int windowLength = prefersShortest ? MIN_WINDOW_LENGTH : text.length();
+    int limit;
+    do {
+      limit = Math.min(text.length(), start + windowLength);
+      int[] lengths = new PositionSearch(text, start, limit).findLengths(regex.root);
+      if (lengths.length > 0) {
+        return lengths[prefersShortest ? 0 : lengths.length - 1];
+      }
+      windowLength *= 2;
+    } while (limit < text.length());
+    throw new IllegalStateException("the match at " + start + " has no end");
+  }
+
+  /** Tries the other ends of the JDK's match. The JDK then divides the text among the groups. */
+  @SuppressWarnings("JdkObsolete") // Only hitEnd tells whether more input could match.
+  private void matchByBacktracking(int start, boolean prefersShortest) {
+    copyJdkGroups();
+    boolean mayContinue = true;
+    for (int end = prefersShortest ? start : getEnd() + 1;
+        end <= text.length() && mayContinue;
+        end++) {
+      if (!isCharacterBoundary(end)) {
+        continue;
+      }
+      if (jdkMatcher.region(start, end).matches()) {
+        copyJdkGroups();
+        mayContinue = !prefersShortest;
+      } else {
+        mayContinue = prefersShortest || jdkMatcher.hitEnd();
+      }
+    }
+  }
+
+  private void copyJdkGroups() {
+    Arrays.setAll(
+        bounds, index -> index % 2 == 0 ? jdkMatcher.start(index / 2) : jdkMatcher.end(index / 2));
+  }
+
+  /** Lets a statement be cancelled while the matcher backtracks. */
+  private static final class CancellableText implements CharSequence {
+    private static final int READS_PER_CHECK = 1 << 16;
+
+    private final String text;
+    private final EvaluationContext context;
+    private int readCount;
+
+    CancellableText(String text, EvaluationContext context) {
+      this.text = text;
+      this.context = context;
+    }
+
+    @Override
+    public char charAt(int index) {
+      if (++readCount % READS_PER_CHECK == 0) {
+        context.checkCancellation();
+      }
+      return text.charAt(index);
+    }
+
+    @Override
+    public int length() {
+      return text.length();
+    }
+
+    @Override
+    public CharSequence subSequence(int start, int end) {
+      return text.substring(start, end);
+    }
+
+    @Override
+    public String toString() {
+      return text;
+    }
+  }
+}

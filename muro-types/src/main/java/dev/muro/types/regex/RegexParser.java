@@ -1,0 +1,228 @@
+package dev.muro.types.regex;
+
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.types.regex.RegexNode.Preference;
+import dev.muro.types.regex.RegexNode.Repetition;
+import dev.muro.types.regex.RegexNode.Sequence;
+import dev.muro.types.regex.RegexNode.Traits;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Parses one of PostgreSQL's regular expressions, and translates it into one of the JDK. */
+final class RegexParser {
+  private static final Pattern EMBEDDED_OPTIONS = Pattern.compile("\\(\\?([a-z]+)\\)");
+  private static final Pattern QUANTIFIER =
+      Pattern.compile("(?:[*+?]|\\{([0-9]{1,9})(,[0-9]{0,9})?})(\\?)?");
+  private static final Pattern QUANTIFIER_START = Pattern.compile("[*+?]|\\{[0-9]");
+  private static final Pattern CONSTRAINT = Pattern.compile("([$^]|\\\\[AZmMyY]|\\[\\[:[<>]:]])");
+  private static final Pattern LOOKAROUND = Pattern.compile("(\\(\\?<?[=!])");
+  private static final Pattern BACK_REFERENCE = Pattern.compile("\\\\([1-9][0-9]{0,8})");
+  private static final Pattern COMMENT = Pattern.compile("(\\(\\?#[^)]*\\)?)");
+  private static final Pattern EXPANDED_SPACE = Pattern.compile("(\\s+|#[^\\n]*)");
+  private static final String WORD_START = "(?<!\\w)(?=\\w)";
+  private static final String WORD_END = "(?<=\\w)(?!\\w)";
+
+  private final RegexLexer lexer;
+  private final StringBuilder translation = new StringBuilder();
+  private final Map<String, RegexNode> atoms = new HashMap<>();
+  private final BitSet closedGroups = new BitSet();
+  private int flags = Pattern.DOTALL;
+  private boolean isNewlineSensitive;
+  private boolean isExpanded;
+  private int groupCount;
+  private int lookaroundDepth;
+  private boolean hasBackReference;
+
+  RegexParser(String pattern, String options) {
+    lexer = new RegexLexer(pattern);
+    applyOptions(options);
+  }
+
+  RegexNode parsePattern() {
+    if (lexer.accept("***=")) {
+      List<RegexNode> characters = new ArrayList<>();
+      while (!lexer.isAtEnd()) {
+        characters.add(addAtom(lexer.translateLiteral(), false));
+      }
+      return Sequence.of(characters);
+    }
+    lexer.accept("***:");
+    String options = lexer.acceptMatch(EMBEDDED_OPTIONS);
+    applyOptions(options == null ? "" : options);
+    RegexNode root = parseAlternation();
+    if (!lexer.isAtEnd()) {
+      throw Regex.createError("parentheses () not balanced");
+    }
+    return root;
+  }
+
+  Pattern compileTranslation() {
+    return Pattern.compile(translation.toString(), flags);
+  }
+
+  boolean hasBackReference() {
+    return hasBackReference;
+  }
+
+  private void applyOptions(String options) {
+    for (int index = 0; index < options.length(); index++) {
+      char option = options.charAt(index);
+      switch (option) {
+        case 'g' -> {}
+        case 'i' -> flags |= Pattern.CASE_INSENSITIVE;
+        case 'c' -> flags &= ~Pattern.CASE_INSENSITIVE;
+        case 'n', 'm', 's' -> isNewlineSensitive = option != 's';
+        case 'x' -> isExpanded = true;
+        default ->
+            throw new MuroException(
+                "bepqtw".indexOf(option) >= 0
+                    ? SqlState.FEATURE_NOT_SUPPORTED
+                    : SqlState.INVALID_PARAMETER_VALUE,
+                "regular expression option \"" + option + "\" is not supported");
+      }
+    }
+  }
+
+  private RegexNode parseAlternation() {
+    List<RegexNode> branches = new ArrayList<>(List.of(parseBranch()));
+    while (lexer.accept("|")) {
+      translation.append('|');
+      branches.add(parseBranch());
+    }
+    return branches.size() == 1
+        ? branches.getFirst()
+        : new RegexNode.Alternation(branches, Traits.of(Preference.LONGEST).combineAll(branches));
+  }
+
+  private RegexNode parseBranch() {
+    List<RegexNode> items = new ArrayList<>();
+    for (skipComments(); !lexer.isAtEnd() && !lexer.isAt("|") && !lexer.isAt(")"); skipComments()) {
+      if (lexer.acceptMatch(CONSTRAINT) instanceof String constraint) {
+        items.add(addAtom(translateConstraint(constraint), true));
+      } else if (lexer.acceptMatch(LOOKAROUND) instanceof String opening) {
+        items.add(parseLookaround(opening));
+      } else {
+        items.add(parseQuantifier(parseAtom()));
+      }
+    }
+    return Sequence.of(items);
+  }
+
+  private void skipComments() {
+    boolean hasSkipped = true;
+    while (hasSkipped) {
+      hasSkipped =
+          lexer.acceptMatch(COMMENT) != null
+              || (isExpanded && lexer.acceptMatch(EXPANDED_SPACE) != null);
+    }
+  }
+
+  private String translateConstraint(String constraint) {
+    return switch (constraint) {
+      case "^" -> isNewlineSensitive ? "(?<![^\\n])" : "\\A";
+      case "$" -> isNewlineSensitive ? "(?![^\\n])" : "\\z";
+      case "\\A" -> "\\A";
+      case "\\Z" -> "\\z";
+      case "\\m", "[[:<:]]" -> WORD_START;
+      case "\\M", "[[:>:]]" -> WORD_END;
+      default -> (constraint.equals("\\y") ? "(?:" : "(?!") + WORD_START + "|" + WORD_END + ")";
+    };
+  }
+
+  private RegexNode parseLookaround(String opening) {
+    int start = translation.length();
+    lookaroundDepth++;
+    parseParenthesized(opening);
+    lookaroundDepth--;
+    return new RegexNode.Atom(translation.substring(start), flags, true);
+  }
+
+  private RegexNode parseAtom() {
+    if (lexer.peekMatch(QUANTIFIER_START) != null) {
+      throw Regex.createError("quantifier operand invalid");
+    }
+    if (lexer.accept("(?:") || (lookaroundDepth > 0 && lexer.accept("("))) {
+      return parseParenthesized("(?:");
+    }
+    if (lexer.accept("(")) {
+      int number = ++groupCount;
+      RegexNode body = parseParenthesized("(");
+      closedGroups.set(number);
+      return new RegexNode.Group(
+          number, body, new Traits(Preference.NONE, false, true).combine(body.traits()));
+    }
+    if (lexer.accept(".")) {
+      return addAtom(isNewlineSensitive ? "[^\\n]" : ".", false);
+    }
+    if (acceptBackReference()) {
+      return Sequence.of(List.of());
+    }
+    return addAtom(
+        lexer.accept("[")
+            ? lexer.translateBrackets(isNewlineSensitive)
+            : lexer.translateCharacter(),
+        false);
+  }
+
+  /** Several digits are an octal escape unless the pattern has that many groups. */
+  private boolean acceptBackReference() {
+    Matcher reference = lexer.peekMatch(BACK_REFERENCE);
+    if (reference == null || Integer.parseInt(reference.group(1)) > Math.max(9, groupCount)) {
+      return false;
+    }
+    if (lookaroundDepth > 0 || !closedGroups.get(Integer.parseInt(reference.group(1)))) {
+      throw Regex.createError("invalid backreference number");
+    }
+    hasBackReference = true;
+    translation.append(reference.group());
+    return lexer.accept(reference.group());
+  }
+
+  private RegexNode parseParenthesized(String opening) {
+    translation.append(opening);
+    RegexNode body = parseAlternation();
+    if (!lexer.accept(")")) {
+      throw Regex.createError("parentheses () not balanced");
+    }
+    translation.append(')');
+    return body;
+  }
+
+  private RegexNode parseQuantifier(RegexNode atom) {
+    skipComments();
+    Matcher quantifier = lexer.peekMatch(QUANTIFIER);
+    if (quantifier == null) {
+      return atom;
+    }
+    String text = quantifier.group();
+    lexer.accept(text);
+    translation.append(text);
+    Preference preference = quantifier.group(3) == null ? Preference.LONGEST : Preference.SHORTEST;
+    int minCount = text.startsWith("+") ? 1 : 0;
+    int maxCount = text.startsWith("?") ? 1 : Repetition.UNBOUNDED;
+    if (quantifier.group(1) != null) {
+      minCount = Integer.parseInt(quantifier.group(1));
+      String upperBound = quantifier.group(2);
+      if (upperBound == null) {
+        maxCount = minCount;
+        preference = Preference.NONE;
+      } else if (upperBound.length() > 1) {
+        maxCount = Integer.parseInt(upperBound.substring(1));
+      }
+    }
+    return maxCount == 0
+        ? Sequence.of(List.of())
+        : new Repetition(atom, minCount, maxCount, Traits.of(preference).combine(atom.traits()));
+  }
+
+  private RegexNode addAtom(String source, boolean isConstraint) {
+    translation.append(source);
+    return atoms.computeIfAbsent(source, _ -> new RegexNode.Atom(source, flags, isConstraint));
+  }
+}
