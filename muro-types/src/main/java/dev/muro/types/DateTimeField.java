@@ -25,7 +25,10 @@ public enum DateTimeField {
   DAY_OF_YEAR("doy"),
   ISO_YEAR("isoyear"),
   EPOCH("epoch"),
-  TIME_ZONE("timezone");
+  TIME_ZONE("timezone"),
+  TIME_ZONE_HOUR("timezone_hour"),
+  TIME_ZONE_MINUTE("timezone_minute"),
+  JULIAN("julian");
 
   private static final Map<String, DateTimeField> UNITS_BY_NAME = new HashMap<>();
 

@@ -8,6 +8,7 @@ import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.Temporal;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -56,6 +57,10 @@ public final class TimeZones {
     String id = IDS_BY_LOWER_CASE_NAME.get(lowerCaseName);
     if (id != null) {
       return Optional.of(ZoneId.of(id));
+    }
+    if (List.of("est", "mst", "hst").contains(lowerCaseName)) {
+      // The JDK omits these IANA names.
+      return Optional.of(ZoneId.of(ABBREVIATIONS.getString(lowerCaseName)));
     }
     Matcher matcher = POSIX_OFFSET.matcher(lowerCaseName);
     if (!matcher.matches()) {

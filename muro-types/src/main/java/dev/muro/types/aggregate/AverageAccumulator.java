@@ -15,7 +15,7 @@ final class AverageAccumulator implements Accumulator {
   private long count;
 
   AverageAccumulator(TypeKind inputKind) {
-    this.sum = new SumAccumulator(inputKind);
+    this.sum = new SumAccumulator(inputKind.isFloat() ? TypeKind.FLOAT8 : inputKind);
   }
 
   @Override

@@ -71,10 +71,11 @@ final class SumAccumulator implements Accumulator {
     }
   }
 
-  private static double addDoubles(double left, double right) {
-    if (Double.isInfinite(left + right) && Double.isFinite(left) && Double.isFinite(right)) {
-      throw Values.createOutOfRangeError(TypeKind.FLOAT8);
+  private double addDoubles(double left, double right) {
+    double total = inputKind == TypeKind.FLOAT4 ? (float) (left + right) : left + right;
+    if (Double.isInfinite(total) && Double.isFinite(left) && Double.isFinite(right)) {
+      throw Values.createOutOfRangeError(inputKind);
     }
-    return left + right;
+    return total;
   }
 }

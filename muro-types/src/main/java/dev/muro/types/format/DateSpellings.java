@@ -15,13 +15,26 @@ final class DateSpellings {
       Pattern.compile(
           "(\\d{1,7}|[A-Za-z]{3,9})[-/ ]+(\\d{1,7}|[A-Za-z]{3,9})[-/, ]+(\\d{1,7})((?: .*)?)");
 
+  private static final Pattern WEEKDAY =
+      Pattern.compile(
+          "(?i)^(?:(?:mon|tues|wednes|thurs|fri|satur|sun)day|mon|tue|wed|thu|fri|sat|sun)[, ]+");
+
+  /** A time of day in ISO 8601's basic format. */
+  private static final Pattern COMPACT_TIME =
+      Pattern.compile(
+          "^(\\d{8}|\\d{4}-\\d\\d-\\d\\d)[ Tt](\\d\\d)(\\d\\d)(?:(\\d\\d)|(?!\\.))(?![\\d:])");
+
   /** Two-digit years from this one on are in the 20th century. */
   private static final int CENTURY_PIVOT = 70;
 
   private DateSpellings() {}
 
-  /** Returns {@code text} with its leading date rewritten, or unchanged if it has no such date. */
-  static String rewriteYearFirst(String text, EvaluationContext context) {
+  /** Returns {@code input} with its leading date rewritten, or unchanged if it has no such date. */
+  static String rewriteYearFirst(String input, EvaluationContext context) {
+    String text =
+        COMPACT_TIME
+            .matcher(WEEKDAY.matcher(input).replaceFirst(""))
+            .replaceFirst(time -> time.group(4) == null ? "$1 $2:$3" : "$1 $2:$3:$4");
     String style = context.getSettings().getOrDefault(SessionValues.DATE_STYLE, "");
     Matcher numeric = NUMERIC.matcher(text);
     if (numeric.matches()) {

@@ -27,7 +27,7 @@ final class DateTimeParser {
           "(?:(\\d{4,7})[-/](\\d{1,2})[-/](\\d{1,7})|(\\d{4})(\\d{2})(\\d{2}))"
               + "(?:(?:T| +)(\\d{1,2}):(\\d{1,2})(?::(\\d{1,2})(?:\\.(\\d{0,30}))?)?)?"
               + "(?: *(AM|PM))?(?: +(BC|AD))?"
-              + "(?: *([+-])(\\d{1,2})(?::?(\\d{2})(?::(\\d{2}))?)?| *([A-Z][\\w/+:-]*))??"
+              + "(?: *([+-])(\\d{1,2})(?::?(\\d{2})(?::(\\d{2}))?)?| *(?!T\\d)([A-Z][\\w/+:-]*))??"
               + "(?: +(BC|AD))?",
           Pattern.CASE_INSENSITIVE);
 
@@ -173,9 +173,7 @@ final class DateTimeParser {
       return context.getTimeZone();
     }
     if (readInt(matcher, OFFSET_HOURS) > MAX_OFFSET_HOURS) {
-      throw new MuroException(
-          SqlState.INVALID_TIME_ZONE_DISPLACEMENT_VALUE,
-          "time zone displacement out of range: \"" + text + "\"");
+      throw createOffsetError(text);
     }
     int sign = matcher.group(OFFSET_SIGN).equals("-") ? -1 : 1;
     return ZoneOffset.ofHoursMinutesSeconds(
@@ -187,6 +185,12 @@ final class DateTimeParser {
   /** Returns 0 for a group that did not match. */
   private static int readInt(Matcher matcher, int group) {
     return matcher.start(group) < 0 ? 0 : Integer.parseInt(matcher.group(group));
+  }
+
+  static MuroException createOffsetError(String text) {
+    return new MuroException(
+        SqlState.INVALID_TIME_ZONE_DISPLACEMENT_VALUE,
+        "time zone displacement out of range: \"" + text + "\"");
   }
 
   static MuroException createRangeError(String text) {

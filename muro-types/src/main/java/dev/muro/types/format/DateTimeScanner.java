@@ -2,144 +2,208 @@ package dev.muro.types.format;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
-import dev.muro.types.DateTimes;
-import java.time.DateTimeException;
+import dev.muro.types.format.DateTimeTemplate.Item;
+import dev.muro.types.format.ScannedDateTime.Field;
 import java.time.DayOfWeek;
-import java.time.Instant;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
 import java.time.Month;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
-import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
-/**
- * Reads the fields of a {@link DateTimeTemplate} from a string. Missing fields are those of 1 BC,
- * January 1.
- */
+/** Reads the fields of a {@link DateTimeTemplate} from a string. */
 public final class DateTimeScanner {
-  private static final int MAX_DIGIT_COUNT = 9;
+  private static final Pattern INTEGER = Pattern.compile("[+-]?[0-9]++");
+  private static final Pattern NUMERIC_KEYWORD =
+      Pattern.compile("CC|D+|FF.|HH.*|I.*|J|M[IMS]|Q|S+|TZM|US|W+|Y+");
+  private static final Pattern GREGORIAN_KEYWORD = Pattern.compile("D+|MM|MON.*|W+|Y+");
 
   private final String text;
+  private final ScannedDateTime fields;
   private int position;
-  private int year;
-  private int month = 1;
-  private int day = 1;
-  private int dayOfYear;
-  private int hour;
-  private int minute;
-  private int second;
-  private int micros;
-  private boolean hasTwelveHours;
-  private boolean isAfternoon;
-  private boolean isBeforeCommonEra;
-  private int offsetSign;
-  private int offsetMinutes;
+
+  /** Set by FX: no blank is skipped, and each literal character takes one of the text. */
+  private boolean isFixed;
+
+  /** The characters that were skipped since the last field, less the separators of the template. */
+  private int surplusCount;
+
+  private boolean hasGregorianField;
+
+  private DateTimeScanner(String text) {
+    this.text = text;
+    this.fields = new ScannedDateTime(text);
+  }
 
   /** Scans {@code text}, or fails with 22007. */
-  public DateTimeScanner(String text, DateTimeTemplate template) {
-    this.text = text;
-    List<DateTimeTemplate.Item> items = template.items();
-    for (int index = 0; index < items.size() && !text.substring(position).isBlank(); index++) {
-      DateTimeTemplate.Item item = items.get(index);
-      if (item.keyword().isEmpty()) {
-        skipLiteral(item.text());
-      } else {
-        while (text.charAt(position) == ' ') {
-          position++;
-        }
-        boolean isDelimited =
-            !item.isPadded()
-                || index + 1 == items.size()
-                || !items.get(index + 1).keyword().matches("Y+|MM|DDD?|HH.*|MI|SS|MS|US|FF.");
-        readField(item.keyword(), isDelimited);
-        position = Math.min(text.length(), position + item.ordinalSuffix().length());
-      }
+  public static ScannedDateTime scanText(String text, DateTimeTemplate template) {
+    DateTimeScanner scanner = new DateTimeScanner(text);
+    List<Item> items = template.items();
+    for (int index = 0; index < items.size() && scanner.position < text.length(); index++) {
+      scanner.readItem(items, index);
     }
+    return scanner.fields;
   }
 
-  /** Returns the local timestamp, or fails with 22008. */
-  public LocalDateTime toTimestamp() {
-    if (hasTwelveHours && (hour < 1 || hour > 12)) {
+  private void readItem(List<Item> items, int index) {
+    Item item = items.get(index);
+    if (item.keyword().equals("FX")) {
+      isFixed = true;
+      return;
+    }
+    if (index == 0 || !item.keyword().isEmpty()) {
+      skipBlanks();
+    }
+    if (item.keyword().isEmpty()) {
+      item.text()
+          .codePoints()
+          .forEach(literal -> skipLiteral(!item.isQuoted() && isSeparator(literal)));
+      return;
+    }
+    hasGregorianField |= GREGORIAN_KEYWORD.matcher(item.keyword()).matches();
+    fields.isIsoDate |= item.keyword().startsWith("I");
+    if (hasGregorianField && fields.isIsoDate) {
       throw new MuroException(
           SqlState.INVALID_DATETIME_FORMAT,
-          "hour \"" + hour + "\" is invalid for the 12-hour clock");
+          "a template must not mix Gregorian and ISO week date fields");
     }
-    int isoYear = isBeforeCommonEra ? 1 - year : year;
-    try {
-      LocalDate date =
-          dayOfYear > 0
-              ? LocalDate.ofYearDay(isoYear, dayOfYear)
-              : LocalDate.of(isoYear, Math.max(1, month), Math.max(1, day));
-      return DateTimes.checkRange(
-          date.atTime(hasTwelveHours ? hour % 12 + (isAfternoon ? 12 : 0) : hour, minute, second)
-              .plus(micros, ChronoUnit.MICROS));
-    } catch (DateTimeException _) {
-      throw DateTimeParser.createRangeError(text);
+    boolean isDelimited =
+        !item.isPadded()
+            || !item.ordinalSuffix().isEmpty()
+            || index + 1 == items.size()
+            || !startsWithDigit(items.get(index + 1));
+    readField(item.keyword(), isDelimited);
+    if (NUMERIC_KEYWORD.matcher(item.keyword()).matches()) {
+      position = Math.min(text.length(), position + item.ordinalSuffix().length());
     }
+    surplusCount = 0;
+    skipBlanks();
   }
 
-  /** Returns the timestamp at its own offset, or else in {@code zone}. */
-  public Instant toInstant(ZoneId zone) {
-    return offsetSign == 0
-        ? DateTimes.toInstant(toTimestamp(), zone)
-        : DateTimes.toInstant(
-            toTimestamp().minusMinutes((long) offsetSign * offsetMinutes), ZoneOffset.UTC);
+  private static boolean startsWithDigit(Item item) {
+    return item.keyword().isEmpty()
+        ? item.text().matches("(?s)[0-9].*")
+        : NUMERIC_KEYWORD.matcher(item.keyword()).matches();
+  }
+
+  private static boolean isSeparator(int character) {
+    return character <= '~' && !Character.isLetterOrDigit(character);
+  }
+
+  private boolean isAt(String characters) {
+    return position < text.length() && characters.indexOf(text.charAt(position)) >= 0;
+  }
+
+  private boolean isAtBlank() {
+    return isAt(" \t\n\r\f");
+  }
+
+  private void skipBlanks() {
+    for (; !isFixed && isAtBlank(); position++) {
+      surplusCount++;
+    }
   }
 
   /** A separator skips any separator, and another character skips any character. */
-  private void skipLiteral(String literal) {
-    for (int index = 0; index < literal.length() && position < text.length(); index++) {
-      if (Character.isLetterOrDigit(literal.charAt(index))
-          || !Character.isLetterOrDigit(text.charAt(position))) {
-        position++;
-      }
+  private void skipLiteral(boolean isSeparator) {
+    if (position == text.length()) {
+      return;
+    }
+    if (isFixed || (isSeparator ? isSeparator(text.charAt(position)) : surplusCount <= 0)) {
+      position = text.offsetByCodePoints(position, 1);
+    } else {
+      surplusCount--;
     }
   }
 
   private void readField(String keyword, boolean isDelimited) {
-    int width = isDelimited ? MAX_DIGIT_COUNT : keyword.replaceAll("[0-9]", "").length();
     switch (keyword) {
-      case "YYYY" -> year = Integer.parseInt(readDigits(keyword, width));
-      case "YY" -> {
-        String digits = readDigits(keyword, width);
-        year = Integer.parseInt(digits);
-        if (digits.length() < 4 && year < 100) {
-          year += year < 70 ? 2000 : 1900;
-        }
-      }
-      case "MM" -> month = Integer.parseInt(readDigits(keyword, width));
-      case "DD" -> day = Integer.parseInt(readDigits(keyword, width));
-      case "DDD" -> dayOfYear = Integer.parseInt(readDigits(keyword, width));
-      case "HH", "HH12", "HH24" -> {
-        hour = Integer.parseInt(readDigits(keyword, width));
-        hasTwelveHours |= !keyword.equals("HH24");
-      }
-      case "MI" -> minute = Integer.parseInt(readDigits(keyword, width));
-      case "SS" -> second = Integer.parseInt(readDigits(keyword, width));
-      case "MS", "US", "FF1", "FF2", "FF3", "FF4", "FF5", "FF6" ->
-          micros +=
-              Integer.parseInt(
-                  (readDigits(keyword, DateTimeTemplate.getFractionWidth(keyword)) + "00000")
-                      .substring(0, 6));
       case "MONTH", "MON" ->
-          month = 1 + readName(keyword, listNames(Month.values(), keyword.equals("MON")));
-      case "DAY", "DY" -> readName(keyword, listNames(DayOfWeek.values(), keyword.equals("DY")));
+          fields.setField(
+              Field.MONTH, 1 + readName(keyword, listNames(Month.values(), keyword.equals("MON"))));
+      case "DAY", "DY" ->
+          fields.setField(
+              Field.WEEKDAY,
+              1 + readName(keyword, listNames(DayOfWeek.values(), keyword.equals("DY"))));
       case "AM", "PM", "A.M.", "P.M." -> {
-        isAfternoon = readName(keyword, List.of("AM", "A.M.", "PM", "P.M.")) > 1;
-        hasTwelveHours = true;
+        fields.setField(
+            Field.AFTERNOON,
+            readName(
+                keyword, keyword.contains(".") ? List.of("A.M.", "P.M.") : List.of("AM", "PM")));
+        fields.hasTwelveHours = true;
       }
-      case "AD", "BC" -> isBeforeCommonEra = readName(keyword, List.of("AD", "BC")) == 1;
-      case "TZH" -> {
-        position += "+-".indexOf(text.charAt(position)) >= 0 ? 1 : 0;
-        offsetSign = text.startsWith("-", position - 1) ? -1 : 1;
-        offsetMinutes += 60 * Integer.parseInt(readDigits(keyword, 2));
+      case "AD", "BC", "A.D.", "B.C." ->
+          fields.setField(
+              Field.BEFORE_COMMON_ERA,
+              readName(
+                  keyword, keyword.contains(".") ? List.of("A.D.", "B.C.") : List.of("AD", "BC")));
+      case "YYYY", "YYY", "YY", "Y", "IYYY", "IYY", "IY", "I" -> readYear(keyword, isDelimited);
+      case "MS", "US", "FF1", "FF2", "FF3", "FF4", "FF5", "FF6" ->
+          readFraction(keyword, isDelimited);
+      case "TZH" -> readOffsetHours(isDelimited);
+      default -> {
+        Field field = getNumericField(keyword);
+        int width =
+            keyword.equals("ID")
+                ? 1
+                : (field == Field.HOUR || field == Field.OFFSET_MINUTES) ? 2 : keyword.length();
+        fields.setField(field, readInteger(keyword, width, isDelimited));
+        fields.hasTwelveHours |= keyword.equals("HH") || keyword.equals("HH12");
       }
-      case "TZM" -> offsetMinutes += Integer.parseInt(readDigits(keyword, 2));
-      default -> throw DateTimeTemplate.createUnsupportedError(keyword);
     }
+  }
+
+  private static Field getNumericField(String keyword) {
+    return switch (keyword) {
+      case "CC" -> Field.CENTURY;
+      case "Q" -> Field.QUARTER;
+      case "MM" -> Field.MONTH;
+      case "WW", "IW" -> Field.WEEK_OF_YEAR;
+      case "W" -> Field.WEEK_OF_MONTH;
+      case "DDD" -> Field.DAY_OF_YEAR;
+      case "DD" -> Field.DAY;
+      case "D" -> Field.WEEKDAY_FROM_SUNDAY;
+      case "ID" -> Field.WEEKDAY;
+      case "J" -> Field.JULIAN_DAY;
+      case "HH", "HH12", "HH24" -> Field.HOUR;
+      case "MI" -> Field.MINUTE;
+      case "SS" -> Field.SECOND;
+      case "SSSS", "SSSSS" -> Field.SECOND_OF_DAY;
+      case "TZM" -> Field.OFFSET_MINUTES;
+      default -> throw DateTimeTemplate.createUnsupportedError(keyword);
+    };
+  }
+
+  /** An abbreviated year is the one nearest to 2020. */
+  private void readYear(String keyword, boolean isDelimited) {
+    int start = position;
+    int year = readInteger(keyword, keyword.length(), isDelimited);
+    if (keyword.length() < 4 && position - start < 4) {
+      year += year < 100 ? (year < 70 ? 2000 : 1900) : (year < 520 ? 2000 : 1000);
+    }
+    fields.setField(Field.YEAR, year);
+    fields.isYearOfCentury = keyword.length() <= 2;
+  }
+
+  private void readFraction(String keyword, boolean isDelimited) {
+    int start = position;
+    int width = DateTimeTemplate.getFractionWidth(keyword);
+    int value = readInteger(keyword, width, isDelimited);
+    boolean isMillis = keyword.equals("MS");
+    int missingCount = Math.max(0, (isMillis ? 3 : 6) - (position - start));
+    fields.setField(
+        isMillis ? Field.MILLISECOND : Field.MICROSECOND, value * Math.powExact(10, missingCount));
+    if (keyword.startsWith("FF")) {
+      fields.precision = width;
+    }
+  }
+
+  private void readOffsetHours(boolean isDelimited) {
+    // A separator of the template may have skipped the sign.
+    fields.isOffsetNegative =
+        isAt("+- ") ? isAt("-") : (surplusCount > 0 && text.startsWith("-", position - 1));
+    position += isAt("+- ") ? 1 : 0;
+    fields.setField(Field.OFFSET_HOURS, readInteger("TZH", 2, isDelimited));
   }
 
   private static List<String> listNames(Enum<?>[] constants, boolean isAbbreviated) {
@@ -148,18 +212,25 @@ public final class DateTimeScanner {
         .toList();
   }
 
-  private String readDigits(String keyword, int maxCount) {
-    int start = position;
-    while (position < text.length()
-        && position - start < maxCount
-        && text.charAt(position) >= '0'
-        && text.charAt(position) <= '9') {
+  /** Reads an integer, which has exactly {@code width} characters unless {@code isDelimited}. */
+  private int readInteger(String keyword, int width, boolean isDelimited) {
+    while (isAtBlank()) {
       position++;
     }
-    if (position == start) {
+    Matcher matcher =
+        INTEGER
+            .matcher(text)
+            .region(
+                position, isDelimited ? text.length() : Math.min(text.length(), position + width));
+    if (!matcher.lookingAt() || (!isDelimited && matcher.end() < position + width)) {
       throw createFieldError(keyword);
     }
-    return text.substring(start, position);
+    position = matcher.end();
+    try {
+      return Integer.parseInt(matcher.group());
+    } catch (NumberFormatException _) {
+      throw DateTimeParser.createRangeError(text);
+    }
   }
 
   private int readName(String keyword, List<String> names) {

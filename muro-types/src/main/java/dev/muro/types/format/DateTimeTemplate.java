@@ -9,7 +9,6 @@ import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
-import java.time.format.DateTimeFormatter;
 import java.time.temporal.IsoFields;
 import java.time.temporal.JulianFields;
 import java.util.ArrayList;
@@ -22,15 +21,21 @@ import java.util.regex.Pattern;
 /** A template of {@code to_char}, {@code to_date} or {@code to_timestamp}. */
 public record DateTimeTemplate(List<Item> items) {
   private static final String KEYWORDS =
-      "A\\.M\\.|P\\.M\\.|AM|PM|AD|BC|CC|DAY|DDD|DD|DY|D|FF[1-6]|FX|HH24|HH12|HH|IDDD|ID|IW|IYYY|IYY|IY|I|J|MI"
+      "A\\.D\\.|B\\.C\\.|"
+          + "A\\.M\\.|P\\.M\\.|AM|PM|AD|BC|CC|DAY|DDD|DD|DY|D|FF[1-6]|FX|HH24|HH12|HH|IDDD|ID|IW|IYYY|IYY|IY|I|J|MI"
           + "|MM|MONTH|MON|MS|OF|Q|RM|SSSSS|SSSS|SS|TZH|TZM|TZ|US|WW|W|Y,YYY|YYYY|YYY|YY|Y";
+
+  /** Group 1 is the text between the quotes. */
+  static final String QUOTED_TEXT = "\"((?:[^\"\\\\]|\\\\.?)*+)\"?";
+
   private static final Pattern ITEM =
       Pattern.compile(
-          "\"((?:[^\"\\\\]|\\\\.)*+)\"?|(?:(FM|fm|TM|tm)*+(Month|Mon|Day|Dy|"
+          QUOTED_TEXT
+              + "|(?:(FM|fm|TM|tm)?+(Month|Mon|Day|Dy|"
               + KEYWORDS
               + "|"
               + KEYWORDS.toLowerCase(Locale.ROOT)
-              + ")(TH|th)?)|\\\\(\")|.",
+              + ")(?:(TH|th)|SP)?)|(FM|fm|TM|tm)|\\\\\"|.",
           Pattern.DOTALL);
   private static final int MAX_LENGTH = 4096;
   private static final int NAME_WIDTH = 9;
@@ -42,29 +47,34 @@ public record DateTimeTemplate(List<Item> items) {
    * @param keyword in upper case; empty for a literal
    * @param ordinalSuffix TH, th or empty
    */
-  public record Item(String text, String keyword, boolean isPadded, String ordinalSuffix) {}
+  public record Item(
+      String text, String keyword, boolean isPadded, String ordinalSuffix, boolean isQuoted) {}
 
   public static DateTimeTemplate parse(String template) {
     checkLength(template);
     List<Item> items = new ArrayList<>();
     for (Matcher matcher = ITEM.matcher(template); matcher.find(); ) {
       String field = matcher.group(3);
-      if (field == null) {
-        String literal =
-            matcher.group(1) != null
-                ? matcher.group(1).replaceAll("\\\\(.)", "$1")
-                : Objects.toString(matcher.group(5), matcher.group());
-        items.add(new Item(literal, "", true, ""));
-      } else if (!field.equalsIgnoreCase("FX")) {
+      if (field != null) {
+        String keyword = field.toUpperCase(Locale.ROOT);
+        // TM removes only the padding of names.
+        boolean isPadded =
+            matcher.group(2) == null
+                || (matcher.group(2).equalsIgnoreCase("TM") && !keyword.matches("MONTH|DAY"));
         items.add(
-            new Item(
-                field,
-                field.toUpperCase(Locale.ROOT),
-                matcher.group(2) == null,
-                Objects.toString(matcher.group(4), "")));
+            new Item(field, keyword, isPadded, Objects.toString(matcher.group(4), ""), false));
+      } else if (matcher.group(5) == null && !readLiteral(matcher).isEmpty()) {
+        items.add(new Item(readLiteral(matcher), "", true, "", matcher.group(1) != null));
       }
     }
     return new DateTimeTemplate(items);
+  }
+
+  /** Returns the text of a {@link #QUOTED_TEXT}, of an escaped quote or of another character. */
+  static String readLiteral(Matcher matcher) {
+    return matcher.group(1) != null
+        ? matcher.group(1).replaceAll("(?s)\\\\(.)", "$1")
+        : matcher.group().replace("\\\"", "\"");
   }
 
   static void checkLength(String template) {
@@ -84,6 +94,9 @@ public record DateTimeTemplate(List<Item> items) {
   public String formatValue(Object value, ZoneId zone) {
     StringBuilder result = new StringBuilder();
     for (Item item : items) {
+      if (item.keyword().equals("FX")) {
+        continue;
+      }
       result.append(
           item.keyword().isEmpty()
               ? item.text()
@@ -103,18 +116,24 @@ public record DateTimeTemplate(List<Item> items) {
     return switch (item.keyword()) {
       case "YYYY", "YYY", "YY", "Y" -> formatYear(item, interval.months() / 12);
       case "MM" -> formatNumber(item, interval.months() % 12, 2);
-      case "DD" -> formatNumber(item, interval.days(), 2);
+      case "DD" -> formatNumber(item, interval.days(), interval.days() < 0 ? 1 : 2);
       default -> formatTimeField(item, interval.micros());
     };
   }
 
+  private static int toYearOfEra(int prolepticYear) {
+    return prolepticYear > 0 ? prolepticYear : 1 - prolepticYear;
+  }
+
   private static String formatField(Item item, ZonedDateTime time) {
-    int year = time.getYear() > 0 ? time.getYear() : 1 - time.getYear();
+    int year = toYearOfEra(time.getYear());
     int offsetMinutes = Math.abs(time.getOffset().getTotalSeconds()) / 60;
     String offsetSign = time.getOffset().getTotalSeconds() < 0 ? "-" : "+";
     return switch (item.keyword()) {
       case "YYYY", "YYY", "YY", "Y" -> formatYear(item, year);
-      case "IYYY", "IYY", "IY", "I" -> formatYear(item, time.get(IsoFields.WEEK_BASED_YEAR));
+      case "IYYY", "IYY", "IY", "I" ->
+          formatYear(item, toYearOfEra(time.get(IsoFields.WEEK_BASED_YEAR)));
+      case "A.D.", "B.C." -> applyCase(item, time.getYear() > 0 ? "A.D." : "B.C.");
       case "AD", "BC" -> applyCase(item, time.getYear() > 0 ? "AD" : "BC");
       case "CC" -> formatNumber(item, Math.ceilDiv(year, 100) * (time.getYear() > 0 ? 1L : -1L), 2);
       case "Q" -> formatNumber(item, time.get(IsoFields.QUARTER_OF_YEAR), 1);
@@ -129,18 +148,13 @@ public record DateTimeTemplate(List<Item> items) {
       case "WW" -> formatNumber(item, Math.ceilDiv(time.getDayOfYear(), 7), 2);
       case "IW" -> formatNumber(item, time.get(IsoFields.WEEK_OF_WEEK_BASED_YEAR), 2);
       case "J" -> formatNumber(item, time.getLong(JulianFields.JULIAN_DAY), 1);
-      case "TZ" ->
-          applyCase(
-              item,
-              time.getZone().normalized().equals(ZoneOffset.UTC)
-                  ? "UTC"
-                  : DateTimeFormatter.ofPattern("zzz", Locale.ENGLISH).format(time));
-      case "TZH" -> offsetSign + formatNumber(item, offsetMinutes / 60, 2);
-      case "TZM" -> formatNumber(item, offsetMinutes % 60, 2);
+      case "TZ" -> applyCase(item, ZoneNames.getAbbreviation(time));
+      case "TZH" -> offsetSign + padNumber(offsetMinutes / 60, 2);
+      case "TZM" -> padNumber(offsetMinutes % 60, 2);
       case "OF" ->
           offsetSign
-              + formatNumber(item, offsetMinutes / 60, 2)
-              + (offsetMinutes % 60 == 0 ? "" : ":" + offsetMinutes % 60);
+              + padNumber(offsetMinutes / 60, item.isPadded() ? 2 : 0)
+              + (offsetMinutes % 60 == 0 ? "" : ":" + padNumber(offsetMinutes % 60, 2));
       default -> formatTimeField(item, DateTimes.toMicros(time.toLocalTime()));
     };
   }
@@ -154,9 +168,7 @@ public record DateTimeTemplate(List<Item> items) {
       case "SS" -> formatNumber(item, micros / DateTimes.MICROS_PER_SECOND % 60, 2);
       case "SSSS", "SSSSS" -> formatNumber(item, micros / DateTimes.MICROS_PER_SECOND, 1);
       case "MS", "US", "FF1", "FF2", "FF3", "FF4", "FF5", "FF6" ->
-          (micros % DateTimes.MICROS_PER_SECOND < 0 ? "-" : "")
-              + String.format(Locale.ROOT, "%06d", Math.abs(micros % DateTimes.MICROS_PER_SECOND))
-                  .substring(0, getFractionWidth(item.keyword()));
+          formatFraction(item, micros % DateTimes.MICROS_PER_SECOND);
       case "AM", "PM" -> applyCase(item, hour % 24 < 12 ? "AM" : "PM");
       case "A.M.", "P.M." -> applyCase(item, hour % 24 < 12 ? "A.M." : "P.M.");
       default -> throw createUnsupportedError(item.text());
@@ -176,12 +188,22 @@ public record DateTimeTemplate(List<Item> items) {
     return formatNumber(item, width == 4 ? year : year % Math.powExact(10, width), width);
   }
 
+  private static String formatFraction(Item item, long micros) {
+    int width = getFractionWidth(item.keyword());
+    long value = micros / Math.powExact(10, 6 - width);
+    return addOrdinalSuffix(item, value, padNumber(value, value < 0 ? width - 1 : width));
+  }
+
   private static String formatNumber(Item item, long value, int width) {
+    return addOrdinalSuffix(item, value, padNumber(value, item.isPadded() ? width : 0));
+  }
+
+  private static String padNumber(long value, int digitCount) {
     String digits = Long.toString(Math.abs(value));
-    String number =
-        (value < 0 ? "-" : "")
-            + "0".repeat(item.isPadded() ? Math.max(0, width - digits.length()) : 0)
-            + digits;
+    return (value < 0 ? "-" : "") + "0".repeat(Math.max(0, digitCount - digits.length())) + digits;
+  }
+
+  private static String addOrdinalSuffix(Item item, long value, String number) {
     if (item.ordinalSuffix().isEmpty()) {
       return number;
     }

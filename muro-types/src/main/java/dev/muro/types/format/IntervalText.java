@@ -8,8 +8,11 @@ import dev.muro.types.Interval;
 import dev.muro.types.TypeKind;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -18,11 +21,11 @@ final class IntervalText {
   private static final String NUMBER = "(?:\\d{1,20}(?:\\.\\d{0,20})?|\\.\\d{1,20})";
   private static final Pattern FIELD =
       Pattern.compile(
-          "\\G *(?<sign>[+-]?) *(?:(?<hours>\\d{1,12}):(?<minutes>\\d{1,2})(?::(?<seconds>"
+          "\\G *(?<sign>[+-]?) *(?:(?<hours>\\d{1,20}):(?<minutes>\\d{1,20})(?:(?<fraction>\\.\\d{0,20})|:(?<seconds>"
               + NUMBER
-              + "))?|(?<years>\\d{1,10})-(?<months>\\d{1,2})(?![^ ])|(?<amount>"
+              + "))?(?![\\d.:])|(?<years>\\d{1,10})-(?<months>\\d{1,9})(?![^ ])|(?<amount>"
               + NUMBER
-              + ")(?![\\d.]) *(?<unit>[a-z]*))");
+              + ")(?![\\d.-]) *(?<unit>[a-z]*))");
   private static final Pattern ISO_FIELD = Pattern.compile("\\G(T?)(-?" + NUMBER + ")([YMWDHS])");
   private static final int MONTHS_PER_YEAR = 12;
 
@@ -63,14 +66,24 @@ final class IntervalText {
   }
 
   private static Interval parseFields(String text) {
-    String body = text.toLowerCase(Locale.ROOT).replace(',', ' ').replace('@', ' ');
+    String body = text.toLowerCase(Locale.ROOT).replaceAll("[,@\\s]", " ");
     boolean isNegated = body.endsWith(" ago");
     body = body.substring(0, body.length() - (isNegated ? " ago".length() : 0)).trim();
     Matcher matcher = FIELD.matcher(body);
     Interval total = Interval.ZERO;
     int end = 0;
+    Set<DateTimeField> usedUnits = EnumSet.noneOf(DateTimeField.class);
+    boolean needsHours = false;
     while (end < body.length() && matcher.find()) {
       end = matcher.end();
+      Set<DateTimeField> units = listUnits(matcher, end == body.length(), text);
+      if (!Collections.disjoint(usedUnits, units)
+          || (needsHours && !units.contains(DateTimeField.HOUR))) {
+        throw TextFormat.createSyntaxError(text, TypeKind.INTERVAL);
+      }
+      usedUnits.addAll(units);
+      // A number without a unit counts days only before hours.
+      needsHours = "".equals(matcher.group("unit"));
       Interval field = readField(matcher, end == body.length(), text);
       total = total.add(matcher.group("sign").equals("-") ? field.negate() : field);
     }
@@ -80,23 +93,60 @@ final class IntervalText {
     return isNegated ? total.negate() : total;
   }
 
+  /** Returns the units that the matched field sets, and that no other field may set. */
+  private static Set<DateTimeField> listUnits(Matcher matcher, boolean isLast, String text) {
+    if (matcher.group("amount") == null) {
+      return matcher.group("years") != null
+          ? EnumSet.of(DateTimeField.MONTH)
+          : EnumSet.range(DateTimeField.MICROSECOND, DateTimeField.HOUR);
+    }
+    DateTimeField unit =
+        DateTimeField.findByName(getUnitName(matcher, isLast))
+            .orElseThrow(() -> TextFormat.createSyntaxError(text, TypeKind.INTERVAL));
+    boolean hasFraction = Double.parseDouble(matcher.group("amount")) % 1 != 0;
+    return EnumSet.range(
+        (unit == DateTimeField.SECOND && hasFraction) ? DateTimeField.MICROSECOND : unit, unit);
+  }
+
+  private static String getUnitName(Matcher matcher, boolean isLast) {
+    String defaultUnit = isLast ? "second" : "day";
+    return matcher.group("unit").isEmpty() ? defaultUnit : matcher.group("unit");
+  }
+
+  /** Two numbers are minutes and seconds if the second has a fraction. */
+  private static Interval readTime(Matcher matcher, String text) {
+    String fraction = matcher.group("fraction");
+    String hours = fraction == null ? matcher.group("hours") : "0";
+    String minutes = matcher.group(fraction == null ? "minutes" : "hours");
+    String seconds =
+        fraction == null
+            ? Objects.requireNonNullElse(matcher.group("seconds"), "0")
+            : matcher.group("minutes") + fraction;
+    if (Double.parseDouble(minutes) > 59 || Double.parseDouble(seconds) >= 61) {
+      throw new ArithmeticException("minutes or seconds out of range");
+    }
+    return toInterval(hours, "hour", text)
+        .add(toInterval(minutes, "minute", text))
+        .add(
+            new Interval(
+                0,
+                0,
+                multiplyAndRound(
+                    new BigDecimal(seconds), DateTimes.MICROS_PER_SECOND, RoundingMode.HALF_EVEN)));
+  }
+
   private static Interval readField(Matcher matcher, boolean isLast, String text) {
     if (matcher.group("hours") != null) {
-      String seconds = Objects.requireNonNullElse(matcher.group("seconds"), "0");
-      if (Integer.parseInt(matcher.group("minutes")) > 59 || Double.parseDouble(seconds) > 60) {
-        throw new ArithmeticException("minutes or seconds out of range");
-      }
-      return toInterval(matcher.group("hours"), "hour", text)
-          .add(toInterval(matcher.group("minutes"), "minute", text))
-          .add(toInterval(seconds, "second", text));
+      return readTime(matcher, text);
     }
     if (matcher.group("years") != null) {
+      if (Integer.parseInt(matcher.group("months")) >= MONTHS_PER_YEAR) {
+        throw new ArithmeticException("months out of range");
+      }
       return toInterval(matcher.group("years"), "year", text)
           .add(toInterval(matcher.group("months"), "month", text));
     }
-    String defaultUnit = isLast ? "second" : "day";
-    String unit = matcher.group("unit");
-    return toInterval(matcher.group("amount"), unit.isEmpty() ? defaultUnit : unit, text);
+    return toInterval(matcher.group("amount"), getUnitName(matcher, isLast), text);
   }
 
   private static Interval parseIso(String text) {
@@ -138,7 +188,7 @@ final class IntervalText {
   }
 
   private static Interval convertMicros(BigDecimal amount, long microsPerUnit) {
-    return new Interval(0, 0, multiplyAndRound(amount, microsPerUnit));
+    return new Interval(0, 0, multiplyAndRound(amount, microsPerUnit, RoundingMode.HALF_DOWN));
   }
 
   private static Interval convertDays(BigDecimal amount, int daysPerUnit) {
@@ -146,18 +196,19 @@ final class IntervalText {
     return new Interval(
         0,
         days.toBigInteger().intValueExact(),
-        multiplyAndRound(days.remainder(BigDecimal.ONE), DateTimes.MICROS_PER_DAY));
+        multiplyAndRound(
+            days.remainder(BigDecimal.ONE), DateTimes.MICROS_PER_DAY, RoundingMode.HALF_DOWN));
   }
 
   private static Interval convertYears(BigDecimal amount, long yearsPerUnit) {
     return new Interval(
-        Math.toIntExact(multiplyAndRound(amount, yearsPerUnit * MONTHS_PER_YEAR)), 0, 0);
+        Math.toIntExact(
+            multiplyAndRound(amount, yearsPerUnit * MONTHS_PER_YEAR, RoundingMode.HALF_EVEN)),
+        0,
+        0);
   }
 
-  private static long multiplyAndRound(BigDecimal amount, long factor) {
-    return amount
-        .multiply(BigDecimal.valueOf(factor))
-        .setScale(0, RoundingMode.HALF_EVEN)
-        .longValueExact();
+  private static long multiplyAndRound(BigDecimal amount, long factor, RoundingMode mode) {
+    return amount.multiply(BigDecimal.valueOf(factor)).setScale(0, mode).longValueExact();
   }
 }

@@ -12,6 +12,7 @@ import java.util.List;
 final class NumberScanner {
   private final String text;
   private final List<String> items;
+  private final boolean isPadded;
   private final StringBuilder digits = new StringBuilder();
   private String sign = "";
   private int position;
@@ -20,7 +21,8 @@ final class NumberScanner {
   /** The number of digits read after the decimal point, or -1 before it. */
   private int scale = -1;
 
-  NumberScanner(String text, List<String> items) {
+  NumberScanner(String text, List<String> items, boolean isPadded) {
+    this.isPadded = isPadded;
     this.text = text;
     this.items = items;
   }
@@ -30,7 +32,7 @@ final class NumberScanner {
     for (String item : items) {
       switch (item) {
         case "9", "0", "." -> readDigitOrPoint(!item.equals("."), fractionCount);
-        case "," -> position += isAt(0, ",") ? 1 : 0;
+        case "," -> position += (isPadded && isAt(0, ",")) ? 1 : 0;
         case "L" -> skipNonNumeric();
         case "MI" -> {
           if (isAt(0, "-")) {
@@ -58,11 +60,13 @@ final class NumberScanner {
     }
     int previousLength = digits.length();
     if (isAt(0, "0123456789")) {
-      if (scale < fractionCount) {
-        digits.append(text.charAt(position));
-        digitCount++;
-        scale += scale < 0 ? 0 : 1;
+      if (scale == fractionCount) {
+        position++;
+        return;
       }
+      digits.append(text.charAt(position));
+      digitCount++;
+      scale += scale < 0 ? 0 : 1;
     } else if (isAt(0, ".") && scale < 0 && items.contains(".")) {
       digits.append('.');
       scale = 0;

@@ -2,6 +2,7 @@ package dev.muro.types.format;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.types.Numerics;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
@@ -14,7 +15,12 @@ import java.util.regex.Pattern;
 public final class NumberTemplate {
   private static final Pattern ITEM =
       Pattern.compile(
-          "\"[^\"]*\"?|FM|MI|PR|PL|SG|RN|TH|EEEE|.", Pattern.DOTALL | Pattern.CASE_INSENSITIVE);
+          DateTimeTemplate.QUOTED_TEXT
+              + "|\\\\\"|FM|MI|PR|PL|SG|SP|RN|TH|EEEE|fm|mi|pr|pl|sg|sp|rn|th|eeee|.",
+          Pattern.DOTALL);
+
+  private static final int REAL_DIGITS = 6;
+  private static final int DOUBLE_DIGITS = 15;
 
   /** Keywords in upper case, with D and G replaced; a literal starts with a double quote. */
   private final List<String> items = new ArrayList<>();
@@ -32,15 +38,16 @@ public final class NumberTemplate {
             case "9", "0", ".", ",", "S", "L", "FM", "MI", "PR" -> keyword;
             case "D" -> ".";
             case "G" -> ",";
-            case "PL", "SG", "RN", "TH", "EEEE", "V", "B", "C" ->
+            case "PL", "SG", "SP", "RN", "TH", "EEEE", "V", "B", "C" ->
                 throw DateTimeTemplate.createUnsupportedError(keyword);
-            default -> '"' + matcher.group().replace("\"", "");
+            default -> '"' + DateTimeTemplate.readLiteral(matcher);
           });
     }
     isPadded = !items.removeIf("FM"::equals);
     if (items.indexOf(".") != items.lastIndexOf(".")) {
       throw new MuroException(SqlState.SYNTAX_ERROR, "multiple decimal points");
     }
+    checkSigns();
     integerCount =
         (int)
             items.stream()
@@ -50,77 +57,58 @@ public final class NumberTemplate {
     fractionCount = (int) items.stream().filter(NumberTemplate::isDigit).count() - integerCount;
   }
 
-  public String formatNumber(BigDecimal value) {
-    BigDecimal rounded = value.setScale(fractionCount, RoundingMode.HALF_UP);
-    boolean isNegative = rounded.signum() < 0;
-    String digits = formatDigits(rounded.abs());
-    String blank = isPadded ? " " : "";
-    boolean hasLeadingSign = items.stream().takeWhile(item -> !isDigit(item)).anyMatch("S"::equals);
-    StringBuilder result = new StringBuilder();
-    boolean hasStarted = false;
-    int digitIndex = 0;
-    for (String item : items) {
-      String output = isDigit(item) ? String.valueOf(digits.charAt(digitIndex++)) : item;
-      if (!hasStarted && (item.equals(".") || (isDigit(item) && !output.equals(" ")))) {
-        hasStarted = true;
-        result.append(formatLeadingSign(isNegative, hasLeadingSign, blank));
-      }
-      result.append(
-          switch (item) {
-            case "9", "0" -> output.equals(" ") ? blank : output;
-            case "." -> (fractionCount == 0 && isPadded) ? "" : item;
-            case "," -> hasStarted ? item : blank;
-            case "L" -> " ";
-            case "S" -> hasLeadingSign ? "" : isNegative ? "-" : "+";
-            case "MI" -> isNegative ? "-" : blank;
-            case "PR" -> isNegative ? ">" : blank;
-            default -> item.substring(1);
-          });
+  private void checkSigns() {
+    if (items.contains("S")
+        && items.stream().filter(List.of("S", "MI", "PR")::contains).count() > 1) {
+      throw new MuroException(SqlState.SYNTAX_ERROR, "cannot use \"S\" together with another sign");
     }
-    return result.toString();
+    if (items.contains("PR")
+        && (items.contains("MI")
+            || items.stream()
+                .dropWhile(item -> !item.equals("PR"))
+                .anyMatch(NumberTemplate::isDigit))) {
+      throw new MuroException(
+          SqlState.SYNTAX_ERROR, "\"PR\" must follow all digits, and cannot be used with \"MI\"");
+    }
+  }
+
+  /** Formats a Long, BigDecimal, Float or Double. */
+  public String formatNumber(Number value) {
+    String number =
+        switch (value) {
+          case Long integer -> roundDecimal(BigDecimal.valueOf(integer));
+          case BigDecimal decimal -> roundDecimal(decimal);
+          default ->
+              roundFloat(value.doubleValue(), value instanceof Float ? REAL_DIGITS : DOUBLE_DIGITS);
+        };
+    return new NumberPrinter(items, isPadded, integerCount, number).printNumber();
+  }
+
+  private String roundDecimal(BigDecimal value) {
+    return value.setScale(fractionCount, RoundingMode.HALF_UP).toPlainString();
+  }
+
+  /** Rounds the exact binary value, and omits the fractional digits beyond {@code digitCount}. */
+  private String roundFloat(double value, int digitCount) {
+    if (!Double.isFinite(value)) {
+      throw Numerics.createNonFiniteError();
+    }
+    BigDecimal magnitude = new BigDecimal(Math.abs(value));
+    int scale =
+        Math.clamp(
+            (long) digitCount - magnitude.setScale(0, RoundingMode.HALF_EVEN).precision(),
+            0,
+            fractionCount);
+    return (Math.copySign(1.0, value) < 0 ? "-" : "")
+        + magnitude.setScale(scale, RoundingMode.HALF_EVEN).toPlainString();
   }
 
   /** Reads the number in {@code text}. */
   public Object parseNumber(String text) {
-    return new NumberScanner(text, items).readNumber(integerCount, fractionCount);
+    return new NumberScanner(text, items, isPadded).readNumber(integerCount, fractionCount);
   }
 
-  private String formatLeadingSign(boolean isNegative, boolean hasLeadingSign, String blank) {
-    if (hasLeadingSign) {
-      return isNegative ? "-" : "+";
-    }
-    if (items.contains("S") || items.contains("MI")) {
-      return "";
-    }
-    return !isNegative ? blank : items.contains("PR") ? "<" : "-";
-  }
-
-  /** Returns a character for each digit item; a space stands for a suppressed zero. */
-  private String formatDigits(BigDecimal magnitude) {
-    int digitCount = integerCount + fractionCount;
-    String significant = magnitude.unscaledValue().toString();
-    if (significant.length() > digitCount) {
-      return "#".repeat(digitCount);
-    }
-    char[] digits = ("0".repeat(digitCount - significant.length()) + significant).toCharArray();
-    List<String> digitItems = items.stream().filter(NumberTemplate::isDigit).toList();
-    int end = digitCount;
-    while (!isPadded
-        && end > integerCount
-        && digits[end - 1] == '0'
-        && digitItems.get(end - 1).equals("9")) {
-      digits[--end] = ' ';
-    }
-    int suppressibleCount = end > integerCount ? integerCount : integerCount - 1;
-    for (int index = 0;
-        index < suppressibleCount && digits[index] == '0' && digitItems.get(index).equals("9");
-        index++) {
-      digits[index] = ' ';
-    }
-    return new String(digits);
-  }
-
-  private static boolean isDigit(String item) {
+  static boolean isDigit(String item) {
     return item.equals("9") || item.equals("0");
   }
 }

@@ -6,9 +6,13 @@ import dev.muro.types.Numerics;
 import dev.muro.types.TypeKind;
 import dev.muro.types.Values;
 import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
 import java.util.Locale;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** The text formats of the integer types, numeric and double precision. */
 final class NumberText {
@@ -85,13 +89,58 @@ final class NumberText {
     if (value == 0) {
       return 1 / value < 0 ? "-0" : "0";
     }
-    return formatDigits(BigDecimal.valueOf(value), MAX_PLAIN_EXPONENT);
+    return formatDigits(
+        adjustDigits(
+            BigDecimal.valueOf(value),
+            Math.nextDown(value),
+            value,
+            Math.nextUp(value),
+            Double.MIN_NORMAL),
+        MAX_PLAIN_EXPONENT);
   }
 
   static String formatFloat(float value) {
     return value == 0 || !Float.isFinite(value)
         ? formatDouble(value)
-        : formatDigits(new BigDecimal(Float.toString(value)), MAX_PLAIN_REAL_EXPONENT);
+        : formatDigits(
+            adjustDigits(
+                new BigDecimal(Float.toString(value)),
+                Math.nextDown(value),
+                value,
+                Math.nextUp(value),
+                Float.MIN_NORMAL),
+            MAX_PLAIN_REAL_EXPONENT);
+  }
+
+  /**
+   * Turns the JDK's {@code digits} of {@code value} into PostgreSQL's, which are never exactly
+   * halfway to a neighbor, and of which a subnormal value may have only one.
+   */
+  private static BigDecimal adjustDigits(
+      BigDecimal digits, double previous, double value, double next, double minNormal) {
+    boolean isSubnormal = Math.abs(value) < minNormal;
+    if (!isSubnormal && (next - previous < 2 || Double.isInfinite(next - previous))) {
+      return digits;
+    }
+    BigDecimal exact = new BigDecimal(value);
+    Predicate<BigDecimal> isNearest =
+        candidate ->
+            candidate
+                    .subtract(exact)
+                    .abs()
+                    .compareTo(
+                        candidate
+                            .subtract(new BigDecimal(previous))
+                            .min(new BigDecimal(next).subtract(candidate)))
+                < 0;
+    if (!isSubnormal && isNearest.test(digits)) {
+      return digits;
+    }
+    return IntStream.iterate(1, count -> count + 1)
+        .mapToObj(count -> exact.round(new MathContext(count, RoundingMode.HALF_EVEN)))
+        .filter(isNearest)
+        .findFirst()
+        .orElseThrow();
   }
 
   private static String formatDigits(BigDecimal digits, int maxPlainExponent) {

@@ -197,10 +197,14 @@ public final class Casts {
     float result = value.floatValue();
     boolean isOverflow =
         Float.isInfinite(result) && !(value instanceof Double wide && wide.isInfinite());
-    if (isOverflow || (result == 0 && value.doubleValue() != 0)) {
+    if (isOverflow || (result == 0 && !isZero(value))) {
       throw Values.createOutOfRangeError(TypeKind.FLOAT4);
     }
     return result;
+  }
+
+  private static boolean isZero(Number value) {
+    return value instanceof BigDecimal decimal ? decimal.signum() == 0 : value.doubleValue() == 0;
   }
 
   private static BigDecimal toNumeric(Number number) {
@@ -221,7 +225,8 @@ public final class Casts {
 
   private static double toDouble(Number value) {
     double result = value.doubleValue();
-    if (Double.isInfinite(result) && value instanceof BigDecimal) {
+    if ((Double.isInfinite(result) && value instanceof BigDecimal)
+        || (result == 0 && !isZero(value))) {
       throw Values.createOutOfRangeError(TypeKind.FLOAT8);
     }
     return result;

@@ -62,8 +62,7 @@ final class CollectedFunctions {
           kind,
           (values, context) ->
               Json.parse(
-                  JsonFunctions.formatArray(listFirstFields(values[0]), context.getTimeZone()),
-                  kind == JSONB));
+                  formatArray(listFirstFields(values[0]), context.getTimeZone()), kind == JSONB));
       functions.addStable(
           prefix + "_object_agg",
           List.of(RECORD),
@@ -116,6 +115,17 @@ final class CollectedFunctions {
       }
     }
     return result == null ? null : result.toString();
+  }
+
+  /** PostgreSQL starts a new line for each SQL array after the first element. */
+  private static String formatArray(List<@Nullable Object> values, ZoneId zone) {
+    List<String> elements = new ArrayList<>();
+    for (Object value : values) {
+      elements.add(
+          (value instanceof SqlArray && !elements.isEmpty() ? "\n " : "")
+              + Json.formatValue(value, zone));
+    }
+    return Json.join("[", elements, ", ", "]");
   }
 
   private static String formatObject(List<SqlArray> rows, ZoneId zone) {

@@ -5,6 +5,7 @@ import dev.muro.common.SqlState;
 import dev.muro.types.DateTimeField;
 import dev.muro.types.DateTimes;
 import dev.muro.types.Interval;
+import dev.muro.types.Numerics;
 import java.math.BigDecimal;
 import java.time.DayOfWeek;
 import java.time.Instant;
@@ -15,6 +16,7 @@ import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.IsoFields;
+import java.time.temporal.JulianFields;
 
 /** Implements {@code date_trunc} and {@code extract}. */
 final class DateTimeFields {
@@ -44,6 +46,7 @@ final class DateTimeFields {
       case DECADE -> getStartOfYear(year - Math.floorMod(year, 10));
       case CENTURY -> getStartOfYear(year - Math.floorMod(year - 1, 100));
       case MILLENNIUM -> getStartOfYear(year - Math.floorMod(year - 1, 1000));
+      case TIME_ZONE, TIME_ZONE_HOUR, TIME_ZONE_MINUTE -> throw createUnsupportedError(unit);
       default -> throw createUnrecognizedError(unit);
     };
   }
@@ -54,6 +57,34 @@ final class DateTimeFields {
     return DateTimes.toInstant(
         truncate(unit, local.toLocalDateTime()),
         isTimeField(resolveField(unit)) ? local.getOffset() : zone);
+  }
+
+  static Interval truncate(String unit, Interval interval) {
+    return switch (resolveField(unit)) {
+      case MICROSECOND -> interval;
+      case MILLISECOND -> truncateMicros(interval, 1000);
+      case SECOND -> truncateMicros(interval, DateTimes.MICROS_PER_SECOND);
+      case MINUTE -> truncateMicros(interval, DateTimes.MICROS_PER_MINUTE);
+      case HOUR -> truncateMicros(interval, DateTimes.MICROS_PER_HOUR);
+      case DAY -> new Interval(interval.months(), interval.days(), 0);
+      case WEEK, TIME_ZONE, TIME_ZONE_HOUR, TIME_ZONE_MINUTE -> throw createUnsupportedError(unit);
+      case MONTH -> truncateMonths(interval, 1);
+      case QUARTER -> truncateMonths(interval, 3);
+      case YEAR -> truncateMonths(interval, 12);
+      case DECADE -> truncateMonths(interval, 120);
+      case CENTURY -> truncateMonths(interval, 1200);
+      case MILLENNIUM -> truncateMonths(interval, 12_000);
+      default -> throw createUnrecognizedError(unit);
+    };
+  }
+
+  private static Interval truncateMicros(Interval interval, long unitMicros) {
+    return new Interval(
+        interval.months(), interval.days(), interval.micros() / unitMicros * unitMicros);
+  }
+
+  private static Interval truncateMonths(Interval interval, int unitMonths) {
+    return new Interval(interval.months() / unitMonths * unitMonths, 0, 0);
   }
 
   static BigDecimal extract(String unit, Object source, ZoneId zone) {
@@ -73,10 +104,12 @@ final class DateTimeFields {
               : extractFromTimestamp(field, unit, timestamp);
       default -> {
         Instant instant = (Instant) source;
+        int offsetSeconds = zone.getRules().getOffset(instant).getTotalSeconds();
         yield switch (field) {
           case EPOCH -> BigDecimal.valueOf(DateTimes.toEpochMicros(instant), MICROSECOND_SCALE);
-          case TIME_ZONE ->
-              BigDecimal.valueOf(zone.getRules().getOffset(instant).getTotalSeconds());
+          case TIME_ZONE -> BigDecimal.valueOf(offsetSeconds);
+          case TIME_ZONE_HOUR -> BigDecimal.valueOf(offsetSeconds / 3600);
+          case TIME_ZONE_MINUTE -> BigDecimal.valueOf(offsetSeconds / 60 % 60);
           default -> extractFromTimestamp(field, unit, LocalDateTime.ofInstant(instant, zone));
         };
       }
@@ -85,6 +118,12 @@ final class DateTimeFields {
 
   private static BigDecimal extractFromTimestamp(
       DateTimeField field, String unit, LocalDateTime timestamp) {
+    if (field == DateTimeField.JULIAN) {
+      return Numerics.divide(
+              BigDecimal.valueOf(DateTimes.toMicros(timestamp.toLocalTime())),
+              BigDecimal.valueOf(DateTimes.MICROS_PER_DAY))
+          .add(BigDecimal.valueOf(timestamp.getLong(JulianFields.JULIAN_DAY)));
+    }
     return isTimeField(field)
         ? extractFromMicros(field, timestamp.toLocalTime().toNanoOfDay() / 1000)
         : BigDecimal.valueOf(extractFromDate(field, unit, timestamp.toLocalDate()));
@@ -115,6 +154,7 @@ final class DateTimeFields {
       case ISO_DAY_OF_WEEK -> date.getDayOfWeek().getValue();
       case DAY_OF_YEAR -> date.getDayOfYear();
       case ISO_YEAR -> skipZero(date.get(IsoFields.WEEK_BASED_YEAR));
+      case JULIAN -> date.getLong(JulianFields.JULIAN_DAY);
       case EPOCH -> date.toEpochDay() * SECONDS_PER_DAY;
       default -> throw createUnsupportedError(unit);
     };

@@ -194,6 +194,12 @@ final class DateTimeFunctions {
         (values, _) ->
             DateTimeFields.truncate(
                 (String) values[0], (Instant) values[1], resolveZone(values[2], values[1])));
+    functions.addBinary(
+        "date_trunc",
+        TEXT,
+        INTERVAL,
+        INTERVAL,
+        (unit, interval) -> DateTimeFields.truncate((String) unit, (Interval) interval));
     for (TypeKind kind : List.of(DATE, TIME, TIMESTAMP, INTERVAL)) {
       functions.addImmutable(
           "extract", List.of(TEXT, kind), NUMERIC, DateTimeFunctions::extractField);
@@ -201,7 +207,14 @@ final class DateTimeFunctions {
           "date_part",
           List.of(TEXT, kind),
           FLOAT8,
-          (values, context) -> extractField(values, context).doubleValue());
+          (values, context) ->
+              DateTimeFields.extract(
+                      (String) values[0],
+                      values[1] instanceof LocalDate date
+                          ? DateTimes.checkRange(date.atStartOfDay())
+                          : values[1],
+                      context.getTimeZone())
+                  .doubleValue());
     }
     functions.addStable(
         "extract", List.of(TEXT, TIMESTAMPTZ), NUMERIC, DateTimeFunctions::extractField);

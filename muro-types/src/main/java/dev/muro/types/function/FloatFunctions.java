@@ -18,7 +18,7 @@ final class FloatFunctions {
   static void register(FunctionList functions) {
     registerArithmetic(functions, "+", Double::sum);
     registerArithmetic(functions, "-", (left, right) -> left - right);
-    registerArithmetic(functions, "*", (left, right) -> left * right);
+    registerArithmetic(functions, "*", (left, right) -> checkUnderflow(left * right, left, right));
     registerArithmetic(functions, "/", FloatFunctions::divide);
     functions.addUnary("+", FLOAT4, FLOAT4, value -> value);
     functions.addUnary("-", FLOAT4, FLOAT4, value -> -(Float) value);
@@ -29,27 +29,27 @@ final class FloatFunctions {
     registerUnary(functions, "+", value -> value);
     registerUnary(functions, "-", value -> -value);
     registerUnary(functions, "abs", Math::abs);
-    registerUnary(functions, "sign", value -> Math.signum(value) + 0.0);
+    registerUnary(functions, "sign", value -> Double.isNaN(value) ? 0 : Math.signum(value) + 0.0);
     registerUnary(functions, "floor", Math::floor);
     registerUnary(functions, "ceil", Math::ceil);
     registerUnary(functions, "ceiling", Math::ceil);
     registerUnary(functions, "round", Math::rint);
     registerUnary(functions, "trunc", value -> value < 0 ? Math.ceil(value) : Math.floor(value));
     registerUnary(functions, "sqrt", FloatFunctions::computeSquareRoot);
-    registerUnary(functions, "exp", Math::exp);
+    registerUnary(functions, "exp", value -> checkUnderflow(Math.exp(value), value, 1));
     registerUnary(functions, "ln", value -> Math.log(checkLogarithmArgument(value)));
     registerUnary(functions, "log", value -> Math.log10(checkLogarithmArgument(value)));
     registerUnary(functions, "log10", value -> Math.log10(checkLogarithmArgument(value)));
-    registerUnary(functions, "sin", Math::sin);
-    registerUnary(functions, "cos", Math::cos);
-    registerUnary(functions, "tan", Math::tan);
+    registerUnary(functions, "sin", value -> Math.sin(checkAngle(value)));
+    registerUnary(functions, "cos", value -> Math.cos(checkAngle(value)));
+    registerUnary(functions, "tan", value -> Math.tan(checkAngle(value)));
     registerUnary(functions, "asin", value -> Math.asin(checkUnitRange(value)));
     registerUnary(functions, "acos", value -> Math.acos(checkUnitRange(value)));
     registerUnary(functions, "atan", Math::atan);
     registerBinary(functions, "atan2", Math::atan2);
     registerUnary(functions, "cbrt", Math::cbrt);
     registerUnary(functions, "degrees", value -> value / (Math.PI / 180));
-    registerUnary(functions, "radians", value -> value * (Math.PI / 180));
+    registerUnary(functions, "radians", value -> checkUnderflow(value * (Math.PI / 180), value, 1));
     functions.addImmutable("pi", List.of(), FLOAT8, (_, _) -> Math.PI);
     functions.addVolatile(
         "random", List.of(), FLOAT8, (_, _) -> ThreadLocalRandom.current().nextDouble());
@@ -113,7 +113,19 @@ final class FloatFunctions {
     if (divisor == 0 && !Double.isNaN(dividend)) {
       throw Numerics.createDivisionByZeroError();
     }
-    return dividend / divisor;
+    return checkUnderflow(dividend / divisor, dividend, divisor);
+  }
+
+  /** Fails if {@code result} is zero although both operands are finite and not zero. */
+  private static double checkUnderflow(double result, double left, double right) {
+    if (result == 0 && left != 0 && right != 0 && Double.isFinite(left) && Double.isFinite(right)) {
+      throw new MuroException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "value out of range: underflow");
+    }
+    return result;
+  }
+
+  private static double checkAngle(double value) {
+    return Double.isInfinite(value) ? checkUnitRange(value) : value;
   }
 
   private static double computeSquareRoot(double value) {
@@ -127,11 +139,15 @@ final class FloatFunctions {
     if (base == 0 && exponent < 0) {
       throw createPowerError("zero raised to a negative power is undefined");
     }
-    if (base < 0 && Math.floor(exponent) != exponent) {
+    if (base < 0 && Math.floor(exponent) < exponent) {
       throw createPowerError(
           "a negative number raised to a non-integer power yields a complex result");
     }
-    return Math.pow(base, exponent);
+    // These are NaN in Java.
+    if (base == 1 || (base == -1 && Double.isInfinite(exponent))) {
+      return 1;
+    }
+    return checkUnderflow(Math.pow(base, exponent), base, exponent);
   }
 
   static double checkLogarithmArgument(double value) {

@@ -70,21 +70,38 @@ final class MathFunctions {
                       .divide(toBig(left).gcd(toBig(right)).max(BigInteger.ONE)),
                   kind));
     }
-    for (TypeKind kind : List.of(NUMERIC, FLOAT8)) {
-      functions.addImmutable(
-          "width_bucket",
-          List.of(kind, kind, kind, INT4),
-          INT4,
-          (values, _) ->
-              findBucket(
-                  toDecimal(values[0]),
-                  toDecimal(values[1]),
-                  toDecimal(values[2]),
-                  (Long) values[3]));
-    }
+    functions.addBinary(
+        "gcd",
+        NUMERIC,
+        NUMERIC,
+        NUMERIC,
+        (left, right) -> computeCommonDivisor((BigDecimal) left, (BigDecimal) right));
+    functions.addBinary(
+        "lcm",
+        NUMERIC,
+        NUMERIC,
+        NUMERIC,
+        (left, right) -> computeCommonMultiple((BigDecimal) left, (BigDecimal) right));
+    functions.addImmutable(
+        "width_bucket",
+        List.of(NUMERIC, NUMERIC, NUMERIC, INT4),
+        INT4,
+        (values, _) ->
+            findBucket(
+                (BigDecimal) values[0],
+                (BigDecimal) values[1],
+                (BigDecimal) values[2],
+                (Long) values[3]));
+    functions.addImmutable(
+        "width_bucket",
+        List.of(FLOAT8, FLOAT8, FLOAT8, INT4),
+        INT4,
+        (values, _) ->
+            findFloatBucket(
+                (Double) values[0], (Double) values[1], (Double) values[2], (Long) values[3]));
   }
 
-  /** Returns {@code base} to the power of {@code exponent}, which is not an integer. */
+  /** Returns {@code base} to the power of {@code exponent}, which is no 32-bit integer. */
   static BigDecimal computeFractionalPower(BigDecimal base, BigDecimal exponent) {
     if (base.signum() < 0) {
       throw FloatFunctions.createPowerError(
@@ -195,9 +212,7 @@ final class MathFunctions {
 
   private static long findBucket(BigDecimal value, BigDecimal low, BigDecimal high, long count) {
     if (count <= 0 || low.compareTo(high) == 0) {
-      throw new MuroException(
-          SqlState.INVALID_ARGUMENT_FOR_WIDTH_BUCKET_FUNCTION,
-          "count must be greater than zero, and the bounds must differ");
+      throw createBucketError();
     }
     BigDecimal index =
         value
@@ -208,9 +223,45 @@ final class MathFunctions {
         (long) Math.clamp(index.doubleValue(), -1.0, (double) count) + 1, INT4);
   }
 
-  private static BigDecimal toDecimal(Object number) {
-    return (BigDecimal)
-        Casts.castValue(number, FLOAT8, SqlType.NUMERIC, false, EvaluationContext.EMPTY);
+  private static long findFloatBucket(double value, double low, double high, long count) {
+    if (count <= 0
+        || low == high
+        || Double.isNaN(value)
+        || !Double.isFinite(low)
+        || !Double.isFinite(high)) {
+      throw createBucketError();
+    }
+    if (low > high) {
+      return findFloatBucket(-value, -low, -high, count);
+    }
+    if (value < low || value >= high) {
+      return Values.checkIntegerRange(value < low ? 0 : count + 1, INT4);
+    }
+    double bucket = (double) count * (value - low) / (high - low) + 1;
+    return (Double.isFinite(bucket) && Double.isFinite(high - low))
+        ? (long) bucket
+        : findBucket(new BigDecimal(value), new BigDecimal(low), new BigDecimal(high), count);
+  }
+
+  private static MuroException createBucketError() {
+    return new MuroException(
+        SqlState.INVALID_ARGUMENT_FOR_WIDTH_BUCKET_FUNCTION,
+        "count must be greater than zero, the operand a number, and the bounds finite and different");
+  }
+
+  private static BigDecimal computeCommonDivisor(BigDecimal left, BigDecimal right) {
+    int scale = Math.max(left.scale(), right.scale());
+    return new BigDecimal(
+        left.movePointRight(scale).toBigInteger().gcd(right.movePointRight(scale).toBigInteger()),
+        scale);
+  }
+
+  private static BigDecimal computeCommonMultiple(BigDecimal left, BigDecimal right) {
+    BigDecimal divisor = computeCommonDivisor(left, right);
+    return divisor.signum() == 0
+        ? divisor
+        : Numerics.normalize(
+            left.multiply(right).abs().divide(divisor, divisor.scale(), RoundingMode.UNNECESSARY));
   }
 
   private static BigInteger toBig(Object value) {

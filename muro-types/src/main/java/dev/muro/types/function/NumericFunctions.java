@@ -6,6 +6,7 @@ import static dev.muro.types.TypeKind.NUMERIC;
 import dev.muro.types.Numerics;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.function.BinaryOperator;
@@ -13,8 +14,8 @@ import java.util.function.UnaryOperator;
 
 /** Operators and functions of type numeric. */
 final class NumericFunctions {
-  /** Bounds the digits of the exact intermediate result of {@code power}. */
-  private static final long MAX_EXACT_POWER_DIGITS = 2L * Numerics.MAX_INTEGER_DIGITS;
+  /** The digits with which {@code power} is computed beyond those of its result. */
+  private static final int GUARD_DIGITS = 40;
 
   private NumericFunctions() {}
 
@@ -99,15 +100,32 @@ final class NumericFunctions {
     if (exponent.remainder(BigDecimal.ONE).signum() != 0) {
       return MathFunctions.computeFractionalPower(base, exponent);
     }
-    if (exponent.abs().doubleValue() * (base.precision() + base.scale()) > MAX_EXACT_POWER_DIGITS) {
-      throw Numerics.createOverflowError();
+    BigInteger count = exponent.toBigInteger();
+    if (count.bitLength() >= Integer.SIZE) {
+      BigDecimal magnitude = MathFunctions.computeFractionalPower(base.abs(), exponent);
+      return (base.signum() < 0 && count.testBit(0)) ? magnitude.negate() : magnitude;
     }
     int scale =
         Math.clamp(base.scale(), Numerics.MIN_SIGNIFICANT_DIGITS, Numerics.MAX_DISPLAY_SCALE);
-    BigDecimal power = base.pow(exponent.abs().intValue());
-    return Numerics.normalize(
-        exponent.signum() < 0
-            ? BigDecimal.ONE.divide(power, scale, RoundingMode.HALF_UP)
-            : power.setScale(scale, RoundingMode.HALF_UP));
+    int baseWeight = base.precision() - base.scale();
+    if (base.signum() == 0) {
+      return BigDecimal.valueOf(1L - count.signum()).setScale(scale, RoundingMode.UNNECESSARY);
+    }
+    double weight =
+        count.doubleValue()
+            * (baseWeight + Math.log10(base.abs().scaleByPowerOfTen(-baseWeight).doubleValue()));
+    if (weight > Numerics.MAX_INTEGER_DIGITS) {
+      throw Numerics.createOverflowError();
+    }
+    if (weight < -scale - 2) {
+      return BigDecimal.valueOf(0, scale);
+    }
+    MathContext precision = new MathContext((int) weight + scale + GUARD_DIGITS);
+    // BigDecimal accepts only exponents of nine digits.
+    BigDecimal power =
+        base.pow(count.intValue() / 4, precision)
+            .pow(4, precision)
+            .multiply(base.pow(count.intValue() % 4, precision), precision);
+    return Numerics.normalize(power.setScale(scale, RoundingMode.HALF_UP));
   }
 }

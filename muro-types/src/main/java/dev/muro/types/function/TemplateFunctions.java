@@ -10,12 +10,10 @@ import static dev.muro.types.TypeKind.TEXT;
 import static dev.muro.types.TypeKind.TIMESTAMP;
 import static dev.muro.types.TypeKind.TIMESTAMPTZ;
 
-import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
 import dev.muro.types.format.DateTimeScanner;
 import dev.muro.types.format.DateTimeTemplate;
 import dev.muro.types.format.NumberTemplate;
-import java.math.BigDecimal;
 import java.util.List;
 
 /** The functions that format and parse values by a template, in the C locale. */
@@ -34,16 +32,12 @@ final class TemplateFunctions {
                   : DateTimeTemplate.parse((String) values[1])
                       .formatValue(values[0], context.getTimeZone()));
     }
-    for (TypeKind kind : List.of(INT4, INT8, NUMERIC, FLOAT8)) {
+    for (TypeKind kind : List.of(INT4, INT8, NUMERIC, TypeKind.FLOAT4, FLOAT8)) {
       functions.addImmutable(
           "to_char",
           List.of(kind, TEXT),
           TEXT,
-          (values, context) ->
-              new NumberTemplate((String) values[1])
-                  .formatNumber(
-                      (BigDecimal)
-                          Casts.castValue(values[0], kind, SqlType.NUMERIC, false, context)));
+          (values, _) -> new NumberTemplate((String) values[1]).formatNumber((Number) values[0]));
     }
     functions.addImmutable(
         "to_number",
@@ -59,7 +53,7 @@ final class TemplateFunctions {
         TEXT,
         DATE,
         (text, template) ->
-            new DateTimeScanner((String) text, DateTimeTemplate.parse((String) template))
+            DateTimeScanner.scanText((String) text, DateTimeTemplate.parse((String) template))
                 .toTimestamp()
                 .toLocalDate());
     functions.addStable(
@@ -67,7 +61,7 @@ final class TemplateFunctions {
         List.of(TEXT, TEXT),
         TIMESTAMPTZ,
         (values, context) ->
-            new DateTimeScanner((String) values[0], DateTimeTemplate.parse((String) values[1]))
+            DateTimeScanner.scanText((String) values[0], DateTimeTemplate.parse((String) values[1]))
                 .toInstant(context.getTimeZone()));
   }
 }

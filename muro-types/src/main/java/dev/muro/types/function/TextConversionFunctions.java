@@ -11,6 +11,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.Identifiers;
+import dev.muro.types.PaddedString;
 import dev.muro.types.SqlType;
 import dev.muro.types.Values;
 import dev.muro.types.format.TextFormat;
@@ -111,9 +112,11 @@ final class TextConversionFunctions {
       return "NULL";
     }
     String text =
-        value instanceof Boolean flag
-            ? flag.toString()
-            : TextFormat.format(value, context.getTimeZone());
+        switch (value) {
+          case Boolean flag -> flag.toString();
+          case PaddedString padded -> padded.text();
+          default -> TextFormat.format(value, context.getTimeZone());
+        };
     Values.checkTextLength(text.length());
     return (text.contains("\\") ? "E'" : "'") + text.replace("\\", "\\\\").replace("'", "''") + "'";
   }

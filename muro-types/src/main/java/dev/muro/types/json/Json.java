@@ -35,12 +35,12 @@ public record Json(String text, boolean isJsonb) {
   /** Validates {@code text}, or fails with 22P02. */
   public static Json parse(String text, boolean isJsonb) {
     Values.checkTextLength(text.length());
-    JsonNode root = JsonParser.parse(text);
+    JsonNode root = JsonParser.parse(text, isJsonb);
     return new Json(isJsonb ? formatCanonical(root) : text, isJsonb);
   }
 
   public JsonNode parseTree() {
-    return JsonParser.parse(text);
+    return JsonParser.parse(text, true);
   }
 
   /** Returns bytes whose order and equality are those of jsonb. */

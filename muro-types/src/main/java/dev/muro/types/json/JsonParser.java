@@ -17,14 +17,17 @@ final class JsonParser {
       Pattern.compile("-?(?:0|[1-9][0-9]*+)(?:\\.[0-9]++)?(?:[eE][+-]?[0-9]++)?");
 
   private final String text;
+  private final boolean checksStrings;
   private int position;
 
-  private JsonParser(String text) {
+  private JsonParser(String text, boolean checksStrings) {
     this.text = text;
+    this.checksStrings = checksStrings;
   }
 
-  static JsonNode parse(String text) {
-    JsonParser parser = new JsonParser(text);
+  /** Parses {@code text}; {@code checksStrings} rejects the escapes that type text cannot hold. */
+  static JsonNode parse(String text, boolean checksStrings) {
+    JsonParser parser = new JsonParser(text, checksStrings);
     JsonNode root = parser.parseValue(0);
     parser.skipWhitespace();
     if (parser.position < text.length()) {
@@ -90,9 +93,10 @@ final class JsonParser {
     for (char character = readCharacter(); character != '"'; character = readCharacter()) {
       result.append(character == '\\' ? parseEscape() : character);
     }
-    if (result
-        .codePoints()
-        .anyMatch(codePoint -> Character.getType(codePoint) == Character.SURROGATE)) {
+    if (checksStrings
+        && result
+            .codePoints()
+            .anyMatch(codePoint -> Character.getType(codePoint) == Character.SURROGATE)) {
       throw createSyntaxError();
     }
     return result.toString();
@@ -111,7 +115,7 @@ final class JsonParser {
       throw createSyntaxError();
     }
     int code = HexFormat.fromHexDigits(text, position, end);
-    if (code == 0) {
+    if (checksStrings && code == 0) {
       throw new MuroException(
           SqlState.UNTRANSLATABLE_CHARACTER, "unsupported Unicode escape sequence");
     }

@@ -1,0 +1,38 @@
+package dev.muro.types.format;
+
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.zone.ZoneRules;
+import java.util.Locale;
+import java.util.ResourceBundle;
+
+/** The abbreviations of the IANA time zone database, which the JDK does not include. */
+final class ZoneNames {
+  private static final ResourceBundle NAMES =
+      ResourceBundle.getBundle("dev.muro.types.zone-names", Locale.ROOT);
+  private static final DateTimeFormatter NUMERIC_NAME =
+      DateTimeFormatter.ofPattern("x", Locale.ROOT);
+
+  private ZoneNames() {}
+
+  static String getAbbreviation(ZonedDateTime time) {
+    String zoneId = time.getZone().getId();
+    if (zoneId.equals("Z")) {
+      return "UTC";
+    }
+    ZoneRules rules = time.getZone().getRules();
+    boolean isMeanTime =
+        !rules.isFixedOffset() && rules.previousTransition(time.toInstant().plusNanos(1)) == null;
+    String name = isMeanTime ? "LMT" : NUMERIC_NAME.format(time);
+    if (NAMES.containsKey(zoneId)) {
+      for (String entry : NAMES.getString(zoneId).split(",", -1)) {
+        String[] fields = entry.split(" ", -1);
+        if (Integer.parseInt(fields[1]) == time.getOffset().getTotalSeconds()
+            && (fields.length == 2 || Long.parseLong(fields[2]) <= time.toEpochSecond())) {
+          name = fields[0];
+        }
+      }
+    }
+    return name;
+  }
+}
