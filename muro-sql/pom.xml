@@ -15,5 +15,9 @@
       <groupId>dev.muro</groupId>
       <artifactId>muro-catalog</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.muro</groupId>
+      <artifactId>muro-testpg</artifactId>
+    </dependency>
   </dependencies>
 </project>

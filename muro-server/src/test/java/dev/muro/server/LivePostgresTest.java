@@ -29,11 +29,15 @@ class LivePostgresTest extends ClusterTestBase {
       assertThat(SqlScript.compareServers(readRequests("schema"), postgres, muro)).isEmpty();
       fragmentTables();
       List<String> requests = new ArrayList<>();
-      for (String name : List.of("types", "queries", "functions", "evaluation", "subqueries")) {
+      for (String name :
+          List.of("types", "queries", "functions", "evaluation", "subqueries", "edge-cases")) {
         requests.addAll(readRequests(name));
       }
       Stream.generate(new ReportGenerator(SEED)::generateQuery)
           .limit(QUERY_COUNT)
+          .forEach(requests::add);
+      Stream.generate(new ReportGenerator(SEED)::generateEdgeCase)
+          .limit(QUERY_COUNT / 5)
           .forEach(requests::add);
       List<String> differences = SqlScript.compareServers(requests, postgres, muro);
       assertAll(

@@ -13,6 +13,7 @@ import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expression.ColumnReference;
 import dev.muro.types.expr.Expression.Constant;
 import dev.muro.types.expr.Expressions;
+import dev.muro.types.expr.NullFolding;
 import dev.muro.types.window.WindowCall;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -115,9 +116,14 @@ public final class RelationBuilder {
               "Generate Series");
       case LogicalPlan.Filter filter -> {
         Projection input = convert(filter.input());
+        List<Expression> conjuncts = toConjuncts(filter.condition(), input.outputs());
+        Relation rows = new Relation.Filter(input.relation(), conjuncts);
+        // As in PostgreSQL, a condition that cannot be true is not evaluated, and so cannot fail.
         yield input.withRelation(
-            new Relation.Filter(
-                input.relation(), toConjuncts(filter.condition(), input.outputs())));
+            NullFolding.mayEvaluateTo(Expressions.combineConjuncts(conjuncts), true)
+                ? rows
+                : new Relation.Limit(
+                    rows, new RowLimit(Constant.of(0L, SqlType.INT8), RowLimit.ABSENT)));
       }
       case LogicalPlan.Project project -> compute(convert(project.input()), project.expressions());
       case LogicalPlan.Join join -> convertJoin(join);
@@ -307,7 +313,7 @@ public final class RelationBuilder {
   }
 
   private static Expression toVariables(Expression expression, List<Integer> inputs) {
-    return Expressions.foldConstants(Expressions.remapColumns(expression, inputs::get));
+    return NullFolding.foldNulls(Expressions.remapColumns(expression, inputs::get));
   }
 
   private static List<Expression> toConjuncts(Expression condition, List<Integer> inputs) {

@@ -187,9 +187,50 @@ public final class ReportGenerator {
             sets.formatted(first, second));
   }
 
+  /**
+   * Returns a query with a constant key, a mixed-type join column or a value that some rows lack.
+   */
+  public String generateEdgeCase() {
+    return switch (choices.nextInt(4)) {
+      case 0 ->
+          "SELECT %1$s, %2$s, concat(%1$s, %3$s), %1$s FROM %4$s GROUP BY %5$s"
+              .formatted(
+                  choices.pickText("100", "'x'", "1 + 1", "true"),
+                  generateKey(),
+                  generateAggregate(),
+                  generateSource(),
+                  choices.pickText(
+                      "ROLLUP (1, 2)", "CUBE (2, 4)", "GROUPING SETS ((1, 2), 4, ())"));
+      case 1 ->
+          "SELECT k FROM (SELECT (%s)::%s k FROM %s) a %s JOIN (SELECT id::%s k FROM owners) b USING (k)"
+              .formatted(
+                  generateNumber(),
+                  choices.pickText("int", "numeric", "numeric(9,1)"),
+                  generateSource(),
+                  choices.pickText("INNER", "INNER", "LEFT", "FULL"),
+                  choices.pickText("int8", "numeric(9,2)", "numeric * 1.0"));
+      case 2 ->
+          "SELECT o.id, (SELECT %s FROM entries e WHERE e.owner = o.id AND %s) FROM owners o WHERE o.id %% 2 = 0"
+              .formatted(
+                  choices.pickText("count(*)", "sum(2147483647 + e.owner % 2)"),
+                  choices.pickText(generateFilter(), "6 / (e.owner - 3) > 0"));
+      default ->
+          "SELECT e.id FROM %s AND %s"
+              .formatted(
+                  generateSource(),
+                  choices
+                      .pickText(
+                          "NULL %s 1 / (e.id - e.id)",
+                          "e.id * 2147483647 + NULL %s 1", "1 / (e.id - 3) %s 1 AND e.qty = NULL")
+                      .formatted(choices.pickText("=", "<", "<>")));
+    };
+  }
+
   private String generateSubqueryTest() {
     String subquery = generateSubquery();
     String operand = choices.pickText("o.id", "o.boss", "4");
+    // Drawn from the text, so that the other choices of a seed do not depend on it.
+    String values = subquery.length() % 3 == 0 ? "ARRAY(" + subquery + ")" : subquery;
     return switch (choices.nextInt(4)) {
       case 0 -> choices.pickText("", "NOT ") + "EXISTS (" + subquery + ")";
       case 1 -> "%s < (SELECT sum(x) FROM (%s) s (x))".formatted(operand, subquery);
@@ -199,7 +240,7 @@ public final class ReportGenerator {
                   operand,
                   choices.pickText("=", "<>", "<", "<=", ">", ">="),
                   choices.pickText("ANY", "ALL"),
-                  subquery);
+                  values);
     };
   }
 

@@ -282,7 +282,7 @@ final class BindContext {
             Relation.concatenate(query.where(), query.getExpressionsAfterWhere()));
   }
 
-  private boolean hasStatePerEvaluation(List<Expression> expressions) {
+  boolean hasStatePerEvaluation(List<Expression> expressions) {
     return expressions.stream().anyMatch(Expressions::isVolatile)
         || collectColumns(expressions).stream()
             .anyMatch(

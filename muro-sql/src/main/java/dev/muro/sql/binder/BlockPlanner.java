@@ -8,11 +8,12 @@ import dev.muro.types.expr.ComparisonOperator;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expression.ColumnReference;
 import dev.muro.types.expr.Expression.Constant;
-import dev.muro.types.expr.Expressions;
+import dev.muro.types.expr.ExpressionBuilder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 
 /** Turns the clauses of a query block into operators, in SQL's order of evaluation. */
 final class BlockPlanner {
@@ -52,7 +53,8 @@ final class BlockPlanner {
     if (!block.distinct()
         && distinctIndexes.length == 0
         && (!sortKeys.isEmpty() || ordering.limitsRows())
-        && values.stream().anyMatch(Expressions::isVolatile)) {
+        && (hasSideEffects(values)
+            || (ordering.limitsRows() && EvaluationGuard.mayFailWithSubqueries(context, values)))) {
       return projectAfterOrdering(relation, values, sortKeys, block);
     }
     relation = project(relation, values);
@@ -63,23 +65,24 @@ final class BlockPlanner {
     if (distinctIndexes.length > 0) {
       relation = keepFirstRows(relation, distinctIndexes, sortKeys);
     }
-    if (!sortKeys.isEmpty()) {
-      relation = relation.wrap(new LogicalPlan.Sort(relation.plan(), List.copyOf(sortKeys)));
-    }
+    relation = sortRows(relation, sortKeys);
     List<ColumnReference> outputs = relation.columns().subList(0, block.outputs().size());
     if (ordering.limitsRows()) {
-      relation = limitRows(relation, ordering);
+      relation = supplyDeferredValues(limitRows(relation, ordering), ordering.listRowCounts());
     }
     return relation.project(outputs, outputs);
   }
 
   /**
-   * Computes the volatile {@code values} that are not sort keys last, so that their side effects
-   * follow the order and the limit of {@code block}.
+   * Computes the {@code values} that are not sort keys last, so that their side effects follow the
+   * order of {@code block}, and no row beyond its limit can fail.
    */
   private Relation projectAfterOrdering(
       Relation input, List<Expression> values, List<SortKey> sortKeys, QueryBlock block) {
-    Relation rows = addDeferredValues(input, values);
+    Relation rows =
+        addDeferredValues(
+            new RowSetPlanner(context).addValues(input, values),
+            sortKeys.stream().map(key -> values.get(key.columnIndex())).toList());
     List<Expression> outputs = new ArrayList<>(values);
     List<SortKey> keys = new ArrayList<>();
     for (SortKey key : sortKeys) {
@@ -88,13 +91,50 @@ final class BlockPlanner {
       rows = rows.append(value, context.createColumn(value.type()));
       outputs.set(key.columnIndex(), rows.columns().getLast());
     }
-    if (!keys.isEmpty()) {
-      rows = rows.wrap(new LogicalPlan.Sort(rows.plan(), keys));
+    List<Expression> results = outputs.subList(0, block.outputs().size());
+    QueryBlock.Ordering ordering = block.ordering();
+    // PostgreSQL also evaluates the select list for the rows that OFFSET skips.
+    boolean skipsLast = ordering.offset() != null && hasSideEffects(results);
+    rows = sortRows(rows, keys);
+    if (ordering.limitsRows()) {
+      rows = limitRows(rows, skipsLast ? includeSkippedRows(ordering) : ordering);
     }
-    if (block.ordering().limitsRows()) {
-      rows = limitRows(rows, block.ordering());
+    Relation extended = addDeferredValues(rows, results);
+    if (!extended.columns().equals(rows.columns())) {
+      // The joins of subqueries keep no order.
+      rows = sortRows(extended, keys);
     }
-    return project(rows, outputs.subList(0, block.outputs().size()));
+    rows = project(rows, results);
+    return supplyDeferredValues(
+        skipsLast ? limitRows(rows, ordering) : rows, ordering.listRowCounts());
+  }
+
+  private boolean hasSideEffects(List<Expression> values) {
+    return context.hasStatePerEvaluation(values);
+  }
+
+  private static Relation sortRows(Relation input, List<SortKey> keys) {
+    return keys.isEmpty() ? input : input.wrap(new LogicalPlan.Sort(input.plan(), keys));
+  }
+
+  /** Returns a limit of LIMIT plus OFFSET. The original still reports a negative count. */
+  private QueryBlock.Ordering includeSkippedRows(QueryBlock.Ordering ordering) {
+    if (ordering.limit() == null || ordering.offset() == null) {
+      return QueryBlock.Ordering.NONE;
+    }
+    ExpressionBuilder builder = context.getBuilder();
+    Expression maxCount = Constant.of(Long.MAX_VALUE / 2, SqlType.INT8);
+    List<Expression> counts =
+        Stream.of(
+                builder.buildFunction("coalesce", List.of(ordering.limit(), maxCount)),
+                ordering.offset())
+            .map(
+                count ->
+                    builder.buildFunction(
+                        "greatest", List.of(count, Constant.of(0L, SqlType.INT8))))
+            .map(count -> builder.buildFunction("least", List.of(count, maxCount)))
+            .toList();
+    return new QueryBlock.Ordering(List.of(), List.of(), builder.buildOperator("+", counts), null);
   }
 
   /** Keeps the first row in the order of {@code sortKeys} for each value of the key columns. */
@@ -119,14 +159,12 @@ final class BlockPlanner {
                 Constant.of(1L, SqlType.INT8))));
   }
 
-  private Relation limitRows(Relation input, QueryBlock.Ordering ordering) {
-    Relation limited =
-        input.wrap(
-            new LogicalPlan.Limit(
-                input.plan(),
-                ordering.limit() == null ? null : Relation.SINGLE_ROW.resolve(ordering.limit()),
-                ordering.offset() == null ? null : Relation.SINGLE_ROW.resolve(ordering.offset())));
-    return supplyDeferredValues(limited, ordering.listRowCounts());
+  private static Relation limitRows(Relation input, QueryBlock.Ordering ordering) {
+    return input.wrap(
+        new LogicalPlan.Limit(
+            input.plan(),
+            ordering.limit() == null ? null : Relation.SINGLE_ROW.resolve(ordering.limit()),
+            ordering.offset() == null ? null : Relation.SINGLE_ROW.resolve(ordering.offset())));
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.muro.sql.binder;
 
 import dev.muro.sql.plan.JoinType;
+import dev.muro.sql.plan.LogicalPlan;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
 import dev.muro.types.expr.ComparisonOperator;
@@ -149,16 +150,40 @@ record Decorrelation(
   /**
    * Keeps only the rows that belong to a row of {@code outer}, so that an expression of the
    * subquery cannot fail on a row that no outer row selects. It evaluates {@code outer} a second
-   * time.
+   * time. With {@code delaysConjuncts}, that also covers the conjuncts of WHERE.
    */
-  Decorrelation restrictTo(Relation outer) {
+  Decorrelation restrictTo(BindContext context, Relation outer, boolean delaysConjuncts) {
     if (outer.columns().stream().anyMatch(from.columns()::contains)) {
       // Already joined with the outer values.
       return this;
     }
     Expression condition = Expressions.combineConjuncts(getConditionsOver(keys));
+    Relation rows = from.join(JoinType.SEMI, outer, condition);
+    List<Expression> partial =
+        where.stream()
+            .filter(
+                conjunct ->
+                    !context.hasDeferredValue(conjunct)
+                        && EvaluationGuard.mayFailForSomeRows(context, conjunct))
+            .toList();
+    // With several tables, such a conjunct can be the condition of their join.
+    if (!delaysConjuncts
+        || partial.isEmpty()
+        || keys.isEmpty()
+        || !(from.plan() instanceof LogicalPlan.Scan)) {
+      return new Decorrelation(rows, where, keys, keyColumns, conditions);
+    }
+    // The planner would move a filter below the semijoin, but leaves a computed column above it.
+    ColumnReference matches = context.createColumn(SqlType.BOOLEAN);
+    List<Expression> remaining = new ArrayList<>(where);
+    remaining.removeAll(partial);
+    remaining.add(matches);
     return new Decorrelation(
-        from.join(JoinType.SEMI, outer, condition), where, keys, keyColumns, conditions);
+        rows.append(Expressions.combineConjuncts(partial), matches),
+        remaining,
+        keys,
+        keyColumns,
+        conditions);
   }
 
   /** Returns {@code query} without outer references, with the keys after its outputs. */

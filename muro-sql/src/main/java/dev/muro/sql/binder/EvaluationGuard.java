@@ -1,10 +1,14 @@
 package dev.muro.sql.binder;
 
 import dev.muro.types.SqlType;
+import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expression.ColumnReference;
 import dev.muro.types.expr.Expression.Constant;
 import dev.muro.types.expr.Expressions;
+import dev.muro.types.function.CastContext;
+import dev.muro.types.function.Casts;
+import dev.muro.types.function.PlanFunctions;
 import dev.muro.types.function.Volatility;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -24,6 +28,28 @@ record EvaluationGuard(List<Expression> skipConditions) {
   /** The functions that reject part of their domain, apart from overflow. */
   private static final Set<String> PARTIAL_FUNCTIONS =
       Set.of("/", "%", "^", "div", "mod", "sqrt", "power", "ln", "log", "make_date");
+
+  /** Common functions that accept all arguments. */
+  private static final Set<String> TOTAL_FUNCTIONS =
+      Set.of(
+          "~~",
+          "~~*",
+          "||",
+          "lower",
+          "upper",
+          "length",
+          "left",
+          "right",
+          "btrim",
+          "concat",
+          "greatest",
+          "least",
+          "extract",
+          "date_trunc",
+          "round");
+
+  /** These overflow a numeric only beyond 131,072 digits. */
+  private static final Set<String> NUMERIC_OPERATORS = Set.of("+", "-", "*", "abs");
 
   /** Visits the deferred values in {@code expression}, in order of evaluation. */
   void visitDeferredValues(
@@ -83,7 +109,7 @@ record EvaluationGuard(List<Expression> skipConditions) {
     return condition.equals(Constant.TRUE) ? List.of() : List.of(condition);
   }
 
-  /** Returns whether one of {@code expressions} fails for some inputs, overflow aside. */
+  /** Returns whether one of {@code expressions} fails for some inputs. */
   static boolean mayFail(BindContext context, List<Expression> expressions) {
     return expressions.stream()
         .anyMatch(
@@ -92,13 +118,52 @@ record EvaluationGuard(List<Expression> skipConditions) {
                     || mayFail(context, Expressions.getChildren(expression)));
   }
 
+  /** Like {@link #mayFail}, but ignores the parts that are the same for all rows. */
+  static boolean mayFailForSomeRows(BindContext context, Expression expression) {
+    return Expressions.containsNode(
+        expression, node -> isPartial(context, node) && !Expressions.isRowIndependent(node));
+  }
+
+  /** Like {@link #mayFail}, but judges each subquery by its own expressions. */
+  static boolean mayFailWithSubqueries(BindContext context, List<Expression> expressions) {
+    return expressions.stream()
+        .anyMatch(
+            expression ->
+                switch (context.findDeferredValue(expression)) {
+                  case DeferredValue.Scalar(QueryBlock query) ->
+                      !query.isGlobalAggregate() || mayQueryFail(context, query);
+                  case DeferredValue.Exists(QueryBlock query) -> mayQueryFail(context, query);
+                  case DeferredValue.In in ->
+                      mayFailWithSubqueries(context, in.operands())
+                          || mayQueryFail(context, in.query());
+                  case null, default ->
+                      isPartial(context, expression)
+                          || mayFailWithSubqueries(context, Expressions.getChildren(expression));
+                });
+  }
+
+  private static boolean mayQueryFail(BindContext context, QueryBlock query) {
+    return mayFail(context, Relation.concatenate(query.where(), query.getExpressionsAfterWhere()));
+  }
+
   private static boolean isPartial(BindContext context, Expression expression) {
     return switch (expression) {
+      case Expression.Call call when PARTIAL_FUNCTIONS.contains(call.getName()) ->
+          !isPositiveInteger(call.arguments().getLast());
       case Expression.Call call ->
-          PARTIAL_FUNCTIONS.contains(call.getName())
-              && !isPositiveInteger(call.arguments().getLast());
-      case Expression.Cast cast ->
-          cast.operand().type().kind().isCharacter() && !cast.type().kind().isCharacter();
+          !Expressions.isRowIndependent(call)
+              && !TOTAL_FUNCTIONS.contains(call.getName())
+              && !call.getName().startsWith(PlanFunctions.PREFIX)
+              && !(call.type().kind() == TypeKind.NUMERIC
+                  && NUMERIC_OPERATORS.contains(call.getName()));
+      case Expression.Cast(var operand, var type, _) when operand.type().kind().isCharacter() ->
+          !type.kind().isCharacter();
+      case Expression.Cast(var operand, var type, _) ->
+          !Expressions.isRowIndependent(operand)
+              && !type.kind().isCharacter()
+              && !type.kind().isDateTime()
+              && (type.hasModifiers()
+                  || !Casts.canCast(operand.type().kind(), type.kind(), CastContext.IMPLICIT));
       default -> context.findDeferredValue(expression) instanceof DeferredValue.Scalar;
     };
   }

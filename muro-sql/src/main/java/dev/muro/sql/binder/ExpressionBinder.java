@@ -294,7 +294,8 @@ final class ExpressionBinder {
               .toList();
       return equalities.size() == 1 ? equalities.getFirst() : new Expression.Or(equalities);
     }
-    return builder.buildInList(bind(in.operand()), bindAll(in.values()));
+    Expression test = builder.buildInList(bind(in.operand()), bindAll(in.values()));
+    return test instanceof Expression.Or ? countNodes(test) : test;
   }
 
   private QueryBlock bindSubquery(Query query) {

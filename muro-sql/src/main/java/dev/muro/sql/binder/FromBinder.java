@@ -307,7 +307,12 @@ final class FromBinder {
               "JOIN/USING", List.of(leftValue.type(), rightValue.type()));
       Expression merged =
           switch (join.kind()) {
-            case INNER, LEFT -> leftValue;
+            // PostgreSQL prefers the side that needs no cast.
+            case INNER ->
+                (!leftValue.type().equals(type) && rightValue.type().equals(type))
+                    ? rightValue
+                    : leftValue;
+            case LEFT -> leftValue;
             case RIGHT -> rightValue;
             case FULL -> builder.buildFunction("coalesce", List.of(leftValue, rightValue));
           };

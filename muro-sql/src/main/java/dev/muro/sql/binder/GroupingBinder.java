@@ -17,13 +17,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Collects one SELECT block's group keys and aggregates, and rewrites expressions over them. */
 final class GroupingBinder {
   private final BindContext context;
   private final Relation input;
+
+  /** The keys as they were bound, so a literal or a parameter may still have the type unknown. */
   private final List<Expression> keys = new ArrayList<>();
+
   private final List<ColumnReference> keyColumns = new ArrayList<>();
   private final List<AggregateCall> calls = new ArrayList<>();
   private final List<ColumnReference> callColumns = new ArrayList<>();
@@ -32,6 +36,7 @@ final class GroupingBinder {
   private final Map<ColumnReference, List<Expression>> groupingCalls = new HashMap<>();
 
   private QueryBlock.@Nullable GroupingSets sets;
+  private boolean sharesVolatileCalls;
 
   /** Keeps a select item and the sort key that names it equal after rewriting. */
   private final Map<ColumnReference, Expression> rewrittenDeferredValues = new HashMap<>();
@@ -45,16 +50,23 @@ final class GroupingBinder {
     return keys.isEmpty() && calls.isEmpty() && sets == null && groupingCalls.isEmpty();
   }
 
+  /** Lets later volatile aggregates, those of sort keys, stand for equal earlier ones. */
+  void shareVolatileCalls() {
+    sharesVolatileCalls = true;
+  }
+
   /** Returns the column that holds the result of {@code call}. */
   ColumnReference addAggregate(AggregateCall call) {
-    List<ColumnReference> arguments =
-        call.argument() == null ? List.of() : context.collectInputColumns(List.of(call.argument()));
+    List<ColumnReference> arguments = context.collectInputColumns(call.listExpressions());
     if (!arguments.isEmpty() && arguments.stream().noneMatch(input.columns()::contains)) {
       throw SqlErrors.createUnsupported("aggregate over only an enclosing query's columns");
     }
-    if (!calls.contains(call)) {
+    if (!calls.contains(call)
+        || (!sharesVolatileCalls
+            && call.listExpressions().stream().anyMatch(Expressions::isVolatile))) {
       calls.add(call);
       callColumns.add(context.createColumn(call.type()));
+      return callColumns.getLast();
     }
     return callColumns.get(calls.indexOf(call));
   }
@@ -76,7 +88,7 @@ final class GroupingBinder {
       sets =
           new QueryBlock.GroupingSets(
               keyLists.stream()
-                  .map(keyList -> keyList.stream().map(keys::indexOf).collect(Collectors.toSet()))
+                  .map(keyList -> keyList.stream().map(this::findKey).collect(Collectors.toSet()))
                   .toList(),
               context.createColumn(SqlType.INT4));
     }
@@ -118,19 +130,42 @@ final class GroupingBinder {
       throw new MuroException(
           SqlState.GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY");
     }
-    if (!keys.contains(key)) {
+    SqlType type = context.getBuilder().requireComparable(key).type();
+    if (Expressions.isVolatile(key) ? findIdenticalKey(key) < 0 : findKey(key) < 0) {
       keys.add(key);
       // A plain column keeps its id, so subqueries that refer to it need no rewriting.
       keyColumns.add(
           key instanceof ColumnReference column && input.columns().contains(column)
               ? column
-              : context.createColumn(key.type()));
+              : context.createColumn(type));
     }
+  }
+
+  /**
+   * Returns the index of the key that {@code expression} stands for, or -1. A constant key is only
+   * the select item that GROUP BY names, and no other constant of the same value.
+   */
+  private int findKey(Expression expression) {
+    int identicalIndex = findIdenticalKey(expression);
+    int equalIndex = keys.indexOf(expression);
+    return (identicalIndex < 0
+            && equalIndex >= 0
+            && !(Expressions.foldConstants(expression) instanceof Constant))
+        ? equalIndex
+        : identicalIndex;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Equal select items can be different keys.
+  private int findIdenticalKey(Expression expression) {
+    return IntStream.range(0, keys.size())
+        .filter(index -> keys.get(index) == expression)
+        .findFirst()
+        .orElse(-1);
   }
 
   /** Rewrites an expression over the input into one over the group keys and aggregates. */
   Expression rewrite(Expression expression) {
-    int keyIndex = keys.indexOf(expression);
+    int keyIndex = findKey(expression);
     if (keyIndex >= 0) {
       return keyColumns.get(keyIndex);
     }
@@ -188,7 +223,7 @@ final class GroupingBinder {
   QueryBlock.Grouping build(List<Expression> having) {
     List<Expression> rewrittenHaving = having.stream().map(this::rewrite).toList();
     return new QueryBlock.Grouping(
-        List.copyOf(keys),
+        keys.stream().map(context.getBuilder()::resolveUnknown).toList(),
         List.copyOf(keyColumns),
         List.copyOf(calls),
         List.copyOf(callColumns),

@@ -3,11 +3,13 @@ package dev.muro.sql.binder;
 import dev.muro.sql.plan.JoinType;
 import dev.muro.sql.plan.LogicalPlan;
 import dev.muro.types.SqlType;
+import dev.muro.types.aggregate.AggregateCall;
 import dev.muro.types.aggregate.AggregateFunction;
 import dev.muro.types.expr.ComparisonOperator;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expression.ColumnReference;
 import dev.muro.types.expr.Expression.Constant;
+import dev.muro.types.expr.Expressions;
 import dev.muro.types.function.PlanFunctions;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +26,9 @@ final class GroupingSetPlanner {
   private final QueryBlock.Grouping grouping;
   private final QueryBlock.GroupingSets sets;
 
+  /** The input, with the volatile values that were computed so far. */
+  private Relation rows = Relation.SINGLE_ROW;
+
   GroupingSetPlanner(
       BindContext context, QueryBlock.Grouping grouping, QueryBlock.GroupingSets sets) {
     this.context = context;
@@ -32,10 +37,12 @@ final class GroupingSetPlanner {
   }
 
   Relation aggregate(Relation input) {
+    rows = input;
     List<Expression> allNumbers = listSetNumbers(_ -> true);
     ColumnReference number = context.createColumn(SqlType.INT4);
     List<Expression> keys = new ArrayList<>();
-    for (Expression key : grouping.keys()) {
+    for (Expression source : grouping.keys()) {
+      Expression key = computeOnce(source);
       int keyIndex = keys.size();
       List<Expression> numbers = listSetNumbers(set -> set.contains(keyIndex));
       keys.add(
@@ -52,14 +59,40 @@ final class GroupingSetPlanner {
         Stream.of(grouping.keyColumns(), List.of(sets.numberColumn()), grouping.callColumns())
             .flatMap(List::stream)
             .toList();
+    List<AggregateCall> calls = grouping.calls().stream().map(this::computeInputsOnce).toList();
     Relation groups =
-        input
-            .unnest(
+        rows.unnest(
                 List.of(PlanFunctions.construct(allNumbers, SqlType.INT4.getArrayType())),
                 List.of(number, context.createColumn(SqlType.INT8)))
-            .aggregate(keys, grouping.calls(), outputs);
+            .aggregate(keys, calls, outputs);
     List<Expression> emptyNumbers = listSetNumbers(Set::isEmpty);
     return emptyNumbers.isEmpty() ? groups : addEmptyGroups(groups, emptyNumbers);
+  }
+
+  /** Computes a volatile {@code value} before the rows are repeated, and returns its column. */
+  private Expression computeOnce(Expression value) {
+    if (!Expressions.isVolatile(value)) {
+      return value;
+    }
+    rows = rows.append(value, context.createColumn(value.type()));
+    return rows.columns().getLast();
+  }
+
+  private AggregateCall computeInputsOnce(AggregateCall call) {
+    Expression filter = call.filter() == null ? null : computeOnce(call.filter());
+    Expression argument = call.argument();
+    if (argument != null && Expressions.isVolatile(argument)) {
+      argument =
+          computeOnce(
+              filter == null
+                  ? argument
+                  : new Expression.Case(
+                      List.of(filter),
+                      List.of(argument),
+                      Constant.of(null, argument.type()),
+                      argument.type()));
+    }
+    return new AggregateCall(call.function(), argument, call.distinct(), filter, call.type());
   }
 
   /** A set without keys has a group even if the input has no row. */

@@ -18,10 +18,14 @@ import dev.muro.types.expr.Expression.Constant;
 import dev.muro.types.expr.ExpressionBuilder;
 import dev.muro.types.function.CastContext;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -101,33 +105,51 @@ final class QueryBinder {
     if (with.size() > MAX_COMMON_TABLE_COUNT) {
       throw SqlErrors.createTooComplex("WITH has more than " + MAX_COMMON_TABLE_COUNT + " queries");
     }
-    Scope scope = outer;
-    Set<String> names = new HashSet<>();
+    Map<String, Supplier<CommonTable>> suppliers = new LinkedHashMap<>();
+    Map<String, CommonTable> boundTables = new HashMap<>();
+    Set<String> startedNames = new HashSet<>();
+    // With RECURSIVE a query also sees the later ones, which are then bound ahead of it.
+    Scope allTables = outer.addCommonTables(suppliers);
     for (Query.CommonTable table : with) {
-      if (!names.add(table.name())) {
+      String name = table.name();
+      Scope scope = table.recursive() ? allTables : outer.addCommonTables(Map.copyOf(suppliers));
+      Supplier<CommonTable> supplier =
+          () -> {
+            CommonTable bound = boundTables.get(name);
+            if (bound == null) {
+              if (!startedNames.add(name)) {
+                throw SqlErrors.createUnsupported("mutual recursion between WITH items");
+              }
+              bound =
+                  table.statement() instanceof Statement.Select(Query query)
+                      ? bindCommonTable(table, query, scope)
+                      : modificationBinder.apply(table, scope);
+              boundTables.put(name, bound);
+            }
+            return bound;
+          };
+      if (suppliers.put(name, supplier) != null) {
         throw new MuroException(
-            SqlState.DUPLICATE_ALIAS,
-            "WITH query name \"" + table.name() + "\" specified more than once");
+            SqlState.DUPLICATE_ALIAS, "WITH query name \"" + name + "\" specified more than once");
       }
-
-      if (!(table.statement() instanceof Statement.Select(Query query))) {
-        scope = scope.addCommonTable(table.name(), modificationBinder.apply(table, scope));
-        continue;
-      }
-      QueryBlock block =
-          table.recursive()
-              ? new RecursionBinder(context, table).bindTable(query, scope)
-              : bindQuery(query, scope);
-      Relation rows = planner.planBlock(block);
-      CommonTable bound =
-          new CommonTable(
-              table.materialized() || LogicalPlans.isVolatile(rows.plan())
-                  ? context.shareRows(rows, true)
-                  : context.makeRepeatable(rows),
-              FromBinder.applyColumnAliases(table.name(), block.getOutputNames(), table.columns()));
-      scope = scope.addCommonTable(table.name(), bound);
     }
-    return scope;
+    for (Supplier<CommonTable> supplier : suppliers.values()) {
+      var _ = supplier.get();
+    }
+    return with.isEmpty() ? outer : allTables;
+  }
+
+  private CommonTable bindCommonTable(Query.CommonTable table, Query query, Scope scope) {
+    QueryBlock block =
+        table.recursive()
+            ? new RecursionBinder(context, table).bindTable(query, scope)
+            : bindQuery(query, scope);
+    Relation rows = planner.planBlock(block);
+    return new CommonTable(
+        table.materialized() || LogicalPlans.isVolatile(rows.plan())
+            ? context.shareRows(rows, true)
+            : context.makeRepeatable(rows),
+        FromBinder.applyColumnAliases(table.name(), block.getOutputNames(), table.columns()));
   }
 
   QueryBlock resolveUnknownOutputs(QueryBlock block) {

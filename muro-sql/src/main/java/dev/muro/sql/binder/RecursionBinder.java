@@ -8,6 +8,7 @@ import dev.muro.sql.plan.LogicalPlan;
 import dev.muro.types.SqlType;
 import dev.muro.types.expr.Expression.ColumnReference;
 import java.util.List;
+import java.util.Map;
 
 /** Binds a query of WITH RECURSIVE that may refer to itself. */
 final class RecursionBinder {
@@ -21,9 +22,17 @@ final class RecursionBinder {
     this.table = table;
   }
 
+  private CommonTable rejectReference() {
+    throw new MuroException(
+        SqlState.INVALID_RECURSION,
+        "recursive query \""
+            + table.name()
+            + "\" does not have the form non-recursive-term UNION [ALL] recursive-term");
+  }
+
   /** Returns the rows of the table, whether or not it refers to itself. */
   QueryBlock bindTable(Query query, Scope outer) {
-    Scope withoutSelf = outer.addCommonTable(table.name(), null);
+    Scope withoutSelf = outer.addCommonTables(Map.of(table.name(), this::rejectReference));
     if (!(query.body() instanceof Query.SetOperation union)
         || union.operator() != Query.SetOperator.UNION) {
       return queries.bindQuery(query, withoutSelf);

@@ -7,7 +7,7 @@ import dev.muro.types.expr.Expression;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +21,7 @@ record Scope(
     @Nullable Scope parent,
     List<NamedValue> columns,
     Map<String, List<NamedValue>> tables,
-    Map<String, Optional<CommonTable>> commonTables) {
+    Map<String, Supplier<CommonTable>> commonTables) {
   static final Scope EMPTY = new Scope(null, List.of(), Map.of(), Map.of());
 
   Scope createChild(List<NamedValue> childColumns) {
@@ -33,9 +33,13 @@ record Scope(
     return new Scope(this, tableColumns, Map.of(alias, tableColumns), Map.of());
   }
 
-  /** Adds a common table; null stands for a recursive one where it must not be read. */
-  Scope addCommonTable(String name, @Nullable CommonTable table) {
-    return new Scope(this, List.of(), Map.of(), Map.of(name, Optional.ofNullable(table)));
+  Scope addCommonTable(String name, CommonTable table) {
+    return addCommonTables(Map.of(name, () -> table));
+  }
+
+  /** Adds common tables that are bound, or rejected, when a query refers to them. */
+  Scope addCommonTables(Map<String, Supplier<CommonTable>> suppliers) {
+    return new Scope(this, List.of(), Map.of(), suppliers);
   }
 
   /** Returns this level's tables as a child of {@code newParent}. */
@@ -58,15 +62,7 @@ record Scope(
 
   @Nullable CommonTable findCommonTable(String name) {
     if (commonTables.containsKey(name)) {
-      return commonTables
-          .get(name)
-          .orElseThrow(
-              () ->
-                  new MuroException(
-                      SqlState.INVALID_RECURSION,
-                      "recursive query \""
-                          + name
-                          + "\" does not have the form non-recursive-term UNION [ALL] recursive-term"));
+      return commonTables.get(name).get();
     }
     return parent == null ? null : parent.findCommonTable(name);
   }

@@ -42,6 +42,7 @@ final class SelectBinder {
     List<NamedValue> outputs = bindItems(select.items(), scope, values);
     List<Expression> having =
         new ExpressionBinder(context, scope, "HAVING", groups, null).bindConjuncts(select.having());
+    groups.shareVolatileCalls();
     List<OrderKey> orderKeys = bindOrderKeys(query, outputs, values);
     List<Expression> distinctOn = bindDistinctKeys(select.distinctOn(), outputs, values);
     if (!select.groupingSets().isEmpty()) {
@@ -82,14 +83,7 @@ final class SelectBinder {
         .map(
             set ->
                 set.stream()
-                    .map(
-                        key ->
-                            keys.computeIfAbsent(
-                                key,
-                                _ ->
-                                    context
-                                        .getBuilder()
-                                        .requireComparable(bindGroupKey(key, outputs, scope))))
+                    .map(key -> keys.computeIfAbsent(key, _ -> bindGroupKey(key, outputs, scope)))
                     .toList())
         .toList();
   }
@@ -142,7 +136,12 @@ final class SelectBinder {
   private static Expression bindSortValue(
       Expr key, List<NamedValue> outputs, ExpressionBinder values, String clauseName) {
     Expression output = findOutput(key, outputs, clauseName);
-    return output != null ? output : values.bind(key);
+    return output != null ? output : matchOutput(values.bind(key), outputs);
+  }
+
+  /** Returns the first of {@code outputs} that equals {@code key}, or else {@code key}. */
+  private static Expression matchOutput(Expression key, List<NamedValue> outputs) {
+    return outputs.stream().map(NamedValue::value).filter(key::equals).findFirst().orElse(key);
   }
 
   Ordering bindOrdering(
@@ -176,7 +175,9 @@ final class SelectBinder {
         key instanceof Expr.Column column
             && scope.columns().stream().anyMatch(input -> input.name().equals(column.name()));
     Expression output = isInputColumn ? null : findOutput(key, outputs, "GROUP BY");
-    return output != null ? output : new ExpressionBinder(context, scope, "GROUP BY").bind(key);
+    return output != null
+        ? output
+        : matchOutput(new ExpressionBinder(context, scope, "GROUP BY").bind(key), outputs);
   }
 
   /** Returns the output that {@code key} selects by position or by name, if it does. */

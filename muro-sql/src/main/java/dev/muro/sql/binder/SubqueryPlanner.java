@@ -28,6 +28,7 @@ final class SubqueryPlanner {
   private final BindContext context;
   private final ExpressionBuilder builder;
   private final BlockPlanner planner;
+  private final boolean hasLimitedInput;
 
   /** The cheapest source of outer values: the relation before any join, or a shared one. */
   private Relation input;
@@ -54,6 +55,7 @@ final class SubqueryPlanner {
     this.planner = new BlockPlanner(context);
     this.input = input;
     this.relation = input;
+    this.hasLimitedInput = input.plan() instanceof LogicalPlan.Limit;
   }
 
   Relation getRelation() {
@@ -193,7 +195,7 @@ final class SubqueryPlanner {
             in.query(), Expressions.combineConjuncts(equalities), Constant.FALSE);
       }
       case DeferredValue.Scalar(QueryBlock query) -> {
-        Subplan subplan = planSubquery(query, false);
+        Subplan subplan = planSubquery(query, decorrelate(query, false, true));
         join(
             JoinType.SINGLE,
             subplan.rows(),
@@ -248,7 +250,7 @@ final class SubqueryPlanner {
   private Expression planGlobalAggregate(
       QueryBlock query, Expression value, Expression valueWithoutRow) {
     QueryBlock.Grouping grouping = Objects.requireNonNull(query.grouping());
-    Decorrelation decorrelation = decorrelate(query, true);
+    Decorrelation decorrelation = decorrelate(query, true, true);
     List<ColumnReference> results = context.createColumnsFor(grouping.callColumns());
     Relation groups =
         planner.aggregate(
@@ -317,7 +319,10 @@ final class SubqueryPlanner {
   }
 
   private Subplan planSubquery(QueryBlock query, boolean groupsByKeys) {
-    Decorrelation decorrelation = decorrelate(query, groupsByKeys);
+    return planSubquery(query, decorrelate(query, groupsByKeys, false));
+  }
+
+  private Subplan planSubquery(QueryBlock query, Decorrelation decorrelation) {
     Relation rows =
         context.makeRepeatable(planner.planBlock(decorrelation.rewrite(context, query)));
     List<ColumnReference> columns = rows.columns();
@@ -329,13 +334,17 @@ final class SubqueryPlanner {
         decorrelation);
   }
 
-  private Decorrelation decorrelate(QueryBlock query, boolean groupsByKeys) {
+  /** Unless {@code isScalar}, PostgreSQL uses a join too, and tests WHERE for all inner rows. */
+  private Decorrelation decorrelate(QueryBlock query, boolean groupsByKeys, boolean isScalar) {
     List<Expression> expressions = new ArrayList<>(query.where());
     expressions.addAll(
         isCorrelatedGlobalAggregate(query)
             ? Objects.requireNonNull(query.grouping()).getInputs()
             : query.getExpressionsAfterWhere());
-    boolean isRestricted = EvaluationGuard.mayFail(context, expressions);
+    // No predicate is inferred through a limit, so its rows must restrict an aggregation instead.
+    boolean isRestricted =
+        EvaluationGuard.mayFail(context, expressions)
+            || (hasLimitedInput && (groupsByKeys || !query.isPlainSelection(context)));
     List<Expression> conjuncts = isRestricted ? guard.getConjuncts() : List.of();
     List<ColumnReference> outerColumns = context.collectOuterColumns(query);
     boolean inputSuffices =
@@ -346,7 +355,7 @@ final class SubqueryPlanner {
         Decorrelation.create(context, query, outer, groupsByKeys)
             .mapOuterOperands(this::protectIfPartial);
     return isRestricted && !(conjuncts.isEmpty() && outerColumns.isEmpty())
-        ? decorrelation.restrictTo(outer.get())
+        ? decorrelation.restrictTo(context, outer.get(), isScalar)
         : decorrelation;
   }
 

@@ -24,9 +24,13 @@ import dev.muro.types.function.FunctionDefinition;
 import dev.muro.types.function.FunctionRegistry;
 import dev.muro.types.function.PlanFunctions;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -104,9 +108,10 @@ public final class ExpressionBuilder {
       Comparison isEqual =
           (Comparison)
               buildComparison(ComparisonOperator.EQUAL, arguments.get(0), arguments.get(1));
-      // PostgreSQL compares a real with a wider number directly, so the result stays a real.
+      // PostgreSQL compares these types with wider ones directly, so the result keeps its type.
+      TypeKind kind = arguments.getFirst().type().kind();
       Expression first =
-          arguments.getFirst().type().kind() == TypeKind.FLOAT4
+          (kind == TypeKind.FLOAT4 || kind == TypeKind.NAME || kind.isDateTime())
               ? arguments.getFirst()
               : isEqual.left();
       Expression value =
@@ -148,25 +153,53 @@ public final class ExpressionBuilder {
         type);
   }
 
-  /** Builds {@code operand IN (elements)}. */
+  /**
+   * Builds {@code operand IN (elements)}. As in PostgreSQL, the elements without columns first get
+   * a common type. The result is an OR of several lists if the comparisons have several types.
+   */
   public Expression buildInList(Expression operand, List<Expression> elements) {
-    SqlType widest = operand.type();
+    boolean isUntyped = operand instanceof Parameter && operand.type().kind() == TypeKind.UNKNOWN;
+    Predicate<Expression> isUnified =
+        element ->
+            isUntyped
+                || !Expressions.containsNode(element, Expression.ColumnReference.class::isInstance);
+    List<SqlType> unifiedTypes = getTypes(elements.stream().filter(isUnified).toList());
+    SqlType commonType =
+        unifiedTypes.size() > 1 ? findListType(operand.type(), unifiedTypes) : null;
+    Map<Expression, List<Expression>> lists = new LinkedHashMap<>();
+    Map<SqlType, List<Expression>> listsByType = new HashMap<>();
+    Expression value = operand;
     for (Expression element : elements) {
-      // Unlike in a single comparison, PostgreSQL keeps the first character type, and keeps real.
-      TypeKind kind = element.type().kind();
-      boolean isSameCategory =
-          widest.kind() == TypeKind.FLOAT4
-              ? kind.isNumber() && !kind.isFloat()
-              : widest.kind().isCharacter() && kind.isCharacter();
-      boolean keepsType = isSameCategory && Expressions.isRowIndependent(element);
-      if (element.type().kind() != TypeKind.UNKNOWN && !keepsType) {
-        widest = findComparisonType(ComparisonOperator.EQUAL, widest, element.type());
+      Expression converted =
+          (commonType != null && isUnified.test(element))
+              ? coerceOperand(element, commonType)
+              : element;
+      if (isUntyped && value.type().kind() == TypeKind.UNKNOWN) {
+        value = cast(value, commonType != null ? commonType : resolveUnknown(converted).type());
       }
+      SqlType type = findComparisonType(ComparisonOperator.EQUAL, value.type(), converted.type());
+      Expression left = coerceOperand(value, type);
+      listsByType
+          .computeIfAbsent(type, _ -> lists.computeIfAbsent(left, _ -> new ArrayList<>()))
+          .add(coerceOperand(converted, type));
     }
-    SqlType type = findComparisonType(ComparisonOperator.EQUAL, widest, widest);
-    return new InList(
-        coerceOperand(operand, type),
-        elements.stream().map(element -> coerceOperand(element, type)).toList());
+    List<Expression> tests = new ArrayList<>();
+    lists.forEach((left, list) -> tests.add(new InList(left, List.copyOf(list))));
+    return tests.size() == 1 ? tests.getFirst() : new Expression.Or(List.copyOf(tests));
+  }
+
+  /** Returns the type to which an operand and its elements convert, or null if none exists. */
+  private static @Nullable SqlType findListType(SqlType operandType, List<SqlType> elementTypes) {
+    SqlType common = operandType;
+    for (SqlType type : elementTypes) {
+      boolean fits = Casts.canCast(type.kind(), common.kind(), CastContext.IMPLICIT);
+      if (type.hasOtherEnumThan(common)
+          || (!fits && !Casts.canCast(common.kind(), type.kind(), CastContext.IMPLICIT))) {
+        return null;
+      }
+      common = fits ? common : type;
+    }
+    return common.kind() == TypeKind.UNKNOWN ? SqlType.TEXT : common.withoutModifiers();
   }
 
   /** Builds {@code ARRAY[elements]}. An enclosing cast supplies {@code elementType}. */

@@ -1,0 +1,12 @@
+# A subquery failed for rows that PostgreSQL never evaluates
+
+- **Found by:** a review of the documented differences from PostgreSQL.
+- **Symptom:** A subquery overflowed for a row that no outer row selects, or a select item failed for a row beyond
+  `LIMIT`.
+- **Cause:** Subqueries become joins. Only a few functions, such as division, restricted them to the outer rows, and the
+  select list ran before the limit.
+- **Fix:** Any function or narrowing cast counts as able to fail unless it is listed as total. A select list that can
+  fail runs after the limit, and such a conjunct of a scalar subquery over one table after the restriction. Conditions
+  elsewhere still run in no fixed order, as in PostgreSQL.
+- **Test:** `LivePostgresTest`, with `live-edge-cases.sql` and `ReportGenerator.generateEdgeCase`.
+- **Cost:** More subqueries read their outer rows twice.
