@@ -103,15 +103,18 @@ final class RegexParser {
   private RegexNode parseBranch() {
     List<RegexNode> items = new ArrayList<>();
     for (skipComments(); !lexer.isAtEnd() && !lexer.isAt("|") && !lexer.isAt(")"); skipComments()) {
-      if (lexer.acceptMatch(CONSTRAINT) instanceof String constraint) {
-        items.add(addAtom(translateConstraint(constraint), true));
-      } else if (lexer.acceptMatch(LOOKAROUND) instanceof String opening) {
-        items.add(parseLookaround(opening));
-      } else {
-        items.add(parseQuantifier(parseAtom()));
-      }
+      items.add(parseItem());
     }
     return Sequence.of(items);
+  }
+
+  private RegexNode parseItem() {
+    String constraint = lexer.acceptMatch(CONSTRAINT);
+    if (constraint != null) {
+      return addAtom(translateConstraint(constraint), true);
+    }
+    String opening = lexer.acceptMatch(LOOKAROUND);
+    return opening == null ? parseQuantifier(parseAtom()) : parseLookaround(opening);
   }
 
   private void skipComments() {
