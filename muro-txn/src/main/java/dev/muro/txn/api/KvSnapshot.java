@@ -13,6 +13,15 @@ public interface KvSnapshot extends KvReader, AutoCloseable {
    */
   long getTimestamp();
 
+  /**
+   * Returns the wall time that a stale snapshot reports. It has every update that was acknowledged
+   * before that time. This is its timestamp, unless wrong wall clocks have left timestamps ahead of
+   * real time.
+   */
+  default long getEpochNanos() {
+    return getTimestamp();
+  }
+
   /** Returns whether updates that were acknowledged before the snapshot began may be missing. */
   boolean isStale();
 

@@ -14,12 +14,16 @@ import java.util.function.LongSupplier;
  * cluster's timestamps into the future. Confined to the node loop.
  */
 public final class HybridClock {
+  /** Above the difference between two nodes' estimates of physical time from right clocks. */
+  private static final long MAX_LEAD_NANOS = 300_000_000;
+
   private final LongSupplier monotonicNanos;
   private final int majorityCount;
   private final Map<NodeId, Long> wallOffsets = new LinkedHashMap<>();
   private long medianOffsetNanos;
 
   private long lastTimestamp = 1;
+  private long highestPeerTimestamp;
   private final AtomicLong observedOffLoop = new AtomicLong();
 
   /** Creates a clock that is purely logical until a majority of {@code nodeCount} has reported. */
@@ -44,6 +48,18 @@ public final class HybridClock {
   /** Returns the estimated wall time in nanoseconds since the epoch, or 0 if it is unknown. */
   public long getPhysicalTime() {
     return wallOffsets.size() < majorityCount ? 0 : monotonicNanos.getAsLong() + medianOffsetNanos;
+  }
+
+  /** Records a timestamp of another node for {@link #areTimestampsAhead}, without observing it. */
+  public void recordPeerTimestamp(long timestamp) {
+    highestPeerTimestamp = Math.max(highestPeerTimestamp, timestamp);
+  }
+
+  /** Returns whether any node's timestamps are known to be ahead of physical time. */
+  public boolean areTimestampsAhead() {
+    long physicalTime = getPhysicalTime();
+    return physicalTime != 0
+        && Math.max(lastTimestamp, highestPeerTimestamp) > physicalTime + MAX_LEAD_NANOS;
   }
 
   /** Returns a timestamp at or above every one that was returned or observed. */

@@ -29,8 +29,9 @@ final class FixedSnapshot extends Snapshot {
    * The age that a stale snapshot promises.
    *
    * @param beganNanos when the snapshot began, on the monotonic clock
+   * @param epochNanos see {@link #getEpochNanos}
    */
-  record Staleness(long maxStalenessNanos, long beganNanos) {}
+  record Staleness(long maxStalenessNanos, long beganNanos, long epochNanos) {}
 
   /** The spans of a group that did not confirm the timestamp as fresh. */
   record UnconfirmedSpans(GroupId group, List<KeyRange> ranges) {}
@@ -57,6 +58,11 @@ final class FixedSnapshot extends Snapshot {
   @Override
   public long getTimestamp() {
     return timestamp;
+  }
+
+  @Override
+  public long getEpochNanos() {
+    return staleness == null ? timestamp : staleness.epochNanos();
   }
 
   @Override

@@ -26,7 +26,7 @@ import java.util.concurrent.CompletableFuture;
 /** Chooses the timestamps of fixed and stale snapshots. */
 final class SnapshotOpener {
   /** The timeout for a copy's own bounds, and for a group that is known to be unavailable. */
-  private static final long PROBE_NANOS = 250 * Timeouts.MILLISECOND;
+  static final long PROBE_NANOS = 250 * Timeouts.MILLISECOND;
 
   /**
    * Copies that were not probed must also prove the snapshot's age, and their proofs lag by a few
@@ -131,8 +131,7 @@ final class SnapshotOpener {
   /** Takes a timestamp that the copies in this site have closed, or else the nearest copies. */
   CompletableFuture<FixedSnapshot> openStale(
       long schemaVersion, List<Span> spans, long maxStalenessNanos) {
-    FixedSnapshot.Staleness staleness =
-        new FixedSnapshot.Staleness(maxStalenessNanos, node.getMonotonicNanos());
+    long beganNanos = node.getMonotonicNanos();
     return probeCopies(spans, maxStalenessNanos)
         .thenCompose(
             bounds -> {
@@ -148,14 +147,26 @@ final class SnapshotOpener {
                       .min()
                       .orElseThrow();
               long ageNanos = bounds.stream().mapToLong(b -> b.ageNanos()).max().orElseThrow();
-              FixedSnapshot stale =
-                  new FixedSnapshot(gateway, schemaVersion, timestamp, staleness, List.of());
-              if (ageNanos + STALENESS_SLACK_NANOS <= maxStalenessNanos
-                  && !gateway.registry().hasRecentUnprovenAge()) {
-                return CompletableFuture.completedFuture(stale);
-              }
-              return openFresh(schemaVersion, spans)
-                  .thenApply(fresh -> fresh.isComplete() ? fresh : stale);
+              CompletableFuture<SnapshotTime> pendingTime =
+                  bounds.stream().anyMatch(Response.StaleBounds::timestampsAhead)
+                      ? SnapshotTime.askCopies(node, spans, timestamp)
+                      : CompletableFuture.completedFuture(new SnapshotTime(timestamp, List.of()));
+              return pendingTime.thenCompose(
+                  time -> {
+                    FixedSnapshot.Staleness staleness =
+                        new FixedSnapshot.Staleness(
+                            maxStalenessNanos, beganNanos, time.epochNanos());
+                    FixedSnapshot stale =
+                        new FixedSnapshot(
+                            gateway, schemaVersion, timestamp, staleness, time.unconfirmed());
+                    if (ageNanos + STALENESS_SLACK_NANOS <= maxStalenessNanos
+                        && stale.isComplete()
+                        && !gateway.registry().hasRecentUnprovenAge()) {
+                      return CompletableFuture.completedFuture(stale);
+                    }
+                    return openFresh(schemaVersion, spans)
+                        .thenApply(fresh -> fresh.isComplete() ? fresh : stale);
+                  });
             });
   }
 

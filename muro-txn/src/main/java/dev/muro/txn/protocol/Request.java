@@ -46,6 +46,17 @@ public sealed interface Request {
   /** Asks any copy which timestamps it can serve by itself within {@code maxStalenessNanos}. */
   record GetStaleBounds(GroupId group, long maxStalenessNanos) implements ToGroup {}
 
+  /**
+   * Asks any copy for a wall time before which every acknowledged commit is within {@code
+   * timestamp}.
+   */
+  record GetSnapshotTime(GroupId group, List<Span> spans, long timestamp) implements ToGroup {
+    @Override
+    public List<KeyRange> listRanges() {
+      return KeyRange.ofSpans(spans);
+    }
+  }
+
   /** A follower asks for the log index at which it has every write up to {@code timestamp}. */
   record CloseTimestamp(GroupId group, long timestamp) implements ToGroup {}
 

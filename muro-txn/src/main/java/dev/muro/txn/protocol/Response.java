@@ -50,8 +50,13 @@ public sealed interface Response {
    * A copy can serve timestamps from {@code lowest} to {@code closed}.
    *
    * @param ageNanos an upper bound on the staleness of {@code closed}
+   * @param timestampsAhead whether timestamps were ahead of real time at the copy's last poll
    */
-  record StaleBounds(long lowest, long closed, long ageNanos) implements Response {}
+  record StaleBounds(long lowest, long closed, long ageNanos, boolean timestampsAhead)
+      implements Response {}
+
+  /** Answers {@code GetSnapshotTime}. */
+  record SnapshotTime(long epochNanos) implements Response {}
 
   /**
    * Every write at or below {@code timestamp} is applied at {@code index}, and every commit that
@@ -136,8 +141,8 @@ public sealed interface Response {
   /** The probed transactions that are still running. */
   record Running(List<TransactionId> transactions) implements Response {}
 
-  /** Answers {@code GetWallTime}. */
-  record WallTime(long epochNanos) implements Response {}
+  /** Answers {@code GetWallTime}, also with the {@code timestamp} of the node's hybrid clock. */
+  record WallTime(long epochNanos, long timestamp) implements Response {}
 
   /** The request was not sent, or its rows were not, because they exceed the message limit. */
   record TooLarge(String message) implements Response {}

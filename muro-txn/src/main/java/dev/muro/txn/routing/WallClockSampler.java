@@ -56,7 +56,7 @@ public final class WallClockSampler {
         response -> {
           long ownNanos = node.getWallNanos();
           long roundTripNanos = node.getMonotonicNanos() - sentNanos;
-          if (response instanceof Response.WallTime(long epochNanos)
+          if (response instanceof Response.WallTime(long epochNanos, long timestamp)
               && roundTripNanos <= TIMEOUT_NANOS) {
             // Under load the two directions differ, and the midpoint is off by half the difference.
             // So a peer whose reading fits this node's wall clock counts as agreeing with it.
@@ -64,6 +64,7 @@ public final class WallClockSampler {
             boolean agrees = ownNanos >= epochNanos && ownNanos <= epochNanos + roundTripNanos;
             node.getClock()
                 .recordWallTime(peer, agrees ? ownNanos : epochNanos + roundTripNanos / 2);
+            node.getClock().recordPeerTimestamp(timestamp);
           }
         });
   }

@@ -1,5 +1,6 @@
 package dev.muro.txn.server;
 
+import dev.muro.common.AddedField;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
 import dev.muro.common.DiskFile;
@@ -26,8 +27,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Carries the proofs of the replicas' age across a restart, for stale reads at a site that is cut
- * off. It uses no wall clock: each proof is dated by the uptime of this machine and of its
- * neighbors in the site. If all of them have rebooted since, the age is unknown.
+ * off. Each proof is dated by the uptime of this machine and of its neighbors in the site. If all
+ * of them have rebooted since, the age is unknown. The wall clock can only raise the age, for a
+ * suspension that the uptime has missed.
  */
 final class FreshnessArchive {
   private static final Logger LOG = LoggerFactory.getLogger(FreshnessArchive.class);
@@ -45,7 +47,10 @@ final class FreshnessArchive {
   record Proof(
       GroupId group, long generation, int mergedGroupCount, LocalCopy.FreshnessSample sample) {}
 
-  record Content(List<Anchor> anchors, List<Proof> proofs) {}
+  /**
+   * The writer's wall clock was {@code wallOffsetNanos} ahead of its monotonic one; 0 if unknown.
+   */
+  record Content(List<Anchor> anchors, List<Proof> proofs, @AddedField long wallOffsetNanos) {}
 
   private static final Codec<Content> CODEC = Codec.ofStored(Content.class);
 
@@ -108,10 +113,18 @@ final class FreshnessArchive {
           && elapsedNanos >= 0) {
         inherited = null;
         // Both round trips count toward the age.
-        long shiftNanos = sentNanos - elapsedNanos - anchor.localNanos();
+        long uptimeShiftNanos = sentNanos - elapsedNanos - anchor.localNanos();
+        long shiftNanos =
+            content.wallOffsetNanos() == 0
+                ? uptimeShiftNanos
+                : Math.min(uptimeShiftNanos, content.wallOffsetNanos() - getWallOffsetNanos());
         content.proofs().forEach(proof -> restoreProof(proof, shiftNanos));
       }
     }
+  }
+
+  private long getWallOffsetNanos() {
+    return node.getWallNanos() - node.getMonotonicNanos();
   }
 
   private void restoreProof(Proof proof, long shiftNanos) {
@@ -123,11 +136,7 @@ final class FreshnessArchive {
     // Otherwise the replica may own keys that the proof does not cover.
     if (descriptor.generation() >= proof.generation()
         && descriptor.mergedGroups().size() == proof.mergedGroupCount()) {
-      server
-          .getCopy()
-          .restoreSample(
-              new LocalCopy.FreshnessSample(
-                  proof.sample().sentNanos() + shiftNanos, proof.sample().timestamp()));
+      server.getCopy().restoreSample(proof.sample().shiftSentNanos(shiftNanos));
     }
   }
 
@@ -148,7 +157,7 @@ final class FreshnessArchive {
     }
     inherited = null;
     writing = true;
-    Content content = new Content(List.copyOf(anchors.values()), proofs);
+    Content content = new Content(List.copyOf(anchors.values()), proofs, getWallOffsetNanos());
     // A failure, as on a full disk, leaves the previous file, whose proofs are older but true.
     environment
         .loop()

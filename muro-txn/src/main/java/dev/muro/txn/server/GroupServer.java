@@ -81,6 +81,8 @@ final class GroupServer implements ReplicaStateMachine {
     } else if (request instanceof Request.GetStaleBounds probe) {
       Response bounds = copy.findStaleBounds(probe.maxStalenessNanos());
       call.sendReply(bounds == null ? new Response.Unavailable() : bounds);
+    } else if (request instanceof Request.GetSnapshotTime probe) {
+      call.sendReply(copy.findSnapshotTime(probe));
     } else if (request instanceof Request.LeasedRead read) {
       call.sendReply(copy.getLeaseHolder().readRows(read));
     } else if (leader != null && leader.hasLease()) {

@@ -1,7 +1,10 @@
 package dev.muro.txn.server;
 
+import dev.muro.common.AddedField;
+import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.Timeouts;
+import dev.muro.txn.routing.KeyOwnership;
 import dev.muro.txn.routing.NodeServices;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,11 +25,29 @@ final class LocalCopy {
    */
   private static final long SAVED_SAMPLE_AGE_NANOS = 5000 * Timeouts.MILLISECOND;
 
-  /** Every commit acknowledged before {@code sentNanos} has a timestamp up to {@code timestamp}. */
-  record FreshnessSample(long sentNanos, long timestamp) {}
+  /**
+   * Every commit acknowledged before {@code sentNanos} has a timestamp up to {@code timestamp}.
+   *
+   * @param epochNanos the physical time at {@code sentNanos}, or 0 if it was unknown
+   * @param timestampsAhead whether timestamps were ahead of physical time
+   */
+  record FreshnessSample(
+      long sentNanos,
+      long timestamp,
+      @AddedField long epochNanos,
+      @AddedField boolean timestampsAhead) {
+    FreshnessSample shiftSentNanos(long shiftNanos) {
+      return new FreshnessSample(sentNanos + shiftNanos, timestamp, epochNanos, timestampsAhead);
+    }
+
+    FreshnessSample raiseTimestamp(long minimum) {
+      return new FreshnessSample(
+          sentNanos, Math.max(timestamp, minimum), epochNanos, timestampsAhead);
+    }
+  }
 
   /** A poll's answer that becomes a sample when its index is applied and its prepares resolved. */
-  private record PendingSample(long sentNanos, long index) {}
+  private record PendingSample(long sentNanos, long epochNanos, long index) {}
 
   private final GroupContext group;
   private final NodeServices node;
@@ -50,11 +71,13 @@ final class LocalCopy {
   /** Returns the handler for the answer to a poll that is sent now. */
   Consumer<Response.Closed> startPoll() {
     long sentNanos = node.getMonotonicNanos();
+    long epochNanos = node.getClock().getPhysicalTime();
     Consumer<Response.Closed> leaseHandler = leaseHolder.startPoll();
     return answer -> {
       if (pendingSample == null) {
-        pendingSample = new PendingSample(sentNanos, answer.index());
+        pendingSample = new PendingSample(sentNanos, epochNanos, answer.index());
       }
+      node.getClock().recordPeerTimestamp(answer.timestamp());
       leaseHandler.accept(answer);
       recordClosed(answer);
     };
@@ -86,7 +109,12 @@ final class LocalCopy {
       return;
     }
     pendingSample = null;
-    samples.add(new FreshnessSample(pending.sentNanos(), group.getLimits().lastCommitTimestamp()));
+    samples.add(
+        new FreshnessSample(
+            pending.sentNanos(),
+            group.getLimits().lastCommitTimestamp(),
+            pending.epochNanos(),
+            node.getClock().areTimestampsAhead()));
     if (samples.size() > MAX_SAMPLE_COUNT) {
       for (int index = MAX_SAMPLE_COUNT / 2 - 1; index > 0; index -= 2) {
         samples.remove(index);
@@ -96,8 +124,7 @@ final class LocalCopy {
 
   /** Makes the samples cover a merged group, whose last commit was at {@code timestamp}. */
   void raiseSamples(long timestamp) {
-    samples.replaceAll(
-        sample -> new FreshnessSample(sample.sentNanos(), Math.max(sample.timestamp(), timestamp)));
+    samples.replaceAll(sample -> sample.raiseTimestamp(timestamp));
   }
 
   long getClosedTimestamp() {
@@ -113,7 +140,10 @@ final class LocalCopy {
         chosen = sample;
       }
     }
-    return chosen;
+    // The next process does not know of the suspensions that this one has seen.
+    return chosen == null
+        ? null
+        : chosen.shiftSentNanos(node.getMonotonicNanos() - getUpperBoundNanos(chosen));
   }
 
   /** Adds a sample of the previous process, unless polls have given newer ones. */
@@ -158,12 +188,28 @@ final class LocalCopy {
     long lowest = Math.max(usable.getFirst().timestamp(), group.getLimits().collectionThreshold());
     return lowest > closed
         ? null
-        : new Response.StaleBounds(lowest, closed, getAgeNanos(usable.getLast()));
+        : new Response.StaleBounds(
+            lowest, closed, getAgeNanos(usable.getLast()), usable.getLast().timestampsAhead());
+  }
+
+  /** Answers with the time of the newest sample that the request's timestamp covers. */
+  Response findSnapshotTime(Request.GetSnapshotTime request) {
+    if (KeyOwnership.ownsAll(group.replica().getDescriptor(), request.listRanges())) {
+      for (FreshnessSample sample : samples.reversed()) {
+        if (sample.timestamp() <= request.timestamp() && sample.epochNanos() != 0) {
+          return new Response.SnapshotTime(sample.epochNanos());
+        }
+      }
+    }
+    return new Response.Unavailable();
   }
 
   private long getAgeNanos(FreshnessSample sample) {
-    long nowNanos = node.getMonotonicUpperBoundNanos(sample.sentNanos());
+    return Timeouts.addDriftMargin(getUpperBoundNanos(sample) - sample.sentNanos());
+  }
+
+  private long getUpperBoundNanos(FreshnessSample sample) {
     // The limit keeps the margin from overflowing after extreme jumps of the wall clock.
-    return Timeouts.addDriftMargin(Math.min(nowNanos, Long.MAX_VALUE / 2) - sample.sentNanos());
+    return Math.min(node.getMonotonicUpperBoundNanos(sample.sentNanos()), Long.MAX_VALUE / 2);
   }
 }
