@@ -5,6 +5,7 @@ import dev.muro.common.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * A user-defined enum type. A value is a {@link NamedOid} of its sort key and its label.
@@ -16,7 +17,11 @@ public record EnumType(int oid, String name, List<NamedOid> labels) {
   /** Object identifiers from here on belong to enum types. */
   public static final int FIRST_OID = 1 << 30;
 
-  private static final long SORT_KEY_GAP = 1L << 30;
+  /** The keys of 1,000 labels that are this far apart still add without overflow. */
+  private static final long SORT_KEY_GAP = 1L << 50;
+
+  /** A run of labels that are each added beside the previous one takes this part of its gap. */
+  private static final long RUN_GAP_DIVISOR = 1024;
 
   /** Returns the value of {@code label}, or fails with 22P02. */
   public NamedOid parseLabel(String label) {
@@ -47,7 +52,7 @@ public record EnumType(int oid, String name, List<NamedOid> labels) {
     }
     long sortKey = 0;
     if (index > 0 && index < labels.size()) {
-      sortKey = Math.floorDiv(labels.get(index - 1).oid() + labels.get(index).oid(), 2);
+      sortKey = chooseKeyBefore(index);
       if (sortKey == labels.get(index - 1).oid()) {
         throw new MuroException(
             SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -66,6 +71,25 @@ public record EnumType(int oid, String name, List<NamedOid> labels) {
     List<NamedOid> extended = new ArrayList<>(labels);
     extended.add(index, new NamedOid(sortKey, label));
     return new EnumType(oid, name, List.copyOf(extended));
+  }
+
+  /** Halves the gap before {@code index}, unless one of its ends has kept moving inwards. */
+  private long chooseKeyBefore(int index) {
+    long gap = getGapBefore(index);
+    boolean isLowerEndFixed = getGapBefore(index - 1) / RUN_GAP_DIVISOR >= gap;
+    boolean isUpperEndFixed = getGapBefore(index + 1) / RUN_GAP_DIVISOR >= gap;
+    if (isLowerEndFixed == isUpperEndFixed || gap == 1) {
+      return labels.get(index - 1).oid() + gap / 2;
+    }
+    long step = Math.max(1, gap / RUN_GAP_DIVISOR);
+    return isLowerEndFixed ? labels.get(index).oid() - step : labels.get(index - 1).oid() + step;
+  }
+
+  /** The first and the last label count as having the widest gap on their outer side. */
+  private long getGapBefore(int index) {
+    return (index == 0 || index == labels.size())
+        ? IntStream.range(1, labels.size()).mapToLong(this::getGapBefore).max().orElseThrow()
+        : labels.get(index).oid() - labels.get(index - 1).oid();
   }
 
   /** Returns whether {@code type} is this enum or its array, with whichever labels. */
