@@ -10,3 +10,4 @@
   elsewhere still run in no fixed order, as in PostgreSQL.
 - **Test:** `LivePostgresTest`, with `live-edge-cases.sql` and `ReportGenerator.generateEdgeCase`.
 - **Cost:** More subqueries read their outer rows twice.
+- **Still open:** `PostgresDifferenceTest` shows the remaining difference as an expected failure.

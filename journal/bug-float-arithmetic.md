@@ -10,3 +10,4 @@
   rows, whereas exact sums do not.
 - **Test:** `RandomScalarTest` (`ARITHMETIC`) and `LivePostgresTest`, with `live-edge-cases.sql`.
 - **Cost:** `sum(real)` is as imprecise as in PostgreSQL, and its result can depend on the plan.
+- **Still open:** `PostgresDifferenceTest` shows the remaining difference as an expected failure.

@@ -11,3 +11,4 @@
 - **Test:** `RandomScalarTest` (`REGEX`; 40,000 expressions agreed) and `LivePostgresTest`, with `live-edge-cases.sql`.
 - **Cost:** A function that returns text reads each match again, and once more per group. Syntax that only the JDK has,
   such as `a++`, gets 2201B.
+- **Still open:** `PostgresDifferenceTest` shows the remaining difference as an expected failure.

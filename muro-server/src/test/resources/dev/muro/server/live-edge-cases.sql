@@ -58,3 +58,11 @@ WITH a AS (SELECT count(*) c FROM owners), owners AS (SELECT 1) SELECT c FROM a
 WITH RECURSIVE a AS (SELECT o.id, (SELECT x FROM b WHERE o.id > 0) x FROM owners o), b AS (SELECT random() x) SELECT count(*) FROM a JOIN b USING (x)
 WITH RECURSIVE a AS (SELECT * FROM b), b AS (SELECT * FROM a) SELECT 1
 WITH RECURSIVE a AS (SELECT n FROM b), b AS (INSERT INTO wide_numbers VALUES (9) RETURNING n) SELECT n FROM a
+# Settings.
+BEGIN; SET LOCAL synchronous_commit = false; SHOW synchronous_commit; SET LOCAL synchronous_commit = true; SHOW synchronous_commit
+ROLLBACK
+# Subscripts, patterns and casts.
+SELECT ('1'::jsonb)[0], ('[1]'::jsonb)['0'], ('{"0": 1}'::jsonb)[0], ('{"a": [2]}'::jsonb)['a'][-1], ('{"a": 3}'::jsonb)[{{a}}], ('[1]'::jsonb)[NULL::int], '1'::jsonb -> 0, '"a"'::jsonb ->> -1, '1'::json -> 0
+SELECT 'a.c' SIMILAR TO 'a[[:alpha:]_]c', 'a%' SIMILAR TO 'a[]%]', 'ab' SIMILAR TO 'a\"b', 'a\' SIMILAR TO 'a[\]' ESCAPE '#', 'a' SIMILAR TO 'a#' ESCAPE '#'
+SELECT 'a'::char(4) < ANY (SELECT x::varchar FROM (VALUES ('a '), (E'a\t'), ('a')) v (x)), '2' > ALL (SELECT 1), {{2}} > ALL (SELECT 1)
+SELECT 'a'::char(3)::bytea, true::name, timestamp '2027-01-01' AT TIME ZONE interval '1.5 s', ((ARRAY[1, 2, 3])[2:3])[1]

@@ -73,10 +73,7 @@ final class SettingDefinitions {
           define("server_version_num", "150000", null),
           define(Settings.STATEMENT_TIMEOUT, "0", SettingValues::normalizeDuration),
           // Every commit is synchronous, which satisfies each of these levels.
-          define(
-              "synchronous_commit",
-              "on",
-              permitOnly("on", "off", "local", "remote_write", "remote_apply")),
+          define("synchronous_commit", "on", SettingDefinitions::normalizeCommitLevel),
           define("transaction_isolation", SERIALIZABLE, SettingDefinitions::normalizeIsolation),
           define(Settings.TRANSACTION_READ_ONLY, "off", SettingValues::normalizeBoolean));
 
@@ -105,6 +102,13 @@ final class SettingDefinitions {
     permitOnly(SERIALIZABLE, "repeatable read", "read committed", "read uncommitted")
         .normalize(name, value);
     return SERIALIZABLE;
+  }
+
+  private static String normalizeCommitLevel(String name, String value) {
+    String level = value.toLowerCase(Locale.ROOT);
+    return List.of("local", "remote_write", "remote_apply").contains(level)
+        ? level
+        : SettingValues.normalizeBoolean(name, value);
   }
 
   /** Accepts {@code choices}; any other value is invalid (22023). */

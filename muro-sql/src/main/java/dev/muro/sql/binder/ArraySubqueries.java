@@ -6,6 +6,7 @@ import dev.muro.types.SqlType;
 import dev.muro.types.aggregate.AggregateBuilder;
 import dev.muro.types.aggregate.AggregateCall;
 import dev.muro.types.aggregate.AggregateFunction;
+import dev.muro.types.expr.ComparisonOperator;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expression.ColumnReference;
 import dev.muro.types.expr.Expression.Constant;
@@ -43,11 +44,15 @@ final class ArraySubqueries {
 
   /**
    * Returns the least row, the greatest and any NULL, which decide ANY for every comparison but
-   * equality.
+   * equality. They are ordered in the type of their comparison with {@code operand}.
    */
-  Expression collectExtremes(QueryBlock query) {
+  Expression collectExtremes(Expression operand, QueryBlock query) {
     QueryBlock rows = toSelection(query, true);
-    Expression value = rows.getOutputValues().getFirst();
+    Expression value =
+        Expressions.getChildren(
+                builder.buildComparison(
+                    ComparisonOperator.LESS, operand, rows.getOutputValues().getFirst()))
+            .getLast();
     SqlType type = value.type().withoutModifiers();
     SqlType arrayType = type.getArrayType();
     List<AggregateCall> calls =

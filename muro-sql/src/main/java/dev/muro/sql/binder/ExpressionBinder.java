@@ -222,7 +222,18 @@ final class ExpressionBinder {
     Expression container = bind(subscript.array());
     Expression index = bind(subscript.index());
     if (container.type().kind() == TypeKind.JSONB && subscript.lastIndex() == null) {
-      return builder.buildOperator("->", List.of(container, index));
+      // As in a path, an integer is an index or a key, according to the container.
+      boolean isKey =
+          index instanceof Constant constant
+              && constant.getValue() instanceof String key
+              && !key.matches("[+-]?[0-9]+");
+      if (isKey
+          || !(index.type().kind().isInteger()
+              || builder.resolveUnknown(index).type().kind().isCharacter())) {
+        return builder.buildOperator("->", List.of(container, index));
+      }
+      return builder.buildOperator(
+          "#>", List.of(container, builder.buildArray(List.of(index), SqlType.TEXT)));
     }
     if (!container.type().kind().isArray()) {
       throw new MuroException(
@@ -251,7 +262,7 @@ final class ExpressionBinder {
     if (operator != null) {
       Expression values =
           quantified.values() instanceof Expr.QuantifiedSubquery(Query query)
-              ? new ArraySubqueries(context).collectExtremes(bindSubquery(query))
+              ? new ArraySubqueries(context).collectExtremes(operand, bindSubquery(query))
               : bind(quantified.values());
       any =
           builder.buildAnyComparison(

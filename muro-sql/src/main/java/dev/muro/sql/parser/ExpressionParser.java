@@ -175,6 +175,9 @@ final class ExpressionParser {
               : parseExpression();
     }
     tokens.expect("]");
+    if (lastIndex != null && tokens.isAt("[")) {
+      throw SqlArray.createMultidimensionalError();
+    }
     return new Expr.Subscript(array, index, lastIndex);
   }
 

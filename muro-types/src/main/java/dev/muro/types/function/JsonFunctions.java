@@ -56,7 +56,11 @@ final class JsonFunctions {
         "->",
         kind,
         INT4,
-        (node, index) -> node.findChild(node.findElementIndex((Long) index)));
+        // A scalar of jsonb is an array of itself.
+        (node, index) ->
+            (kind == JSONB && node.isScalar() && ((Long) index == 0 || (Long) index == -1))
+                ? node
+                : node.findChild(node.findElementIndex((Long) index)));
     registerPath(
         functions,
         "#>",

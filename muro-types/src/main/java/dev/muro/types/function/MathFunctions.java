@@ -239,7 +239,7 @@ final class MathFunctions {
     }
     double bucket = (double) count * (value - low) / (high - low) + 1;
     return (Double.isFinite(bucket) && Double.isFinite(high - low))
-        ? (long) bucket
+        ? Values.checkIntegerRange((long) bucket, INT4)
         : findBucket(new BigDecimal(value), new BigDecimal(low), new BigDecimal(high), count);
   }
 

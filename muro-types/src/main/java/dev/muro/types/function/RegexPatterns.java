@@ -3,14 +3,22 @@ package dev.muro.types.function;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.regex.Regex;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Caches compiled regular expressions, and converts SIMILAR TO patterns. */
 final class RegexPatterns {
   private static final int MAX_CACHED_PATTERN_COUNT = 256;
   private static final int MAX_PATTERN_LENGTH = 32 * 1024;
   private static final int SHORT_PATTERN_LENGTH = 1024;
+
+  private static final Pattern BRACKET_START = Pattern.compile("\\[\\^?]?");
+
+  /** What the first and the second escaped double quote of SIMILAR TO become. */
+  private static final List<String> SEPARATORS = List.of("){1,1}?(", "){1,1}(?:");
 
   private record Key(String pattern, String options) {}
 
@@ -44,14 +52,27 @@ final class RegexPatterns {
       throw new MuroException(SqlState.INVALID_ESCAPE_SEQUENCE, "invalid escape string");
     }
     StringBuilder result = new StringBuilder("^(?:");
-    boolean isInBrackets = false;
+    Matcher bracket = BRACKET_START.matcher(pattern);
+    int bracketDepth = 0;
+    int separatorCount = 0;
     for (int index = 0; index < pattern.length(); index++) {
       char character = pattern.charAt(index);
-      if (escape.indexOf(character) >= 0 && index + 1 < pattern.length()) {
-        result.append('\\').append(pattern.charAt(++index));
-      } else if (isInBrackets || character == '[') {
-        result.append(character);
-        isInBrackets = character != ']';
+      boolean isEscape = escape.indexOf(character) >= 0;
+      if (isEscape && bracketDepth == 0 && pattern.startsWith("\"", index + 1)) {
+        if (separatorCount == SEPARATORS.size()) {
+          throw Regex.createError("it has more than two escaped double quotes");
+        }
+        result.append(SEPARATORS.get(separatorCount++));
+        index++;
+      } else if (isEscape) {
+        result.append(++index < pattern.length() ? "\\" + pattern.charAt(index) : "");
+      } else if (bracketDepth > 0) {
+        result.append(character == '\\' ? "\\" : "").append(character);
+        bracketDepth += (character == '[' ? 1 : 0) - (character == ']' ? 1 : 0);
+      } else if (bracket.region(index, pattern.length()).lookingAt()) {
+        result.append(bracket.group());
+        index = bracket.end() - 1;
+        bracketDepth = 1;
       } else {
         result.append(
             switch (character) {
