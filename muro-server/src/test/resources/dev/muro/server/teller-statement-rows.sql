@@ -6,6 +6,10 @@ DO $$ DECLARE first_id int; BEGIN SELECT run_job(n) INTO first_id FROM generate_
 CREATE FUNCTION run_first_job() RETURNS int LANGUAGE sql AS 'SELECT run_job(n) FROM generate_series(1, 3) n'
 SELECT run_first_job()
 SELECT * FROM jobs
+SELECT (SELECT run_job(1)) FROM generate_series(1, 0)
+SELECT CASE WHEN n > 5 THEN (SELECT run_job(2)) END FROM generate_series(1, 3) n
+SELECT (SELECT run_job(3)) FROM generate_series(1, 3)
+SELECT EXISTS (SELECT WHERE run_job(3) > 0) FROM generate_series(1, 3)
 SELECT * FROM jobs
 CREATE FUNCTION read_loop_state(OUT selected_count int, OUT loop_id int) LANGUAGE plpgsql AS $$ BEGIN
   SELECT id INTO loop_id FROM jobs ORDER BY id; GET DIAGNOSTICS selected_count = ROW_COUNT;

@@ -38,6 +38,9 @@ final class SubqueryPlanner {
   /** The guard of the deferred value that is being planned. */
   private EvaluationGuard guard = EvaluationGuard.NONE;
 
+  /** A subquery of a condition stays a join, so that its value can be the key of a seek. */
+  private boolean isCondition;
+
   /** A planned subquery: the columns of {@code rows} are {@code outputs}, then {@code keys}. */
   private record Subplan(
       Relation rows,
@@ -64,6 +67,7 @@ final class SubqueryPlanner {
 
   /** Keeps the rows that satisfy {@code condition}, by a semi or anti join where one suffices. */
   void applyCondition(Expression condition) {
+    isCondition = true;
     boolean negated = condition instanceof Expression.Not;
     Expression test = negated ? Expressions.getChildren(condition).getFirst() : condition;
     switch (context.findDeferredValue(test)) {
@@ -103,8 +107,11 @@ final class SubqueryPlanner {
   private Expression applyExists(QueryBlock query) {
     Relation rows = planner.planBlock(simplifyExists(query));
     Relation firstRow = rows.wrap(new LogicalPlan.Limit(rows.plan(), ONE, null));
+    Relation marker = planner.project(firstRow, List.of(Constant.TRUE));
     return coalesce(
-        applySubquery(planner.project(firstRow, List.of(Constant.TRUE))), Constant.FALSE);
+        applySubquery(
+            Decorrelation.isImpossible(context, query) ? marker : context.shareRows(marker, true)),
+        Constant.FALSE);
   }
 
   /** The greatest rank decides: 2 for a row that matches, 1 for one that compares as NULL. */
@@ -178,6 +185,10 @@ final class SubqueryPlanner {
           throw new IllegalStateException("RowSetPlanner did not plan " + deferred);
       case DeferredValue.Scalar(QueryBlock query) when needsRunPerRow(deferred) ->
           applySubquery(planner.planBlock(query));
+      // It runs once, when the first row needs it.
+      case DeferredValue.Scalar(QueryBlock query)
+          when !isCondition && context.hasStatePerEvaluation(query) ->
+          applySubquery(context.shareRows(planner.planBlock(query), true));
       case DeferredValue.Exists(QueryBlock query)
           when needsRunPerRow(deferred) || context.hasStatePerEvaluation(query) ->
           applyExists(query);
