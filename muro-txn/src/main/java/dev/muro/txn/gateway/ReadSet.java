@@ -123,18 +123,25 @@ final class ReadSet {
   }
 
   private void addRanges(List<KeyRange> ranges, ReadStamp stamp) {
+    long newSizeBytes = sizeBytes;
     for (KeyRange range : ranges) {
-      reads.add(new ObservedRead(range, stamp));
-      speculativeRead = stamp.speculative() ? reads.getLast() : speculativeRead;
-      sizeBytes += range.start().length() + READ_OVERHEAD_BYTES;
-      sizeBytes += range.end() == null ? 0 : range.end().length();
+      newSizeBytes += range.start().length() + READ_OVERHEAD_BYTES;
+      newSizeBytes += range.end() == null ? 0 : range.end().length();
     }
-    updateConfirmed();
-    if (sizeBytes > MAX_SIZE_BYTES) {
+    if (newSizeBytes > MAX_SIZE_BYTES) {
+      // The caller gets no row, and can continue from a savepoint.
+      ranges.forEach(snapshotRanges::remove);
+      updateConfirmed();
       throw new MuroException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "the transaction's read locks exceed the limit of " + MAX_SIZE_BYTES + " bytes");
     }
+    sizeBytes = newSizeBytes;
+    for (KeyRange range : ranges) {
+      reads.add(new ObservedRead(range, stamp));
+      speculativeRead = stamp.speculative() ? reads.getLast() : speculativeRead;
+    }
+    updateConfirmed();
   }
 
   /** Validates the reads that are not known to be valid at {@code timestamp}. */

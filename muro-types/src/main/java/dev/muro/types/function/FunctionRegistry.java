@@ -1,11 +1,15 @@
 package dev.muro.types.function;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.TypeKind;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Scanner;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
@@ -23,18 +27,21 @@ public final class FunctionRegistry {
           .collect(Collectors.toMap(FunctionDefinition::getSignature, Function.identity()));
 
   /** Functions and operators of PostgreSQL that fail with 0A000 rather than 42883. */
-  private static final Set<String> UNSUPPORTED_NAMES =
-      Set.of(
-          ("@@ @? array_dims array_fill array_positions bit_and bit_or bit_xor convert_from"
-                  + " convert_to current_time json_populate_record json_to_record"
-                  + " enum_first enum_last enum_range"
-                  + " json_to_recordset jsonb_insert jsonb_path_exists jsonb_path_query"
-                  + " jsonb_populate_record jsonb_pretty jsonb_to_record jsonb_to_recordset"
-                  + " normalize pg_sleep regexp_instr row_to_json setseed"
-                  + " to_tsquery to_tsvector xmlagg")
-              .split(" ", -1));
+  private static final Set<String> UNSUPPORTED_NAMES = readUnsupportedNames();
 
   private FunctionRegistry() {}
+
+  private static Set<String> readUnsupportedNames() {
+    try (Scanner names =
+        new Scanner(
+            requireNonNull(FunctionRegistry.class.getResourceAsStream("unsupported-names.txt")),
+            StandardCharsets.UTF_8)) {
+      return names
+          .tokens()
+          .filter(name -> !OVERLOADS_BY_NAME.containsKey(name))
+          .collect(Collectors.toUnmodifiableSet());
+    }
+  }
 
   /** Returns the function with {@code signature}, which came from an earlier resolution. */
   public static FunctionDefinition getFunction(String signature) {

@@ -8,6 +8,7 @@ import static dev.muro.types.TypeKind.TEXT;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.SessionAccess;
 import dev.muro.types.SessionValues;
 import dev.muro.types.TypeKind;
 import dev.muro.types.Values;
@@ -66,7 +67,12 @@ final class SystemFunctions {
   }
 
   private static @Nullable String findSetting(String name, EvaluationContext context) {
-    String value = context.getSettings().get(name.toLowerCase(Locale.ROOT));
+    // A call of set_config may have followed the start of the statement.
+    SessionAccess session = context.findAttachment(SessionAccess.class);
+    String value =
+        (session == null ? context : session.refreshSettings(context))
+            .getSettings()
+            .get(name.toLowerCase(Locale.ROOT));
     if (value == null && !context.getSettings().containsKey(SessionValues.USER)) {
       // A shipped read lacks the session's settings. Its failure makes the gateway run the query.
       throw new MuroException(
