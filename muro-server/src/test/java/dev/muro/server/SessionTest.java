@@ -50,10 +50,10 @@ class SessionTest extends ClusterTestBase {
   }
 
   @Test
-  void refusesARegularExpressionMatchThatIsNotTheLongest() throws SQLException {
+  void returnsTheLongestMatchOfARegularExpression() throws SQLException {
     assertThat(executeSql("SELECT regexp_replace('ab a', 'ab|a', 'x', 'g')"))
         .containsExactly("x x");
-    assertSqlState("0A000", "SELECT substring('ab' from 'a|ab')");
+    assertThat(executeSql("SELECT substring('ab' from 'a|ab')")).containsExactly("ab");
   }
 
   @Test
