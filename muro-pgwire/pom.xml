@@ -17,6 +17,11 @@
     </dependency>
     <dependency>
       <groupId>dev.muro</groupId>
+      <artifactId>muro-testpg</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.muro</groupId>
       <artifactId>muro-net</artifactId>
       <scope>test</scope>
     </dependency>

@@ -12,6 +12,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>dev.muro</groupId>
+      <artifactId>muro-common</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.postgresql</groupId>
       <artifactId>postgresql</artifactId>
     </dependency>

@@ -12,8 +12,22 @@ import org.slf4j.LoggerFactory;
 public final class Futures {
   private Futures() {}
 
-  /** Blocks for the result and throws the future's own exception. An interrupt gives 57014. */
+  /**
+   * Blocks for the result and throws the future's own exception. An interrupt gives 57014.
+   *
+   * <p>A cancellation of the thread's {@link CancellationScope} ends the wait, except for an {@link
+   * InterruptibleFuture}. The operation continues, and its result is closed if it is a resource.
+   */
   public static <T extends @Nullable Object> T await(CompletableFuture<T> future) {
+    try {
+      CancellationScope.awaitCompletion(future);
+    } catch (MuroException cancellation) {
+      if (!(future instanceof InterruptibleFuture<T> interruptible)) {
+        var _ = future.thenAccept(Futures::closeAbandonedResult);
+        throw cancellation;
+      }
+      interruptible.interruptOperation();
+    }
     try {
       return future.get();
     } catch (InterruptedException e) {
@@ -24,6 +38,16 @@ public final class Futures {
       throw cause instanceof RuntimeException failure
           ? failure
           : new MuroException(SqlState.INTERNAL_ERROR, cause.toString(), cause);
+    }
+  }
+
+  private static void closeAbandonedResult(@Nullable Object result) {
+    if (result instanceof AutoCloseable resource) {
+      try {
+        resource.close();
+      } catch (Exception e) {
+        LoggerFactory.getLogger(Futures.class).error("Cannot close the abandoned {}", resource, e);
+      }
     }
   }
 

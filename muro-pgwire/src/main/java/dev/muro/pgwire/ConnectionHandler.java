@@ -168,10 +168,8 @@ final class ConnectionHandler {
     SessionRegistry.BackendKey key = registry.createKey(directory.allocateProcessId());
     Session session =
         new Session(services, reader, writer, createSettings(parameters, key.processId()));
-    connection.setDisconnectListener(
-        () ->
-            session.terminate(
-                new MuroException(SqlState.CONNECTION_FAILURE, "connection to client lost")));
+    connection.setDisconnectListener(session::handleDisconnect);
+    connection.setBacklogListener(session::requestConnectionCheck);
     registry.addSession(key, session);
     directory.addSession(
         key.processId(), new ConnectedSession(session, connection, services.timer()));

@@ -54,9 +54,10 @@ record StartupParameters(
   /** Parses {@code -c name=value} and {@code --name=value}, as in PGOPTIONS. */
   private static void parseOptions(String options, Map<String, String> settings) {
     Matcher matcher = OPTION.matcher(options);
+    Map<String, String> parsed = new LinkedHashMap<>();
     int end = 0;
     while (matcher.find()) {
-      settings.putIfAbsent(
+      parsed.put(
           matcher.group(1).toLowerCase(Locale.ROOT).replace('-', '_'),
           matcher.group(2).replaceAll("\\\\(.)", "$1"));
       end = matcher.end();
@@ -65,5 +66,7 @@ record StartupParameters(
       throw new MuroException(
           SqlState.SYNTAX_ERROR, "invalid startup option: " + options.substring(end));
     }
+    // As in PostgreSQL, a parameter of the startup message overrides the options.
+    parsed.forEach(settings::putIfAbsent);
   }
 }

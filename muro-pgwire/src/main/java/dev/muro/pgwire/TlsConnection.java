@@ -20,6 +20,12 @@ final class TlsConnection implements ClientConnection {
   /** The input buffers grow to the largest record that the client has sent, at most 32 KiB. */
   private static final int INITIAL_BUFFER_BYTES = 1024;
 
+  /**
+   * PostgreSQL's size. libpq reads as little as 8 KiB of a record, and its asynchronous callers
+   * then wait on the socket for the rest, which OpenSSL has already buffered.
+   */
+  private static final int MAX_RECORD_BYTES = 8192;
+
   /** Encrypting needs room for a largest record, so connections share the output buffers. */
   private static final Queue<ByteBuffer> OUTPUT_BUFFERS = new ArrayBlockingQueue<>(32);
 
@@ -118,8 +124,8 @@ final class TlsConnection implements ClientConnection {
     }
     try {
       ByteBuffer remaining = ByteBuffer.wrap(source, 0, length);
-      while (remaining.hasRemaining()) {
-        sendRecord(remaining);
+      while (remaining.position() < length) {
+        sendRecord(remaining.limit(Math.min(length, remaining.position() + MAX_RECORD_BYTES)));
       }
     } catch (SSLException e) {
       throw reportFailure(e);
@@ -172,8 +178,13 @@ final class TlsConnection implements ClientConnection {
   }
 
   @Override
-  public void pollDisconnect() {
-    socket.pollDisconnect();
+  public void setBacklogListener(Runnable listener) {
+    socket.setBacklogListener(listener);
+  }
+
+  @Override
+  public boolean pollDisconnect() {
+    return socket.pollDisconnect();
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.muro.pgwire;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.Bytes;
+import dev.muro.testpg.WireClient;
 import java.io.IOException;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;

@@ -1,5 +1,7 @@
 package dev.muro.pgwire;
 
+import dev.muro.common.Futures;
+import dev.muro.common.InterruptibleFuture;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.pgwire.engine.CopySink;
@@ -32,6 +34,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
@@ -123,10 +126,12 @@ final class InMemoryEngine implements Engine {
   }
 
   private StatementResult awaitCancellation(StatementContext context) {
-    Semaphore cancellations = new Semaphore(0);
-    context.getCancellation().setListener(cancellations::release);
+    CompletableFuture<Boolean> interruption = new CompletableFuture<>();
+    InterruptibleFuture<Boolean> lockWait =
+        new InterruptibleFuture<>(_ -> interruption.complete(true));
+    var _ = interruption.thenAccept(lockWait::complete);
     blockedStatements.release();
-    cancellations.acquireUninterruptibly();
+    Futures.await(lockWait);
     throw new MuroException(SqlState.SERIALIZATION_FAILURE, "the lock wait was aborted");
   }
 

@@ -2,6 +2,7 @@ package dev.muro.pgwire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.muro.testpg.WireClient;
 import java.io.IOException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
@@ -35,7 +36,7 @@ class PostgresConformanceTest {
         section -> section.lines().findFirst().orElseThrow(),
         section -> {
           try (PgServer server = ServerFixture.startServer(new InMemoryEngine());
-              WireClient client = WireClient.connect(server.getAddress())) {
+              WireClient client = WireClient.connect(server.getAddress(), ServerFixture.PASSWORD)) {
             assertThat(runner.runSection(section, client).lines())
                 .containsExactlyElementsOf(section.lines().toList());
           }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.testpg.WireClient;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
@@ -89,7 +90,7 @@ class ReplayTest extends ServerFixture {
     engine.commitFailures.add(
         new MuroException(SqlState.STATEMENT_COMPLETION_UNKNOWN, "contact lost"));
     assertThat(client.addExtendedQuery(INSERT).addMessage('S').readResponses(1))
-        .isEqualTo("parsed bound tag(INSERT 0 1) error(40003) ready(I)");
+        .isEqualTo("parsed bound error(40003) ready(I)");
     assertThat(engine.begunTransactions).hasSize(1);
   }
 
@@ -99,19 +100,32 @@ class ReplayTest extends ServerFixture {
         List.of(SqlState.CANNOT_CONNECT_NOW, SqlState.STATEMENT_COMPLETION_UNKNOWN)) {
       engine.commitFailures.add(new MuroException(state, "contact lost"));
       assertThat(client.runQuery("BEGIN; SELECT 1; " + INSERT + "; COMMIT"))
-          .isEqualTo("tag(BEGIN) error(" + state.getCode() + ") ready(I)");
+          .isEqualTo(
+              "tag(BEGIN) columns(23) error(%s) ready(%s)",
+              state.getCode(), state == SqlState.CANNOT_CONNECT_NOW ? "E" : "I");
+      client.runQuery("ROLLBACK");
     }
   }
 
   @Test
   void conflictWithoutReplayDiscardsUnconfirmedRowsAndLaterStatements() throws IOException {
     client.runQuery("BEGIN; " + INSERT);
-    engine.commitFailures.add(CONFLICT);
+    engine.confirmationFailures.add(CONFLICT);
     client.addExtendedQuery("SELECT 1").addMessage('P', "scan", "SELECT * FROM items", (short) 0);
     assertThat(client.addExtendedQuery("COMMIT").addMessage('S').readResponses(1))
-        .isEqualTo("parsed bound error(40001) ready(I)");
+        .isEqualTo("parsed bound error(40001) ready(E)");
+    client.runQuery("ROLLBACK");
     client.addMessage('P', "scan", "SELECT * FROM items", (short) 0);
     assertThat(client.addMessage('S').readResponses(1)).isEqualTo("parsed ready(I)");
+  }
+
+  @Test
+  void failedCommitAfterConfirmedRowsIsReportedAtCommit() throws IOException {
+    client.runQuery("BEGIN; " + INSERT);
+    engine.commitFailures.add(
+        new MuroException(SqlState.STATEMENT_COMPLETION_UNKNOWN, "contact lost"));
+    assertThat(client.runQuery("SELECT 1; COMMIT"))
+        .isEqualTo("columns(23) row(1) tag(SELECT 1) error(40003) ready(I)");
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.muro.pgwire;
 
 import dev.muro.common.resource.ResourceControls;
 import dev.muro.pgwire.engine.Engine;
+import dev.muro.testpg.WireClient;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.InstantSource;
@@ -48,6 +49,6 @@ abstract class ServerFixture {
   }
 
   WireClient connectClient() throws Exception {
-    return WireClient.connect(server.getAddress());
+    return WireClient.connect(server.getAddress(), ServerFixture.PASSWORD);
   }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.muro.common.NodeId;
 import dev.muro.net.netty.ClusterCertificates;
 import dev.muro.net.netty.TlsFiles;
+import dev.muro.testpg.WireClient;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -20,12 +21,14 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.ssl.NonValidatingFactory;
 
 /** A server that treats its loopback clients as remote ones. */
 class TlsTest {
@@ -89,6 +92,20 @@ class TlsTest {
       socket.getOutputStream().write("not a handshake".getBytes(UTF_8));
 
       assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+  }
+
+  /** Each read of an {@link SSLSocket} returns at most one record. */
+  @Test
+  void recordsFitTheSmallestReadOfLibpq() throws Exception {
+    try (Socket socket = sendSslRequest(0)) {
+      assertThat(socket.getInputStream().read()).isEqualTo('S');
+      Socket tls =
+          new NonValidatingFactory(null).createSocket(socket, "localhost", socket.getPort(), true);
+      WireClient.connect(tls, ServerFixture.PASSWORD)
+          .addMessage('Q', "SELECT repeat('x', 30000)")
+          .flush();
+      assertThat(tls.getInputStream().read(new byte[30_000])).isEqualTo(8192);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.muro.pgwire;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.Bytes;
+import dev.muro.testpg.WireClient;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -34,11 +35,11 @@ final class Transcripts {
         new InetSocketAddress(InetAddress.getLoopbackAddress(), Integer.parseInt(arguments[0]));
     Path file = Path.of(arguments[1]);
     List<String> recorded = new ArrayList<>();
-    try (WireClient setup = WireClient.connect(address)) {
+    try (WireClient setup = WireClient.connect(address, ServerFixture.PASSWORD)) {
       for (String section : Files.readString(file).strip().split("\n\n")) {
         setup.runQuery(
             "DROP TABLE IF EXISTS items; CREATE TABLE items (id bigint PRIMARY KEY, name text)");
-        try (WireClient client = WireClient.connect(address)) {
+        try (WireClient client = WireClient.connect(address, ServerFixture.PASSWORD)) {
           recorded.add(
               file.toString().endsWith(".cases")
                   ? runCases(section, client)

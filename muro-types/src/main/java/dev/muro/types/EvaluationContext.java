@@ -1,6 +1,7 @@
 package dev.muro.types;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.CancellationScope;
 import dev.muro.common.Codec;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
@@ -101,6 +102,8 @@ public final class EvaluationContext {
   public void checkCancellation() {
     if (cancellation != null) {
       cancellation.checkCancellation();
+    } else {
+      CancellationScope.checkCancellation();
     }
   }
 

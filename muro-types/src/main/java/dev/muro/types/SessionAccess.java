@@ -11,6 +11,9 @@ public interface SessionAccess {
   /** Runs SET, or RESET for a null {@code value}, and returns the new value. */
   String setVariable(String name, @Nullable String value, boolean isLocal);
 
+  /** Returns an action that undoes the calls of {@link #setVariable} from now on. */
+  Runnable saveSettings();
+
   /** Returns {@code context} with the settings that the session has now. */
   EvaluationContext refreshSettings(EvaluationContext context);
 

@@ -127,6 +127,10 @@ final class CpuPermit {
    * Blocks until {@code read} is complete and returns it. The permit is released while it is slow.
    */
   <T> CompletableFuture<T> awaitRead(CompletableFuture<T> read) {
+    if (permits == null) {
+      // The caller's own wait observes the session's cancellation.
+      return read;
+    }
     CompletableFuture<Boolean> completion = read.handle((_, _) -> true);
     if (!completion
         .copy()

@@ -2,9 +2,12 @@ package dev.muro.pgwire.engine;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.muro.common.CancellationScope;
 import dev.muro.common.MuroException;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The thread-safe signal that stops a session's running statement. Threads are not interrupted. */
@@ -14,7 +17,23 @@ public final class Cancellation implements BooleanSupplier {
   }
 
   private final AtomicReference<Signal> signal = new AtomicReference<>(Signal.CLEAR);
-  private volatile @Nullable Runnable listener;
+
+  /** The thread that runs the session's batch; null while the session is idle. */
+  private volatile @Nullable Thread batchThread;
+
+  private volatile boolean isIdle;
+  private volatile @Nullable Runnable requestedCheck;
+  private final CancellationScope scope;
+
+  /** Creates the signal of a session whose current {@code lock_timeout} is {@code lockTimeout}. */
+  public Cancellation(Supplier<Duration> lockTimeout) {
+    scope = new CancellationScope(this::throwIfCancelled, lockTimeout);
+  }
+
+  /** Returns the scope whose waits this signal ends. */
+  public CancellationScope getScope() {
+    return scope;
+  }
 
   @Override
   public boolean getAsBoolean() {
@@ -32,22 +51,37 @@ public final class Cancellation implements BooleanSupplier {
 
   /** Throws the error that the client should get (57014 or 57P01) if the signal is set. */
   public void throwIfCancelled() {
+    Runnable check = requestedCheck;
+    if (check != null && batchThread == Thread.currentThread()) {
+      requestedCheck = null;
+      check.run();
+    }
     MuroException error = getCause();
     if (error != null) {
       throw error;
     }
   }
 
+  /** Clears the signal for a batch that the calling thread runs until {@link #endBatch}. */
+  public void startBatch() {
+    reset();
+    batchThread = Thread.currentThread();
+    isIdle = false;
+  }
+
+  /** Makes {@link #cancel} ineffective, so that it does not reach the session's open cursors. */
+  public void endBatch() {
+    isIdle = true;
+    batchThread = null;
+    reset();
+  }
+
   /**
-   * Sets the action that wakes a blocked statement, such as aborting its lock wait. The action may
-   * run on any thread and more than once, and must not block. The session removes it when the
-   * statement ends, and reports any failure of a cancelled statement as the cancellation.
+   * Makes the batch's thread run {@code check}, which may set the signal, when it next tests it.
    */
-  public void setListener(@Nullable Runnable newListener) {
-    listener = newListener;
-    if (newListener != null && getCause() != null) {
-      newListener.run();
-    }
+  public void requestCheck(Runnable check) {
+    requestedCheck = check;
+    scope.wakeThread();
   }
 
   /** Returns whether the signal ends the session, and so is never cleared. */
@@ -60,22 +94,21 @@ public final class Cancellation implements BooleanSupplier {
     setCause(error, true);
   }
 
-  /** Sets the signal. */
+  /** Sets the signal, unless the session is idle. */
   public void cancel(MuroException error) {
-    setCause(error, false);
+    if (!isIdle) {
+      setCause(error, false);
+    }
   }
 
   private void setCause(MuroException error, boolean permanent) {
     signal.updateAndGet(current -> current.permanent() ? current : new Signal(error, permanent));
-    Runnable action = listener;
-    if (action != null) {
-      action.run();
-    }
+    scope.wakeThread();
   }
 
-  /** Clears the listener, and the signal unless it is permanent. */
+  /** Clears the signal unless it is permanent. */
   public void reset() {
-    listener = null;
+
     if (getCause() != null) {
       signal.updateAndGet(current -> current.permanent() ? current : Signal.CLEAR);
     }

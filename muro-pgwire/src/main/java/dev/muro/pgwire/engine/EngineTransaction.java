@@ -36,6 +36,19 @@ public interface EngineTransaction {
    */
   default void confirmReads() {}
 
+  /** As {@link #confirmReads}, but waits only briefly, and returns false instead of failing. */
+  default boolean tryConfirmReads() {
+    return true;
+  }
+
+  /**
+   * Ends the waits and requests of a statement that has failed. Returns false if the transaction
+   * cannot continue from a savepoint.
+   */
+  default boolean abandonStatement() {
+    return true;
+  }
+
   /**
    * Returns whether a constraint check is waiting for the commit. If so, the session answers a
    * failed statement with a replay, because an earlier statement may have been the first to fail.

@@ -9,7 +9,9 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import jdk.net.ExtendedSocketOptions;
@@ -33,6 +35,9 @@ final class ChannelConnection implements ClientConnection {
   private static final int KEEPALIVE_INTERVAL_SECONDS = 2;
   private static final int KEEPALIVE_PROBE_COUNT = 5;
 
+  private static final Executor BACKLOG_TIMER =
+      CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS, Runnable::run);
+
   private final SocketChannel channel;
   private final ChannelInput input;
   private final SessionWorkers workers;
@@ -52,6 +57,8 @@ final class ChannelConnection implements ClientConnection {
   private volatile @Nullable Thread waiter;
 
   private volatile Runnable disconnectListener = () -> {};
+  private volatile Runnable backlogListener = () -> {};
+  private final AtomicBoolean isBacklogWatched = new AtomicBoolean();
   private boolean mayHaveInput;
 
   /** Set while no thread serves the connection. Whoever takes it queues it. */
@@ -88,7 +95,7 @@ final class ChannelConnection implements ClientConnection {
       if (registeredInterest == 0) {
         // A full read-ahead buffer has ended the watch for a disconnection. While a stream such as
         // COPY fills it again at once, the loop need not be woken.
-        input.readAhead();
+        input.readAhead(false);
         if (input.canReadAhead() || input.hasEnded()) {
           requestInterest(SelectionKey.OP_READ);
         }
@@ -181,10 +188,34 @@ final class ChannelConnection implements ClientConnection {
   }
 
   @Override
-  public void pollDisconnect() {
-    input.readAhead();
+  public void setBacklogListener(Runnable listener) {
+    backlogListener = listener;
+  }
+
+  @Override
+  public boolean pollDisconnect() {
+    readAhead(true);
+    return input.canReadAhead() || input.hasEnded();
+  }
+
+  private void readAhead(boolean mayGrow) {
+    input.readAhead(mayGrow);
     if (input.hasEnded()) {
       disconnectListener.run();
+    }
+  }
+
+  /** Calls the backlog listener periodically, for as long as the loop does not watch the socket. */
+  private void watchBacklog() {
+    if (registeredInterest == 0
+        && !input.hasEnded()
+        && isBacklogWatched.compareAndSet(false, true)) {
+      BACKLOG_TIMER.execute(
+          () -> {
+            isBacklogWatched.set(false);
+            backlogListener.run();
+            watchBacklog();
+          });
     }
   }
 
@@ -212,6 +243,7 @@ final class ChannelConnection implements ClientConnection {
     } catch (IOException exception) {
       LOGGER.debug("Closing the connection {} failed", channel, exception);
     }
+    input.close();
     LockSupport.unpark(waiter);
     startWorkerIfIdle();
   }
@@ -267,8 +299,9 @@ final class ChannelConnection implements ClientConnection {
       return;
     }
     if (waiter == null) {
-      pollDisconnect();
+      readAhead(false);
       registerInterest(input.canReadAhead() ? SelectionKey.OP_READ : 0);
+      watchBacklog();
       startWorkerIfIdle();
     }
     // Read again: a thread that began to wait meanwhile may have seen the old interest.

@@ -35,8 +35,18 @@ public interface ClientConnection {
   /** Sets the action for a client that disconnects while no read waits. It must not block. */
   void setDisconnectListener(Runnable listener);
 
-  /** Runs the disconnect listener if the end of the stream has arrived. Does not block. */
-  void pollDisconnect();
+  /**
+   * Sets the action that is called periodically while unread input keeps a disconnection from being
+   * noticed without {@link #pollDisconnect}. It must not block.
+   */
+  void setBacklogListener(Runnable listener);
+
+  /**
+   * Runs the disconnect listener if the end of the stream has arrived. Does not block.
+   *
+   * @return false if too much input is unread to tell
+   */
+  boolean pollDisconnect();
 
   /** Ends the input stream, which wakes a blocked read. Output can still be sent. */
   void shutdownInput();

@@ -18,9 +18,13 @@ public final class FormatCodes {
     return isBinary.length > 0 && isBinary[isBinary.length == 1 ? 0 : index];
   }
 
+  public boolean appliesTo(int valueCount) {
+    return isBinary.length <= 1 || isBinary.length == valueCount;
+  }
+
   /** Fails with 08P01 unless the codes describe {@code valueCount} values of {@code valueName}. */
   public void checkCount(int valueCount, String valueName) {
-    if (isBinary.length > 1 && isBinary.length != valueCount) {
+    if (!appliesTo(valueCount)) {
       throw new MuroException(
           SqlState.PROTOCOL_VIOLATION,
           "bind message has %d format codes but %d %s"

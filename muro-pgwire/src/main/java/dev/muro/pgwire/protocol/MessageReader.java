@@ -124,8 +124,8 @@ public final class MessageReader {
   }
 
   /** See {@link ClientConnection#pollDisconnect}. */
-  public void pollDisconnect() {
-    connection.pollDisconnect();
+  public boolean pollDisconnect() {
+    return connection.pollDisconnect();
   }
 
   /** Returns the total size of all messages read so far. */

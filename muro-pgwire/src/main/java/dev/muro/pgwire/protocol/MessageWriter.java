@@ -86,6 +86,13 @@ public final class MessageWriter {
     buffer.beginMessage('S').putString(name).putString(value).endMessage();
   }
 
+  /** Sends a ParameterStatus message at once, ahead of the buffered output. */
+  public void sendParameterStatus(String name, String value) {
+    MessageWriter writer = new MessageWriter(connection);
+    writer.writeParameterStatus(name, value);
+    writer.flush();
+  }
+
   public void writeReadyForQuery(char transactionStatus) {
     buffer.beginMessage('Z').putByte(transactionStatus).endMessage();
   }

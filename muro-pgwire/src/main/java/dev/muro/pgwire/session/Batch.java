@@ -33,7 +33,7 @@ final class Batch {
     this.reader = reader;
   }
 
-  /** Reads the next batch into this empty one. */
+  /** Appends the messages up to the end of the next batch. */
   void readSteps() {
     long startBytes = reader.getConsumedBytes();
     while (!addMessage(reader.readMessage())) {
@@ -78,6 +78,13 @@ final class Batch {
     return position + 1 < steps.size() && steps.get(position + 1) instanceof Step.QueryEnd;
   }
 
+  /** Returns whether the running step is one of several statements of a simple query. */
+  boolean isInMultiStatementQuery() {
+    return steps.get(position) instanceof Step.QueryStatement
+        && (!isBeforeQueryEnd()
+            || (position > 0 && steps.get(position - 1) instanceof Step.QueryStatement));
+  }
+
   /** Replaces the running Query message with {@code statements}, which run next. */
   void expandQuery(List<ParsedStatement> statements) {
     steps.remove(position--);
@@ -96,6 +103,16 @@ final class Batch {
           SqlState.PROTOCOL_VIOLATION, "unexpected message type during COPY from stdin");
     }
     steps.set(position + 1, FLUSH);
+  }
+
+  /** Appends the messages that follow an extended COPY, so that its tag waits for its commit. */
+  void continueAfterCopy() {
+    if (steps.get(position) instanceof Step.Message
+        && steps.size() < MAX_STEP_COUNT
+        && reader.awaitMessage(COMPLETION_TIMEOUT_MILLIS)) {
+      steps.removeLast();
+      readSteps();
+    }
   }
 
   /** Adds the steps of {@code message} and returns whether it ends the batch. */

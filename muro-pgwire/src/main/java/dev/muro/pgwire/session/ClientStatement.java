@@ -2,28 +2,48 @@ package dev.muro.pgwire.session;
 
 import dev.muro.pgwire.engine.PreparedStatement;
 import dev.muro.pgwire.engine.ResultColumn;
+import dev.muro.pgwire.engine.RetryTransactionException;
+import dev.muro.pgwire.protocol.FormatCodes;
 import dev.muro.pgwire.protocol.ResultTypeChangedException;
 import dev.muro.sql.ast.Statement;
 import dev.muro.types.SqlType;
+import dev.muro.types.TypeKind;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** A statement as one client prepared it. Its parameter and result types never change. */
+/**
+ * A statement as one client prepared it. Its result types never change.
+ *
+ * <p>Unlike PostgreSQL's, a Parse does not wait for a running schema change, so it may infer
+ * parameter types from columns that are about to be replaced. The types are therefore final only
+ * once an execution has committed.
+ */
 final class ClientStatement {
   /** Null for an empty query. */
   private final @Nullable ParsedStatement parsed;
 
   private final TransactionController transactions;
 
-  private final List<SqlType> parameterTypes;
+  /** The checkpoint from which a replay parses this statement again. */
+  private final long checkpointNumber;
+
+  private final List<SqlType> declaredTypes;
+  private List<SqlType> parameterTypes;
   private final Optional<List<ResultColumn>> resultColumns;
 
   /** Null for an empty query or a session statement, and after {@link #compact}. */
   private @Nullable PreparedStatement prepared;
 
   private boolean hasRun;
+
+  /** Whether the client encodes its values for the inferred types. */
+  private boolean areTypesExposed;
+
+  /** The attempt of the last execution, or of the first one that committed. */
+  private TransactionController.@Nullable Attempt attempt;
 
   ClientStatement(
       @Nullable ParsedStatement parsed,
@@ -32,7 +52,8 @@ final class ClientStatement {
     this.transactions = transactions;
     this.parsed = parsed;
 
-    List<SqlType> declaredTypes = ParameterCodec.resolveTypes(declaredOids);
+    checkpointNumber = transactions.getCheckpointNumber();
+    declaredTypes = ParameterCodec.resolveTypes(declaredOids);
     if (parsed == null || parsed.getSyntax() instanceof Statement.SessionStatement) {
       parameterTypes = declaredTypes;
       resultColumns =
@@ -71,12 +92,43 @@ final class ClientStatement {
 
   List<SqlType> getParameterTypes() {
     for (SqlType type : parameterTypes) {
-      if (type.enumType() != null && prepared != null) {
-        // The type may have gained labels.
+      if (type.enumType() != null) {
+        // The type may have other labels.
         return getCurrentPrepared().getParameterTypes();
       }
     }
-    return parameterTypes;
+    return hasProvisionalTypes() && prepared != null && !prepared.isCurrent()
+        ? getCurrentPrepared().getParameterTypes()
+        : parameterTypes;
+  }
+
+  /** Returns the parameter types for a Describe message. */
+  List<SqlType> describeParameters() {
+    List<SqlType> types = getParameterTypes();
+    areTypesExposed = true;
+    return types;
+  }
+
+  /** Returns the types of the values that a Bind message supplies in {@code formats}. */
+  List<SqlType> getBindTypes(FormatCodes formats) {
+    formats.checkCount(parameterTypes.size(), "parameters");
+    for (int index = 0; index < parameterTypes.size() && !areTypesExposed; index++) {
+      areTypesExposed =
+          formats.isBinary(index)
+              && (index >= declaredTypes.size()
+                  || declaredTypes.get(index).equals(SqlType.UNKNOWN));
+    }
+    return getParameterTypes();
+  }
+
+  void recordExecution(TransactionController.Attempt currentAttempt) {
+    if (attempt == null || !attempt.isCommitted()) {
+      attempt = currentAttempt;
+    }
+  }
+
+  private boolean hasProvisionalTypes() {
+    return (attempt == null || !attempt.isCommitted()) && !parameterTypes.equals(declaredTypes);
   }
 
   Optional<List<ResultColumn>> getResultColumns() {
@@ -94,16 +146,50 @@ final class ClientStatement {
       if (previous != null && previous.isCurrent()) {
         return previous;
       }
+      reviseInferredTypes(statement);
       current = statement.prepare(parameterTypes);
     }
-    if (!current
-        .getResultColumns()
-        .map(ClientStatement::describeColumns)
-        .equals(resultColumns.map(ClientStatement::describeColumns))) {
-      throw new ResultTypeChangedException();
+    if (!hasResultTypesOf(current)) {
+      throw new ResultTypeChangedException("result");
     }
     prepared = current;
     return current;
+  }
+
+  /** Compares what Parse has inferred with what it would infer from the current schema. */
+  private void reviseInferredTypes(ParsedStatement statement) {
+    if (transactions.canReplayFrom(checkpointNumber)) {
+      PreparedStatement inferred = statement.prepare(declaredTypes);
+      if (!inferred.getParameterTypes().equals(parameterTypes) || !hasResultTypesOf(inferred)) {
+        throw new RetryTransactionException("the schema changed after the statement was parsed");
+      }
+    } else if (hasProvisionalTypes()) {
+      List<SqlType> inferredTypes = statement.prepare(declaredTypes).getParameterTypes();
+      if (!areTypesExposed) {
+        parameterTypes = inferredTypes;
+      } else if (IntStream.range(0, inferredTypes.size())
+          .anyMatch(index -> mayAlterValue(parameterTypes.get(index), inferredTypes.get(index)))) {
+        throw new ResultTypeChangedException("parameter");
+      }
+    }
+  }
+
+  /**
+   * Returns whether a value for {@code newType} may be rounded or cut when sent as {@code oldType}.
+   */
+  private static boolean mayAlterValue(SqlType oldType, SqlType newType) {
+    return oldType.kind() != newType.kind()
+        && !oldType.kind().isInteger()
+        && oldType.kind() != TypeKind.NUMERIC
+        && oldType.kind() != TypeKind.TEXT
+        && oldType.kind() != TypeKind.VARCHAR;
+  }
+
+  private boolean hasResultTypesOf(PreparedStatement other) {
+    return other
+        .getResultColumns()
+        .map(ClientStatement::describeColumns)
+        .equals(resultColumns.map(ClientStatement::describeColumns));
   }
 
   String getText() {

@@ -21,7 +21,6 @@ final class NameTable<T> {
   private @Nullable T unnamedEntry;
 
   private final List<Change<T>> undoLog = new ArrayList<>();
-  private boolean isRecording;
 
   NameTable(String objectName, int maxSize, SqlState undefinedState, SqlState duplicateState) {
     this.objectName = objectName;
@@ -40,6 +39,10 @@ final class NameTable<T> {
       throw new MuroException(undefinedState, objectName + " \"" + name + "\" does not exist");
     }
     return entry;
+  }
+
+  int getSize() {
+    return namedEntries.size() + (unnamedEntry == null ? 0 : 1);
   }
 
   List<String> listNames() {
@@ -61,6 +64,11 @@ final class NameTable<T> {
     namedEntries.forEach(visitor);
   }
 
+  /** Returns whether {@link #add} accepts {@code name}, which is not empty. */
+  boolean canAdd(String name) {
+    return !namedEntries.containsKey(name) && namedEntries.size() < maxSize;
+  }
+
   /** Adds an entry. Only the empty name may be in use, and its entry is replaced. */
   void add(String name, T entry) {
     if (!name.isEmpty() && namedEntries.containsKey(name)) {
@@ -80,25 +88,28 @@ final class NameTable<T> {
   }
 
   void clear() {
-    if (isRecording) {
-      visitEntries(this::recordChange);
-    }
+    visitEntries(this::recordChange);
     unnamedEntry = null;
     namedEntries.clear();
   }
 
-  /** Forgets the undo log, and starts or stops recording changes. */
-  void setRecording(boolean recording) {
-    isRecording = recording;
+  /** Makes the changes so far permanent. */
+  void clearUndoLog() {
     undoLog.clear();
   }
 
-  /** Restores the entries that existed when recording started. */
-  void undoChanges() {
-    for (Change<T> change : undoLog.reversed()) {
+  int getChangeCount() {
+    return undoLog.size();
+  }
+
+  /**
+   * Restores the entries that existed when {@link #getChangeCount} returned {@code changeCount}.
+   */
+  void undoChanges(int changeCount) {
+    while (undoLog.size() > changeCount) {
+      Change<T> change = undoLog.removeLast();
       replaceEntry(change.name(), change.previousEntry());
     }
-    undoLog.clear();
   }
 
   /** Returns the previous entry. */
@@ -112,9 +123,7 @@ final class NameTable<T> {
   }
 
   private void recordChange(String name, @Nullable T previousEntry) {
-    if (isRecording) {
-      undoLog.add(new Change<>(name, previousEntry));
-    }
+    undoLog.add(new Change<>(name, previousEntry));
   }
 
   private record Change<T>(String name, @Nullable T previousEntry) {}

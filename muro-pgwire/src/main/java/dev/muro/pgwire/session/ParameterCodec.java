@@ -2,6 +2,7 @@ package dev.muro.pgwire.session;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.pgwire.engine.RetryTransactionException;
 import dev.muro.pgwire.protocol.FrontendMessage;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.SqlType;
@@ -9,6 +10,7 @@ import dev.muro.types.TypeModifiers;
 import dev.muro.types.format.BinaryFormat;
 import dev.muro.types.format.TextFormat;
 import dev.muro.types.format.Utf8;
+import java.time.ZoneOffset;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,15 +24,13 @@ final class ParameterCodec {
   }
 
   static @Nullable Object[] decodeValues(
-      FrontendMessage.Bind bind, ClientStatement statement, EvaluationContext context) {
-    List<SqlType> types = statement.getParameterTypes();
+      FrontendMessage.Bind bind, List<SqlType> types, EvaluationContext context) {
     if (bind.parameters().size() != types.size()) {
       throw new MuroException(
           SqlState.PROTOCOL_VIOLATION,
           "bind message supplies %d parameters, but prepared statement \"%s\" requires %d"
               .formatted(bind.parameters().size(), bind.statementName(), types.size()));
     }
-    bind.parameterFormats().checkCount(types.size(), "parameters");
 
     @Nullable Object[] values = new @Nullable Object[types.size()];
     for (int index = 0; index < values.length; index++) {
@@ -48,6 +48,27 @@ final class ParameterCodec {
                 BinaryFormat.decode(bytes, 0, bytes.length, types.get(index).kind()),
                 types.get(index),
                 false);
+      }
+    }
+    return values;
+  }
+
+  /** Returns the parameters of {@code portal} as values of {@code types}, which may be newer. */
+  static @Nullable Object[] convertValues(Portal portal, List<SqlType> types) {
+    if (types.equals(portal.getParameterTypes())) {
+      return portal.getParameters();
+    }
+    @Nullable Object[] values = portal.getParameters().clone();
+    for (int index = 0; index < values.length; index++) {
+      SqlType type = types.get(index);
+      Object value = values[index];
+      if (type.getOid() != portal.getParameterTypes().get(index).getOid()) {
+        throw new RetryTransactionException("the type of parameter $" + (index + 1) + " changed");
+      }
+      if (value != null && type.enumType() != null) {
+        values[index] =
+            TextFormat.parse(
+                TextFormat.format(value, ZoneOffset.UTC), type, EvaluationContext.EMPTY);
       }
     }
     return values;

@@ -2,6 +2,8 @@ package dev.muro.pgwire.session;
 
 import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.pgwire.protocol.FormatCodes;
+import dev.muro.types.SqlType;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A statement with its parameter values and, once it has run, its cursor. */
@@ -10,13 +12,34 @@ final class Portal {
   private final @Nullable Object[] parameters;
   private final FormatCodes resultFormats;
 
+  /** Ascends in the order in which the session binds its portals. */
+  private final long number;
+
+  /** The types of {@link #parameters}. */
+  private final List<SqlType> parameterTypes;
+
   /** Null before the first execution. */
   private @Nullable StatementResult result;
 
-  Portal(ClientStatement statement, @Nullable Object[] parameters, FormatCodes resultFormats) {
+  Portal(
+      long number,
+      ClientStatement statement,
+      List<SqlType> parameterTypes,
+      @Nullable Object[] parameters,
+      FormatCodes resultFormats) {
+    this.number = number;
+    this.parameterTypes = parameterTypes;
     this.statement = statement;
     this.parameters = parameters;
     this.resultFormats = resultFormats;
+  }
+
+  long getNumber() {
+    return number;
+  }
+
+  List<SqlType> getParameterTypes() {
+    return parameterTypes;
   }
 
   ClientStatement getStatement() {

@@ -36,11 +36,12 @@ final class PortalExecutor {
   private final MessageReader reader;
   private final MessageWriter writer;
   private final Batch batch;
+  private final SessionObjects objects;
   private final TransactionController transactions;
   private final ClientNotifier notifier;
   private final SessionCommands commands;
   private final SessionFunctions functions;
-  private final Cancellation cancellation = new Cancellation();
+  private final Cancellation cancellation;
   private final StatementTimer timer;
   private final ActivityTracker tracker;
 
@@ -52,14 +53,16 @@ final class PortalExecutor {
       SessionObjects objects,
       TransactionController transactions) {
     this.services = services;
+    this.cancellation = new Cancellation(() -> transactions.getState().settings().getLockTimeout());
     this.tracker = new ActivityTracker(transactions.getState(), services.readClock());
     this.timer = new StatementTimer(services.timer(), cancellation);
     this.reader = reader;
     this.writer = writer;
     this.batch = batch;
+    this.objects = objects;
     this.transactions = transactions;
     this.notifier = new ClientNotifier(writer, transactions);
-    this.commands = new SessionCommands(transactions, objects, notifier);
+    this.commands = new SessionCommands(transactions, objects, notifier, batch);
     this.functions =
         new SessionFunctions(
             services.engine().getSessionDirectory(),
@@ -75,6 +78,11 @@ final class PortalExecutor {
 
   ActivityTracker getTracker() {
     return tracker;
+  }
+
+  /** Starts the deadline of a statement, unless an earlier message of that statement has. */
+  void startDeadline() {
+    timer.startStatement(transactions.getState().settings().getStatementTimeoutMillis());
   }
 
   /** Ends the deadline of the last statement. */
@@ -114,7 +122,7 @@ final class PortalExecutor {
       writer.writeEmptyMessage(MessageWriter.EmptyMessage.EMPTY_QUERY_RESPONSE);
       return;
     }
-    transactions.checkNotFailed(syntax);
+
     if (!TransactionLookahead.isRowChange(syntax)) {
       transactions.verifyDeferredWrites();
     }
@@ -122,12 +130,21 @@ final class PortalExecutor {
     Instant statementTime = services.readClock();
     tracker.recordStatement(
         transactions.getState(), transactionTime, statementTime, portal.getStatement().getText());
-    timer.startStatement(transactions.getState().settings().getStatementTimeoutMillis());
+    startDeadline();
+    timer.recordLastMessage();
+    boolean usesEngine = !(syntax instanceof Statement.SessionStatement);
     String commandTag;
     try {
       commandTag = runStatement(portal, syntax, statementTime, maxRowCount, isSimpleQuery);
-    } finally {
-      cancellation.setListener(null);
+    } catch (RuntimeException | StackOverflowError failure) {
+      if (usesEngine) {
+        portal.replaceResult(FailedResult.REPORTED);
+      }
+      throw failure;
+    }
+    if (usesEngine) {
+      // The tag and its row count are results too.
+      transactions.recordUnconfirmedRows();
     }
     if (commandTag == null) {
       writer.writeEmptyMessage(MessageWriter.EmptyMessage.PORTAL_SUSPENDED);
@@ -154,8 +171,7 @@ final class PortalExecutor {
       result = startStatement(portal, syntax, statementTime);
       portal.replaceResult(result);
     } else if (columns == null) {
-      throw new MuroException(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "portal cannot be run again");
+      throw FailedResult.createRerunError();
     }
     long rowCount = 0;
     if (columns != null) {
@@ -174,7 +190,12 @@ final class PortalExecutor {
     }
     String commandTag = result.getCommandTag();
     portal.replaceResult(StatementResult.ofTag(commandTag));
-    return commandTag.startsWith("SELECT") ? "SELECT " + rowCount : commandTag;
+    if (commandTag.startsWith("SELECT")) {
+      return "SELECT " + rowCount;
+    }
+    // The tag of a statement with RETURNING also counts only the rows of this fetch.
+    int countIndex = columns == null ? 0 : commandTag.lastIndexOf(' ') + 1;
+    return countIndex == 0 ? commandTag : commandTag.substring(0, countIndex) + rowCount;
   }
 
   private long writeRows(
@@ -206,15 +227,20 @@ final class PortalExecutor {
     cancellation.throwIfCancelled();
     notifier.clearReadTimestamp();
     PreparedStatement prepared = portal.getStatement().getCurrentPrepared();
-    transactions.awaitAdmission(prepared, cancellation);
+    transactions.awaitAdmission(prepared);
     EngineTransaction transaction =
         transactions.getOrBeginTransaction(portal.getStatement(), prepared);
-    StatementContext context =
-        new Context(createContext(portal.getParameters(), statementTime).attach(functions));
+    if (!prepared.isReadOnly()
+        && objects.getPortalCount() > 1
+        && !transactions.isSingleStatement()) {
+      startBoundQueries(transaction, portal, statementTime);
+    }
+    StatementContext context = createStatementContext(portal, prepared, statementTime);
     if (syntax instanceof Statement.CopyFrom copy) {
       CopySink sink = transaction.beginCopy(prepared, context);
-      return StatementResult.ofTag(
-          "COPY " + receiveCopy(copy, sink, context.getEvaluationContext()));
+      long rowCount = receiveCopy(copy, sink, context.getEvaluationContext());
+      batch.continueAfterCopy();
+      return StatementResult.ofTag("COPY " + rowCount);
     }
     if (syntax instanceof Statement.CopyTo copy) {
       try (StatementResult rows = transaction.execute(prepared, context)) {
@@ -223,6 +249,42 @@ final class PortalExecutor {
       }
     }
     return transaction.execute(prepared, context);
+  }
+
+  private StatementContext createStatementContext(
+      Portal portal, PreparedStatement prepared, Instant statementTime) {
+    @Nullable Object[] parameters =
+        ParameterCodec.convertValues(portal, prepared.getParameterTypes());
+    return new Context(createContext(parameters, statementTime).attach(functions));
+  }
+
+  /**
+   * Starts the queries that are bound but have not run, which must not see the writes of {@code
+   * writingPortal}. A query's own error is kept for its execution.
+   */
+  private void startBoundQueries(
+      EngineTransaction transaction, Portal writingPortal, Instant statementTime) {
+    for (Portal portal : objects.listPortals()) {
+      if (portal.equals(writingPortal)
+          || portal.getResult() != null
+          || !(portal.getStatement().getSyntax() instanceof Statement.Select)) {
+        continue;
+      }
+      try {
+        PreparedStatement prepared = portal.getStatement().getCurrentPrepared();
+        if (prepared.isReadOnly()) {
+          portal.replaceResult(
+              transaction.execute(
+                  prepared, createStatementContext(portal, prepared, statementTime)));
+        }
+      } catch (MuroException error) {
+        if (FailureKind.of(error) != FailureKind.DATA
+            && error.getSqlState() != SqlState.OUT_OF_MEMORY) {
+          throw error;
+        }
+        portal.replaceResult(new FailedResult(() -> error));
+      }
+    }
   }
 
   private long sendCopy(CopyOptions options, List<ResultColumn> columns, StatementResult rows) {

@@ -2,8 +2,8 @@ package dev.muro.pgwire.session;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.common.resource.HeapGuard;
 import dev.muro.pgwire.engine.EngineSavepoint;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +11,11 @@ import org.jspecify.annotations.Nullable;
  * ones.
  */
 final class Savepoint {
-  private static final int MAX_DEPTH = 10_000;
+  /** pgjdbc's autosave leaves one savepoint for each statement of a transaction. */
+  private static final int MAX_DEPTH = 10_000_000;
+
+  /** A savepoint with its state, and its counterparts in the engine. */
+  private static final long HEAP_BYTES = 1024;
 
   final String name;
 
@@ -21,24 +25,31 @@ final class Savepoint {
   /** Null if the engine's transaction had not begun. */
   final @Nullable EngineSavepoint engineSavepoint;
 
-  final List<Portal> portals;
+  /** Portals with a higher number were bound after this savepoint. */
+  final long portalNumber;
+
+  /** Whether the transaction is read-only at this savepoint and at all earlier ones. */
+  final boolean isAlwaysReadOnly;
+
   private final int depth;
 
   Savepoint(
       String name,
       SessionState state,
       @Nullable EngineSavepoint engineSavepoint,
-      List<Portal> portals) {
+      long portalNumber) {
     this.name = name;
     this.state = state;
     this.engineSavepoint = engineSavepoint;
-    this.portals = portals;
+    this.portalNumber = portalNumber;
+    this.isAlwaysReadOnly = state.isAlwaysReadOnly();
     this.depth = state.savepoint() == null ? 1 : state.savepoint().depth + 1;
     if (depth > MAX_DEPTH) {
       throw new MuroException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a transaction may have at most " + MAX_DEPTH + " unreleased savepoints");
     }
+    HeapGuard.PROCESS.checkRoomFor(HEAP_BYTES);
   }
 
   /**

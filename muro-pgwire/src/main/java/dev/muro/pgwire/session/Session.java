@@ -43,8 +43,14 @@ public final class Session {
   /** The settings as of the last ParameterStatus messages; null before the first. */
   private @Nullable Settings reportedSettings;
 
+  /** The consumed input at the last {@link #checkConnection}. */
+  private long checkedInputBytes;
+
   /** Set by an error in an extended query. */
   private boolean isSkippingUntilSync;
+
+  /** Whether the running step is known to belong to a statement that the engine runs. */
+  private boolean isEngineStep;
 
   public Session(
       SessionServices services, MessageReader reader, MessageWriter writer, Settings settings) {
@@ -77,6 +83,31 @@ public final class Session {
     executor.getCancellation().cancelPermanently(error);
   }
 
+  /** Ends the session, whose client has disconnected. Thread-safe. */
+  public void handleDisconnect() {
+    terminate(new MuroException(SqlState.CONNECTION_FAILURE, "connection to client lost"));
+  }
+
+  /** Makes a running statement find out whether its client is still connected. Thread-safe. */
+  public void requestConnectionCheck() {
+    executor.getCancellation().requestCheck(this::checkConnection);
+  }
+
+  private void checkConnection() {
+    boolean isReading = checkedInputBytes != reader.getConsumedBytes();
+    checkedInputBytes = reader.getConsumedBytes();
+    if (isReading || reader.pollDisconnect()) {
+      return;
+    }
+    // The end of the stream may still be in the client's kernel, which answers output with a reset.
+    // The protocol permits this message at any time, and the next one then fails.
+    try {
+      writer.sendParameterStatus("integer_datetimes", "on");
+    } catch (ConnectionClosedException _) {
+      handleDisconnect();
+    }
+  }
+
   /**
    * Runs until it throws {@link ConnectionClosedException}, and rolls back any open transaction.
    */
@@ -84,9 +115,14 @@ public final class Session {
     try {
       writeReadyForQuery();
       writer.flush();
-      reader.serveMessages(this::serveTransaction);
+      reader.serveMessages(
+          () -> executor.getCancellation().getScope().runCancellable(this::serveTransaction));
     } catch (ConnectionClosedException closed) {
-      throwIfTerminated();
+      MuroException cause = executor.getCancellation().getCause();
+      // A client that has sent Terminate, or has closed an idle connection, expects no answer.
+      if (cause != null && cause.getSqlState() != SqlState.CONNECTION_FAILURE) {
+        throwIfTerminated();
+      }
       throw closed;
     } finally {
       executor.endStatement();
@@ -100,7 +136,7 @@ public final class Session {
       awaitBatch();
       batch.readSteps();
       engine.startBatch(executor.getCancellation());
-      executor.getCancellation().reset();
+      executor.getCancellation().startBatch();
       runBatch();
       reader.getMemory().endBatch(retainedSize);
     } while (transactions.hasEngineTransaction()
@@ -155,6 +191,7 @@ public final class Session {
             && transactions.getState().status() == SessionState.Status.IN_BLOCK;
     batch.clear();
     executor.endStatement();
+    executor.getCancellation().endBatch();
     if (!isLoneBegin || !reader.hasBufferedMessage()) {
       writer.flush();
     }
@@ -165,7 +202,9 @@ public final class Session {
       return;
     }
     isSkippingUntilSync = false;
+    isEngineStep = false;
     executor.flushIfFull();
+    transactions.startStep();
     switch (step) {
       case Step.Message(FrontendMessage message) -> handleMessage(message);
       case Step.QueryStatement(ParsedStatement statement) -> executeSimpleStatement(statement);
@@ -191,10 +230,13 @@ public final class Session {
       throwIfTerminated();
     }
     MuroException reported =
-        transactions.handleFailure(isCancelled ? Objects.requireNonNull(cancellationCause) : error);
+        transactions.handleFailure(
+            isCancelled ? Objects.requireNonNull(cancellationCause) : error,
+            !mayBeRefusedSavepoint(error));
     if (reported == null) {
       return;
     }
+    executor.endStatement();
     executor.getCancellation().reset();
     writer.writeError("ERROR", reported, location);
     if (isSimpleQuery) {
@@ -205,15 +247,27 @@ public final class Session {
     }
   }
 
+  /**
+   * Returns whether a limit of this node may have refused a savepoint command. A later ROLLBACK TO
+   * would then find an older savepoint of the same name, and undo acknowledged statements.
+   */
+  private boolean mayBeRefusedSavepoint(MuroException error) {
+    return !isEngineStep
+        && (FailureKind.of(error) != FailureKind.DATA
+            || error.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED);
+  }
+
   private void handleMessage(FrontendMessage message) {
     switch (message) {
       case FrontendMessage.Query query -> expandQuery(query.sql());
       case FrontendMessage.Parse parse -> parseStatement(parse);
       case FrontendMessage.Bind bind -> bindPortal(bind);
       case FrontendMessage.Describe describe -> describeObject(describe);
-      case FrontendMessage.Execute execute ->
-          executor.executePortal(
-              objects.getPortal(execute.portalName()), execute.maxRowCount(), false);
+      case FrontendMessage.Execute execute -> {
+        Portal portal = objects.getPortal(execute.portalName());
+        admitStep(portal.getStatement().getSyntax());
+        executor.executePortal(portal, execute.maxRowCount(), false);
+      }
       case FrontendMessage.Close close -> closeObject(close);
       case FrontendMessage.Sync _ -> finishQuery();
       case FrontendMessage.Flush _ -> transactions.releaseOutput();
@@ -222,6 +276,15 @@ public final class Session {
       case FrontendMessage.Invalid invalid -> throw invalid.error();
       // The rest of the input of a COPY that failed.
       case FrontendMessage.CopyData _, FrontendMessage.CopyDone _, FrontendMessage.CopyFail _ -> {}
+    }
+  }
+
+  /** Admits a step of the statement {@code syntax}, and starts its deadline. */
+  private void admitStep(@Nullable Statement syntax) {
+    transactions.checkNotFailed(syntax);
+    isEngineStep = syntax != null && !(syntax instanceof Statement.SessionStatement);
+    if (isEngineStep) {
+      executor.startDeadline();
     }
   }
 
@@ -235,12 +298,18 @@ public final class Session {
   }
 
   private void executeSimpleStatement(ParsedStatement parsed) {
-    transactions.checkNotFailed(parsed.getSyntax());
+    admitStep(parsed.getSyntax());
     ClientStatement statement = new ClientStatement(parsed, List.of(), transactions);
     if (!statement.getParameterTypes().isEmpty()) {
       throw new MuroException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $1");
     }
-    Portal portal = new Portal(statement, NO_PARAMETERS, FormatCodes.ALL_TEXT);
+    Portal portal =
+        new Portal(
+            objects.allocatePortalNumber(),
+            statement,
+            List.of(),
+            NO_PARAMETERS,
+            FormatCodes.ALL_TEXT);
     objects.getStatements().remove(UNNAMED);
     objects.addPortal(UNNAMED, portal);
     executor.executePortal(portal, 0, true);
@@ -261,7 +330,7 @@ public final class Session {
           SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
     }
     ParsedStatement parsed = statements.isEmpty() ? null : statements.getFirst();
-    transactions.checkNotFailed(parsed == null ? null : parsed.getSyntax());
+    admitStep(parsed == null ? null : parsed.getSyntax());
     objects
         .getStatements()
         .add(
@@ -272,14 +341,18 @@ public final class Session {
 
   private void bindPortal(FrontendMessage.Bind bind) {
     ClientStatement statement = objects.getStatements().get(bind.statementName());
-    transactions.checkNotFailed(statement.getSyntax());
+    admitStep(statement.getSyntax());
+    List<SqlType> types = statement.getBindTypes(bind.parameterFormats());
     @Nullable Object[] parameters =
         ParameterCodec.decodeValues(
-            bind, statement, executor.createContext(NO_PARAMETERS, transactions.getStartTime()));
+            bind, types, executor.createContext(NO_PARAMETERS, transactions.getStartTime()));
     if (statement.getResultColumns().isPresent()) {
       bind.resultFormats().checkCount(statement.getResultColumns().get().size(), "result columns");
     }
-    objects.addPortal(bind.portalName(), new Portal(statement, parameters, bind.resultFormats()));
+    objects.addPortal(
+        bind.portalName(),
+        new Portal(
+            objects.allocatePortalNumber(), statement, types, parameters, bind.resultFormats()));
     writer.writeEmptyMessage(EmptyMessage.BIND_COMPLETE);
   }
 
@@ -292,8 +365,13 @@ public final class Session {
       formats = portal.getResultFormats();
     } else {
       statement = objects.getStatements().get(describe.name());
+    }
+    if (statement.getResultColumns().isPresent()) {
+      admitStep(statement.getSyntax());
+    }
+    if (!describe.isPortal()) {
       writer.writeParameterDescription(
-          statement.getParameterTypes().stream().map(SqlType::getOid).toList());
+          statement.describeParameters().stream().map(SqlType::getOid).toList());
     }
     if (statement.getResultColumns().isPresent()) {
       writer.writeRowDescription(statement.getResultColumns().get(), formats);

@@ -1,12 +1,14 @@
 package dev.muro.pgwire.session;
 
+import dev.muro.common.CancellationScope;
+import dev.muro.common.Futures;
+import dev.muro.common.InterruptibleFuture;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.common.resource.Admission;
 import dev.muro.common.resource.AdmissionClass;
 import dev.muro.common.resource.AdmissionQueue;
 import dev.muro.common.resource.ResourceControls;
-import dev.muro.pgwire.engine.Cancellation;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +34,7 @@ final class SessionAdmission {
   }
 
   /** Blocks until the transaction has a permit, or fails with 53000. */
-  void acquirePermit(boolean isReadOnly, Cancellation cancellation) {
+  void acquirePermit(boolean isReadOnly) {
     if (permit != null) {
       return;
     }
@@ -41,10 +43,11 @@ final class SessionAdmission {
     if (permit == null) {
       CompletableFuture<Admission> decision =
           queue.enqueueRequest(AdmissionClass.LOCAL_TRANSACTION);
-      cancellation.setListener(() -> decision.complete(Admission.Refusal.CANCELLED));
-      permit = decision.join() instanceof Admission.Permit granted ? granted : null;
-      cancellation.setListener(null);
-      cancellation.throwIfCancelled();
+      InterruptibleFuture<Admission> outcome =
+          new InterruptibleFuture<>(_ -> decision.complete(Admission.Refusal.CANCELLED));
+      var _ = decision.thenAccept(outcome::complete);
+      permit = Futures.await(outcome) instanceof Admission.Permit granted ? granted : null;
+      CancellationScope.checkCancellation();
       if (permit == null) {
         throw OVERLOADED;
       }

@@ -8,7 +8,6 @@ import dev.muro.pgwire.settings.Settings;
 import dev.muro.sql.ast.Statement;
 import dev.muro.types.SqlType;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.TreeSet;
@@ -20,13 +19,17 @@ final class SessionCommands {
   private final TransactionController transactions;
   private final SessionObjects objects;
   private final ClientNotifier notifier;
-  private final SequencedMap<String, Long> sequenceValues = new LinkedHashMap<>();
+  private final Batch batch;
 
   /** The values that RESET restores, which include those of the startup message. */
   private final Settings initialSettings;
 
   SessionCommands(
-      TransactionController transactions, SessionObjects objects, ClientNotifier notifier) {
+      TransactionController transactions,
+      SessionObjects objects,
+      ClientNotifier notifier,
+      Batch batch) {
+    this.batch = batch;
     this.transactions = transactions;
     this.objects = objects;
     this.notifier = notifier;
@@ -59,7 +62,7 @@ final class SessionCommands {
         yield StatementResult.ofTag("SET");
       }
       case Statement.SetVariable set -> {
-        if (set.local()) {
+        if (set.local() && !batch.isInMultiStatementQuery()) {
           warnOutsideBlock("SET LOCAL can only be used in transaction blocks");
         }
         setVariable(set.name(), set.value(), set.local());
@@ -103,14 +106,23 @@ final class SessionCommands {
       transactions.commit();
       return "COMMIT";
     }
+    boolean hasLostSavepoints = transactions.hasLostSavepoints();
     transactions.rollback();
+    if (isCommit && hasLostSavepoints) {
+      // Drivers hide the failure of their ROLLBACK TO, and ignore the tag of COMMIT.
+      throw new MuroException(
+          SqlState.SERIALIZATION_FAILURE,
+          "cannot commit: an earlier error aborted the whole transaction, including its savepoints");
+    }
     return "ROLLBACK";
   }
 
   private void setTransactionModes(Statement.SetTransaction set) {
     Boolean readOnly = set.modes().readOnly();
     if (!set.sessionDefault()) {
-      warnOutsideBlock("SET TRANSACTION can only be used in transaction blocks");
+      if (!batch.isInMultiStatementQuery()) {
+        warnOutsideBlock("SET TRANSACTION can only be used in transaction blocks");
+      }
       setReadOnly(readOnly);
     } else if (readOnly != null) {
       setVariable(Settings.DEFAULT_READ_ONLY, readOnly.toString(), false);
@@ -121,7 +133,9 @@ final class SessionCommands {
     if (readOnly == null) {
       return;
     }
-    if (!readOnly && transactions.getState().readOnly() && transactions.hasEngineTransaction()) {
+    if (!readOnly
+        && transactions.getState().readOnly()
+        && (transactions.hasEngineTransaction() || transactions.getState().savepoint() != null)) {
       throw new MuroException(
           SqlState.ACTIVE_SQL_TRANSACTION,
           "transaction read-write mode must be set before any query");
@@ -143,7 +157,8 @@ final class SessionCommands {
 
   private void resetVariables(@Nullable String name) {
     if (name == null) {
-      transactions.setState(transactions.getState().withSettings(_ -> initialSettings, false));
+      transactions.setState(
+          transactions.getState().withSettings(initialSettings::withNamesOf, false));
     } else {
       setVariable(name, null, false);
     }
@@ -162,7 +177,7 @@ final class SessionCommands {
   }
 
   SequencedMap<String, Long> getSequenceValues() {
-    return sequenceValues;
+    return objects.getSequenceValues();
   }
 
   String getVariable(String name) {
@@ -193,7 +208,7 @@ final class SessionCommands {
       resetVariables(null);
     }
     if (target.equals("ALL") || target.equals("SEQUENCES")) {
-      sequenceValues.clear();
+      objects.getSequenceValues().clear();
     }
     return "DISCARD " + target;
   }

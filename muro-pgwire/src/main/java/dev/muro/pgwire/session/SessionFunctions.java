@@ -43,6 +43,12 @@ final class SessionFunctions implements SessionAccess {
   }
 
   @Override
+  public Runnable saveSettings() {
+    SessionState saved = transactions.getState();
+    return () -> transactions.setState(transactions.getState().withSettingsOf(saved));
+  }
+
+  @Override
   public EvaluationContext refreshSettings(EvaluationContext context) {
     Settings settings = transactions.getState().settings();
     return context.withSettings(settings.getTimeZone(), settings.getValues());

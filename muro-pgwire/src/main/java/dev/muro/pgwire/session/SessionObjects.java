@@ -3,9 +3,14 @@ package dev.muro.pgwire.session;
 import dev.muro.common.SqlState;
 import dev.muro.types.Values;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 
-/** A session's prepared statements and portals. Removing a portal closes its cursor. */
+/**
+ * A session's prepared statements, portals and sequence values. Removing a portal closes its
+ * cursor.
+ */
 final class SessionObjects {
   private static final int MAX_STATEMENT_COUNT = 10_000;
   private static final int MAX_PORTAL_COUNT = 1000;
@@ -19,6 +24,31 @@ final class SessionObjects {
   private final NameTable<Portal> portals =
       new NameTable<>(
           "portal", MAX_PORTAL_COUNT, SqlState.INVALID_CURSOR_NAME, SqlState.DUPLICATE_CURSOR);
+
+  private SequencedMap<String, Long> sequenceValues = new LinkedHashMap<>();
+
+  /** Whether a {@link Version} has {@link #sequenceValues}, so that a change must copy them. */
+  private boolean areSequenceValuesShared;
+
+  private long boundPortalCount;
+
+  /** A state of the objects, which {@link #restoreVersion} accepts until {@link #clearUndoLogs}. */
+  record Version(
+      int statementChangeCount, int portalChangeCount, SequencedMap<String, Long> sequenceValues) {}
+
+  /** Returns the mutable values of {@code currval}, with that of {@code lastval} last. */
+  SequencedMap<String, Long> getSequenceValues() {
+    if (areSequenceValuesShared) {
+      sequenceValues = new LinkedHashMap<>(sequenceValues);
+      areSequenceValuesShared = false;
+    }
+    return sequenceValues;
+  }
+
+  /** Returns a number that is higher than that of every existing portal. */
+  long allocatePortalNumber() {
+    return ++boundPortalCount;
+  }
 
   NameTable<ClientStatement> getStatements() {
     return statements;
@@ -52,13 +82,18 @@ final class SessionObjects {
     }
   }
 
+  int getPortalCount() {
+    return portals.getSize();
+  }
+
   List<Portal> listPortals() {
     return portals.listEntries();
   }
 
-  void retainPortals(List<Portal> retained) {
+  /** Removes the portals that were bound after the allocation of {@code portalNumber}. */
+  void removePortalsAfter(long portalNumber) {
     portals.listNames().stream()
-        .filter(name -> !retained.contains(portals.get(name)))
+        .filter(name -> portals.get(name).getNumber() > portalNumber)
         .forEach(this::removePortal);
   }
 
@@ -67,15 +102,22 @@ final class SessionObjects {
     portals.clear();
   }
 
-  /** Forgets the recorded changes, and starts or stops recording them. */
-  void setRecording(boolean recording) {
-    statements.setRecording(recording);
-    portals.setRecording(recording);
+  Version saveVersion() {
+    areSequenceValuesShared = true;
+    return new Version(statements.getChangeCount(), portals.getChangeCount(), sequenceValues);
   }
 
-  /** Restores the objects that existed when recording started. Call it with all portals removed. */
-  void undoChanges() {
-    statements.undoChanges();
-    portals.undoChanges();
+  /** Restores the objects of {@code version}. Its portals lose their cursors. */
+  void restoreVersion(Version version) {
+    removeAllPortals();
+    statements.undoChanges(version.statementChangeCount());
+    portals.undoChanges(version.portalChangeCount());
+    sequenceValues = version.sequenceValues();
+    areSequenceValuesShared = true;
+  }
+
+  void clearUndoLogs() {
+    statements.clearUndoLog();
+    portals.clearUndoLog();
   }
 }

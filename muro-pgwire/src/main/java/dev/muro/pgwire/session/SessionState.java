@@ -46,6 +46,11 @@ record SessionState(
         Status.NO_BLOCK, settings.isDefaultReadOnly(), settings, settings, settings, null);
   }
 
+  /** Returns whether the transaction is read-only, and no savepoint can restore another mode. */
+  boolean isAlwaysReadOnly() {
+    return readOnly && (savepoint == null || savepoint.isAlwaysReadOnly);
+  }
+
   SessionState withStatus(Status newStatus) {
     return new SessionState(
         newStatus, readOnly, settings, settingsAfterCommit, settingsAfterRollback, savepoint);
@@ -63,6 +68,17 @@ record SessionState(
         readOnly,
         change.apply(settings),
         local ? settingsAfterCommit : change.apply(settingsAfterCommit),
+        settingsAfterRollback,
+        savepoint);
+  }
+
+  /** Returns this state with the settings and the access mode of {@code earlier}. */
+  SessionState withSettingsOf(SessionState earlier) {
+    return new SessionState(
+        status,
+        earlier.readOnly,
+        earlier.settings.withNamesOf(settings),
+        earlier.settingsAfterCommit,
         settingsAfterRollback,
         savepoint);
   }

@@ -19,6 +19,9 @@ final class StatementTimer {
   /** The expiry of the running statement. */
   private @Nullable Future<?> expiry;
 
+  /** Whether the deadline has started at a Parse or Bind whose Execute is still to come. */
+  private boolean awaitsExecution;
+
   private long statementNumber;
   private @Nullable MuroException timeoutError;
 
@@ -27,9 +30,16 @@ final class StatementTimer {
     this.cancellation = cancellation;
   }
 
-  /** Replaces the previous statement's deadline with one in {@code timeoutMillis}; 0 for none. */
+  /**
+   * Replaces the previous statement's deadline with one in {@code timeoutMillis}; 0 for none.
+   * Further calls have no effect until {@link #recordLastMessage}.
+   */
   void startStatement(int timeoutMillis) {
+    if (awaitsExecution) {
+      return;
+    }
     endStatement();
+    awaitsExecution = true;
     if (timeoutMillis > 0) {
       long number = statementNumber;
       expiry =
@@ -37,8 +47,14 @@ final class StatementTimer {
     }
   }
 
+  /** Lets the next message start a new deadline. The present one runs until then. */
+  void recordLastMessage() {
+    awaitsExecution = false;
+  }
+
   /** Ends the deadline. An expiry that came too late for its statement affects no other. */
   void endStatement() {
+    awaitsExecution = false;
     if (expiry == null) {
       return;
     }

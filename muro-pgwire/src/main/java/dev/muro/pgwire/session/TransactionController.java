@@ -2,7 +2,6 @@ package dev.muro.pgwire.session;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
-import dev.muro.pgwire.engine.Cancellation;
 import dev.muro.pgwire.engine.EngineSavepoint;
 import dev.muro.pgwire.engine.EngineTransaction;
 import dev.muro.pgwire.engine.PreparedStatement;
@@ -25,8 +24,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Owns a session's transaction: its block status, the engine's transaction and the replay.
  *
- * <p>The engine's transaction begins with the first statement that needs it. A checkpoint is taken
- * then, and stays valid until the transaction ends or any output is released to the client.
+ * <p>The engine's transaction begins with the first statement that needs it. A checkpoint precedes
+ * the transaction's first message in the batch, so that a replay repeats Parse and Bind too. It
+ * stays valid until the transaction ends or any output is released to the client.
  */
 final class TransactionController {
   private static final Logger LOGGER = LoggerFactory.getLogger(TransactionController.class);
@@ -55,13 +55,18 @@ final class TransactionController {
   private @Nullable EngineTransaction transaction;
   private @Nullable TransactionOptions options;
 
+  private Attempt attempt = new Attempt();
+
   /**
-   * Set while buffered rows come from reads that may not be one durable snapshot: the size to which
-   * a failure truncates the output. {@code objects} records its changes from that offset on.
+   * Precedes the first buffered row or tag that depends on a deferred check, on the commit of an
+   * implicit transaction, or on reads that may not be one durable snapshot.
    */
-  private @Nullable Integer confirmedOutputBytes;
+  private @Nullable Checkpoint unconfirmedStart;
+
+  private boolean hasConfirmationFailed;
 
   private @Nullable Checkpoint checkpoint;
+  private long checkpointNumber;
 
   /** The start of the writes that are not verified yet, if any. */
   private @Nullable Checkpoint deferralStart;
@@ -78,7 +83,19 @@ final class TransactionController {
   /** Whether the failure of this block has discarded its savepoints. */
   private boolean hasLostSavepoints;
 
-  private record Checkpoint(int stepPosition, int outputBytes, SessionState state) {}
+  /** Everything that the steps of a batch change outside the engine. */
+  private record Checkpoint(
+      int stepPosition, int outputBytes, SessionState state, SessionObjects.Version objects) {}
+
+  /** The outcome of one engine transaction. */
+  static final class Attempt {
+    private boolean isCommitRequested;
+    private boolean isCommitted;
+
+    boolean isCommitted() {
+      return isCommitted;
+    }
+  }
 
   TransactionController(
       SessionServices services,
@@ -115,6 +132,33 @@ final class TransactionController {
     return transaction != null;
   }
 
+  boolean isSingleStatement() {
+    return options != null && options.singleStatement();
+  }
+
+  boolean hasLostSavepoints() {
+    return hasLostSavepoints;
+  }
+
+  /**
+   * Takes the checkpoint, if the running step is the first of a transaction that can be replayed.
+   */
+  void startStep() {
+    if (checkpoint == null && transaction == null && !hasLostSavepoints) {
+      checkpoint = createCheckpoint();
+      checkpointNumber++;
+    }
+  }
+
+  long getCheckpointNumber() {
+    return checkpointNumber;
+  }
+
+  /** Returns whether a replay repeats the step in which the checkpoint had {@code number}. */
+  boolean canReplayFrom(long number) {
+    return checkpoint != null && number == checkpointNumber;
+  }
+
   /** Returns the value of {@code now()}: the time of the first call in this transaction. */
   Instant getStartTime() {
     Instant time = startTime;
@@ -139,10 +183,10 @@ final class TransactionController {
   }
 
   /** Blocks until the node admits the transaction of {@code prepared}, or fails with 53000. */
-  void awaitAdmission(PreparedStatement prepared, Cancellation cancellation) {
+  void awaitAdmission(PreparedStatement prepared) {
     if (prepared.needsAdmission()) {
       boolean mayWriteLater = state.status() != SessionState.Status.NO_BLOCK && !state.readOnly();
-      admission.acquirePermit(prepared.isReadOnly() && !mayWriteLater, cancellation);
+      admission.acquirePermit(prepared.isReadOnly() && !mayWriteLater);
     }
   }
 
@@ -160,8 +204,7 @@ final class TransactionController {
     }
     EngineTransaction current = transaction;
     if (current == null) {
-      checkpoint = new Checkpoint(batch.getPosition(), writer.getBufferedBytes(), state);
-      objects.setRecording(true);
+      attempt = new Attempt();
       TransactionOptions predicted =
           lookahead.predictOptions(statement, state, needsImmediateChecks, lastAttempt);
       current = services.engine().begin(predicted);
@@ -170,26 +213,25 @@ final class TransactionController {
       options = predicted;
       initialSavepoint = state.savepoint() == null ? null : current.createSavepoint();
     }
+    statement.recordExecution(attempt);
     if (canDeferWrites()
         && lookahead.countConsecutiveWrites(statement) >= MIN_DEFERRED_WRITE_COUNT) {
-      deferralStart = new Checkpoint(batch.getPosition(), writer.getBufferedBytes(), state);
-      confirmedOutputBytes = writer.getBufferedBytes();
-      objects.setRecording(true);
+      deferralStart = createCheckpoint();
+      unconfirmedStart = deferralStart;
       current.beginDeferredWrites();
     }
     return current;
   }
 
-  /** A rewind undoes all recorded changes of {@code objects}, and would restart other portals. */
+  /** A rewind would restart other portals. */
   private boolean canDeferWrites() {
     return options != null
         && !options.readOnly()
         && !options.mayDeferChecks()
         && replayCount == 0
         && state.savepoint() == null
-        && confirmedOutputBytes == null
-        && (checkpoint == null || checkpoint.stepPosition() == batch.getPosition())
-        && objects.listPortals().size() == 1;
+        && unconfirmedStart == null
+        && objects.getPortalCount() == 1;
   }
 
   /** Verifies the deferred writes, if any. Call it before any statement of another kind. */
@@ -206,11 +248,11 @@ final class TransactionController {
     deferralStart = null;
     if (start == null
         || transaction == null
-        || (isOperationalError(error) && !(error instanceof RetryTransactionException))
+        || (FailureKind.of(error) != FailureKind.DATA
+            && !(error instanceof RetryTransactionException))
         || !transaction.undoDeferredWrites()) {
       return false;
     }
-    objects.removeAllPortals();
     rewind(start);
     return true;
   }
@@ -222,7 +264,7 @@ final class TransactionController {
                 name,
                 state,
                 transaction == null ? null : transaction.createSavepoint(),
-                objects.listPortals()));
+                objects.allocatePortalNumber()));
   }
 
   void releaseSavepoint(String name) {
@@ -230,7 +272,8 @@ final class TransactionController {
     if (savepoint.engineSavepoint != null) {
       savepoint.engineSavepoint.release();
     }
-    state = state.withSavepoint(savepoint.state.savepoint());
+    state =
+        state.withSavepoint(savepoint.state.savepoint()).withReadOnly(savepoint.state.readOnly());
   }
 
   void rollbackToSavepoint(String name) {
@@ -247,20 +290,18 @@ final class TransactionController {
     if (transaction != null && engineSavepoint != null) {
       engineSavepoint.undoChanges();
     }
-    objects.retainPortals(savepoint.portals);
-    state = savepoint.state.withSavepoint(savepoint);
+    objects.removePortalsAfter(savepoint.portalNumber);
+    state =
+        state
+            .withSettingsOf(savepoint.state)
+            .withStatus(SessionState.Status.IN_BLOCK)
+            .withSavepoint(savepoint);
   }
 
+  /** Declares that the output from here on depends on what the transaction has read or assumed. */
   void recordUnconfirmedRows() {
-
-    if (confirmedOutputBytes != null || options == null || options.readOnly()) {
-      return;
-    }
-    if (checkpoint != null) {
-      confirmedOutputBytes = checkpoint.outputBytes();
-    } else {
-      confirmedOutputBytes = writer.getBufferedBytes();
-      objects.setRecording(true);
+    if (unconfirmedStart == null && options != null && !options.readOnly()) {
+      unconfirmedStart = createCheckpoint();
     }
   }
 
@@ -278,16 +319,22 @@ final class TransactionController {
   void commit() {
     verifyDeferredWrites();
     objects.removeAllPortals();
+    if (state.status() != SessionState.Status.NO_BLOCK) {
+      state = state.withStatus(SessionState.Status.NO_BLOCK);
+      if (transaction != null && !transaction.hasDeferredChecks()) {
+        // The earlier results then stand, and a failure is reported at COMMIT.
+        confirmRows();
+      }
+    }
     if (options != null && !options.readOnly()) {
       // The batch may have waited in the socket for longer than its client did.
       batch.pollDisconnect();
     }
     EngineTransaction committing = detachTransaction();
     if (committing != null) {
-      if (state.status() != SessionState.Status.NO_BLOCK) {
-        state = state.withStatus(SessionState.Status.NO_BLOCK);
-      }
+      attempt.isCommitRequested = true;
       commitEngineTransaction(committing);
+      attempt.isCommitted = true;
     }
     endTransaction(state.settingsAfterCommit());
   }
@@ -314,52 +361,83 @@ final class TransactionController {
   /**
    * Aborts the transaction after {@code error}. Returns the error for the client, or null if the
    * batch was rewound to replay the transaction.
+   *
+   * @param keepsSavepoints false if the client may no longer know what its savepoints stand for
    */
-  @Nullable MuroException handleFailure(MuroException error) {
+  @Nullable MuroException handleFailure(MuroException error, boolean keepsSavepoints) {
+    boolean hasDeferredWrites = deferralStart != null;
     if (replayDeferredWrites(error)) {
       return null;
     }
+    boolean canContinue =
+        transaction == null || (state.savepoint() != null && transaction.abandonStatement());
+    boolean hasDeferredChecks = transaction != null && transaction.hasDeferredChecks();
     MuroException cause = confirmError(error);
-    boolean mayBeMasking =
-        transaction != null && !isOperationalError(cause) && transaction.hasDeferredChecks();
-    if (state.savepoint() != null
-        && state.status() != SessionState.Status.NO_BLOCK
-        && !mayBeMasking
-        && !isOperationalError(cause)) {
-      // The engine's transaction stays open for ROLLBACK TO.
-      discardCheckpoint();
-      state = state.withStatus(SessionState.Status.FAILED_BLOCK);
-      return cause;
-    }
-    abort();
+    FailureKind kind = FailureKind.of(cause);
     Checkpoint target = checkpoint;
-    if (target != null && replayCount < MAX_REPLAY_COUNT && (mayBeMasking || isConflict(cause))) {
+    // A deferred check may be the first to fail.
+    if (target != null
+        && replayCount < MAX_REPLAY_COUNT
+        && (kind == FailureKind.CONFLICT || (kind == FailureKind.DATA && hasDeferredChecks))) {
+      abort();
       needsImmediateChecks |=
-          !isConflict(error)
+          FailureKind.of(error) != FailureKind.CONFLICT
               || cause instanceof RetryTransactionException
               || replayCount >= MAX_DEFERRING_REPLAY_COUNT;
       rewind(target);
       return null;
     }
-    discardUnconfirmedOutput();
-    boolean wasInBlock = state.status() != SessionState.Status.NO_BLOCK;
+    if (unconfirmedStart != null
+        && transaction != null
+        && !(hasDeferredChecks || hasDeferredWrites || hasConfirmationFailed)
+        && transaction.tryConfirmReads()) {
+      unconfirmedStart = null;
+    }
+    if (state.savepoint() != null
+        && state.status() != SessionState.Status.NO_BLOCK
+        && (kind == FailureKind.DATA || kind == FailureKind.INTERRUPTION)
+        && keepsSavepoints
+        && canContinue
+        && !hasDeferredChecks
+        && unconfirmedStart == null) {
+      // The engine's transaction stays open for ROLLBACK TO.
+      discardCheckpoint();
+      state =
+          state
+              .withSettingsOf(state.savepoint().state)
+              .withStatus(SessionState.Status.FAILED_BLOCK);
+    } else {
+      failTransaction(cause);
+    }
+    return cause;
+  }
+
+  /** Aborts, and makes {@code cause} precede the unconfirmed output as if no later step had run. */
+  private void failTransaction(MuroException cause) {
+    if (unconfirmedStart != null) {
+      restoreCheckpoint(unconfirmedStart);
+    }
+    abort();
+    // A ROLLBACK must not seem to undo a commit whose outcome is unknown.
+    boolean staysInBlock =
+        state.status() != SessionState.Status.NO_BLOCK
+            && !(attempt.isCommitRequested
+                && cause.getSqlState() == SqlState.STATEMENT_COMPLETION_UNKNOWN);
     boolean hadSavepoints = hasLostSavepoints || state.savepoint() != null;
     endTransaction(state.settingsAfterRollback());
-    if (wasInBlock) {
+    if (staysInBlock) {
       hasLostSavepoints = hadSavepoints;
       state = state.withStatus(SessionState.Status.FAILED_BLOCK);
     }
-    return cause;
   }
 
   /**
    * An error may describe an unreplicated write; if that write is lost, its failure replaces it.
    */
   private MuroException confirmError(MuroException error) {
-    if (transaction != null && !isConflict(error) && !isOperationalError(error)) {
+    if (transaction != null && FailureKind.of(error) == FailureKind.DATA) {
       try {
-        transaction.confirmReads();
-        confirmedOutputBytes = null;
+        confirmReads(transaction);
       } catch (MuroException confirmationError) {
         return confirmationError;
       }
@@ -380,27 +458,34 @@ final class TransactionController {
   }
 
   private void confirmRows() {
-    if (confirmedOutputBytes != null && transaction != null) {
-      transaction.confirmReads();
+    if (unconfirmedStart != null && transaction != null) {
+      confirmReads(transaction);
     }
-    confirmedOutputBytes = null;
   }
 
-  /** Makes the failure appear before the first unconfirmed row, as if no later step had run. */
-  private void discardUnconfirmedOutput() {
-    if (confirmedOutputBytes != null) {
-      writer.truncate(confirmedOutputBytes);
-      objects.undoChanges();
-      objects.removeAllPortals();
-    }
+  private void confirmReads(EngineTransaction current) {
+    hasConfirmationFailed = true;
+    current.confirmReads();
+    hasConfirmationFailed = false;
+    unconfirmedStart = null;
+  }
+
+  private Checkpoint createCheckpoint() {
+    return new Checkpoint(
+        batch.getPosition(), writer.getBufferedBytes(), state, objects.saveVersion());
+  }
+
+  private void restoreCheckpoint(Checkpoint target) {
+    objects.restoreVersion(target.objects());
+    writer.truncate(target.outputBytes());
+    state = target.state();
+    unconfirmedStart = null;
+    hasConfirmationFailed = false;
   }
 
   private void rewind(Checkpoint target) {
-    objects.undoChanges();
-    writer.truncate(target.outputBytes());
+    restoreCheckpoint(target);
     batch.setPosition(target.stepPosition());
-    state = target.state();
-    confirmedOutputBytes = null;
     replayCount++;
     if (replayCount > IMMEDIATE_REPLAY_COUNT) {
       LockSupport.parkNanos(
@@ -418,8 +503,9 @@ final class TransactionController {
   private void endTransaction(Settings settings) {
     admission.releasePermit();
     discardCheckpoint();
-    state = SessionState.createIdle(settings);
-    confirmedOutputBytes = null;
+    state = SessionState.createIdle(settings.withNamesOf(state.settings()));
+    unconfirmedStart = null;
+    hasConfirmationFailed = false;
     startTime = null;
     lastAttempt = null;
     initialSavepoint = null;
@@ -430,21 +516,6 @@ final class TransactionController {
 
   private void discardCheckpoint() {
     checkpoint = null;
-    objects.setRecording(false);
-  }
-
-  private static boolean isConflict(MuroException error) {
-    return error.getSqlState() == SqlState.SERIALIZATION_FAILURE
-        || error.getSqlState() == SqlState.DEADLOCK_DETECTED;
-  }
-
-  /** Returns whether the error depends on the cluster's condition rather than on the data. */
-  private static boolean isOperationalError(MuroException error) {
-    String code = error.getSqlState().getCode();
-    return code.startsWith("40")
-        || code.startsWith("53")
-        || error.getSqlState() == SqlState.LOCK_NOT_AVAILABLE
-        || code.startsWith("57")
-        || code.startsWith("XX");
+    objects.clearUndoLogs();
   }
 }

@@ -36,6 +36,11 @@ final class TransactionLookahead {
 
   private int statementCount;
 
+  /** Whether a step before the commit can fail after the first statement has succeeded. */
+  private boolean hasFallibleStep;
+
+  private boolean hasClose;
+
   /** The INSERT, UPDATE and DELETE statements that directly follow the running step. */
   private int followingWriteCount;
 
@@ -72,16 +77,20 @@ final class TransactionLookahead {
     hasCopy = first.getSyntax() instanceof Statement.CopyFrom;
     statementCount = 1;
     changesTimeout = false;
+    hasFallibleStep = false;
+    hasClose = false;
     scanSteps();
-    if (state.savepoint() != null) {
+    // The Sync after an extended COPY is ignored, so it ends no transaction.
+    if (state.savepoint() != null
+        || (hasCopy && batch.getStep(batch.getPosition()) instanceof Step.Message)) {
       ending = Ending.OPEN;
     }
     boolean isComplete = ending == Ending.COMMIT || ending == Ending.ROLLBACK;
-    boolean readOnly = state.readOnly() || (isComplete && isReadOnly);
+    boolean readOnly = state.isAlwaysReadOnly() || (isComplete && isReadOnly);
     return new TransactionOptions(
         readOnly,
         isReadOnly,
-        ending == Ending.COMMIT && statementCount == 1,
+        ending == Ending.COMMIT && statementCount == 1 && (readOnly || !hasFallibleStep),
         ending == Ending.COMMIT
             && !readOnly
             && !hasCopy
@@ -131,6 +140,7 @@ final class TransactionLookahead {
   }
 
   private void scanMessage(FrontendMessage message) {
+    hasFallibleStep = hasFallibleStep || canFail(message);
     switch (message) {
       case FrontendMessage.Parse parse -> pendingStatements.put(parse.statementName(), parse);
       case FrontendMessage.Bind bind ->
@@ -142,10 +152,45 @@ final class TransactionLookahead {
                 ? pending
                 : predictPrepared(objects.getPortal(execute.portalName()).getStatement()));
       }
-      case FrontendMessage.Describe _, FrontendMessage.Close _ -> {}
+      case FrontendMessage.Describe _ -> {}
+      case FrontendMessage.Close _ -> hasClose = true;
       case FrontendMessage.Sync _ -> scanSynchronizationPoint();
       default -> ending = Ending.OPEN;
     }
+  }
+
+  /** Returns false only for Close, Sync and the messages with which drivers send COMMIT. */
+  private boolean canFail(FrontendMessage message) {
+    return switch (message) {
+      case FrontendMessage.Parse parse -> {
+        List<ParsedStatement> statements = cache.parse(parse.sql());
+        String name = parse.statementName();
+        yield statements.size() != 1
+            || !(statements.getFirst().getSyntax() instanceof Statement.Commit)
+            || !parse.parameterOids().isEmpty()
+            || (!name.isEmpty()
+                && (pendingStatements.containsKey(name) || !objects.getStatements().canAdd(name)));
+      }
+      case FrontendMessage.Bind bind ->
+          hasClose
+              || !bind.portalName().isEmpty()
+              || !bind.parameters().isEmpty()
+              || !bind.parameterFormats().appliesTo(0)
+              || !(predictStatement(bind.statementName()).syntax() instanceof Statement.Commit)
+              || !(pendingStatements.containsKey(bind.statementName())
+                  || objects
+                      .getStatements()
+                      .get(bind.statementName())
+                      .getParameterTypes()
+                      .isEmpty());
+      case FrontendMessage.Describe describe ->
+          hasClose
+              || !(describe.isPortal() ? pendingPortals : pendingStatements)
+                  .containsKey(describe.name());
+      case FrontendMessage.Execute _ -> hasClose;
+      default ->
+          !(message instanceof FrontendMessage.Close || message instanceof FrontendMessage.Sync);
+    };
   }
 
   private void scanSynchronizationPoint() {
@@ -153,6 +198,7 @@ final class TransactionLookahead {
   }
 
   private void scanStatement(Prediction statement) {
+    hasFallibleStep |= !(statement.syntax() instanceof Statement.Commit);
     hasOtherStatement |= !isRowChange(statement.syntax());
     followingWriteCount += hasOtherStatement ? 0 : 1;
     switch (statement.syntax()) {

@@ -79,6 +79,19 @@ public final class Settings {
     return new Settings(newValues);
   }
 
+  /**
+   * Returns these values, and an empty one for each parameter that only {@code discarded} has. As
+   * in PostgreSQL, an undo does not remove a parameter that the client has added.
+   */
+  public Settings withNamesOf(Settings discarded) {
+    if (equals(discarded) || values.keySet().containsAll(discarded.values.keySet())) {
+      return this;
+    }
+    Map<String, String> newValues = new HashMap<>(values);
+    discarded.values.keySet().forEach(key -> newValues.putIfAbsent(key, ""));
+    return new Settings(newValues);
+  }
+
   /** Returns the value of {@code key}, or fails with 42704. */
   public String getValue(String key) {
     String value = values.get(key);

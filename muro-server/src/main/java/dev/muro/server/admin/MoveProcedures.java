@@ -17,6 +17,7 @@ import dev.muro.catalog.Family;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
+import dev.muro.common.CancellationScope;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.GroupId;
 import dev.muro.common.MuroException;
@@ -170,7 +171,7 @@ final class MoveProcedures {
 
   private List<@Nullable Object[]> cancelMove(Arguments arguments) {
     MoveRecord move =
-        arguments.await(control.cancelMove(arguments.getValue("move_id", Long.class)));
+        arguments.awaitChange(control.cancelMove(arguments.getValue("move_id", Long.class)));
     return List.<@Nullable Object[]>of(new Object[] {move.state().name().toLowerCase(Locale.ROOT)});
   }
 
@@ -210,14 +211,23 @@ final class MoveProcedures {
   private void runMove(GroupId groupId, Decision.Kind kind, Action action, Arguments arguments) {
     majorityCheck.run();
     Decision decision = new Decision(groupId, kind, action, REASON, 0);
-    MoveRecord move =
-        arguments.await(control.awaitMove(arguments.await(control.startMove(decision))));
+    CancellationScope.checkCancellation();
+    long moveId = arguments.awaitChange(control.startMove(decision));
+    MoveRecord move;
+    try {
+      move = arguments.await(control.awaitMove(moveId));
+    } catch (MuroException error) {
+      if (!CancellationScope.isCancelled()) {
+        throw error;
+      }
+      move = arguments.awaitChange(control.cancelMove(moveId));
+    }
     if (move.state() != MoveRecord.State.DONE) {
       throw new MuroException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "move %d ended as %s %s".formatted(move.moveId(), move.state(), move.failure()).strip());
     }
-    arguments.await(control.awaitDirectory(decision));
+    CancellationScope.runUncancellable(() -> arguments.await(control.awaitDirectory(decision)));
   }
 
   private GroupRoute getGroup(GroupId id) {

@@ -40,7 +40,7 @@ final class PolicyProcedures {
     return List.of(
         defineChange("pause_allocator", _ -> policy -> policy.withPaused(true)),
         ProcedureDefinition.ofCommand(
-            "resume_allocator", arguments -> arguments.await(control.resumeAllocator())),
+            "resume_allocator", arguments -> arguments.awaitChange(control.resumeAllocator())),
         defineChange("set_allocator", PolicyProcedures::changeSetting)
             .addParameter("setting", TEXT)
             .addParameter("value", TEXT),
@@ -64,7 +64,7 @@ final class PolicyProcedures {
   private ProcedureDefinition defineChange(
       String name, Function<Arguments, UnaryOperator<AllocatorPolicy>> change) {
     return ProcedureDefinition.ofCommand(
-        name, arguments -> arguments.await(control.updatePolicy(change.apply(arguments))));
+        name, arguments -> arguments.awaitChange(control.updatePolicy(change.apply(arguments))));
   }
 
   private static UnaryOperator<AllocatorPolicy> changeSetting(Arguments arguments) {

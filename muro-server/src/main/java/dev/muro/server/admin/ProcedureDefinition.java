@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -48,17 +49,35 @@ final class ProcedureDefinition {
 
     /** Waits for {@code future} until the client cancels the statement. */
     <T extends @Nullable Object> T await(CompletableFuture<T> future) {
-      context
-          .getCancellation()
-          .setListener(
-              () ->
-                  future.completeExceptionally(
-                      new MuroException(
-                          SqlState.QUERY_CANCELED,
-                          "canceling statement; a move that has started continues")));
-      return Futures.await(future);
+      try {
+        return Futures.await(future);
+      } finally {
+        future.cancel(false);
+      }
+    }
+
+    /**
+     * Waits for {@code change}, which takes effect even if the client cancels the statement. It
+     * then fails with 40003 unless the outcome arrives soon.
+     */
+    <T extends @Nullable Object> T awaitChange(CompletableFuture<T> change) {
+      CompletableFuture<Boolean> hasEnded = change.handle((_, _) -> true);
+      try {
+        Futures.await(hasEnded);
+      } catch (MuroException cancellation) {
+        if (!hasEnded.completeOnTimeout(false, OUTCOME_TIMEOUT_SECONDS, TimeUnit.SECONDS).join()) {
+          change.cancel(false);
+          throw new MuroException(
+              SqlState.STATEMENT_COMPLETION_UNKNOWN,
+              cancellation.getMessage() + "; its change may still take effect");
+        }
+      }
+      return Futures.await(change);
     }
   }
+
+  /** How long a cancelled call waits for the outcome of a request that it has sent. */
+  private static final int OUTCOME_TIMEOUT_SECONDS = 3;
 
   private final String name;
   private final List<SystemProcedure.Parameter> parameters = new ArrayList<>();

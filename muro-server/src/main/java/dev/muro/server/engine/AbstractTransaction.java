@@ -43,10 +43,18 @@ abstract sealed class AbstractTransaction implements EngineTransaction
   /** The snapshot of all reads so far, if it is fresh for the catalog too. */
   private @Nullable KvSnapshot catalogSnapshot;
 
+  /** A statement that waits for a schema change rolls its transaction back first. */
+  boolean isRolledBack;
+
   AbstractTransaction(EngineServices services, TransactionOptions options) {
     this.services = services;
     // Each attempt has a write buffer, so a chain of replays must not stay reachable.
     this.options = options.withoutPreviousAttempt();
+  }
+
+  @Override
+  public boolean abandonStatement() {
+    return !isRolledBack;
   }
 
   /** Returns {@code prepared}, bound to this transaction's catalog. */

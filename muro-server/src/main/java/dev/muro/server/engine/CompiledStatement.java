@@ -29,6 +29,7 @@ final class CompiledStatement implements PreparedStatement {
 
   private final EngineServices services;
   private final SourceStatement source;
+  private final List<SqlType> declaredTypes;
   private final StoredCatalog schema;
   private final BoundStatement bound;
   private final Optional<List<ResultColumn>> resultColumns;
@@ -46,6 +47,7 @@ final class CompiledStatement implements PreparedStatement {
 
     this.services = services;
     this.source = source;
+    this.declaredTypes = declaredTypes;
     this.schema = schema;
     this.bound =
         source.syntax() instanceof Statement.Call call && "muro".equals(call.name().schema())
@@ -109,7 +111,7 @@ final class CompiledStatement implements PreparedStatement {
 
   /** Binds this statement to {@code otherSchema}, or fails as the binder does. */
   CompiledStatement bindTo(StoredCatalog otherSchema) {
-    return new CompiledStatement(services, source, bound.parameterTypes(), otherSchema);
+    return new CompiledStatement(services, source, declaredTypes, otherSchema);
   }
 
   /** Binds this schema change to {@code lockedSchema}, for its execution in {@code session}. */
@@ -145,7 +147,8 @@ final class CompiledStatement implements PreparedStatement {
     } catch (MuroException e) {
       throw new RetryTransactionException(message + ": " + e.getMessage());
     }
-    if (!rebound.resultColumns.equals(resultColumns)) {
+    if (!rebound.resultColumns.equals(resultColumns)
+        || !rebound.getParameterTypes().equals(getParameterTypes())) {
       throw new RetryTransactionException(message);
     }
     return rebound;

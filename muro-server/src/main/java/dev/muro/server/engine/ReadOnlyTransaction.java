@@ -129,6 +129,7 @@ final class ReadOnlyTransaction extends AbstractTransaction {
 
   @Override
   public void rollback() {
+    isRolledBack = true;
     unregisterTransaction();
     discardSnapshot();
   }

@@ -10,7 +10,6 @@ import dev.muro.common.resource.LedgerAccount;
 import dev.muro.common.resource.MemoryUse;
 import dev.muro.common.resource.Timing;
 import dev.muro.exec.ResultCursor;
-import dev.muro.pgwire.engine.Cancellation;
 import dev.muro.pgwire.engine.CopySink;
 import dev.muro.pgwire.engine.EngineSavepoint;
 import dev.muro.pgwire.engine.PreparedStatement;
@@ -34,6 +33,7 @@ import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadPolicy;
 import dev.muro.txn.api.StaleSchemaException;
 import dev.muro.types.SqlType;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -45,6 +45,9 @@ import org.jspecify.annotations.Nullable;
 final class ReadWriteTransaction extends AbstractTransaction {
   /** Later replays lock what they read, so that writers of leased rows cannot starve them. */
   private static final int MAX_LEASED_ATTEMPT_COUNT = 2;
+
+  /** Two wide-area round trips, within the second in which a cancelled statement must end. */
+  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofMillis(300);
 
   private final int attemptCount;
 
@@ -58,9 +61,6 @@ final class ReadWriteTransaction extends AbstractTransaction {
 
   /** Begun by the first schema change. */
   private @Nullable SchemaTransaction schemaChanges;
-
-  /** The signal of the session, known from the first statement on. */
-  private @Nullable Cancellation cancellation;
 
   private boolean hasDeferredChecks;
 
@@ -301,16 +301,8 @@ final class ReadWriteTransaction extends AbstractTransaction {
       initialSavepoint = transaction.createSavepoint();
     }
     transaction.setLockTimeout(context.getLockTimeout());
-    cancellation = context.getCancellation();
-    watchCancellation();
-    return transaction;
-  }
 
-  /** A cancelled statement fails its transaction anyway, and that ends its lock waits. */
-  private void watchCancellation() {
-    if (cancellation != null && transaction != null) {
-      cancellation.setListener(transaction::cancel);
-    }
+    return transaction;
   }
 
   @Override
@@ -318,8 +310,21 @@ final class ReadWriteTransaction extends AbstractTransaction {
     awaitConfirmation(KvTransaction::confirmReads);
   }
 
+  @Override
+  public boolean tryConfirmReads() {
+    return transaction == null || transaction.tryConfirmReads(CONFIRMATION_TIMEOUT).join();
+  }
+
+  @Override
+  public boolean abandonStatement() {
+    if (transaction != null) {
+      Futures.await(transaction.interruptReads());
+    }
+    return super.abandonStatement();
+  }
+
   private void awaitConfirmation(Function<KvTransaction, CompletableFuture<Void>> confirmation) {
-    watchCancellation();
+
     if (transaction != null) {
       try {
         Futures.await(confirmation.apply(transaction));
@@ -385,7 +390,7 @@ final class ReadWriteTransaction extends AbstractTransaction {
   @Override
   public void commit() {
     releaseCopyMemory();
-    watchCancellation();
+
     long startNanos = services.clock().getMonotonicNanos();
     try {
       if (schemaChanges != null) {
@@ -407,6 +412,7 @@ final class ReadWriteTransaction extends AbstractTransaction {
 
   @Override
   public void rollback() {
+    isRolledBack = true;
     releaseCopyMemory();
     unregisterTransaction();
     readPolicies.endTransaction();

@@ -1,6 +1,7 @@
 package dev.muro.server.schema;
 
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.CancellationScope;
 import dev.muro.pgwire.engine.StatementContext;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.BoundStatement.Notice;
@@ -69,6 +70,10 @@ public final class SchemaChanger {
             commandTag,
             false);
     notices.forEach(notice -> context.reportNotice(notice.sqlState().getCode(), notice.message()));
-    rewriteId.ifPresent(id -> rewrites.awaitOwnJob(id, context.getCancellation()));
+    // The job has started, so a cancellation must undo it.
+    rewriteId.ifPresent(
+        id ->
+            CancellationScope.runUncancellable(
+                () -> rewrites.awaitOwnJob(id, context.getCancellation())));
   }
 }

@@ -3,6 +3,7 @@ package dev.muro.server.schema;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.common.Bytes;
+import dev.muro.common.CancellationScope;
 import dev.muro.common.Clock;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Codec;
@@ -151,7 +152,7 @@ public final class SequenceAllocator {
           return counter;
         });
     // An unreachable node keeps its blocks, as a PostgreSQL session keeps its cached values.
-    Futures.await(
+    CompletableFuture<List<Boolean>> invalidations =
         Futures.collectAll(
             nodes.stream()
                 .map(
@@ -162,7 +163,8 @@ public final class SequenceAllocator {
                                 TrafficClass.QUERY,
                                 INVALIDATION_TIMEOUT_NANOS)
                             .handle((_, error) -> error == null))
-                .toList()));
+                .toList());
+    CancellationScope.runUncancellable(() -> Futures.await(invalidations));
   }
 
   private Block reserveBlock(SequenceDescriptor sequence, long maxSize) {

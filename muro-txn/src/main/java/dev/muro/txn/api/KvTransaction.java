@@ -138,6 +138,16 @@ public interface KvTransaction extends KvReader {
     rollback();
   }
 
+  /** Returns whether {@link #confirmReads} succeeds within {@code timeout}. */
+  default CompletableFuture<Boolean> tryConfirmReads(Duration timeout) {
+    return confirmReads().handle((_, failure) -> failure == null);
+  }
+
+  /** Fails the pending reads with 57014. The transaction keeps its locks and can continue. */
+  default CompletableFuture<Void> interruptReads() {
+    return CompletableFuture.completedFuture(null);
+  }
+
   /** Makes each later lock wait fail with 55P03 after {@code timeout}, unless that is zero. */
   default void setLockTimeout(Duration timeout) {}
 

@@ -1,5 +1,6 @@
 package dev.muro.txn.gateway;
 
+import dev.muro.common.CancellationScope;
 import dev.muro.common.GroupId;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
@@ -101,11 +102,14 @@ public final class Gateway implements KvClient {
 
   @Override
   public KvTransaction begin(long schemaVersion, @Nullable KvTransaction previousAttempt) {
-    return new Transaction(
-        createContext(),
-        transformer,
-        schemaVersion,
-        previousAttempt instanceof Transaction previous ? previous : null);
+    Transaction transaction =
+        new Transaction(
+            createContext(),
+            transformer,
+            schemaVersion,
+            previousAttempt instanceof Transaction previous ? previous : null);
+    transaction.setLockTimeout(CancellationScope.getLockTimeout());
+    return transaction;
   }
 
   @Override

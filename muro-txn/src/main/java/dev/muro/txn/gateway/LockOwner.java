@@ -32,6 +32,8 @@ final class LockOwner {
   private volatile long priority;
   private volatile long lockTimeoutNanos = Contender.NO_TIMEOUT;
 
+  private int failedReadCount;
+
   /** Null before the first request, and after the locks were released. */
   private @Nullable TransactionId id;
 
@@ -69,13 +71,21 @@ final class LockOwner {
     setLockTimeout(Math.max(1, lockTimeoutNanos - waitedNanos));
   }
 
+  /**
+   * Makes leaders time the next lock wait from its own start. They continue a wait for as long as
+   * the requests carry the same timeout, which this changes by a nanosecond.
+   */
+  void recordFailedRead() {
+    failedReadCount++;
+  }
+
   /** Returns the current lock holder, and starts one if there is none. */
   Contender getContender() {
     if (id == null) {
       id = gateway.registry().startTransaction();
     }
     assignPriority();
-    return new Contender(id, priority, lockTimeoutNanos);
+    return new Contender(id, priority, Math.max(1, lockTimeoutNanos - failedReadCount));
   }
 
   /** Like {@link #getContender}, for a request that neither waits nor can be wounded. */

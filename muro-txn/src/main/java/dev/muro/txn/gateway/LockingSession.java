@@ -68,6 +68,12 @@ final class LockingSession {
   /** The last read. Reads run one at a time, as a lock table queues one request per holder. */
   private CompletableFuture<?> lastRead = CompletableFuture.completedFuture(null);
 
+  /** The caller's result of the running read, whose requests are not repeated once it is done. */
+  private CompletableFuture<?> runningRead = lastRead;
+
+  /** The callers' results of the running and the queued reads. */
+  private final List<CompletableFuture<?>> pendingReads = new ArrayList<>(1);
+
   LockingSession(
       GatewayContext gateway, LockOwner owner, @Nullable LockingSession previousAttempt) {
     earlyReads = new EarlyReads(previousAttempt == null ? null : previousAttempt.earlyReads);
@@ -147,7 +153,7 @@ final class LockingSession {
           }
           return usesLeases && !part.conditions().isEmpty()
               ? lockUnleasedParts(part)
-              : owner.tryLockPart(part, readSet.getNewestTimestamp(), () -> cancelled);
+              : owner.tryLockPart(part, readSet.getNewestTimestamp(), watchRunningRead());
         });
   }
 
@@ -163,7 +169,7 @@ final class LockingSession {
               return owner.tryLockPart(
                   new CommitPart(whole.writes(), conditions, whole.reads()),
                   readSet.getNewestTimestamp(),
-                  () -> cancelled);
+                  watchRunningRead());
             });
   }
 
@@ -177,7 +183,7 @@ final class LockingSession {
                     .thenCompose(
                         _ ->
                             readSet.validateReads(
-                                owner, readSet.getNewestTimestamp(), () -> cancelled)));
+                                owner, readSet.getNewestTimestamp(), watchRunningRead())));
   }
 
   CompletableFuture<Long> commit(
@@ -221,16 +227,48 @@ final class LockingSession {
     if (coordinator == null) {
       snapshot.close();
       owner.releaseLocks();
+      interruptReads();
       lastRead.completeExceptionally(createCancellation());
     } else {
       coordinator.handleCancellation();
     }
   }
 
+  /** Fails the pending reads and keeps the locks. Later reads wait for the requests in flight. */
+  void interruptReads() {
+    List.copyOf(pendingReads).forEach(read -> read.completeExceptionally(createCancellation()));
+  }
+
+  /** Returns a test of whether the requests of the read that is running now are unnecessary. */
+  private BooleanSupplier watchRunningRead() {
+    CompletableFuture<?> read = runningRead;
+    return () -> hasEnded() || read.isDone();
+  }
+
   private <T> CompletableFuture<T> enqueueRead(Supplier<CompletableFuture<T>> operation) {
     CompletableFuture<T> result = new CompletableFuture<>();
-    GatewayContext.forwardResult(afterLastRead(operation), result);
-    lastRead = result;
+    CompletableFuture<T> outcome = new CompletableFuture<>();
+    pendingReads.removeIf(CompletableFuture::isDone);
+    pendingReads.add(result);
+    gateway
+        .node()
+        .getLoop()
+        .onComplete(
+            outcome,
+            (_, failure) -> {
+              if (failure != null) {
+                owner.recordFailedRead();
+              }
+            });
+    GatewayContext.forwardResult(
+        afterLastRead(
+            () -> {
+              runningRead = result;
+              return result.isDone() ? result : operation.get();
+            }),
+        outcome);
+    lastRead = outcome;
+    GatewayContext.forwardResult(outcome, result);
     long number = ++readCount;
     if (isProvisional() && !snapshot.isRequested()) {
       long idleNanos = policy == ReadPolicy.TRY_LOCK ? TRY_LOCK_IDLE_NANOS : LOCK_IDLE_NANOS;
@@ -377,7 +415,8 @@ final class LockingSession {
 
   private CompletableFuture<List<ReadResult>> readGroup(
       GroupRoute route, List<ReadRequest> reads, boolean exclusive, boolean waits) {
-    if (cancelled) {
+    BooleanSupplier isUnnecessary = watchRunningRead();
+    if (isUnnecessary.getAsBoolean()) {
       return CompletableFuture.failedFuture(createCancellation());
     }
     GroupId group = route.getGroupId();
@@ -396,7 +435,8 @@ final class LockingSession {
             reads,
             coveringSpans);
     // A conflict in another group of the round may have led to the snapshot.
-    BooleanSupplier abandoned = () -> hasEnded() || (!waits && snapshot.isRequested());
+    BooleanSupplier abandoned =
+        () -> isUnnecessary.getAsBoolean() || (!waits && snapshot.isRequested());
     return gateway
         .callGroup(request, CallOptions.DEFAULT.withCancellation(abandoned))
         .thenApply(

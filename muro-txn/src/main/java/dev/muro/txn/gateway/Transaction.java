@@ -1,7 +1,9 @@
 package dev.muro.txn.gateway;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.CancellationScope;
 import dev.muro.common.Futures;
+import dev.muro.common.InterruptibleFuture;
 import dev.muro.common.Invariants;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
@@ -21,6 +23,7 @@ import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.Condition;
 import dev.muro.txn.protocol.Contender;
 import dev.muro.txn.protocol.KeyRange;
+import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.protocol.Write;
 import dev.muro.txn.routing.StatementDeadline;
 import dev.muro.txn.state.SortedWrites;
@@ -34,6 +37,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The caller's side of a read-write transaction: its buffer, merged into the results of reads. */
@@ -114,7 +119,54 @@ final class Transaction implements KvTransaction {
     spillIfFull();
   }
 
+  private <T> CompletableFuture<T> submitRead(Supplier<CompletableFuture<T>> read) {
+    return submitOperation(this::interruptRead, read);
+  }
+
+  /** Repeats the interruption, since a read that has applied operations queues its second step. */
+  private void interruptRead(CompletableFuture<?> read) {
+    gateway
+        .node()
+        .execute(
+            () -> {
+              if (!read.isDone()) {
+                session.interruptReads();
+                gateway.node().schedule(Timeouts.MILLISECOND, () -> interruptRead(read));
+              }
+            });
+  }
+
+  @Override
+  public CompletableFuture<Boolean> tryConfirmReads(Duration timeout) {
+    CompletableFuture<Boolean> isConfirmed = KvTransaction.super.tryConfirmReads(timeout);
+    if (!isConfirmed.isDone()) {
+      gateway
+          .node()
+          .execute(
+              () -> gateway.node().schedule(timeout.toNanos(), () -> isConfirmed.complete(false)));
+    }
+    return isConfirmed;
+  }
+
+  /** Runs {@code operation} on the node loop, which may use the buffer until the result is done. */
+  private <T> CompletableFuture<T> submitOperation(
+      Consumer<CompletableFuture<?>> interrupter, Supplier<CompletableFuture<T>> operation) {
+    CompletableFuture<T> result = new InterruptibleFuture<>(interrupter);
+    gateway.node().execute(() -> GatewayContext.forwardResult(operation.get(), result));
+    return result;
+  }
+
+  @Override
+  public CompletableFuture<Void> interruptReads() {
+    return submitRead(
+        () -> {
+          session.interruptReads();
+          return CompletableFuture.completedFuture(null);
+        });
+  }
+
   private void checkNotEnded() {
+    CancellationScope.checkCancellation();
     if (ended.get()) {
       throw LockingSession.createCancellation();
     }
@@ -251,7 +303,7 @@ final class Transaction implements KvTransaction {
     if (ended.get()) {
       return CompletableFuture.failedFuture(LockingSession.createCancellation());
     }
-    return gateway.submit(
+    return submitRead(
         () ->
             session
                 .reservePart(part)
@@ -261,6 +313,13 @@ final class Transaction implements KvTransaction {
                         onReserved.run();
                       }
                       return reserved;
+                    })
+                .whenComplete(
+                    (_, failure) -> {
+                      if (failure != null
+                          && !(Futures.unwrap(failure) instanceof DeltaDeclinedException)) {
+                        buffer.recordAbandonedReservation();
+                      }
                     }));
   }
 
@@ -289,7 +348,7 @@ final class Transaction implements KvTransaction {
     started = true;
     return ended.get()
         ? CompletableFuture.failedFuture(LockingSession.createCancellation())
-        : gateway.submit(() -> session.shareSnapshot(spans));
+        : submitRead(() -> session.shareSnapshot(spans));
   }
 
   @Override
@@ -300,7 +359,7 @@ final class Transaction implements KvTransaction {
   @Override
   public CompletableFuture<Void> confirmReads() {
     return session.hasUnconfirmedReads()
-        ? gateway.submit(session::confirmReads)
+        ? submitRead(session::confirmReads)
         : CompletableFuture.completedFuture(null);
   }
 
@@ -312,6 +371,7 @@ final class Transaction implements KvTransaction {
       validateUndoneDeltas();
       spill = buffer.finishSpilling(this::checkNotEnded);
       part = buffer.toCommitPart();
+      checkNotEnded();
     } catch (RuntimeException failure) {
       rollback();
       return CompletableFuture.failedFuture(
@@ -324,7 +384,8 @@ final class Transaction implements KvTransaction {
       return CompletableFuture.failedFuture(LockingSession.createCancellation());
     }
 
-    return gateway.submit(
+    return submitOperation(
+        _ -> cancel(),
         () -> {
           CompletableFuture<Long> result = session.commit(part.writes(), part.conditions(), spill);
           return result.whenComplete(
@@ -348,7 +409,7 @@ final class Transaction implements KvTransaction {
     List<ReadRequest> reads =
         deltas.keySet().stream().<ReadRequest>map(ReadRequest.Get::new).toList();
     Futures.await(
-        gateway.submit(
+        submitRead(
             () ->
                 session
                     .read(reads, false)
@@ -395,7 +456,7 @@ final class Transaction implements KvTransaction {
     List<ReadRequest> all = List.copyOf(requests);
     List<Bytes> transformedKeys = buffer.listTransformedKeys(all);
     if (!transformedKeys.isEmpty()) {
-      return gateway.submit(
+      return submitRead(
           () ->
               applyOperations(transformedKeys).thenCompose(_ -> readThroughBuffer(all, exclusive)));
     }
@@ -420,7 +481,7 @@ final class Transaction implements KvTransaction {
     if (remote.isEmpty()) {
       return CompletableFuture.completedFuture(mergeResults(all, overrides, remote, List.of()));
     }
-    return gateway.submit(
+    return submitRead(
         () ->
             session
                 .read(remote, exclusive)

@@ -2,6 +2,7 @@ package dev.muro.txn.gateway;
 
 import dev.muro.common.Cancellable;
 import dev.muro.common.Span;
+import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
@@ -43,7 +44,10 @@ final class TransactionSnapshot {
    * Returns the snapshot. Fails with 40001 if an earlier read has lost its lock and has changed.
    */
   CompletableFuture<FixedSnapshot> open() {
-    if (opened == null) {
+    // The transaction may have continued from a savepoint after a cancellation or 57P03.
+    if (opened == null
+        || (opened.isCompletedExceptionally()
+            && opened.exceptionNow() instanceof GroupUnavailableException)) {
       owner.assignPriority();
       Cancellable release = gateway.node().schedule(MAX_OPENING_LOCK_NANOS, this::releaseLocks);
       opened =

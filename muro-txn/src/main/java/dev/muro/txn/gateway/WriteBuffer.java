@@ -206,6 +206,11 @@ final class WriteBuffer {
     return undoLog.createSavepoint();
   }
 
+  /** Records that a leader may have reserved a delta after its caller had stopped waiting. */
+  void recordAbandonedReservation() {
+    hasUndoneOperation = true;
+  }
+
   boolean hasSavepoint() {
     return undoLog.hasSavepoint();
   }

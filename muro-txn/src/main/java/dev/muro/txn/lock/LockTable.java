@@ -73,6 +73,11 @@ public final class LockTable {
         holders.computeIfAbsent(contender.id(), id -> new LockHolder(contender, ++lastGrantId));
     holder.lastActiveNanos = nowNanos;
     holder.isWoundingForbidden = false;
+    if (holder.lockTimeoutNanos != contender.lockTimeoutNanos()) {
+      // The request is not a repetition of the last one, whose wait may have been abandoned.
+      holder.endWait();
+      holder.endAdmissionWait();
+    }
     holder.lockTimeoutNanos = contender.lockTimeoutNanos();
     return holder;
   }

@@ -1,5 +1,6 @@
 package dev.muro.types.expr;
 
+import dev.muro.common.CancellationScope;
 import dev.muro.common.MuroException;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.SqlType;
@@ -245,6 +246,7 @@ public final class Expressions {
                               .sum();
       return isTooLarge ? node : Constant.of(value, node.type());
     } catch (MuroException _) {
+      CancellationScope.checkCancellation();
       // The node may be in a CASE branch that never runs; otherwise execution raises the error.
       return node;
     }
@@ -261,6 +263,7 @@ public final class Expressions {
       try {
         return evaluate(cast, EvaluationContext.EMPTY.withOnlyDateStyle(style));
       } catch (MuroException _) {
+        CancellationScope.checkCancellation();
         // The default order reports the error.
       }
     }

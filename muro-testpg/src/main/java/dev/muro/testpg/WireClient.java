@@ -1,6 +1,4 @@
-package dev.muro.pgwire;
-
-import static org.assertj.core.api.Assertions.assertThat;
+package dev.muro.testpg;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
@@ -28,7 +26,7 @@ import javax.crypto.spec.PBEKeySpec;
 import javax.crypto.spec.SecretKeySpec;
 
 /** Sends arbitrary frontend messages and renders the answers as text. */
-final class WireClient implements AutoCloseable {
+public final class WireClient implements AutoCloseable {
   /** Ends a test whose server hangs. */
   private static final int READ_TIMEOUT_MILLIS = 30_000;
 
@@ -36,20 +34,28 @@ final class WireClient implements AutoCloseable {
   private final DataInputStream input;
   private final BytesWriter output = new BytesWriter();
 
-  WireClient(InetSocketAddress address) throws IOException {
-    socket = new Socket(address.getAddress(), address.getPort());
+  public WireClient(InetSocketAddress address) throws IOException {
+    this(new Socket(address.getAddress(), address.getPort()));
+  }
+
+  private WireClient(Socket socket) throws IOException {
+    this.socket = socket;
     socket.setSoTimeout(READ_TIMEOUT_MILLIS);
     input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
   }
 
-  /** Connects and authenticates. */
-  static WireClient connect(InetSocketAddress address) throws Exception {
-    WireClient client = new WireClient(address);
-    client.addStartupMessage(
-        3 << 16, "user", ServerFixture.USER, "database", ServerFixture.DATABASE, "");
+  /** Connects to the database {@code muro} as the user {@code muro}. */
+  public static WireClient connect(InetSocketAddress address, String password) throws Exception {
+    return connect(new Socket(address.getAddress(), address.getPort()), password);
+  }
+
+  /** As above, on a connected {@code socket}. */
+  public static WireClient connect(Socket socket, String password) throws Exception {
+    WireClient client = new WireClient(socket);
+    client.addStartupMessage(3 << 16, "user", "muro", "database", "muro", "");
     client.flush();
     if (ByteBuffer.wrap(client.readAuthenticationBody()).getInt() != 0) {
-      client.authenticate();
+      client.authenticate(password);
     }
     client.readResponses(1);
     return client;
@@ -58,28 +64,28 @@ final class WireClient implements AutoCloseable {
   /**
    * Buffers a message. A field is a String (zero-terminated), Integer, Short, Character or byte[].
    */
-  WireClient addMessage(char type, Object... fields) {
+  public WireClient addMessage(char type, Object... fields) {
     output.writeByte(type);
     return addStartupMessage(fields);
   }
 
-  WireClient addStartupMessage(Object... fields) {
+  public WireClient addStartupMessage(Object... fields) {
     Bytes body = encodeFields(fields);
     output.writeInt(body.length() + Integer.BYTES).writeRaw(body);
     return this;
   }
 
-  WireClient addUnframedFields(Object... fields) {
+  public WireClient addUnframedFields(Object... fields) {
     output.writeRaw(encodeFields(fields));
     return this;
   }
 
   /** Buffers Parse, Bind and Execute of {@code sql} as the unnamed statement and portal. */
-  WireClient addExtendedQuery(String sql) {
+  public WireClient addExtendedQuery(String sql) {
     return addMessage('P', "", sql, (short) 0).addBind("", "", List.of()).addMessage('E', "", 0);
   }
 
-  WireClient addBind(String portal, String statement, List<String> parameters) {
+  public WireClient addBind(String portal, String statement, List<String> parameters) {
     List<Object> fields =
         new ArrayList<>(List.of(portal, statement, (short) 0, (short) parameters.size()));
     for (String parameter : parameters) {
@@ -90,7 +96,7 @@ final class WireClient implements AutoCloseable {
     return addMessage('B', fields.toArray());
   }
 
-  String runQuery(String sql) throws IOException {
+  public String runQuery(String sql) throws IOException {
     return addMessage('Q', sql).readResponses(1);
   }
 
@@ -98,7 +104,7 @@ final class WireClient implements AutoCloseable {
    * Sends the buffered messages; reads until the end of the stream or ReadyForQuery {@code
    * readyCount}.
    */
-  String readResponses(int readyCount) throws IOException {
+  public String readResponses(int readyCount) throws IOException {
     flush();
     List<String> responses = new ArrayList<>();
     int remainingCount = readyCount;
@@ -116,9 +122,18 @@ final class WireClient implements AutoCloseable {
     return String.join(" ", responses);
   }
 
-  void flush() throws IOException {
-    socket.getOutputStream().write(output.toBytes().unwrap());
+  public void flush() throws IOException {
+    byte[] bytes = output.toBytes().unwrap();
+    if (bytes.length > 0) {
+      socket.getOutputStream().write(bytes);
+    }
     output.clear();
+  }
+
+  /** Sends the buffered messages and the end of the stream. */
+  public void shutdownOutput() throws IOException {
+    flush();
+    socket.shutdownOutput();
   }
 
   @Override
@@ -211,11 +226,14 @@ final class WireClient implements AutoCloseable {
   }
 
   private byte[] readAuthenticationBody() throws IOException {
-    assertThat((char) input.read()).isEqualTo('R');
+    int type = input.read();
+    if (type != 'R') {
+      throw new IOException("expected an authentication message, got type " + type);
+    }
     return input.readNBytes(input.readInt() - Integer.BYTES);
   }
 
-  private void authenticate() throws Exception {
+  private void authenticate(String password) throws Exception {
     String clientFirst = "n=,r=nonce";
     addMessage(
             'p',
@@ -224,10 +242,10 @@ final class WireClient implements AutoCloseable {
             Bytes.ofUtf8("n,," + clientFirst).unwrap())
         .flush();
     String serverFirst = new String(readAuthenticationBody(), StandardCharsets.UTF_8).substring(4);
-    String[] attributes = serverFirst.split(",");
+    String[] attributes = serverFirst.split(",", -1);
     PBEKeySpec keySpec =
         new PBEKeySpec(
-            ServerFixture.PASSWORD.toCharArray(),
+            password.toCharArray(),
             Base64.getDecoder().decode(attributes[1].substring(2)),
             Integer.parseInt(attributes[2].substring(2)),
             256);

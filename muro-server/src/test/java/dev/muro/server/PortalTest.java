@@ -1,0 +1,46 @@
+package dev.muro.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Portals that stay open across other statements behave as PostgreSQL's cursors. */
+class PortalTest extends WireTestBase {
+  @Test
+  void boundQueryDoesNotSeeLaterWrites() throws Exception {
+    openCursor("SELECT sum(balance) FROM wallets");
+    runBatch("UPDATE wallets SET balance = 0");
+    assertThat(fetchRows(0)).isEqualTo("row(300) tag(SELECT 1) ready(T)");
+  }
+
+  @Test
+  void boundQueryKeepsItsErrorForItsExecution() throws Exception {
+    openCursor("SELECT 1 / (balance - 100) FROM wallets");
+    assertThat(runBatch("UPDATE wallets SET balance = 0")).isEqualTo("tag(UPDATE 3) ready(T)");
+    assertThat(fetchRows(0)).isEqualTo("error(22012) ready(E)");
+  }
+
+  @Test
+  void failedPortalCannotRunAgain() throws Exception {
+    openCursor("SELECT 1 / (balance - 100) FROM wallets");
+    runBatch("SAVEPOINT before_fetch");
+    assertThat(fetchRows(1)).isEqualTo("error(22012) ready(E)");
+    runBatch("ROLLBACK TO before_fetch");
+    assertThat(fetchRows(1)).isEqualTo("error(55000) ready(E)");
+  }
+
+  private void openCursor(String sql) throws IOException {
+    client
+        .addExtendedQuery("BEGIN")
+        .addMessage('P', "", sql, (short) 0)
+        .addBind("cursor", "", List.of());
+    assertThat(runBatch()).isEqualTo("tag(BEGIN) ready(T)");
+  }
+
+  private String fetchRows(int maxRowCount) throws IOException {
+    client.addMessage('E', "cursor", maxRowCount);
+    return runBatch();
+  }
+}

@@ -1,0 +1,78 @@
+package dev.muro.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+import org.postgresql.jdbc.AutoSave;
+
+/** After a failure under a savepoint, COMMIT applies the acknowledged statements or fails. */
+class SavepointRecoveryTest extends WireTestBase {
+  private static final String DEBIT = "UPDATE wallets SET balance = balance - 10 WHERE id = 1";
+
+  @ParameterizedTest
+  @CsvSource({"statement_timeout, 57014", "lock_timeout, 55P03"})
+  void transactionContinuesAfterTimeout(String setting, String expectedState) throws Exception {
+    executeSql("BEGIN", "UPDATE wallets SET balance = 200 WHERE id = 3");
+    runBatch("BEGIN", DEBIT, "SAVEPOINT optional");
+    for (String blocked :
+        List.of(
+            "UPDATE wallets SET balance = balance + 1 WHERE id = 3",
+            "UPDATE wallets SET balance = 0",
+            "INSERT INTO wallets VALUES (4, 0), (3, 0)",
+            "SELECT * FROM wallets WHERE id = 3 FOR UPDATE")) {
+      assertThat(runBatch("SET LOCAL " + setting + " = 100", blocked))
+          .isEqualTo("tag(SET) error(%s) ready(E)", expectedState);
+      assertThat(runBatch("ROLLBACK TO optional")).isEqualTo("tag(ROLLBACK) ready(T)");
+    }
+    executeSql("COMMIT");
+    assertThat(runBatch("UPDATE wallets SET balance = balance + 10 WHERE id = 3", "COMMIT"))
+        .isEqualTo("tag(UPDATE 1) tag(COMMIT) ready(I)");
+    assertThat(readBalances()).containsExactly("90", "100", "210");
+  }
+
+  @Test
+  void commitFailsAfterConflictHasDiscardedSavepoints() throws Exception {
+    runBatch("BEGIN", "SELECT * FROM wallets WHERE id = 2");
+    runBatch("SAVEPOINT optional");
+    executeSql("BEGIN", "ALTER TABLE wallets ADD note text", "COMMIT");
+    assertThat(runBatch(DEBIT)).isEqualTo("error(40001) ready(E)");
+    assertThat(runBatch("ROLLBACK TO optional")).isEqualTo("error(40001) ready(E)");
+    assertThat(runBatch("COMMIT")).isEqualTo("error(40001) ready(I)");
+  }
+
+  @Test
+  void autosaveKeepsEveryStatementOfLongTransaction() throws Exception {
+    connection.unwrap(PGConnection.class).setAutosave(AutoSave.ALWAYS);
+    connection.setAutoCommit(false);
+    for (int count = 0; count < 10_005; count++) {
+      executeSql("UPDATE wallets SET balance = balance + 1 WHERE id = 1");
+    }
+    connection.commit();
+    assertThat(readBalances()).containsExactly("10105", "100", "100");
+  }
+
+  @Test
+  void refusedSavepointDoesNotExposeOlderOne() throws Exception {
+    for (int index = 0; index < 10_000; index++) {
+      client.addMessage('P', "statement" + index, "SELECT 1", (short) 0);
+    }
+    runBatch("BEGIN", "SAVEPOINT automatic", DEBIT);
+    client.addMessage('P', "excess", "SAVEPOINT automatic", (short) 0);
+    assertThat(runBatch()).isEqualTo("error(54000) ready(E)");
+    assertThat(runBatch("ROLLBACK TO automatic")).isEqualTo("error(40001) ready(E)");
+    assertThat(runBatch("COMMIT")).isEqualTo("error(40001) ready(I)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ROLLBACK TO report", "RELEASE report"})
+  void readOnlyModeEndsWithItsSavepoint(String ending) throws Exception {
+    runBatch(
+        "BEGIN", "SAVEPOINT report", "SET TRANSACTION READ ONLY", "SELECT count(*) FROM wallets");
+    assertThat(runBatch(ending, DEBIT, "COMMIT")).endsWith("tag(UPDATE 1) tag(COMMIT) ready(I)");
+  }
+}
