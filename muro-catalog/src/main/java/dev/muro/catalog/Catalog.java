@@ -259,8 +259,7 @@ public record Catalog(
                 table.indexes().stream().filter(other -> !other.equals(index)).toList());
     boolean isRequired =
         index.constraint()
-            || listForeignKeysTo(table).stream()
-                .anyMatch(key -> remainder.findUniqueIndex(key.referencedColumns()).isEmpty());
+            || listForeignKeysTo(table).stream().anyMatch(key -> remainder.hasLostKey(table, key));
     if (isRequired) {
       throw new MuroException(
           SqlState.DEPENDENT_OBJECTS_STILL_EXIST,

@@ -31,7 +31,7 @@ public final class ConstraintViolationException extends MuroException {
     return tableName;
   }
 
-  String getObjectName() {
+  public String getObjectName() {
     return objectName;
   }
 

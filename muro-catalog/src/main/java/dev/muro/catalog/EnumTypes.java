@@ -51,35 +51,7 @@ public final class EnumTypes {
     Catalog result = Views.mapColumnTypes(catalog, refreshType);
     for (TableDescriptor user : listTablesUsing(catalog, type)) {
       TableDescriptor table = catalog.getIdleTable(user.name());
-      result =
-          result.putTable(
-              table
-                  .withColumns(
-                      table.name(),
-                      table.columns().stream()
-                          .map(
-                              column ->
-                                  new ColumnDescriptor(
-                                      column.name(),
-                                      column.type().refreshLabels(type),
-                                      column.notNull(),
-                                      column.defaultValue() == null
-                                          ? null
-                                          : refreshExpression.apply(column.defaultValue()),
-                                      column.hidden()))
-                          .toList())
-                  .withIndexes(
-                      table.indexes().stream()
-                          .map(index -> index.mapExpressions(refreshExpression))
-                          .toList())
-                  .withConstraints(
-                      table.foreignKeys(),
-                      table.checks().stream()
-                          .map(
-                              check ->
-                                  new CheckConstraint(
-                                      check.name(), refreshExpression.apply(check.condition())))
-                          .toList()));
+      result = result.putTable(table.mapDefinitions(refreshType, refreshExpression));
     }
     return SchemaObjects.mapObjects(
         result,

@@ -30,7 +30,9 @@ public final class Rewrites {
    *
    * @param evaluation evaluates the parts of added columns' defaults that are the same for all rows
    */
-  public static Catalog begin(Catalog catalog, Catalog target, EvaluationContext evaluation) {
+  public static Catalog begin(
+      Catalog catalog, RewriteTarget rewrite, EvaluationContext evaluation) {
+    Catalog target = rewrite.catalog();
     checkNoConflict(catalog, target);
     long rewriteId = catalog.version() + 1;
     Map<Integer, TableDescriptor> tables = new LinkedHashMap<>(catalog.tables());
@@ -40,7 +42,7 @@ public final class Rewrites {
       List<ColumnDescriptor> columns = new ArrayList<>(table.columns());
       for (ColumnDescriptor added :
           newForm.columns().subList(columns.size(), newForm.columns().size())) {
-        Expression value = added.defaultValue();
+        Expression value = rewrite.fillValues().get(columns.size());
         if (value != null && Expressions.getVolatility(value) != Volatility.VOLATILE) {
           value = Expression.Constant.of(Expressions.evaluate(value, evaluation), value.type());
         } else if (value != null) {
@@ -244,6 +246,11 @@ public final class Rewrites {
               ? memberMapper.apply(table, requireNonNull(table.shadow()))
               : table.redirectForeignKeys(newIds);
       tables.put(mapped.id(), mapped);
+      if (isMember(table, rewriteId) && !mapped.hasSameNames(table)) {
+        renamed =
+            RowTypes.updateResults(
+                Views.preserveNames(renamed, table, mapped.name()), table, mapped);
+      }
       if (!mapped.name().equals(table.name())) {
         renamed = SchemaObjects.renameTable(renamed, table.name(), mapped.name());
       }
@@ -252,7 +259,7 @@ public final class Rewrites {
         catalog.version() + 1,
         catalog.nextKeySpaceId(),
         Collections.unmodifiableMap(tables),
-        catalog.views(),
+        renamed.views(),
         renamed.objects());
   }
 }

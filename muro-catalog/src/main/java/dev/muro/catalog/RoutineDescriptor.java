@@ -1,5 +1,6 @@
 package dev.muro.catalog;
 
+import dev.muro.common.AddedField;
 import dev.muro.types.Identifiers;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param resultColumns one unnamed column for a scalar or void result
  * @param strict whether a NULL argument gives NULL without a call
+ * @param resultTableName the table whose row type the result has; see {@link RowTypes}
  */
 public record RoutineDescriptor(
     String name,
@@ -25,7 +27,8 @@ public record RoutineDescriptor(
     boolean returnsSet,
     Volatility volatility,
     boolean strict,
-    String body)
+    String body,
+    @AddedField @Nullable String resultTableName)
     implements SchemaObject {
   /** The result of a routine that returns nothing. */
   public static final List<Column> VOID_RESULT = List.of(new Column("", SqlType.of(TypeKind.VOID)));
@@ -61,7 +64,8 @@ public record RoutineDescriptor(
         false,
         Volatility.VOLATILE,
         false,
-        body);
+        body,
+        null);
   }
 
   /**
@@ -124,6 +128,21 @@ public record RoutineDescriptor(
         returnsSet,
         volatility,
         strict,
-        body);
+        body,
+        resultTableName);
+  }
+
+  RoutineDescriptor withResultTable(TableDescriptor table) {
+    return new RoutineDescriptor(
+        name,
+        isProcedure,
+        language,
+        parameters,
+        RowTypes.listFields(table),
+        returnsSet,
+        volatility,
+        strict,
+        body,
+        table.name());
   }
 }

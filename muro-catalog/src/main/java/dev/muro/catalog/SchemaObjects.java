@@ -2,7 +2,6 @@ package dev.muro.catalog;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
-import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
 import dev.muro.types.function.GatewayFunctions;
 import java.util.LinkedHashSet;
@@ -35,16 +34,49 @@ public final class SchemaObjects {
     return replaceObjects(catalog, _ -> false, List.of(sequence));
   }
 
-  /** Removes {@code sequence}, or fails with 2BP01 if a column default uses it. */
-  public static Catalog dropSequence(Catalog catalog, SequenceDescriptor sequence) {
-    List<TableDescriptor> users = listTablesUsing(catalog, sequence);
-    if (!users.isEmpty()) {
-      throw new MuroException(
-          SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-          "cannot drop sequence %s because a default of table %s depends on it"
-              .formatted(sequence.name(), users.getFirst().name()));
+  /** Removes {@code sequence}, and with {@code cascade} the defaults and views that use it. */
+  public static Catalog dropSequence(
+      Catalog catalog, SequenceDescriptor sequence, boolean cascade) {
+    Catalog result = Views.dropViews(catalog, List.of(sequence.name()), cascade);
+    for (TableDescriptor user : listTablesUsing(catalog, sequence)) {
+      if (!cascade) {
+        throw new MuroException(
+            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+            "cannot drop sequence %s because a default of table %s depends on it"
+                .formatted(sequence.name(), user.name()));
+      }
+      List<ColumnDescriptor> columns =
+          user.columns().stream()
+              .map(
+                  column ->
+                      usesSequence(column, sequence)
+                          ? new ColumnDescriptor(
+                              column.name(), column.type(), column.notNull(), null, column.hidden())
+                          : column)
+              .toList();
+      result = result.putTable(result.getIdleTable(user.name()).withColumns(user.name(), columns));
     }
-    return replaceObjects(catalog, sequence::equals, List.of());
+    return replaceObjects(result, sequence::equals, List.of());
+  }
+
+  /** Applies {@link #dropSequence} to the sequences that the dropped {@code tableNames} owned. */
+  public static Catalog dropOwnedSequences(
+      Catalog catalog, List<String> tableNames, boolean cascade) {
+    Catalog result = catalog;
+    for (SequenceDescriptor sequence : catalog.listObjects(SequenceDescriptor.class)) {
+      if (sequence.owner() != null && tableNames.contains(sequence.owner().tableName())) {
+        result = dropSequence(result, sequence, cascade);
+      }
+    }
+    return result;
+  }
+
+  /** Removes {@code routine}, and with {@code cascade} the views that call it. */
+  public static Catalog dropRoutine(Catalog catalog, RoutineDescriptor routine, boolean cascade) {
+    return replaceObjects(
+        Views.dropViews(catalog, List.of(routine.getSignature()), cascade),
+        routine::equals,
+        List.of());
   }
 
   /**
@@ -146,12 +178,13 @@ public final class SchemaObjects {
 
   private static List<TableDescriptor> listTablesUsing(
       Catalog catalog, SequenceDescriptor sequence) {
-    Expression call = GatewayFunctions.buildNextValue(sequence.name());
-    return listTablesWithColumn(
-        catalog,
-        column ->
-            column.defaultValue() != null
-                && Expressions.containsNode(column.defaultValue(), call::equals));
+    return listTablesWithColumn(catalog, column -> usesSequence(column, sequence));
+  }
+
+  private static boolean usesSequence(ColumnDescriptor column, SequenceDescriptor sequence) {
+    return column.defaultValue() != null
+        && Expressions.containsNode(
+            column.defaultValue(), GatewayFunctions.buildNextValue(sequence.name())::equals);
   }
 
   static List<TableDescriptor> listTablesWithColumn(

@@ -31,7 +31,7 @@ final class TableAlterer {
             original,
             alteration.droppedConstraints());
     catalog = catalog.putTable(table);
-    dropDependentKeys(table, alteration.cascade());
+    dropDependentKeys(table, original, alteration.cascade());
     if (!hasValidPath(table, original)) {
       setPath(catalog.getTable(table.id()), null, List.of());
     }
@@ -191,14 +191,14 @@ final class TableAlterer {
   /**
    * Drops the foreign keys whose unique index {@code target} has lost. No parent key is among them.
    */
-  private void dropDependentKeys(TableDescriptor target, boolean cascade) {
+  private void dropDependentKeys(
+      TableDescriptor target, TableDescriptor original, boolean cascade) {
     for (TableDescriptor source : List.copyOf(catalog.tables().values())) {
       List<ForeignKey> kept =
           source.foreignKeys().stream()
               .filter(
                   key ->
-                      key.referencedTableId() != target.id()
-                          || target.findUniqueIndex(key.referencedColumns()).isPresent())
+                      key.referencedTableId() != target.id() || !target.hasLostKey(original, key))
               .toList();
       if (kept.size() < source.foreignKeys().size()) {
         if (!cascade) {

@@ -3,6 +3,8 @@ package dev.muro.catalog;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
+import dev.muro.types.SqlType;
+import dev.muro.types.expr.Expression;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -64,9 +66,23 @@ public record TableDescriptor(
         "column \"" + columnName + "\" of relation \"" + name + "\" does not exist");
   }
 
+  /** Returns the name of each column, which is empty for a hidden one. */
+  public List<String> listColumnNames() {
+    return columns.stream().map(column -> column.hidden() ? "" : column.name()).toList();
+  }
+
+  boolean hasSameNames(TableDescriptor other) {
+    return name.equals(other.name) && listColumnNames().equals(other.listColumnNames());
+  }
+
   /** Returns a unique index of exactly {@code keyColumns}, in any order. */
   public Optional<IndexDescriptor> findUniqueIndex(List<Integer> keyColumns) {
-    for (IndexDescriptor index : indexes) {
+    return findUniqueIndex(indexes, keyColumns);
+  }
+
+  private static Optional<IndexDescriptor> findUniqueIndex(
+      List<IndexDescriptor> candidates, List<Integer> keyColumns) {
+    for (IndexDescriptor index : candidates) {
       if (index.unique()
           && index.isPlain()
           && index.columns().size() == keyColumns.size()
@@ -77,11 +93,30 @@ public record TableDescriptor(
     return Optional.empty();
   }
 
+  /**
+   * As {@link #findUniqueIndex}, without an index that only the present clustering path provides.
+   */
+  Optional<IndexDescriptor> findDeclaredKey(List<Integer> keyColumns) {
+    return getClusteredIndex().columns().size() == primaryKey.size()
+        ? findUniqueIndex(keyColumns)
+        : findUniqueIndex(indexes.subList(1, indexes.size()), keyColumns);
+  }
+
   /** Returns the indexes of the table and of its shadow. */
   public List<IndexDescriptor> listStoredIndexes() {
     return shadow == null
         ? indexes
         : Stream.concat(indexes.stream(), shadow.table().indexes.stream()).distinct().toList();
+  }
+
+  /**
+   * Returns whether this table lacks the declared key that {@code key} references in {@code
+   * earlier}.
+   */
+  boolean hasLostKey(TableDescriptor earlier, ForeignKey key) {
+    return findDeclaredKey(key.referencedColumns()).isEmpty()
+        && (earlier.findDeclaredKey(key.referencedColumns()).isPresent()
+            || key.referencedColumns().stream().anyMatch(column -> columns.get(column).hidden()));
   }
 
   /** Returns the key spaces of all indexes and parts, without those of the shadow. */
@@ -209,6 +244,29 @@ public record TableDescriptor(
     return result;
   }
 
+  /** Maps the types of all columns, and all expressions of defaults, indexes and checks. */
+  TableDescriptor mapDefinitions(
+      UnaryOperator<SqlType> typeMapper, UnaryOperator<Expression> mapper) {
+    List<ColumnDescriptor> newColumns =
+        columns.stream()
+            .map(
+                column ->
+                    new ColumnDescriptor(
+                        column.name(),
+                        typeMapper.apply(column.type()),
+                        column.notNull(),
+                        column.defaultValue() == null ? null : mapper.apply(column.defaultValue()),
+                        column.hidden()))
+            .toList();
+    return withColumns(name, newColumns)
+        .withIndexes(indexes.stream().map(index -> index.mapExpressions(mapper)).toList())
+        .withConstraints(
+            foreignKeys,
+            checks.stream()
+                .map(check -> new CheckConstraint(check.name(), mapper.apply(check.condition())))
+                .toList());
+  }
+
   TableDescriptor withIndexes(List<IndexDescriptor> newIndexes) {
     return withStorage(newIndexes, layout);
   }
@@ -303,6 +361,12 @@ public record TableDescriptor(
         newChecks.stream().sorted(Comparator.comparing(CheckConstraint::name)).toList(),
         layout,
         shadow);
+  }
+
+  /** Returns this form with only the checks that {@code other}, another form, does not have. */
+  public TableDescriptor withoutChecksOf(TableDescriptor other) {
+    return withConstraints(
+        foreignKeys, checks.stream().filter(check -> !other.checks.contains(check)).toList());
   }
 
   /** Returns the foreign keys that {@code other}, another form of this table, does not have. */

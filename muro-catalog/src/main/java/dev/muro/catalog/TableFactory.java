@@ -42,7 +42,8 @@ final class TableFactory {
     TableDefinition.KeyDefinition primaryKey = definition.primaryKey();
     if (primaryKey == null) {
       primaryKey =
-          new TableDefinition.KeyDefinition(definition.name() + "$row_id", List.of(columns.size()));
+          new TableDefinition.KeyDefinition(
+              chooseFreeName(definition.name() + "$row_id"), List.of(columns.size()));
       columns.add(new ColumnDescriptor("$row_id", SqlType.UUID, true, null, true));
     }
 
@@ -221,11 +222,7 @@ final class TableFactory {
     List<String> names = definition.columns().stream().map(IndexDefinition.Column::name).toList();
     String name = definition.name();
     if (name == null) {
-      String base = table.name() + "_" + String.join("_", names) + "_idx";
-      name = base;
-      for (int number = 1; catalog.containsName(name); number++) {
-        name = base + number;
-      }
+      name = chooseFreeName(table.name() + "_" + String.join("_", names) + "_idx");
     }
     Set<Integer> descendingColumns = new HashSet<>();
     Set<Integer> columns = new LinkedHashSet<>();
@@ -290,6 +287,14 @@ final class TableFactory {
     return table.withIndexes(indexes);
   }
 
+  private String chooseFreeName(String base) {
+    String name = base;
+    for (int number = 1; catalog.containsName(name); number++) {
+      name = base + number;
+    }
+    return name;
+  }
+
   private void checkNameIsFree(String tableName, String indexName) {
     if (indexName.equals(tableName)) {
       throw Catalog.createDuplicateNameError(indexName);
@@ -333,7 +338,7 @@ final class TableFactory {
           SqlState.UNDEFINED_OBJECT,
           "there is no primary key for referenced table \"%s\"".formatted(target.name()));
     }
-    Optional<IndexDescriptor> index = target.findUniqueIndex(declared);
+    Optional<IndexDescriptor> index = target.findDeclaredKey(declared);
     if (index.isEmpty() || declared.size() != key.columns().size()) {
       throw new MuroException(
           SqlState.INVALID_FOREIGN_KEY,

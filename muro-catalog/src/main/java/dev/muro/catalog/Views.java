@@ -5,6 +5,7 @@ import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.types.SqlType;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -30,7 +31,9 @@ public final class Views {
     } else if (previous != null) {
       checkReplacement(catalog, previous, view);
     }
-    view.dependencies().forEach(name -> catalog.findTable(name).ifPresent(Views::checkStableNames));
+    catalog.tables().values().stream()
+        .filter(table -> table.isBeingRewritten() && hasColumnsOf(catalog, view, table))
+        .forEach(Views::checkStableNames);
     Map<String, ViewDescriptor> views = new LinkedHashMap<>(catalog.views());
     views.put(view.name(), view);
     return replaceViews(catalog, views);
@@ -55,19 +58,42 @@ public final class Views {
     return views.size() == catalog.views().size() ? catalog : replaceViews(catalog, views);
   }
 
-  /** Fails with 0A000 if {@code alteration} could change the meaning of a view's text. */
-  public static void checkAlteration(Catalog catalog, TableAlteration alteration) {
-    String name = alteration.tableName();
-    for (ViewDescriptor view : catalog.views().values()) {
-      if (view.dependencies().contains(name)
-          && !hasSameNames(
-              catalog.getTable(name), alteration.result().name(), alteration.result().columns())) {
-        throw new MuroException(
-            SqlState.FEATURE_NOT_SUPPORTED,
-            "changing the name or the columns of table %s, which view %s reads, is not supported"
-                .formatted(name, view.name()));
-      }
-    }
+  /**
+   * Returns whether the text of {@code view} names {@code table} or a function that returns its
+   * rows.
+   */
+  public static boolean hasColumnsOf(Catalog catalog, ViewDescriptor view, TableDescriptor table) {
+    return view.dependencies().contains(table.name())
+        || RowTypes.listRoutines(catalog, table).stream()
+            .anyMatch(routine -> view.dependencies().contains(routine.getSignature()));
+  }
+
+  /** Keeps the meaning of all views while {@code table} gets {@code newName} or other columns. */
+  static Catalog preserveNames(Catalog catalog, TableDescriptor table, String newName) {
+    Map<String, ViewDescriptor> views = new LinkedHashMap<>(catalog.views());
+    views.replaceAll(
+        (_, view) ->
+            hasColumnsOf(catalog, view, table) ? preserveNames(view, table, newName) : view);
+    return replaceViews(catalog, views);
+  }
+
+  private static ViewDescriptor preserveNames(
+      ViewDescriptor view, TableDescriptor table, String newName) {
+    ViewDescriptor.AlteredTable previous = view.describeTable(table);
+    List<ViewDescriptor.AlteredTable> alteredTables = new ArrayList<>(view.alteredTables());
+    alteredTables.remove(previous);
+    alteredTables.add(
+        new ViewDescriptor.AlteredTable(
+            newName, previous.originalName(), previous.originalColumnNames()));
+    return new ViewDescriptor(
+        view.name(),
+        view.sql(),
+        view.columnNames(),
+        view.columnTypes(),
+        view.dependencies().stream()
+            .map(name -> name.equals(table.name()) ? newName : name)
+            .toList(),
+        List.copyOf(alteredTables));
   }
 
   /** Returns the keys of all tables that {@code view} reads, through other views too. */
@@ -95,7 +121,8 @@ public final class Views {
                 view.sql(),
                 view.columnNames(),
                 view.columnTypes().stream().map(mapper).toList(),
-                view.dependencies()));
+                view.dependencies(),
+                view.alteredTables()));
     return replaceViews(catalog, views);
   }
 
@@ -120,15 +147,9 @@ public final class Views {
   /** Fails with 55006 if the end of a rewrite can change the name or columns of {@code table}. */
   private static void checkStableNames(TableDescriptor table) {
     Shadow shadow = table.shadow();
-    if (shadow != null && !hasSameNames(table, shadow.table().name(), shadow.table().columns())) {
+    if (shadow != null && !table.hasSameNames(shadow.table())) {
       throw new RewriteInProgressException(table.name(), shadow.rewriteId());
     }
-  }
-
-  private static boolean hasSameNames(
-      TableDescriptor table, String name, List<ColumnDescriptor> columns) {
-    return table.name().equals(name)
-        && describeColumns(table.columns()).equals(describeColumns(columns));
   }
 
   private static void checkReplacement(
@@ -154,13 +175,6 @@ public final class Views {
               + view.name()
               + ", which another view reads, is not supported");
     }
-  }
-
-  private static List<Map.Entry<String, SqlType>> describeColumns(List<ColumnDescriptor> columns) {
-    return columns.stream()
-        .filter(column -> !column.hidden())
-        .map(column -> Map.entry(column.name(), column.type()))
-        .toList();
   }
 
   private static Catalog replaceViews(Catalog catalog, Map<String, ViewDescriptor> views) {

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Opens data in which commit 6e147985 has left orphans, and records that drop live key spaces. */
+/** Opens data in which release 0.3.0 has left orphans, and records that drop live key spaces. */
 @Timeout(120)
 class DamagedSchemaTest {
   private static final int UNDONE_KEY_SPACE_COUNT = 6;
@@ -46,6 +46,13 @@ class DamagedSchemaTest {
       isCollected = cluster.getNode(0).getCatalog().nextKeySpaceId() >= endId;
       assertThat(executeSql(connection, "SELECT count(*) FROM payments")).containsExactly("100");
     }
+  }
+
+  @Test
+  void foreignKeyWithoutAnIndexIsEnforced() throws SQLException {
+    executeSql(connection, "INSERT INTO holds VALUES (1, 7)");
+    assertThatThrownBy(() -> executeSql(connection, "INSERT INTO holds VALUES (2, 7)"))
+        .hasFieldOrPropertyWithValue("SQLState", "23503");
   }
 
   @Test

@@ -7,12 +7,18 @@ import dev.muro.server.differential.SqlScript;
 import dev.muro.testpg.PostgresServer;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the effects of schema changes with a running PostgreSQL. */
@@ -33,10 +39,48 @@ class MigrationAgreementTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"foreign-keys"})
+  @ValueSource(strings = {"foreign-keys", "columns", "dependents"})
   void agreesOnScript(String name) throws Exception {
     assertAgreement(
         RecordedAnswersTest.readResource("migration-" + name + ".sql").lines().toList());
+  }
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, Integer.getInteger("muro.migrationSeeds", 2));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void agreesOnRandomMigrations(int seed) throws SQLException {
+    try (Connection postgres =
+            DriverManager.getConnection(
+                "jdbc:postgresql://127.0.0.1:" + server.getPort() + "/muro?prepareThreshold=0",
+                "muro",
+                "");
+        Connection muro = cluster.connect(0)) {
+      List<String> applied = new ArrayList<>();
+      for (String sql : MigrationGenerator.generateScript(seed, 300)) {
+        Optional<List<String>> expected = runStatement(postgres, sql);
+        assertThat(runStatement(muro, sql))
+            .as(() -> sql + " after " + String.join("; ", applied))
+            .isEqualTo(expected);
+        if (expected.isPresent() && !sql.startsWith("TABLE")) {
+          applied.add(sql);
+        }
+      }
+    }
+  }
+
+  /**
+   * Returns the sorted rows, or empty for a refusal: a statement can have several reasons to fail.
+   */
+  private static Optional<List<String>> runStatement(Connection connection, String sql) {
+    try {
+      return Optional.of(TestCluster.executeSql(connection, sql).stream().sorted().toList());
+    } catch (SQLException e) {
+      assertThat(e.getSQLState()).as("%s: %s", sql, e).matches("(0A|2.|42)...");
+      return Optional.empty();
+    }
   }
 
   private static void assertAgreement(List<String> requests) throws SQLException {

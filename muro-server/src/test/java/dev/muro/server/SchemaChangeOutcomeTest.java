@@ -10,6 +10,8 @@ import java.sql.SQLException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -78,6 +80,19 @@ class SchemaChangeOutcomeTest {
     assertThatThrownBy(change::get).hasMessageContaining("canceling statement");
     assertThat(executeSql(second, "INSERT INTO loans VALUES (2, -1) RETURNING code"))
         .containsExactly("-1");
+  }
+
+  @Test
+  void rewriteWaitsForAWriterThatNamedItsTableOnlyAsATarget() throws Exception {
+    executeSql(migration, "CREATE TABLE ledger (id int PRIMARY KEY, code int)");
+    executeSql(first, "BEGIN", "INSERT INTO ledger VALUES (1, 1)");
+    Future<?> change =
+        executor.submit(() -> executeSql(migration, "ALTER TABLE ledger ADD note text"));
+    awaitPhase("ledger", "backfilling");
+    assertThatThrownBy(() -> change.get(1500, TimeUnit.MILLISECONDS))
+        .isInstanceOf(TimeoutException.class);
+    executeSql(first, "COMMIT");
+    change.get();
   }
 
   @Test

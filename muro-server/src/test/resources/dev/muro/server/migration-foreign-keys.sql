@@ -27,3 +27,13 @@ ALTER TABLE holders DROP CONSTRAINT holders_branch_id_fkey, ADD FOREIGN KEY (mai
 INSERT INTO cards VALUES (99, 1)
 ALTER TABLE holders DROP CONSTRAINT holders_branch_id_fkey, ADD FOREIGN KEY (main_card_id) REFERENCES cards
 DELETE FROM cards
+# A foreign key needs a declared unique index, although a clustering path has the same columns.
+CREATE TABLE tellers (id int PRIMARY KEY, branch_id int NOT NULL REFERENCES branches)
+CREATE TABLE logins (branch_id int, teller_id int)
+ALTER TABLE logins ADD FOREIGN KEY (branch_id, teller_id) REFERENCES tellers (branch_id, id)
+CREATE UNIQUE INDEX tellers_by_branch ON tellers (branch_id, id)
+ALTER TABLE logins ADD FOREIGN KEY (branch_id, teller_id) REFERENCES tellers (branch_id, id)
+DROP INDEX tellers_by_branch
+ALTER TABLE tellers ALTER branch_id DROP NOT NULL
+INSERT INTO tellers VALUES (1, 1)
+INSERT INTO logins VALUES (1, 1)

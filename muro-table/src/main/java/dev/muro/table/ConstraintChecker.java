@@ -107,13 +107,14 @@ final class ConstraintChecker {
     return shadow.table().listForeignKeysNotIn(table).stream()
         .map(key -> Rewrites.redirectToReadForm(catalog, key))
         .filter(key -> !table.foreignKeys().contains(key))
-        .filter(
-            key ->
-                catalog
-                    .getTable(key.referencedTableId())
-                    .findUniqueIndex(key.referencedColumns())
-                    .isPresent())
+        .filter(this::hasUniqueTarget)
         .toList();
+  }
+
+  private boolean hasUniqueTarget(ForeignKey key) {
+    TableDescriptor target = catalog.getTable(key.referencedTableId());
+    return key.referencedColumns().containsAll(target.primaryKey())
+        || target.findUniqueIndex(key.referencedColumns()).isPresent();
   }
 
   /** Checks that no row references a key of {@code oldRows} that {@code newRows} do not have. */

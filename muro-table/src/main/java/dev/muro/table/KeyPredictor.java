@@ -8,6 +8,7 @@ import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
 import dev.muro.types.KeyCodec;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,21 @@ record KeyPredictor(Catalog catalog, KeyHints hints) {
     Bytes path = StorageKeys.truncateSuffix(hint, table.suffixDepth() - ownColumns.size());
     Bytes suffix = path.concat(KeyCodec.encode(IndexKeys.selectValues(row, ownColumns).toArray()));
     return suffix.equals(hint) ? StorageKeys.createKey(table.id(), suffix) : null;
+  }
+
+  /**
+   * Returns the probable storage key for each of {@code primaryKeys}, or null unless all have one.
+   */
+  @Nullable List<Bytes> predictKeys(TableDescriptor table, List<List<Object>> primaryKeys) {
+    List<Bytes> keys = new ArrayList<>(primaryKeys.size());
+    for (List<Object> values : primaryKeys) {
+      Bytes predicted = predictKey(table, values);
+      if (predicted == null) {
+        return null;
+      }
+      keys.add(predicted);
+    }
+    return keys;
   }
 
   /** Returns the probable storage key for {@code values}, in the order of the primary key. */

@@ -4,11 +4,16 @@ import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ForeignKey;
+import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.Rewrites;
 import dev.muro.catalog.Shadow;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
+import dev.muro.common.Futures;
+import dev.muro.txn.api.KvTransaction;
+import dev.muro.txn.api.ReadRequest;
+import dev.muro.types.KeyCodec;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -21,12 +26,14 @@ import org.jspecify.annotations.Nullable;
 final class ShadowPaths {
   private final Catalog catalog;
   private final Catalog switched;
+  private final KvTransaction transaction;
   private final TableReader reader;
 
   /**
    * Creates a resolver that reads ancestors through {@code reader}, in the forms that readers use.
    */
-  ShadowPaths(Catalog catalog, long rewriteId, TableReader reader) {
+  ShadowPaths(Catalog catalog, long rewriteId, KvTransaction transaction, TableReader reader) {
+    this.transaction = transaction;
     this.catalog = catalog;
     this.switched = Rewrites.switchForms(catalog, rewriteId);
     this.reader = reader;
@@ -127,6 +134,30 @@ final class ShadowPaths {
         .toList();
   }
 
+  /**
+   * Returns the suffix of the row with each primary key, or null. Where possible it does not lock
+   * the rows' values, since that would stop the increments of a hot row.
+   */
+  private List<@Nullable Bytes> lockSuffixes(TableDescriptor table, List<List<Object>> keys) {
+    List<Bytes> predicted = new KeyPredictor(catalog, reader.getHints()).predictKeys(table, keys);
+    if (predicted != null && Futures.await(transaction.lockPresence(predicted))) {
+      return predicted.stream().map(StorageKeys::getSuffix).toList();
+    }
+    IndexDescriptor index = table.findUniqueIndex(table.primaryKey()).orElseThrow();
+    if (index.kind() != IndexDescriptor.Kind.GLOBAL
+        || !index.columns().equals(table.primaryKey())) {
+      return reader.findSuffixes(table, table.primaryKey(), keys);
+    }
+    List<ReadRequest> requests =
+        keys.stream()
+            .<ReadRequest>map(
+                key -> new ReadRequest.Get(IndexKeys.encodePrefix(index, Bytes.EMPTY, key)))
+            .toList();
+    List<@Nullable Bytes> suffixes = new ArrayList<>(keys.size());
+    reader.read(requests, false).forEach(entry -> suffixes.add(entry.getValue()));
+    return suffixes;
+  }
+
   /** Returns the switched suffixes of the parents of {@code rows}, by encoded primary key. */
   private Map<Bytes, Bytes> findParentSuffixes(
       TableDescriptor form, List<@Nullable Object[]> rows) {
@@ -136,6 +167,18 @@ final class ShadowPaths {
       return suffixesByKey;
     }
     TableDescriptor parent = getReadParent(key);
+    if (!hasOtherPath(parent)) {
+      List<List<Object>> keys =
+          ConstraintChecker.selectKeys(rows, key.columns()).stream().distinct().toList();
+      List<@Nullable Bytes> suffixes = lockSuffixes(parent, keys);
+      for (int position = 0; position < keys.size(); position++) {
+        Bytes suffix = suffixes.get(position);
+        if (suffix != null) {
+          suffixesByKey.put(KeyCodec.encode(keys.get(position).toArray()), suffix);
+        }
+      }
+      return suffixesByKey;
+    }
     List<@Nullable Object[]> parentRows = findParentRows(key, rows);
     List<@Nullable Bytes> suffixes = computeSuffixes(parent, parentRows);
     for (int position = 0; position < parentRows.size(); position++) {

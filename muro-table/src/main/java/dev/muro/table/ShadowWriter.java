@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.IndexDescriptor;
+import dev.muro.catalog.PendingRewriteException;
 import dev.muro.catalog.Shadow;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
@@ -38,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  * to another row.
  */
 final class ShadowWriter {
+  private final long rewriteId;
   private final KvTransaction transaction;
   private final TableReader reader;
   private final ConstraintChecker checker;
@@ -52,10 +54,11 @@ final class ShadowWriter {
       TableReader reader,
       ConstraintChecker checker,
       ZoneId timeZone) {
+    this.rewriteId = rewriteId;
     this.transaction = transaction;
     this.reader = reader;
     this.checker = checker;
-    this.paths = new ShadowPaths(catalog, rewriteId, reader);
+    this.paths = new ShadowPaths(catalog, rewriteId, transaction, reader);
     this.violations = new ViolationFactory(paths.getSwitchedCatalog(), timeZone);
   }
 
@@ -67,14 +70,28 @@ final class ShadowWriter {
   void replaceRows(
       TableDescriptor table, List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows) {
     Shadow shadow = requireNonNull(table.shadow());
-    if (shadow.isWritten()) {
-      checkConstraints(table, newRows, /* isUpdate= */ !oldRows.isEmpty());
+    runPendingWrite(
+        () -> {
+          if (shadow.isWritten()) {
+            checkConstraints(table, newRows, /* isUpdate= */ !oldRows.isEmpty());
+          }
+          replaceEntries(
+              table,
+              paths.toShadowRows(table, oldRows),
+              shadow.isWritten() ? paths.toShadowRows(table, newRows) : List.of(),
+              newRows);
+        });
+  }
+
+  /** Runs {@code write}, whose errors in the data are not final while the rewrite runs. */
+  private void runPendingWrite(Runnable write) {
+    try {
+      write.run();
+    } catch (MuroException e) {
+      throw Stream.of("22", "23", "54").anyMatch(e.getSqlState().getCode()::startsWith)
+          ? new PendingRewriteException(rewriteId, e)
+          : e;
     }
-    replaceEntries(
-        table,
-        paths.toShadowRows(table, oldRows),
-        shadow.isWritten() ? paths.toShadowRows(table, newRows) : List.of(),
-        newRows);
   }
 
   /** Checks {@code rows} and writes all their entries, some of which writers may have written. */
@@ -122,7 +139,7 @@ final class ShadowWriter {
       }
     }
     if (!oldSpans.isEmpty()) {
-      moveDescendants(form, List.copyOf(oldSpans));
+      runPendingWrite(() -> moveDescendants(form, List.copyOf(oldSpans)));
     }
   }
 
@@ -148,7 +165,9 @@ final class ShadowWriter {
     // Until the backfill has ended, an update can move a row behind it.
     boolean wasChecked = isUpdate && shadow.mode() == Shadow.Mode.WRITTEN;
     boolean allowsNulls = wasChecked || shadow.mode() == Shadow.Mode.SUPERSEDED;
-    checker.checkValues(allowsNulls ? shadow.allowHiddenNulls(table) : shadow.table(), rows);
+    checker.checkValues(
+        (allowsNulls ? shadow.allowHiddenNulls(table) : shadow.table()).withoutChecksOf(table),
+        rows);
     checker
         .listShadowForeignKeys(table)
         .forEach(key -> checker.resolveReferences(table, key, rows));

@@ -3,6 +3,7 @@ package dev.muro.table;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.ConstraintViolationException;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.Shadow;
 import dev.muro.catalog.SliceRange;
@@ -120,14 +121,18 @@ public record TableBackfill(Catalog catalog, TableDescriptor table, Pass pass) {
               return estimateAddedBytes(row, newRow, newIndexes);
             });
     if (updatesRows) {
-      writer.updateRows(table, rows, newRows);
+      writer.replaceEntries(table, rows, newRows);
     }
     ShadowWriter shadows = writer.getShadowWriter(shadow);
     if (pass == Pass.TRIM) {
       // After the switch the shadow is delete-only, so an update without a change trims the row.
       shadows.replaceRows(table, rows, rows);
     } else {
-      shadows.backfillRows(table, newRows);
+      try {
+        shadows.backfillRows(table, newRows);
+      } catch (ConstraintViolationException e) {
+        throw ViolationFactory.describeStoredRow(e);
+      }
     }
     return new Batch(remainder, shadows.getWrittenBytes());
   }

@@ -158,7 +158,10 @@ public final class TableReader {
   /** Returns the row with each key of the unique {@code columns}, or null. */
   List<@Nullable Object @Nullable []> findRows(
       TableDescriptor table, List<Integer> columns, List<List<Object>> keys, BitSet projection) {
-    IndexDescriptor index = table.findUniqueIndex(columns).orElseThrow();
+    IndexDescriptor index = table.findUniqueIndex(columns).orElse(null);
+    if (index == null) {
+      return findRowsByPrimaryKey(table, columns, keys, projection);
+    }
     Map<List<Object>, Integer> rangeIndexes = new HashMap<>();
     List<IndexRange> ranges = new ArrayList<>();
     for (List<Object> key : keys) {
@@ -177,6 +180,35 @@ public final class TableReader {
     }
     List<@Nullable Object @Nullable []> rows = new ArrayList<>(keys.size());
     keys.forEach(key -> rows.add(found[Objects.requireNonNull(rangeIndexes.get(key))]));
+    return rows;
+  }
+
+  /**
+   * As {@link #findRows}, for {@code columns} that include the primary key and have no index.
+   * Releases up to 0.3.0 let a foreign key reference the columns of a former clustering path.
+   */
+  private List<@Nullable Object @Nullable []> findRowsByPrimaryKey(
+      TableDescriptor table, List<Integer> columns, List<List<Object>> keys, BitSet projection) {
+    BitSet needed = (BitSet) projection.clone();
+    columns.forEach(needed::set);
+    List<List<Object>> primaryKeys =
+        keys.stream()
+            .map(
+                key ->
+                    table.primaryKey().stream()
+                        .map(column -> key.get(columns.indexOf(column)))
+                        .toList())
+            .toList();
+    List<@Nullable Object @Nullable []> rows =
+        findRows(table, table.primaryKey(), primaryKeys, needed);
+    for (int position = 0; position < rows.size(); position++) {
+      @Nullable Object[] row = rows.get(position);
+      if (row != null
+          && !ConstraintChecker.encodeKey(row, columns)
+              .equals(KeyCodec.encode(keys.get(position).toArray()))) {
+        rows.set(position, null);
+      }
+    }
     return rows;
   }
 

@@ -1,7 +1,5 @@
 package dev.muro.table;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ConstraintViolationException;
 import dev.muro.catalog.ForeignKey;
@@ -16,8 +14,6 @@ import dev.muro.common.Span;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.types.EvaluationContext;
-import dev.muro.types.expr.Evaluator;
-import dev.muro.types.expr.ExpressionCompiler;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -138,7 +134,7 @@ public final class TableWriter {
       List<@Nullable Object[]> oldRows,
       List<@Nullable Object[]> newRows,
       @Nullable BitSet loadedColumns) {
-    fillAddedColumns(table, newRows);
+    newRows.forEach(TableBackfill.createColumnFiller(table, evaluation));
     checker.checkValues(table, newRows, loadedColumns);
     assignStorageKeys(table, selectChanged(oldRows, newRows, table.getClusteredIndex().columns()));
     replaceEntries(table, oldRows, newRows);
@@ -295,16 +291,6 @@ public final class TableWriter {
         });
   }
 
-  private void fillAddedColumns(TableDescriptor table, List<@Nullable Object[]> rows) {
-    for (int column : table.listUnfilledColumns()) {
-      Evaluator value =
-          ExpressionCompiler.compile(requireNonNull(table.columns().get(column).defaultValue()));
-      rows.stream()
-          .filter(row -> row[column] == null)
-          .forEach(row -> row[column] = value.evaluate(row, evaluation));
-    }
-  }
-
   /**
    * Fails with the violation that PostgreSQL would report ahead of a missing parent row, if any.
    */
@@ -368,16 +354,8 @@ public final class TableWriter {
         || !key.referencedColumns().equals(target.primaryKey())) {
       return null;
     }
-    KeyPredictor predictor = new KeyPredictor(catalog, reader.getHints());
-    List<Bytes> keys = new ArrayList<>(rows.size());
-    for (List<Object> values : ConstraintChecker.selectKeys(rows, key.columns())) {
-      Bytes predicted = predictor.predictKey(target, values);
-      if (predicted == null) {
-        return null;
-      }
-      keys.add(predicted);
-    }
-    return keys;
+    return new KeyPredictor(catalog, reader.getHints())
+        .predictKeys(target, ConstraintChecker.selectKeys(rows, key.columns()));
   }
 
   /** Sets the storage key of each of {@code rows} from the present suffix of its parent row. */
@@ -394,7 +372,8 @@ public final class TableWriter {
     }
   }
 
-  private void replaceEntries(
+  /** Replaces the entries in the form that readers use, and checks only its unique keys. */
+  void replaceEntries(
       TableDescriptor table, List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows) {
     if (oldRows.isEmpty() && newRows.size() == 1 && defersChecks() && !table.isBeingRewritten()) {
       insertEntries(table, newRows.getFirst());
@@ -524,7 +503,7 @@ public final class TableWriter {
       List<@Nullable Object[]> children =
           reader.scanSuffixes(TableScan.ofWholeRows(child, true), oldSpans).readAllRows();
       List<@Nullable Object[]> moved = children.stream().map(Object[]::clone).toList();
-      fillAddedColumns(child, moved);
+      moved.forEach(TableBackfill.createColumnFiller(child, evaluation));
       assignStorageKeys(child, moved);
       replaceEntries(child, children, moved);
       if (child.shadow() != null && !child.shadow().changesPath()) {

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -49,6 +50,28 @@ record ViolationFactory(Catalog catalog, ZoneId timeZone) {
         describeRow(table, row),
         table.name(),
         check.name());
+  }
+
+  /** Returns {@code error} as the violation of a new constraint by a row that already exists. */
+  static MuroException describeStoredRow(ConstraintViolationException error) {
+    String subject =
+        "\"%s\" of relation \"%s\"".formatted(error.getObjectName(), error.getTableName());
+    BiFunction<String, String, MuroException> factory =
+        (message, detail) ->
+            new ConstraintViolationException(
+                error.getSqlState(), message, detail, error.getTableName(), error.getObjectName());
+    return switch (error.getSqlState()) {
+      case NOT_NULL_VIOLATION ->
+          factory.apply("column " + subject + " contains null values", error.getDetail());
+      case CHECK_VIOLATION ->
+          factory.apply(
+              "check constraint " + subject + " is violated by some row", error.getDetail());
+      case UNIQUE_VIOLATION ->
+          factory.apply(
+              "could not create unique index \"" + error.getObjectName() + "\"",
+              error.getDetail().replaceFirst("already exists\\.$", "is duplicated."));
+      default -> error;
+    };
   }
 
   /** Reports that {@code row} references a key that does not exist. */

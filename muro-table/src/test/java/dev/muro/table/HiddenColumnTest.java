@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ColumnDescriptor;
+import dev.muro.catalog.RewriteTarget;
 import dev.muro.catalog.Rewrites;
 import dev.muro.catalog.Shadow;
 import dev.muro.catalog.StorageKeys;
@@ -27,8 +28,9 @@ class HiddenColumnTest {
   private final Catalog begun =
       Rewrites.begin(
           visible,
-          visible.alterTable(
-              new TableAlteration("items", defineTable(true, null), List.of(), false), _ -> 0),
+          RewriteTarget.of(
+              visible.alterTable(
+                  new TableAlteration("items", defineTable(true, null), List.of(), false), _ -> 0)),
           EvaluationContext.EMPTY);
   private final Catalog switched = Rewrites.switchForms(begun, begun.version());
   private final Catalog finished = Rewrites.finish(switched, begun.version());

@@ -7,6 +7,7 @@ import dev.muro.txn.api.KvSavepoint;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -18,6 +19,9 @@ import java.util.concurrent.CompletableFuture;
  */
 final class MemoryTransaction implements KvTransaction {
   private final NavigableMap<Bytes, Bytes> values = new TreeMap<>();
+
+  /** The keys of all point reads. */
+  final List<Bytes> readKeys = new ArrayList<>();
 
   List<KeyValue> listEntries(Span span) {
     return values.subMap(span.start(), span.end()).entrySet().stream()
@@ -44,7 +48,10 @@ final class MemoryTransaction implements KvTransaction {
 
   private ReadResult readOne(ReadRequest request) {
     return switch (request) {
-      case ReadRequest.Get(Bytes key) -> ReadResult.ofValue(key, values.get(key));
+      case ReadRequest.Get(Bytes key) -> {
+        readKeys.add(key);
+        yield ReadResult.ofValue(key, values.get(key));
+      }
       case ReadRequest.Scan scan -> {
         List<KeyValue> rows = listEntries(scan.span());
         yield rows.size() <= scan.maxRows()

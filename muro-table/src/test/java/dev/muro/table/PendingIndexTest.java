@@ -7,6 +7,7 @@ import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.IndexDefinition;
 import dev.muro.catalog.IndexDescriptor;
+import dev.muro.catalog.RewriteTarget;
 import dev.muro.catalog.Rewrites;
 import dev.muro.catalog.Shadow;
 import dev.muro.catalog.StorageKeys;
@@ -50,7 +51,7 @@ class PendingIndexTest {
         catalog.createIndex(
             new IndexDefinition(
                 "items_code", "items", List.of(new IndexDefinition.Column("code", false)), true));
-    catalog = Rewrites.begin(catalog, target, EvaluationContext.EMPTY);
+    catalog = Rewrites.begin(catalog, RewriteTarget.of(target), EvaluationContext.EMPTY);
     catalog = Rewrites.setMode(catalog, catalog.version(), Shadow.Mode.FILLED);
     table = catalog.getTable("items");
     index = table.listStoredIndexes().getLast();

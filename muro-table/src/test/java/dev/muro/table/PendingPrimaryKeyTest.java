@@ -7,6 +7,8 @@ import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.ConstraintViolationException;
 import dev.muro.catalog.IndexDefinition;
 import dev.muro.catalog.IndexDescriptor;
+import dev.muro.catalog.PendingRewriteException;
+import dev.muro.catalog.RewriteTarget;
 import dev.muro.catalog.Rewrites;
 import dev.muro.catalog.Shadow;
 import dev.muro.catalog.StorageKeys;
@@ -55,7 +57,9 @@ class PendingPrimaryKeyTest {
   /** Returns false if the backfill finds a duplicate. */
   private boolean runRewrite(String label) {
     Catalog original = createCatalog();
-    Catalog begun = Rewrites.begin(original, addPrimaryKey(original), EvaluationContext.EMPTY);
+    Catalog begun =
+        Rewrites.begin(
+            original, RewriteTarget.of(addPrimaryKey(original)), EvaluationContext.EMPTY);
     long rewriteId = begun.version();
     Catalog deleteOnly = Rewrites.setMode(begun, rewriteId, Shadow.Mode.DELETE_ONLY);
     Catalog written = Rewrites.setMode(deleteOnly, rewriteId, Shadow.Mode.FILLED);
@@ -127,7 +131,7 @@ class PendingPrimaryKeyTest {
       write.accept(
           new TableWriter(
               catalog, store, KeyHints.NONE, EvaluationContext.EMPTY, DeferredChecks.NONE));
-    } catch (ConstraintViolationException _) {
+    } catch (ConstraintViolationException | PendingRewriteException _) {
       rollback.run();
     }
   }

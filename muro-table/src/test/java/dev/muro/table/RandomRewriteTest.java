@@ -8,6 +8,7 @@ import dev.muro.catalog.ConstraintViolationException;
 import dev.muro.catalog.IndexDefinition;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.LayoutChange;
+import dev.muro.catalog.RewriteTarget;
 import dev.muro.catalog.Rewrites;
 import dev.muro.catalog.Shadow;
 import dev.muro.catalog.StorageKeys;
@@ -74,7 +75,7 @@ class RandomRewriteTest {
   }
 
   private void runRewrite(Catalog target, boolean isCancelled) {
-    Catalog begun = Rewrites.begin(catalog, target, EvaluationContext.EMPTY);
+    Catalog begun = Rewrites.begin(catalog, RewriteTarget.of(target), EvaluationContext.EMPTY);
     long rewriteId = begun.version();
     enterPhase(begun);
     enterPhase(Rewrites.setMode(catalog, rewriteId, Shadow.Mode.DELETE_ONLY));

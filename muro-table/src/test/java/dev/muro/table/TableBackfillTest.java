@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.LayoutChange;
+import dev.muro.catalog.RewriteTarget;
 import dev.muro.catalog.Rewrites;
 import dev.muro.catalog.Shadow;
 import dev.muro.catalog.StorageKeys;
@@ -16,10 +17,13 @@ import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.KeyCodec;
 import dev.muro.types.SqlType;
 import dev.muro.types.expr.Expression;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -53,16 +57,12 @@ class TableBackfillTest {
   @Test
   void batchCountsTheBytesOfAddedDefaults() {
     List<ColumnDescriptor> columns = new ArrayList<>(COLUMNS);
-    columns.add(
-        new ColumnDescriptor(
-            "terms",
-            SqlType.TEXT,
-            false,
-            Expression.Constant.of("x".repeat(500_000), SqlType.TEXT),
-            false));
+    columns.add(new ColumnDescriptor("terms", SqlType.TEXT, false, null, false));
     copyFirstBatch(
-        original.alterTable(
-            new TableAlteration("items", defineTable(columns, null), List.of(), false), _ -> 0));
+        new RewriteTarget(
+            original.alterTable(
+                new TableAlteration("items", defineTable(columns, null), List.of(), false), _ -> 0),
+            Map.of(2, Expression.Constant.of("x".repeat(500_000), SqlType.TEXT))));
     assertThat(
             store.listEntries(Span.USER).stream().mapToInt(entry -> entry.value().length()).sum())
         .isBetween(500_000, 5_000_000);
@@ -73,7 +73,8 @@ class TableBackfillTest {
   void verificationFindsAWrongCopy(String defect) {
     Catalog catalog =
         copyFirstBatch(
-            original.applyLayoutChange(new LayoutChange.Recluster("items", null, List.of(1))));
+            RewriteTarget.of(
+                original.applyLayoutChange(new LayoutChange.Recluster("items", null, List.of(1)))));
     TableDescriptor table = catalog.getTable("items");
     RowChecksums.verifyShadow(catalog, table, store, () -> {});
 
@@ -88,7 +89,46 @@ class TableBackfillTest {
         .hasFieldOrPropertyWithValue("sqlState", SqlState.DATA_CORRUPTED);
   }
 
-  private Catalog copyFirstBatch(Catalog target) {
+  @Test
+  void newPathDoesNotReadTheValuesOfParentRows() {
+    Catalog copied =
+        copyFirstBatch(
+            RewriteTarget.of(
+                original.applyLayoutChange(new LayoutChange.Recluster("items", null, List.of(1)))));
+    long rewriteId = copied.getTable("items").shadow().rewriteId();
+    Catalog before =
+        Rewrites.finish(Rewrites.switchForms(copied, rewriteId), rewriteId)
+            .createTable(
+                new TableDefinition(
+                    "postings",
+                    COLUMNS,
+                    new TableDefinition.KeyDefinition("postings_pkey", List.of(0)),
+                    List.of(),
+                    List.of(),
+                    List.of()),
+                _ -> 0);
+    Catalog begun =
+        Rewrites.begin(
+            before,
+            RewriteTarget.of(
+                before.applyLayoutChange(
+                    new LayoutChange.Recluster("postings", null, List.of(1), "items"))),
+            EvaluationContext.EMPTY);
+    Catalog catalog = Rewrites.setMode(begun, begun.version(), Shadow.Mode.FILLED);
+    TableDescriptor postings = catalog.getTable("postings");
+
+    store.readKeys.clear();
+    new TableWriter(catalog, store, KeyHints.NONE, EvaluationContext.EMPTY, DeferredChecks.NONE)
+        .insertRows(postings, Collections.singletonList(new Object[] {1L, 10L, null}));
+    assertThat(store.readKeys)
+        .map(StorageKeys::getKeySpaceId)
+        .doesNotContain(catalog.getTable("items").id());
+    assertThat(store.listEntries(postings.shadow().table().getClusteredIndex().getSpan()))
+        .map(entry -> StorageKeys.getSuffix(entry.key()))
+        .containsExactly(KeyCodec.encode(3L, 10L, 1L));
+  }
+
+  private Catalog copyFirstBatch(RewriteTarget target) {
     Catalog begun = Rewrites.begin(original, target, EvaluationContext.EMPTY);
     Catalog catalog = Rewrites.setMode(begun, begun.version(), Shadow.Mode.FILLED);
     new TableBackfill(catalog, catalog.getTable("items"), TableBackfill.Pass.COPY)

@@ -124,8 +124,14 @@ public final class DesignSearch {
             : CopyGains.NONE;
     List<SampledRow.Request> rowsToRead = new ArrayList<>();
     List<RewriteOption> options = listRewrites(input, analytics, rowsToRead);
+    HotRows hotRows = HotRows.of(input.workload());
     Optional<Decision> rewrite =
-        chooseRewrite(options, elapsedSeconds, input.cluster().pendingMoves().isEmpty());
+        chooseRewrite(
+            options,
+            elapsedSeconds,
+            change ->
+                input.cluster().pendingMoves().isEmpty()
+                    && !hotRows.isAffectedBy(input.environment().catalog(), change));
     boolean expectsRewrite =
         options.stream()
             .anyMatch(
@@ -300,10 +306,11 @@ public final class DesignSearch {
   /**
    * Ski rental, as for copies: rewrite once the forgone savings equal the price.
    *
-   * @param mayStart false during other moves, which the placing of the new key spaces would abort
+   * @param mayStart false during other moves, which the placing of the new key spaces would abort,
+   *     and for a table with {@link HotRows}
    */
   private Optional<Decision> chooseRewrite(
-      List<RewriteOption> options, double elapsedSeconds, boolean mayStart) {
+      List<RewriteOption> options, double elapsedSeconds, Predicate<LayoutChange> mayStart) {
     Map<Subject, Opportunity> continued = new HashMap<>();
     List<RewriteOption> due = new ArrayList<>();
     for (RewriteOption option : options) {
@@ -319,7 +326,7 @@ public final class DesignSearch {
           option.change() instanceof LayoutChange.ReclusterTables
               ? PATH_CONFIRMATION_SECONDS
               : CONFIRMATION_SECONDS;
-      if (mayStart
+      if (mayStart.test(option.change())
           && next.seconds() >= confirmationSeconds
           && next.forgoneScore() >= option.price()) {
         due.add(option);

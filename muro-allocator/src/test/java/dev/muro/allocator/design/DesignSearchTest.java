@@ -80,6 +80,7 @@ class DesignSearchTest {
   private double deviceCount = 100_000;
   private double eventCount = 100_000;
   private boolean usesDepots;
+  private long sampledDevicesPerSite = 20_000;
 
   /** If not empty, the values that replace the manual of a device. */
   private List<Object> documents = List.of();
@@ -120,6 +121,17 @@ class DesignSearchTest {
                 List.of(IntStream.range(3, 3 + columnCount).boxed().toList()),
                 TableLayout.UNSLICED,
                 List.of()));
+  }
+
+  @Test
+  void rewriteWaitsUntilItsTableHasNoHotRow() {
+    addStatement(UPDATE, false, 1_000);
+    sampledKind = KeyAccess.Kind.WRITE;
+    sampledDevicesPerSite = 5;
+    assertThat(runRounds(20)).isEmpty();
+
+    sampledDevicesPerSite = 20_000;
+    assertThat(runRounds(20)).hasSize(1);
   }
 
   @Test
@@ -284,7 +296,7 @@ class DesignSearchTest {
       List<OperationSample> samples = new ArrayList<>();
       for (int i = 0; i < 100; i++) {
         long id =
-            random.nextLong(20_000) * SITE_COUNT
+            random.nextLong(sampledDevicesPerSite) * SITE_COUNT
                 + (usesDepots ? site.value() : random.nextInt(SITE_COUNT));
         Bytes key = StorageKeys.createKey(catalog.getTable("devices").id(), KeyCodec.encode(id));
         samples.add(new OperationSample(10, List.of(new KeyAccess(key, sampledKind, 0, 100))));

@@ -5,6 +5,8 @@ import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.IndexDefinition;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.LayoutChange;
+import dev.muro.catalog.RewriteTarget;
+import dev.muro.catalog.RowTypes;
 import dev.muro.catalog.SchemaObjects;
 import dev.muro.catalog.TableDefinition;
 import dev.muro.catalog.TableDescriptor;
@@ -17,6 +19,7 @@ import dev.muro.sql.plan.BoundStatement.Notice;
 import dev.muro.sql.plan.CatalogEdit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -27,7 +30,13 @@ import org.jspecify.annotations.Nullable;
 record CatalogEditor(
     Catalog catalog, ToDoubleFunction<TableDescriptor> tableSizes, Consumer<Notice> notices) {
 
-  Catalog applyChange(BoundStatement.SchemaChange change) {
+  RewriteTarget applyChange(BoundStatement.SchemaChange change) {
+    return new RewriteTarget(
+        editCatalog(change),
+        change instanceof BoundStatement.AlterTable alter ? alter.fillValues() : Map.of());
+  }
+
+  private Catalog editCatalog(BoundStatement.SchemaChange change) {
     return switch (change) {
       case BoundStatement.CreateTable(
               TableDefinition definition,
@@ -45,7 +54,6 @@ record CatalogEditor(
             : catalog.createIndex(definition);
       }
       case BoundStatement.AlterTable alter -> {
-        Views.checkAlteration(catalog, alter.alteration());
         alter.notices().forEach(notices);
         Catalog result = catalog.alterTable(alter.alteration(), tableSizes);
         reportCascades(alter.alteration().tableName(), result);
@@ -62,9 +70,12 @@ record CatalogEditor(
       case BoundStatement.DropTable drop -> {
         List<TableDescriptor> tables =
             resolveNames("table", drop.tableNames(), catalog::findTable, drop.ifExists());
-        yield Views.dropViews(
-                catalog, tables.stream().map(TableDescriptor::name).toList(), drop.cascade())
-            .dropTables(tables, drop.cascade());
+        List<String> names = tables.stream().map(TableDescriptor::name).toList();
+        Catalog result =
+            Views.dropViews(
+                RowTypes.dropRoutines(catalog, tables, drop.cascade()), names, drop.cascade());
+        yield SchemaObjects.dropOwnedSequences(
+            result.dropTables(tables, drop.cascade()), names, drop.cascade());
       }
       case BoundStatement.CreateView(var view, var replace) ->
           Views.createView(catalog, view, replace);

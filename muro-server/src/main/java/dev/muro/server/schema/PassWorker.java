@@ -17,6 +17,8 @@ import dev.muro.txn.api.SnapshotRestartException;
 import dev.muro.txn.api.StaleSchemaException;
 import dev.muro.types.EvaluationContext;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
@@ -98,8 +100,7 @@ final class PassWorker {
         progress =
             request.pass().isReadOnly()
                 ? sumBatch(backfill, request.snapshotTimestamp(), progress)
-                : runBatch(
-                    backfill, EvaluationContext.decode(request.evaluationContext()), progress);
+                : runBatch(backfill, createEvaluation(request), progress);
       } catch (StaleSchemaException e) {
         context.store().awaitVersion(e.getMinimumVersion());
       } catch (MuroException e) {
@@ -120,6 +121,17 @@ final class PassWorker {
       }
     }
     return progress;
+  }
+
+  /** A new check sees the present time, since rows can be newer than the statement. */
+  private EvaluationContext createEvaluation(RunPass request) {
+    EvaluationContext session = EvaluationContext.decode(request.evaluationContext());
+    Instant now =
+        Instant.EPOCH
+            .plusNanos(context.environment().clock().getWallNanos())
+            .truncatedTo(ChronoUnit.MICROS);
+    return new EvaluationContext(
+        new Object[0], now, now, session.getTimeZone(), session.getSettings());
   }
 
   private PassProgress runBatch(

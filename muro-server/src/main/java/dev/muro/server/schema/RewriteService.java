@@ -2,10 +2,10 @@ package dev.muro.server.schema;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.LayoutRewriter;
 import dev.muro.catalog.RewriteJob;
+import dev.muro.catalog.RewriteTarget;
 import dev.muro.catalog.Rewrites;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Codec;
@@ -102,7 +102,7 @@ public final class RewriteService implements LayoutRewriter {
     return runBlocking(
         () ->
             startJob(
-                    stored -> stored.catalog().applyLayoutChange(change),
+                    stored -> RewriteTarget.of(stored.catalog().applyLayoutChange(change)),
                     EvaluationContext.EMPTY,
                     reason,
                     true)
@@ -175,15 +175,16 @@ public final class RewriteService implements LayoutRewriter {
    * @return its identifier, or empty if no table changes
    */
   Optional<Long> startJob(
-      Function<StoredCatalog, Catalog> change,
+      Function<StoredCatalog, RewriteTarget> change,
       EvaluationContext evaluation,
       String reason,
       boolean isAutomatic) {
     AtomicReference<Optional<Long>> rewriteId = new AtomicReference<>(Optional.empty());
     store.changeCatalogAndKeys(
         (stored, transaction) -> {
-          Catalog target = change.apply(stored);
-          List<TableDescriptor> changed = Rewrites.listChangedTables(stored.catalog(), target);
+          RewriteTarget target = change.apply(stored);
+          List<TableDescriptor> changed =
+              Rewrites.listChangedTables(stored.catalog(), target.catalog());
           if (changed.isEmpty()) {
             rewriteId.set(Optional.empty());
             return stored;

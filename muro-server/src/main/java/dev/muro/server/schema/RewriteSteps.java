@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.RewriteJob;
 import dev.muro.catalog.RewriteJob.Phase;
+import dev.muro.catalog.RewriteTarget;
 import dev.muro.catalog.Rewrites;
 import dev.muro.catalog.Shadow;
 import dev.muro.common.NodeId;
@@ -17,7 +18,7 @@ final class RewriteSteps {
   /** Adds the job that turns the catalog of {@code stored} into {@code target}. */
   static StoredCatalog beginJob(
       StoredCatalog stored,
-      Catalog target,
+      RewriteTarget target,
       EvaluationContext evaluation,
       RewriteRequest request,
       NodeId coordinator) {

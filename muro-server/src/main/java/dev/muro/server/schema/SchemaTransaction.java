@@ -2,6 +2,7 @@ package dev.muro.server.schema;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LayoutChange;
+import dev.muro.catalog.RewriteTarget;
 import dev.muro.catalog.Rewrites;
 import dev.muro.catalog.SchemaObjects;
 import dev.muro.catalog.Shadow;
@@ -24,6 +25,7 @@ import dev.muro.table.TableScan;
 import dev.muro.txn.api.KvTransaction;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
@@ -95,24 +97,29 @@ public final class SchemaTransaction {
             instanceof
             BoundStatement.AlterTable(
                 var alteration,
+                var fillValues,
                 var notices,
                 var sequenceEdits,
                 var needsSession)
         && alteration.needsTwoSteps()) {
       applyChange(
           new BoundStatement.AlterTable(
-              alteration.withoutForeignKeys(), notices, sequenceEdits, needsSession),
+              alteration.withoutForeignKeys(), fillValues, notices, sequenceEdits, needsSession),
           context);
       applyChange(
           new BoundStatement.AlterTable(
-              alteration.selectForeignKeys(current.catalog()), List.of(), List.of(), false),
+              alteration.selectForeignKeys(current.catalog()),
+              Map.of(),
+              List.of(),
+              List.of(),
+              false),
           context);
       return;
     }
     if (change instanceof BoundStatement.DropTable || change instanceof BoundStatement.Truncate) {
       detachInferredChildren(change, context);
     }
-    Catalog target =
+    RewriteTarget target =
         new CatalogEditor(
                 current.catalog(),
                 tableSizes,
@@ -121,8 +128,8 @@ public final class SchemaTransaction {
     if (change instanceof BoundStatement.TableRewrite) {
       rewriteTables(target, context);
     } else {
-      Rewrites.checkNoConflict(current.catalog(), target);
-      setCatalog(SchemaObjects.removeOrphans(target));
+      Rewrites.checkNoConflict(current.catalog(), target.catalog());
+      setCatalog(SchemaObjects.removeOrphans(target.catalog()));
     }
   }
 
@@ -134,7 +141,11 @@ public final class SchemaTransaction {
       BoundStatement.SchemaChange change, StatementContext context) {
     Catalog catalog = current.catalog();
     Set<Integer> keptIds =
-        new CatalogEditor(catalog, tableSizes, _ -> {}).applyChange(change).tables().keySet();
+        new CatalogEditor(catalog, tableSizes, _ -> {})
+            .applyChange(change)
+            .catalog()
+            .tables()
+            .keySet();
     List<LayoutChange.Recluster> changes =
         catalog.tables().values().stream()
             .filter(table -> table.hasInferredParent() && keptIds.contains(table.id()))
@@ -145,7 +156,9 @@ public final class SchemaTransaction {
             .map(table -> new LayoutChange.Recluster(table.name(), null, List.of()))
             .toList();
     if (!changes.isEmpty()) {
-      rewriteTables(catalog.applyLayoutChange(new LayoutChange.ReclusterTables(changes)), context);
+      rewriteTables(
+          RewriteTarget.of(catalog.applyLayoutChange(new LayoutChange.ReclusterTables(changes))),
+          context);
     }
   }
 
@@ -269,7 +282,7 @@ public final class SchemaTransaction {
    * Runs the phases of a rewrite that touch data. No other transaction sees the states between
    * them.
    */
-  private void rewriteTables(Catalog target, StatementContext context) {
+  private void rewriteTables(RewriteTarget target, StatementContext context) {
     setCatalog(Rewrites.begin(current.catalog(), target, context.getEvaluationContext()));
     long rewriteId = current.catalog().version();
     setCatalog(Rewrites.setMode(current.catalog(), rewriteId, Shadow.Mode.FILLED));

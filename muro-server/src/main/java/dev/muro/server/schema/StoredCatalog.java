@@ -2,6 +2,7 @@ package dev.muro.server.schema;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.RewriteJob;
+import dev.muro.catalog.StoredLiterals;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
@@ -44,7 +45,8 @@ public record StoredCatalog(Catalog catalog, long minimumTimestamp, List<Rewrite
               + " is unknown, expected 1 to "
               + FORMAT_VERSION);
     }
-    return CODEC.read(reader);
+    StoredCatalog stored = CODEC.read(reader);
+    return stored.withCatalog(StoredLiterals.resolveLiterals(stored.catalog()));
   }
 
   Bytes encode() {

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Creates damaged-schema.zip in the current directory, with the muro command of commit 6e147985.
+# Creates damaged-schema.zip in the current directory, with the muro command of release 0.3.0.
 # Usage: create-damaged-schema.sh MURO_COMMAND BASE_PORT
 set -euo pipefail
 muro=$1
@@ -19,6 +19,10 @@ CREATE INDEX ON postings (account_id) WHERE is_pending;
 INSERT INTO accounts SELECT generate_series(0, 9);
 INSERT INTO postings SELECT i, i % 10, false FROM generate_series(0, 29) i;
 DELETE FROM accounts WHERE id = 4;
+CREATE TABLE cards (id int PRIMARY KEY, account_id int NOT NULL REFERENCES accounts);
+INSERT INTO cards VALUES (7, 1);
+CREATE TABLE holds (account_id int, card_id int, FOREIGN KEY (account_id, card_id) REFERENCES cards (account_id, id));
+ALTER TABLE cards SET (clustering_path = '');
 CREATE TABLE first_draft (id int PRIMARY KEY);
 CREATE TABLE second_draft (id int PRIMARY KEY);
 

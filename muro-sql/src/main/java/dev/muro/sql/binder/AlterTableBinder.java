@@ -7,6 +7,7 @@ import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.TableAlteration;
 import dev.muro.catalog.TableDefinition;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.Views;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
@@ -15,28 +16,34 @@ import dev.muro.sql.ast.TableConstraint;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.BoundStatement.Notice;
 import dev.muro.sql.plan.CatalogEdit;
+import dev.muro.types.expr.Expression;
 import dev.muro.types.function.GatewayFunctions;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
-/** Binds the clauses of one ALTER TABLE: first those that drop, then the others in order. */
+/** Binds the clauses of one ALTER TABLE: in PostgreSQL's passes, and in order within each. */
 final class AlterTableBinder {
   private final SchemaBinder definitions;
+  private final RelationResolver relations;
   private final Catalog catalog;
   private final TableDescriptor table;
   private final List<ColumnDescriptor> columns;
   private final Set<String> constraintNames = new LinkedHashSet<>();
   private final List<String> droppedConstraints = new ArrayList<>();
   private final List<TableConstraint> addedConstraints = new ArrayList<>();
+  private final Map<Integer, Expression> fillValues = new TreeMap<>();
   private final List<Notice> notices = new ArrayList<>();
   private String tableName;
   private boolean cascade;
 
-  AlterTableBinder(SchemaBinder definitions, Catalog catalog, TableDescriptor table) {
-    this.catalog = catalog;
+  AlterTableBinder(SchemaBinder definitions, RelationResolver relations, TableDescriptor table) {
+    this.relations = relations;
+    this.catalog = relations.catalog();
     this.definitions = definitions;
     this.table = table;
     this.columns = new ArrayList<>(table.columns());
@@ -47,7 +54,7 @@ final class AlterTableBinder {
 
   BoundStatement.AlterTable bindActions(List<TableAction> actions) {
     actions.stream()
-        .sorted(Comparator.comparing(action -> !isDrop(action)))
+        .sorted(Comparator.comparingInt(AlterTableBinder::getPassIndex))
         .forEach(this::bindAction);
     TableDefinition result =
         definitions.bindAdditions(tableName, columns, constraintNames, addedConstraints);
@@ -56,21 +63,25 @@ final class AlterTableBinder {
     }
     List<CatalogEdit> sequenceEdits = definitions.getSequenceEdits();
     boolean fillsFromSequence =
-        columns.stream()
-            .skip(table.columns().size())
-            .anyMatch(
-                column ->
-                    column.defaultValue() != null
-                        && GatewayFunctions.callsGatewayFunction(column.defaultValue()));
+        fillValues.values().stream().anyMatch(GatewayFunctions::callsGatewayFunction);
     return new BoundStatement.AlterTable(
         new TableAlteration(table.name(), result, List.copyOf(droppedConstraints), cascade),
+        fillValues,
         List.copyOf(notices),
         sequenceEdits,
         fillsFromSequence || !sequenceEdits.isEmpty());
   }
 
-  private static boolean isDrop(TableAction action) {
-    return action instanceof TableAction.DropColumn || action instanceof TableAction.DropConstraint;
+  /** Drops come first, then added columns, then NOT NULL, then everything else. */
+  private static int getPassIndex(TableAction action) {
+    return switch (action) {
+      case TableAction.DropColumn _, TableAction.DropConstraint _, TableAction.DropIdentity _ -> 0;
+      case TableAction.SetDefault set when set.value() == null -> 0;
+      case TableAction.AddColumn _ -> 1;
+      case TableAction.SetNotNull set -> set.notNull() ? 2 : 0;
+      case TableAction.AlterIdentity _ -> 4;
+      default -> 3;
+    };
   }
 
   private void bindAction(TableAction action) {
@@ -146,7 +157,7 @@ final class AlterTableBinder {
             index, new ColumnDescriptor(name, columns.get(index).type(), true, null, false));
         definitions
             .getSequenceEdits()
-            .add((current, _) -> SchemaObjects.dropSequence(current, sequence));
+            .add((current, _) -> SchemaObjects.dropSequence(current, sequence, false));
       }
     }
   }
@@ -178,7 +189,12 @@ final class AlterTableBinder {
       return;
     }
     SchemaBinder.checkColumnCount(columns.size() + 1);
-    columns.add(definitions.bindColumn(tableName, columns.size(), add.column(), false));
+    ColumnDescriptor column =
+        definitions.bindColumn(tableName, columns.size(), add.column(), false);
+    if (column.defaultValue() != null) {
+      fillValues.put(columns.size(), column.defaultValue());
+    }
+    columns.add(column);
     addedConstraints.addAll(add.constraints());
   }
 
@@ -192,6 +208,16 @@ final class AlterTableBinder {
       return;
     }
     cascade |= drop.cascade();
+    List<String> readers = ViewColumnUsage.listReadingViews(relations, table, index);
+    if (!readers.isEmpty()) {
+      if (!drop.cascade()) {
+        throw new MuroException(
+            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+            "cannot drop %s because view %s depends on it"
+                .formatted(describeColumn(drop.name()), readers.getFirst()));
+      }
+      definitions.getSequenceEdits().add((current, _) -> Views.dropViews(current, readers, true));
+    }
     // Transactions that still see the column need its default in new rows.
     ColumnDescriptor column = columns.get(index);
     columns.set(

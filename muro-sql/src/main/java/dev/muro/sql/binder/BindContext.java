@@ -2,10 +2,15 @@ package dev.muro.sql.binder;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.muro.catalog.RoutineDescriptor;
+import dev.muro.catalog.StoredLiterals;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.ViewDescriptor;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Expr;
+import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.parser.SqlParser;
 import dev.muro.sql.plan.LogicalPlan;
 import dev.muro.sql.plan.LogicalPlans;
@@ -47,7 +52,11 @@ final class BindContext {
   private final Map<ColumnReference, ColumnOrigin> origins = new HashMap<>();
   private final Set<String> namedRelations = new LinkedHashSet<>();
   private int viewReferenceCount;
-  private int viewDepth;
+
+  /** The innermost view whose text is being bound. */
+  private @Nullable ViewDescriptor view;
+
+  private @Nullable ViewColumnUsage columnUsage;
   private int nextColumnId;
   private int nestingDepth;
   private int expressionNodeCount;
@@ -73,13 +82,20 @@ final class BindContext {
                 types.set(index, type);
               }
             },
-            cast -> timeLiterals == null ? cast : timeLiterals.resolveLiteral(cast));
+            this::resolveTimeLiteral);
+  }
+
+  private Expression resolveTimeLiteral(Expression.Cast cast) {
+    if (view != null) {
+      return StoredLiterals.resolveLiteral(cast);
+    }
+    return timeLiterals == null ? cast : timeLiterals.resolveLiteral(cast);
   }
 
   Expression bindLiteral(Expr.StringLiteral literal) {
     Expression constant = Expression.Constant.of(literal.value(), SqlType.UNKNOWN);
     // The offsets of a literal in a referenced view belong to another text.
-    if (timeLiterals != null && viewDepth == 0) {
+    if (timeLiterals != null && view == null) {
       timeLiterals.recordSource(constant, literal);
     }
     return constant;
@@ -226,11 +242,46 @@ final class BindContext {
   }
 
   /** Runs {@code binder}, which binds the text of a referenced view. */
-  <T> T bindViewText(Supplier<T> binder) {
-    viewDepth++;
+  <T> T bindViewText(ViewDescriptor referenced, Supplier<T> binder) {
+    ViewDescriptor outer = view;
+    view = referenced;
     T result = bindNested(binder);
-    viewDepth--;
+    view = outer;
     return result;
+  }
+
+  /** Returns the present name of the relation that the text being bound calls {@code name}. */
+  QualifiedName resolveRelationName(QualifiedName name) {
+    return view == null ? name : new QualifiedName(name.schema(), view.resolveName(name.name()));
+  }
+
+  /** Returns {@link TableDescriptor#listColumnNames} as the text being bound knows them. */
+  List<String> listColumnNames(TableDescriptor table) {
+    return view == null ? table.listColumnNames() : view.listOriginalColumnNames(table);
+  }
+
+  /** Returns the overloads of {@code name}. A view sees only those that it was created with. */
+  List<RoutineDescriptor> listRoutines(String name) {
+    return relations.catalog().listRoutines(name).stream()
+        .filter(routine -> view == null || view.dependencies().contains(routine.getSignature()))
+        .toList();
+  }
+
+  void setColumnUsage(ViewColumnUsage usage) {
+    columnUsage = usage;
+  }
+
+  /** Declares that {@code reference} stands for the column {@code index} of {@code table}. */
+  void recordColumnSource(Expression reference, TableDescriptor table, int index) {
+    if (columnUsage != null) {
+      columnUsage.recordSource(reference, table, index);
+    }
+  }
+
+  /** Returns the {@link NamedValue#useListener} of {@code column}. */
+  Runnable getUseListener(Expression column) {
+    ViewColumnUsage usage = columnUsage;
+    return usage == null ? NamedValue.NO_LISTENER : () -> usage.recordUse(column);
   }
 
   void countExpressionNode() {
@@ -247,7 +298,9 @@ final class BindContext {
     }
   }
 
-  /** Returns the mutable set of the tables and views that the statement's FROM clauses name. */
+  /**
+   * Returns the mutable set of the relations and the routines' signatures that the statement names.
+   */
   Set<String> getNamedRelations() {
     return namedRelations;
   }
@@ -322,6 +375,6 @@ final class BindContext {
 
   /** Returns the variables of the enclosing routine, which the text of a view does not see. */
   @Nullable VariableScope getVariables() {
-    return viewDepth == 0 ? variables : null;
+    return view == null ? variables : null;
   }
 }

@@ -9,6 +9,7 @@ import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.FromItem;
 import dev.muro.sql.ast.FromItem.JoinKind;
+import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.ast.Query;
 import dev.muro.sql.plan.JoinType;
 import dev.muro.sql.plan.LogicalPlan;
@@ -25,6 +26,7 @@ import dev.muro.types.function.CastContext;
 import dev.muro.types.function.PlanFunctions;
 import dev.muro.types.function.SetFunctions;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -116,8 +118,9 @@ final class FromBinder {
     if (lock != null) {
       context.recordRowLocking(lock.exclusive());
     }
-    context.getNamedRelations().add(item.name().name());
-    ViewDescriptor userView = context.getRelations().findView(item.name());
+    QualifiedName name = context.resolveRelationName(item.name());
+    context.getNamedRelations().add(name.name());
+    ViewDescriptor userView = context.getRelations().findView(name);
     if (userView != null) {
       if (lock != null) {
         throw SqlErrors.createUnsupported("locking clause on a view");
@@ -125,21 +128,23 @@ final class FromBinder {
       return createSource(
           new ViewBinder(context).bindReference(userView), alias, userView.columnNames());
     }
-    TableDescriptor table = context.getRelations().resolveTable(item.name());
-    return bindTable(table, item.alias(), lock != null && lock.exclusive());
+    TableDescriptor table = context.getRelations().resolveTable(name);
+    return bindTable(table, alias, lock != null && lock.exclusive());
   }
 
   /** Returns a scan of {@code table}, whose scope omits the hidden columns and the storage key. */
   Source bindTable(TableDescriptor table, FromItem.@Nullable Alias tableAlias, boolean forUpdate) {
+    context.getNamedRelations().add(table.name());
     FromItem.Alias alias = getAlias(tableAlias, table.name());
     Relation scan = context.createRelation(new LogicalPlan.Scan(table, alias.name(), forUpdate));
     List<ColumnReference> columns = new ArrayList<>();
     List<String> names = new ArrayList<>();
-    for (int i = 0; i < table.columns().size(); i++) {
-      ColumnDescriptor column = table.columns().get(i);
-      if (!column.hidden()) {
+    List<String> columnNames = context.listColumnNames(table);
+    for (int i = 0; i < columnNames.size(); i++) {
+      if (!columnNames.get(i).isEmpty()) {
         columns.add(scan.columns().get(i));
-        names.add(column.name());
+        names.add(columnNames.get(i));
+        context.recordColumnSource(columns.getLast(), table, i);
       }
     }
     List<ColumnReference> primaryKey =
@@ -216,14 +221,43 @@ final class FromBinder {
 
   private Source bindRoutineRows(FromItem.Function item, RoutineCallBinder.BoundCall call) {
     FromItem.Alias alias = getAlias(item.alias(), call.routine().name());
+    Relation rows = new RoutineCallBinder(context).planRows(call);
     List<String> names = new ArrayList<>();
-    call.routine()
-        .resultColumns()
-        .forEach(column -> names.add(column.name().isEmpty() ? alias.name() : column.name()));
+    String tableName = call.routine().resultTableName();
+    if (tableName == null) {
+      call.routine()
+          .resultColumns()
+          .forEach(column -> names.add(column.name().isEmpty() ? alias.name() : column.name()));
+    } else {
+      rows = selectKnownFields(rows, context.getRelations().catalog().getTable(tableName), names);
+    }
     if (item.withOrdinality()) {
       names.add("ordinality");
     }
-    return createSource(new RoutineCallBinder(context).planRows(call), alias, names);
+    return createSource(rows, alias, names);
+  }
+
+  /**
+   * Reduces {@code rows}, which have the visible columns of {@code table} and a position, to the
+   * columns that the text knows and that position. Adds the former's names to {@code names}.
+   */
+  private Relation selectKnownFields(Relation rows, TableDescriptor table, List<String> names) {
+    List<String> columnNames = context.listColumnNames(table);
+    Iterator<ColumnReference> fields = rows.columns().iterator();
+    List<Expression> values = new ArrayList<>();
+    List<ColumnReference> outputs = new ArrayList<>();
+    for (int index = 0; index < columnNames.size(); index++) {
+      ColumnDescriptor column = table.columns().get(index);
+      if (!columnNames.get(index).isEmpty()) {
+        names.add(columnNames.get(index));
+        values.add(column.hidden() ? Constant.of(null, column.type()) : fields.next());
+        outputs.add(context.createColumn(column.type()));
+        context.recordColumnSource(outputs.getLast(), table, index);
+      }
+    }
+    values.add(rows.columns().getLast());
+    outputs.add(rows.columns().getLast());
+    return rows.project(values, outputs);
   }
 
   private Source bindJoin(FromItem.Join join, Scope lateralScope) {
@@ -364,7 +398,7 @@ final class FromBinder {
       ColumnReference column = columns.get(values.size());
       context.setOrigin(
           column, new BindContext.ColumnOrigin(alias.name() + "." + name, primaryKey));
-      values.add(new NamedValue(name, column));
+      values.add(new NamedValue(name, column, context.getUseListener(column)));
     }
     return outer.createChild(alias.name(), List.copyOf(values));
   }

@@ -56,6 +56,7 @@ final class ModificationBinder {
 
   BoundStatement bindInsert(Statement.Insert insert, Scope scope) {
     TableDescriptor table = context.getRelations().resolveTable(insert.table().name());
+    context.getNamedRelations().add(table.name());
     overridesSystemValue = insert.overridesSystemValue();
     Query query = insert.source();
     Relation source;
@@ -243,6 +244,7 @@ final class ModificationBinder {
 
   BoundStatement bindCopy(Statement.CopyFrom copy) {
     TableDescriptor table = context.getRelations().resolveTable(copy.table());
+    context.getNamedRelations().add(table.name());
     List<Integer> targets = resolveColumns(table, copy.columns());
     List<Assignment> defaults =
         IntStream.range(0, table.columns().size())

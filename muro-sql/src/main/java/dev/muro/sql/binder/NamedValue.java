@@ -2,5 +2,15 @@ package dev.muro.sql.binder;
 
 import dev.muro.types.expr.Expression;
 
-/** A column of a scope or of a select list: its name and its value over column ids. */
-record NamedValue(String name, Expression value) {}
+/**
+ * A column of a scope or of a select list.
+ *
+ * @param useListener runs when a name or {@code *} selects the column
+ */
+record NamedValue(String name, Expression value, Runnable useListener) {
+  static final Runnable NO_LISTENER = () -> {};
+
+  NamedValue(String name, Expression value) {
+    this(name, value, NO_LISTENER);
+  }
+}

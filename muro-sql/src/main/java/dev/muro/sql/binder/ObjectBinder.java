@@ -7,7 +7,6 @@ import dev.muro.catalog.ObjectComment;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.SchemaObjects;
 import dev.muro.catalog.ViewDescriptor;
-import dev.muro.catalog.Views;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
@@ -131,7 +130,11 @@ record ObjectBinder(BindContext context) {
             specification.returnsSet(),
             specification.volatility(),
             specification.strict(),
-            specification.body());
+            specification.body(),
+            specification.resultType() instanceof VariableType.Named named
+                    && createTypeResolver().findRowType(named) != null
+                ? named.name().name()
+                : null);
     RoutineParser.parseBody(routine);
     return createChange(
         routine.isProcedure() ? "CREATE PROCEDURE" : "CREATE FUNCTION",
@@ -219,23 +222,20 @@ record ObjectBinder(BindContext context) {
     String name = RelationResolver.getUserObjectName(objectName.name());
     if (drop.kind() == ObjectKind.SEQUENCE) {
       if (catalog.containsName(name)) {
-        return Views.dropViews(
-            SchemaObjects.dropSequence(catalog, catalog.getSequence(name)),
-            List.of(name),
-            drop.cascade());
+        return SchemaObjects.dropSequence(catalog, catalog.getSequence(name), drop.cascade());
       }
     } else if (drop.kind() == ObjectKind.TYPE) {
       EnumDescriptor type = EnumTypes.findEnum(catalog, name).orElse(null);
       if (type != null) {
-        return EnumTypes.dropEnum(catalog, type);
+        Catalog result = EnumTypes.dropEnum(catalog, type);
+        ViewBinder.checkTypesExist(
+            new RelationResolver(result, context.getRelations().systemViews()), name);
+        return result;
       }
     } else {
       RoutineDescriptor routine = findRoutine(catalog, drop.kind(), objectName).orElse(null);
       if (routine != null) {
-        return SchemaObjects.replaceObjects(
-            Views.dropViews(catalog, List.of(routine.getSignature()), drop.cascade()),
-            routine::equals,
-            List.of());
+        return SchemaObjects.dropRoutine(catalog, routine, drop.cascade());
       }
     }
     MuroException error = createUndefinedError(drop.kind(), name);

@@ -48,7 +48,7 @@ record RoutineCallBinder(BindContext context) {
   @Nullable BoundCall bindCall(Expr.Call call, ExpressionBinder binder, boolean isProcedure) {
     boolean isQualified = call.name().startsWith(USER_SCHEMA_PREFIX);
     String name = isQualified ? call.name().substring(USER_SCHEMA_PREFIX.length()) : call.name();
-    List<RoutineDescriptor> overloads = context.getRelations().catalog().listRoutines(name);
+    List<RoutineDescriptor> overloads = context.listRoutines(name);
     if (overloads.isEmpty() || call.star() || call.hasAggregateClause()) {
       return null;
     }

@@ -83,9 +83,7 @@ final class SchemaBinder {
               new IndexBinder(context, create).bindIndex(), create.ifNotExists());
       case Statement.AlterTable alter ->
           new AlterTableBinder(
-                  this,
-                  context.getRelations().catalog(),
-                  context.getRelations().resolveTable(alter.table()))
+                  this, context.getRelations(), context.getRelations().resolveTable(alter.table()))
               .bindActions(alter.actions());
       case Statement.IfTableExists(var table, var alteration) ->
           context.getRelations().catalog().containsName(RelationResolver.getUserObjectName(table))

@@ -121,6 +121,7 @@ record Scope(
               SqlState.AMBIGUOUS_COLUMN, "column reference \"" + name + "\" is ambiguous");
         }
         match = candidate;
+        match.useListener().run();
       }
     }
     return match;

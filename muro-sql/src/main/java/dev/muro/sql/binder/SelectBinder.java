@@ -97,8 +97,10 @@ final class SelectBinder {
           if (star.table() == null && scope.tables().isEmpty()) {
             throw SqlErrors.createSyntaxError("SELECT * with no tables specified is not valid");
           }
-          outputs.addAll(
-              star.table() == null ? scope.columns() : scope.getTableColumns(star.table()));
+          List<NamedValue> expanded =
+              star.table() == null ? scope.columns() : scope.getTableColumns(star.table());
+          expanded.forEach(column -> column.useListener().run());
+          outputs.addAll(expanded);
         }
         case SelectItem.Value value -> {
           Expression bound = values.bind(value.expression());

@@ -39,6 +39,10 @@ record SystemCatalogBinder(BindContext context) {
   private static final String BASE_SCHEMA = "muro_catalog";
   private static final String EXPAND_ARRAY = "information_schema._pg_expandarray";
 
+  /** Like a view without dependencies, the body of a function sees no routine or variable. */
+  private static final ViewDescriptor FUNCTION_TEXT =
+      new ViewDescriptor("", "", List.of(), List.of(), List.of(), List.of());
+
   /** By qualified name. */
   private static final Map<String, ViewDescriptor> VIEWS = new HashMap<>();
 
@@ -53,7 +57,7 @@ record SystemCatalogBinder(BindContext context) {
           VIEWS.put(
               view.name().toString(),
               new ViewDescriptor(
-                  view.name().name(), view.sql(), view.columns(), List.of(), List.of()));
+                  view.name().name(), view.sql(), view.columns(), List.of(), List.of(), List.of()));
         } else {
           RoutineSpecification function = ((Statement.CreateRoutine) statement).routine();
           FUNCTIONS.put(function.name().name(), function);
@@ -82,6 +86,7 @@ record SystemCatalogBinder(BindContext context) {
     context.countViewReference();
     QueryBlock block =
         context.bindViewText(
+            view,
             () ->
                 new QueryBinder(context).bindQuery(ViewBinder.parseQuery(view.sql()), Scope.EMPTY));
     return QueryBinder.selectAll(
@@ -144,6 +149,7 @@ record SystemCatalogBinder(BindContext context) {
             .expression();
     Expression value =
         context.bindViewText(
+            FUNCTION_TEXT,
             () ->
                 new ExpressionBinder(
                         context,

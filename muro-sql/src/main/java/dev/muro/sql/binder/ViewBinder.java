@@ -49,7 +49,8 @@ final class ViewBinder {
             context.getTimeLiterals().replaceLiterals(create.sql()),
             columnNames,
             types,
-            List.copyOf(context.getNamedRelations())),
+            List.copyOf(context.getNamedRelations()),
+            List.of()),
         create.replace());
   }
 
@@ -60,11 +61,32 @@ final class ViewBinder {
     Query query = parseQuery(view.sql());
     Relation relation =
         context.bindViewText(
+            view,
             () ->
                 new BlockPlanner(context)
                     .planBlock(new QueryBinder(context).bindQuery(query, Scope.EMPTY)));
     context.getNamedRelations().retainAll(outerNames);
     return relation;
+  }
+
+  /**
+   * Fails with 2BP01 if the text of a view needs the type {@code droppedName}, which {@code
+   * relations} lacks.
+   */
+  static void checkTypesExist(RelationResolver relations, String droppedName) {
+    for (ViewDescriptor view : relations.catalog().views().values()) {
+      try {
+        new ViewBinder(new BindContext(relations, List.of(), null)).bindReference(view);
+      } catch (MuroException e) {
+        if (e.getSqlState() == SqlState.UNDEFINED_OBJECT) {
+          throw new MuroException(
+              SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+              "cannot drop type %s because view %s depends on it"
+                  .formatted(droppedName, view.name()),
+              e);
+        }
+      }
+    }
   }
 
   static Query parseQuery(String sql) {

@@ -12,6 +12,7 @@ import dev.muro.sql.ast.CopyOptions;
 import dev.muro.types.SqlType;
 import dev.muro.types.expr.Expression;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -246,11 +247,14 @@ public record BoundStatement(
   /**
    * ALTER TABLE.
    *
-   * @param needsSession whether it changes a sequence or fills a column from one, which an online
-   *     rewrite cannot do or undo
+   * @param fillValues as in {@code RewriteTarget}; a later clause may give the column another
+   *     default
+   * @param needsSession whether it changes a sequence or a view, or fills a column from a sequence,
+   *     which an online rewrite cannot do or undo
    */
   public record AlterTable(
       TableAlteration alteration,
+      Map<Integer, Expression> fillValues,
       List<Notice> notices,
       List<CatalogEdit> sequenceEdits,
       boolean needsSession)

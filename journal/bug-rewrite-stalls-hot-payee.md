@@ -1,0 +1,15 @@
+# A rewrite stopped the payments to a busy payee
+
+**Found** by the tester of reports. While postings were clustered under accounts, 1,377 of 6,000 payments ended.
+
+**Cause.** To find a posting's new key, each writer and each batch read its account under a shared lock. That stopped the
+account's increments, and turned the writer's own into an update under an exclusive lock.
+
+**Fix.** If the parent keeps its key, a writer locks only its presence, or its entry in the primary key's index. Updates of
+the rewritten table itself still lock their rows, so the allocator starts no rewrite of a table with a row that gets over 10
+writes a second.
+
+**Cost.** A table keeps its layout for as long as it has a hot row.
+
+**Test.** `TableBackfillTest.newPathDoesNotReadTheValuesOfParentRows`,
+`DesignSearchTest.rewriteWaitsUntilItsTableHasNoHotRow`.

@@ -1,0 +1,71 @@
+package dev.muro.catalog;
+
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the functions that return the rows of a table in step with that table. */
+public final class RowTypes {
+  private RowTypes() {}
+
+  /**
+   * Removes the functions that return rows of {@code tables}, or without {@code cascade} fails with
+   * 2BP01.
+   */
+  public static Catalog dropRoutines(
+      Catalog catalog, List<TableDescriptor> tables, boolean cascade) {
+    Catalog result = catalog;
+    for (TableDescriptor table : tables) {
+      for (RoutineDescriptor routine : listRoutines(catalog, table)) {
+        if (!cascade) {
+          throw new MuroException(
+              SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+              "cannot drop table %s because function %s depends on it"
+                  .formatted(table.name(), routine.getSignature()));
+        }
+        result = SchemaObjects.dropRoutine(result, routine, true);
+      }
+    }
+    return result;
+  }
+
+  static Catalog updateResults(Catalog catalog, TableDescriptor table, TableDescriptor newForm) {
+    List<RoutineDescriptor> routines = listRoutines(catalog, table);
+    return SchemaObjects.mapObjects(
+        catalog,
+        object ->
+            object instanceof RoutineDescriptor routine && routines.contains(routine)
+                ? routine.withResultTable(newForm)
+                : object);
+  }
+
+  static List<RoutineDescriptor> listRoutines(Catalog catalog, TableDescriptor table) {
+    return catalog.listObjects(RoutineDescriptor.class).stream()
+        .filter(routine -> table.name().equals(findResultTable(catalog, routine)))
+        .toList();
+  }
+
+  static List<RoutineDescriptor.Column> listFields(TableDescriptor table) {
+    return table.columns().stream()
+        .filter(column -> !column.hidden())
+        .map(column -> new RoutineDescriptor.Column(column.name(), column.type()))
+        .toList();
+  }
+
+  /**
+   * Release 0.3.0 stored only the columns, which identify the table unless another has them too.
+   */
+  private static @Nullable String findResultTable(Catalog catalog, RoutineDescriptor routine) {
+    if (routine.resultTableName() != null
+        || routine.hasOutputParameters()
+        || routine.resultColumns().stream().allMatch(column -> column.name().isEmpty())) {
+      return routine.resultTableName();
+    }
+    List<TableDescriptor> matches =
+        catalog.tables().values().stream()
+            .filter(table -> listFields(table).equals(routine.resultColumns()))
+            .toList();
+    return matches.size() == 1 ? matches.getFirst().name() : null;
+  }
+}
