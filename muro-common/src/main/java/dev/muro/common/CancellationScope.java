@@ -10,8 +10,7 @@ import org.jspecify.annotations.Nullable;
  * Futures#await} observes it, so a wait needs no code of its own to be cancellable.
  */
 public final class CancellationScope {
-  private static final CancellationScope NONE =
-      new CancellationScope(() -> {}, () -> Duration.ZERO);
+  private static final CancellationScope NONE = new CancellationScope(() -> {});
   private static final ScopedValue<CancellationScope> CURRENT = ScopedValue.newInstance();
 
   private final Runnable cancellationCheck;
@@ -31,9 +30,19 @@ public final class CancellationScope {
     this.lockTimeout = lockTimeout;
   }
 
+  /** Creates a scope without a lock timeout, whose waits check only when they begin. */
+  public CancellationScope(Runnable cancellationCheck) {
+    this(cancellationCheck, () -> Duration.ZERO);
+  }
+
   /** Runs {@code body} in this scope. Threads that it starts are outside the scope. */
   public void runCancellable(Runnable body) {
     ScopedValue.where(CURRENT, this).run(body);
+  }
+
+  /** As {@link #runCancellable}, with a result. */
+  public <T> T callCancellable(Supplier<T> body) {
+    return ScopedValue.where(CURRENT, this).call(body::get);
   }
 
   /** Makes a waiting thread of this scope check for a cancellation. Thread-safe. */
@@ -46,12 +55,12 @@ public final class CancellationScope {
 
   /** Runs {@code body}, which must complete after a cancellation too, such as an undo. */
   public static void runUncancellable(Runnable body) {
-    ScopedValue.where(CURRENT, NONE).run(body);
+    NONE.runCancellable(body);
   }
 
   /** As {@link #runUncancellable}, with a result. */
   public static <T> T callUncancellable(Supplier<T> body) {
-    return ScopedValue.where(CURRENT, NONE).call(body::get);
+    return NONE.callCancellable(body);
   }
 
   /** Throws the error for the client if the statement of this thread is cancelled. */

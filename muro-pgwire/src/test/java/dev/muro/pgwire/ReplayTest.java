@@ -129,6 +129,15 @@ class ReplayTest extends ServerFixture {
   }
 
   @Test
+  void failureBeforeCopyInKeepsTheSync() throws IOException {
+    client.runQuery("BEGIN; " + INSERT);
+    engine.confirmationFailures.add(CONFLICT);
+    client.addExtendedQuery("SELECT 1").addExtendedQuery("COPY items FROM STDIN");
+    assertThat(client.addMessage('S').readResponses(1))
+        .isEqualTo("parsed bound error(40001) ready(E)");
+  }
+
+  @Test
   void limitsReplayCount() throws IOException {
     engine.commitFailures.addAll(Collections.nCopies(1000, CONFLICT));
     assertThat(client.runQuery(INSERT)).isEqualTo("error(40001) ready(I)");

@@ -85,6 +85,15 @@ class BatchOutcomeTest extends WireTestBase {
     assertThat(executeSql(lastRewrite)).isNotEqualTo(before);
   }
 
+  @Test
+  void endMarkerWithoutLineEndingIsCsvData() throws Exception {
+    client
+        .addMessage('Q', "CREATE TABLE notes (note text); COPY notes FROM STDIN (FORMAT csv)")
+        .addMessage('d', "a\n\\.".getBytes(StandardCharsets.UTF_8))
+        .addMessage('c');
+    assertThat(client.readResponses(1)).endsWith("tag(COPY 2) ready(I)");
+  }
+
   private void addCopy(String data) {
     client
         .addExtendedQuery("COPY wallets FROM STDIN")

@@ -43,6 +43,36 @@ class CancellationScopeTest extends WireTestBase {
         .isEqualTo("error(57014) ready(I)");
   }
 
+  /** Each would run for far longer than the test's timeout. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT sum(length(md5(md5(t || g) || t) || upper(t || g) || reverse(t || g) || initcap(t || g))) FROM generate_series(1, 5000) g, repeat('é', 4000000) t",
+        "SELECT count(factorial(31000 + g)) FROM generate_series(1, 1000) g",
+        "SELECT ('[' || repeat('1,', 200000) || '2]')::jsonb @> ('[' || repeat('2,', 200000) || '2]')::jsonb",
+        "SELECT repeat('a', 8000000) LIKE '%' || repeat('a_', 50000) || 'b%'"
+      })
+  void timeoutEndsComputationOnLargeValues(String sql) throws Exception {
+    runBatch("SET statement_timeout = 300");
+    assertThat(runBatch(sql)).isEqualTo("error(57014) ready(I)");
+  }
+
+  @Test
+  void searchForNearlyMatchingTextEnds() throws Exception {
+    assertThat(
+            runBatch(
+                "SELECT strpos(t, s), length(replace(t, s, '')), length(split_part(t, s, 1)), cardinality(string_to_array(t, s)) FROM (SELECT repeat('a', 8000000) || 'b' t, repeat('a', 1000000) || 'b' s) v"))
+        .isEqualTo("row(7000001,7000000,7000000,2) tag(SELECT 1) ready(I)");
+  }
+
+  @Test
+  void cancelledBackfillStopsComputing() throws Exception {
+    runBatch("SET statement_timeout = '2s'");
+    assertThat(runBatch("ALTER TABLE wallets ADD CHECK (repeat('a', balance) ~ '(.*a){30}b')"))
+        .isEqualTo("error(57014) ready(I)");
+    assertThat(readBalances()).containsExactly("100", "100", "100");
+  }
+
   @Test
   void cancelRequestToIdleSessionHasNoEffect() throws Exception {
     runBatch("BEGIN", "UPDATE wallets SET balance = 1 WHERE id = 1 RETURNING id");

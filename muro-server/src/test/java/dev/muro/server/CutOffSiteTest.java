@@ -80,6 +80,7 @@ class CutOffSiteTest {
             List.of("UPDATE accounts SET balance = 0 WHERE account_id = 11"),
             List.of(ALLOW_STALE, "UPDATE accounts SET balance = 0 WHERE account_id = 11"),
             List.of(BY_ID),
+            List.of("ANALYZE accounts"),
             List.of("BEGIN READ ONLY", BY_ID),
             List.of(ALLOW_STALE, "SELECT balance FROM accounts WHERE account_id = 21"),
             List.of(ALLOW_STALE, "SELECT balance FROM accounts WHERE account_id = 99"),

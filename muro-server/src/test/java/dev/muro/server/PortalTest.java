@@ -31,6 +31,16 @@ class PortalTest extends WireTestBase {
     assertThat(fetchRows(1)).isEqualTo("error(55000) ready(E)");
   }
 
+  @Test
+  void resetQueryOfAsyncpgClosesPortals() throws Exception {
+    openCursor("SELECT 1");
+    assertThat(
+            client.runQuery("SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL;"))
+        .isEqualTo(
+            "columns(2278) row() tag(SELECT 1) tag(CLOSE CURSOR ALL) tag(UNLISTEN) tag(RESET) ready(T)");
+    assertThat(fetchRows(0)).isEqualTo("error(34000) ready(E)");
+  }
+
   private void openCursor(String sql) throws IOException {
     client
         .addExtendedQuery("BEGIN")

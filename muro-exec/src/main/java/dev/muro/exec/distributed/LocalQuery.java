@@ -3,6 +3,7 @@ package dev.muro.exec.distributed;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.StorageKeys;
+import dev.muro.common.CancellationScope;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
@@ -375,7 +376,7 @@ final class LocalQuery {
     thread.clock().startWork();
     thread.permit().acquire();
     try {
-      task.accept(thread);
+      new CancellationScope(thread.cancellationCheck()).runCancellable(() -> task.accept(thread));
     } catch (RuntimeException | Error e) {
       // Without a failure, the consumers of this task would wait for it forever.
       fail(e);

@@ -90,7 +90,8 @@ final class RecordSplitter {
     if (hasPendingCarriageReturn) {
       endLine(LineEnding.CARRIAGE_RETURN);
     } else if (recordLength > 0 || isOversized) {
-      emitRecord();
+      // In CSV, the end marker needs its line ending.
+      emitRecord(!options.csv());
     }
   }
 
@@ -148,17 +149,17 @@ final class RecordSplitter {
               + " found in data");
     }
     lineEnding = ending;
-    emitRecord();
+    emitRecord(true);
     recordStartLineNumber = ++lineNumber;
   }
 
-  private void emitRecord() {
+  private void emitRecord(boolean mayBeEndMarker) {
     if (isOversized) {
       throw new MuroException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "COPY record exceeds the limit of " + MAX_RECORD_BYTES + " bytes");
     }
-    hasSeenEndMarker = recordLength == 2 && record[0] == '\\' && record[1] == '.';
+    hasSeenEndMarker = mayBeEndMarker && recordLength == 2 && record[0] == '\\' && record[1] == '.';
     if (!hasSeenEndMarker) {
       consumer.acceptRecord(record, recordLength);
     }

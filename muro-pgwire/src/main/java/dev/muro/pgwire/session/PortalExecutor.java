@@ -302,8 +302,8 @@ final class PortalExecutor {
   }
 
   private long receiveCopy(Statement.CopyFrom copy, CopySink sink, EvaluationContext context) {
-    batch.prepareForCopy();
     transactions.releaseOutput();
+    batch.prepareForCopy();
     writer.writeCopyInResponse(sink.getColumns().size());
     writer.flush();
     CopyParser parser = new CopyParser(copy, sink, context);

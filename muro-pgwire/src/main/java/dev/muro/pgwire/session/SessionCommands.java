@@ -74,6 +74,11 @@ final class SessionCommands {
       }
       case Statement.Deallocate deallocate ->
           StatementResult.ofTag(deallocateStatements(deallocate.name()));
+      case Statement.CloseAll _ -> {
+        objects.removeAllPortals();
+        yield StatementResult.ofTag("CLOSE CURSOR ALL");
+      }
+      case Statement.UnlistenAll _ -> StatementResult.ofTag("UNLISTEN");
       case Statement.Discard discard -> StatementResult.ofTag(discardState(discard.target()));
     };
   }

@@ -3,6 +3,7 @@ package dev.muro.planner.shipping;
 import dev.muro.catalog.Catalog;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
+import dev.muro.common.CancellationScope;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.exec.distributed.NodeServices;
@@ -84,9 +85,11 @@ public final class ShippedReadServer {
   private ShippedReadResponse serveRequest(ShippedRead request, long deadlineNanos) {
     try {
       CompiledPlan plan = findPlan(request);
+      TaskHost host = () -> checkDeadline(deadlineNanos);
       return plan == null
           ? new ShippedReadResponse.UnknownPlan()
-          : executePlan(plan, request, () -> checkDeadline(deadlineNanos));
+          : new CancellationScope(host::checkCancellation)
+              .callCancellable(() -> executePlan(plan, request, host));
     } catch (MuroException e) {
       LOG.debug("declined a shipped read: {}", e.getMessage());
       return new ShippedReadResponse.Declined();

@@ -8,8 +8,10 @@ import dev.muro.common.ClusterTopology;
 import dev.muro.common.Codec;
 import dev.muro.common.Environment;
 import dev.muro.common.Futures;
+import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
+import dev.muro.common.SqlState;
 import dev.muro.cost.CostModel;
 import dev.muro.net.Rpc;
 import dev.muro.net.RpcTimeoutException;
@@ -37,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StatisticsService implements StatisticsSource {
   private static final long POLL_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long REACHABILITY_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
   private static final long COLLECTION_TIMEOUT_NANOS = Duration.ofMinutes(2).toNanos();
 
   /** After this many unresponsive relays, a node polls the coordinator itself. */
@@ -48,6 +51,7 @@ public final class StatisticsService implements StatisticsSource {
   private record PricedLoad(CostModel base, LoadTable load, CostModel measured) {}
 
   private final Environment environment;
+  private final Transport transport;
   private final ClusterTopology topology;
   private final Supplier<Layout> layouts;
   private final Supplier<Catalog> catalogs;
@@ -84,6 +88,7 @@ public final class StatisticsService implements StatisticsSource {
     this.layouts = layouts;
     this.meter = meter;
     Codec<StatisticsMessage> codec = Codec.of(StatisticsMessage.class);
+    this.transport = transport;
     this.rpc = new Rpc<>(environment, transport, Service.STATISTICS, codec, codec);
     this.collector =
         new StatisticsCollector(
@@ -166,9 +171,25 @@ public final class StatisticsService implements StatisticsSource {
   public void analyzeTables(List<String> tableNames) {
     StatisticsMessage request =
         new StatisticsMessage.Analyze(catalogs.get(), tableNames, createPoll(Map.of()));
-    applyChanges(
-        Futures.await(
-            rpc.call(getCoordinator(), request, TrafficClass.QUERY, COLLECTION_TIMEOUT_NANOS)));
+    NodeId coordinator = getCoordinator();
+    CompletableFuture<StatisticsMessage> response =
+        rpc.call(coordinator, request, TrafficClass.QUERY, COLLECTION_TIMEOUT_NANOS).copy();
+    environment.loop().execute(() -> failIfUnreachable(coordinator, response));
+    applyChanges(Futures.await(response));
+  }
+
+  /** Watches {@code coordinator} on the node loop until {@code response} is done. */
+  private void failIfUnreachable(NodeId coordinator, CompletableFuture<?> response) {
+    if (!transport.isReachable(coordinator)) {
+      response.completeExceptionally(
+          new MuroException(
+              SqlState.CANNOT_CONNECT_NOW,
+              "cannot collect statistics: the leader of the catalog's group is unreachable"));
+    } else if (!response.isDone()) {
+      environment
+          .loop()
+          .schedule(REACHABILITY_INTERVAL_NANOS, () -> failIfUnreachable(coordinator, response));
+    }
   }
 
   private NodeId getCoordinator() {

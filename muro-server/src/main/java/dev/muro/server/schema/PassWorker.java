@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.RewriteJob;
 import dev.muro.common.Bytes;
+import dev.muro.common.CancellationScope;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
@@ -23,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -32,6 +34,7 @@ import org.slf4j.LoggerFactory;
 final class PassWorker {
   private static final Logger LOG = LoggerFactory.getLogger(PassWorker.class);
   private static final Duration WORK_DURATION = Duration.ofSeconds(1);
+  private static final Duration TIME_SLICE = Duration.ofMillis(10);
 
   /** Each follower receives what a node writes, so this is about half of the slowest link. */
   private static final long MAX_BYTES_PER_SECOND = 6 << 20;
@@ -74,13 +77,37 @@ final class PassWorker {
     if (answer == null
         || answer.isCompletedExceptionally()
         || (answer.isDone() && request.chunk().suffixes().equals(answer.resultNow().remainder()))) {
-      answer = CompletableFuture.supplyAsync(() -> runBatches(request), executor);
+      answer =
+          CompletableFuture.supplyAsync(
+              () -> createScope(request).callCancellable(() -> runBatches(request)), executor);
       answers.putLast(request, answer);
     }
     if (answers.size() > MAX_ANSWER_COUNT) {
       answers.pollFirstEntry();
     }
     return answer.thenApply(progress -> progress);
+  }
+
+  /** Returns a scope that ends a batch once its phase has ended, as after a cancellation. */
+  @SuppressWarnings("ThreadPriorityCheck") // A virtual thread is never preempted.
+  private CancellationScope createScope(RunPass request) {
+    AtomicLong yieldedAtNanos = new AtomicLong(context.getNowNanos());
+    return new CancellationScope(
+        () -> {
+          if (context.getNowNanos() - yieldedAtNanos.get() > TIME_SLICE.toNanos()) {
+            // The node's other background tasks share the few carriers of this virtual thread.
+            Thread.yield();
+            yieldedAtNanos.set(context.getNowNanos());
+          }
+          StoredCatalog stored = context.store().getCache().getCurrent();
+          RewriteJob job = stored.findRewrite(request.rewriteId());
+          if (stored.catalog().version() >= request.phaseVersion()
+              && (job == null || job.phaseVersion() != request.phaseVersion())) {
+            throw new MuroException(
+                SqlState.QUERY_CANCELED,
+                "rewrite " + request.rewriteId() + " has left the phase of this batch");
+          }
+        });
   }
 
   private PassProgress runBatches(RunPass request) {

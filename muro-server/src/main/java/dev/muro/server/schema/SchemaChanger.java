@@ -6,6 +6,7 @@ import dev.muro.pgwire.engine.StatementContext;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.BoundStatement.Notice;
 import dev.muro.txn.api.KvTransaction;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -17,6 +18,8 @@ import java.util.function.ToDoubleFunction;
  * rewrites.
  */
 public final class SchemaChanger {
+  private static final Duration UNDO_LOCK_TIMEOUT = Duration.ofSeconds(3);
+
   private final CatalogStore store;
   private final RewriteService rewrites;
   private final SequenceAllocator sequences;
@@ -70,10 +73,10 @@ public final class SchemaChanger {
             commandTag,
             false);
     notices.forEach(notice -> context.reportNotice(notice.sqlState().getCode(), notice.message()));
-    // The job has started, so a cancellation must undo it.
+    // The job has started, so a cancellation must undo it. Without the catalog's lock, that gives
+    // 40003.
+    CancellationScope undoScope = new CancellationScope(() -> {}, () -> UNDO_LOCK_TIMEOUT);
     rewriteId.ifPresent(
-        id ->
-            CancellationScope.runUncancellable(
-                () -> rewrites.awaitOwnJob(id, context.getCancellation())));
+        id -> undoScope.runCancellable(() -> rewrites.awaitOwnJob(id, context.getCancellation())));
   }
 }

@@ -276,4 +276,10 @@ public sealed interface Statement {
    * @param target "ALL", "PLANS", "SEQUENCES" or "TEMP"
    */
   record Discard(String target) implements SessionStatement {}
+
+  /** CLOSE ALL, which closes the portals of the protocol. */
+  record CloseAll() implements SessionStatement {}
+
+  /** UNLISTEN *, which has no effect because no session can listen. */
+  record UnlistenAll() implements SessionStatement {}
 }

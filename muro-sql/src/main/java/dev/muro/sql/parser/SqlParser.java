@@ -93,6 +93,10 @@ public final class SqlParser {
       case "show" -> session.parseShow();
       case "deallocate" -> session.parseDeallocate();
       case "discard" -> session.parseDiscard();
+      case String word when word.equals("close") && tokens.accept("all") ->
+          new Statement.CloseAll();
+      case String word when word.equals("unlisten") && tokens.accept("*") ->
+          new Statement.UnlistenAll();
       default ->
           throw Keywords.isUnsupportedStatement(first.text())
               ? SqlErrors.createUnsupported(first.text().toUpperCase(Locale.ROOT))

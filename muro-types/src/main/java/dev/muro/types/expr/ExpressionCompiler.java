@@ -1,5 +1,6 @@
 package dev.muro.types.expr;
 
+import dev.muro.types.SqlArray;
 import dev.muro.types.TypeKind;
 import dev.muro.types.Values;
 import dev.muro.types.expr.Expression.And;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Compiles an expression into a tree of closures, resolving functions and constants once. */
 public final class ExpressionCompiler {
+  private static final int MAX_UNCHECKED_VALUE_BYTES = 256;
+
   private ExpressionCompiler() {}
 
   /** Compiles {@code expression}. Errors such as division by zero arise only on evaluation. */
@@ -51,7 +54,7 @@ public final class ExpressionCompiler {
         yield (_, _) -> value;
       }
       case Comparison comparison -> compileComparison(comparison);
-      case Call call -> compileCall(call);
+      case Call call -> addCancellationCheck(call, compileCall(call));
       case Cast cast -> compileCast(cast);
       case And(var operands) -> compileConnective(compileAll(operands), false);
       case Or(var operands) -> compileConnective(compileAll(operands), true);
@@ -70,8 +73,27 @@ public final class ExpressionCompiler {
     };
   }
 
+  private static Evaluator compileOperand(Expression operand) {
+    return addCancellationCheck(operand, compile(operand));
+  }
+
+  /** Operators check once per batch, which is too rare if {@code expression} has large values. */
+  private static Evaluator addCancellationCheck(Expression expression, Evaluator evaluator) {
+    if (expression.type().kind().getLengthBytes() > 0) {
+      return evaluator;
+    }
+    return (row, context) -> {
+      Object value = evaluator.evaluate(row, context);
+      if (value instanceof SqlArray
+          || Values.estimateHeapBytes(value) > MAX_UNCHECKED_VALUE_BYTES) {
+        context.checkCancellation();
+      }
+      return value;
+    };
+  }
+
   private static Evaluator compileComparison(Comparison comparison) {
-    Evaluator left = compile(comparison.left());
+    Evaluator left = compileOperand(comparison.left());
     Evaluator right = compile(comparison.right());
     ComparisonOperator operator = comparison.operator();
     boolean isStrict = operator.isStrict();
@@ -86,7 +108,8 @@ public final class ExpressionCompiler {
   }
 
   private static Evaluator compileCall(Call call) {
-    Evaluator[] arguments = compileAll(call.arguments());
+    Evaluator[] arguments =
+        call.arguments().stream().map(ExpressionCompiler::compileOperand).toArray(Evaluator[]::new);
     return switch (FunctionRegistry.getFunction(call.signature()).body()) {
       case FunctionBody.Unary body ->
           (row, context) -> {
@@ -123,7 +146,7 @@ public final class ExpressionCompiler {
   }
 
   private static Evaluator compileCast(Cast cast) {
-    Evaluator operand = compile(cast.operand());
+    Evaluator operand = compileOperand(cast.operand());
     TypeKind source = cast.operand().type().kind();
     return (row, context) -> {
       Object value = operand.evaluate(row, context);

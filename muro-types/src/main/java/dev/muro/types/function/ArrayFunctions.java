@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Operators and functions of arrays. */
@@ -216,9 +215,6 @@ final class ArrayFunctions {
       SqlArray.checkLength(text.length());
       return SqlArray.of(text.codePoints().mapToObj(Character::toString).toList());
     }
-    return SqlArray.of(
-        separator.isEmpty()
-            ? List.of(text)
-            : List.of(text.split(Pattern.quote(separator), SqlArray.MAX_LENGTH + 1)));
+    return SqlArray.of(new TextSearch(separator).splitText(text, SqlArray.MAX_LENGTH + 1));
   }
 }

@@ -5,6 +5,7 @@ import static dev.muro.types.TypeKind.INT4;
 import static dev.muro.types.TypeKind.INT8;
 import static dev.muro.types.TypeKind.NUMERIC;
 
+import dev.muro.common.CancellationScope;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.EvaluationContext;
@@ -17,7 +18,6 @@ import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.List;
-import java.util.stream.LongStream;
 
 /**
  * Logarithms and exponentials of numeric at PostgreSQL's result scales, and other mathematical
@@ -205,9 +205,12 @@ final class MathFunctions {
       throw new MuroException(
           SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "factorial of " + value + " is out of range");
     }
-    return LongStream.rangeClosed(1, value)
-        .mapToObj(BigDecimal::valueOf)
-        .reduce(BigDecimal.ONE, BigDecimal::multiply);
+    BigDecimal product = BigDecimal.ONE;
+    for (long factor = 2; factor <= value; factor++) {
+      CancellationScope.checkCancellation();
+      product = product.multiply(BigDecimal.valueOf(factor));
+    }
+    return product;
   }
 
   private static long findBucket(BigDecimal value, BigDecimal low, BigDecimal high, long count) {

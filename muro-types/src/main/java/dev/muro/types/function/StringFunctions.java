@@ -11,13 +11,13 @@ import dev.muro.common.SqlState;
 import dev.muro.types.TypeKind;
 import dev.muro.types.Values;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Operators and functions of text and bytea. Lengths and positions count code points. */
@@ -204,7 +204,7 @@ final class StringFunctions {
   }
 
   private static long findPosition(String text, String substring) {
-    int index = text.indexOf(substring);
+    int index = new TextSearch(substring).findNext(text, 0);
     return index < 0 ? 0 : text.codePointCount(0, index) + 1L;
   }
 
@@ -229,20 +229,29 @@ final class StringFunctions {
     if (position == 0) {
       throw new MuroException(SqlState.INVALID_PARAMETER_VALUE, "field position must not be zero");
     }
-    String[] fields =
-        delimiter.isEmpty() ? new String[] {text} : text.split(Pattern.quote(delimiter), -1);
-    long index = position > 0 ? position - 1 : fields.length + position;
-    return index >= 0 && index < fields.length ? fields[(int) index] : "";
+    List<String> fields =
+        new TextSearch(delimiter)
+            .splitText(
+                text,
+                position > 0 ? Math.clamp(position + 1, 0, Integer.MAX_VALUE) : Integer.MAX_VALUE);
+    long index = position > 0 ? position - 1 : fields.size() + position;
+    return index >= 0 && index < fields.size() ? fields.get((int) index) : "";
   }
 
   private static String trimText(
       String text, String characters, boolean leading, boolean trailing) {
+    int[] codePoints = characters.codePoints().toArray();
+    Arrays.sort(codePoints);
     int start = 0;
     int end = text.length();
-    while (leading && start < end && characters.indexOf(text.codePointAt(start)) >= 0) {
+    while (leading
+        && start < end
+        && Arrays.binarySearch(codePoints, text.codePointAt(start)) >= 0) {
       start = text.offsetByCodePoints(start, 1);
     }
-    while (trailing && start < end && characters.indexOf(text.codePointBefore(end)) >= 0) {
+    while (trailing
+        && start < end
+        && Arrays.binarySearch(codePoints, text.codePointBefore(end)) >= 0) {
       end = text.offsetByCodePoints(end, -1);
     }
     return text.substring(start, end);
@@ -267,14 +276,21 @@ final class StringFunctions {
     if (target.isEmpty()) {
       return text;
     }
+    TextSearch search = new TextSearch(target);
     long resultLength = text.length();
-    for (int index = text.indexOf(target);
+    for (int index = search.findNext(text, 0);
         index >= 0;
-        index = text.indexOf(target, index + target.length())) {
+        index = search.findNext(text, index + target.length())) {
       resultLength += replacement.length() - target.length();
     }
     Values.checkTextLength(resultLength);
-    return text.replace(target, replacement);
+    StringBuilder result = new StringBuilder((int) resultLength);
+    int start = 0;
+    for (int end = search.findNext(text, 0); end >= 0; end = search.findNext(text, start)) {
+      result.append(text, start, end).append(replacement);
+      start = end + target.length();
+    }
+    return result.append(text, start, text.length()).toString();
   }
 
   private static String concatenate(String left, String right) {

@@ -1,5 +1,6 @@
 package dev.muro.types.json;
 
+import dev.muro.common.CancellationScope;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.SqlType;
 import dev.muro.types.format.TextFormat;
@@ -74,6 +75,8 @@ public record JsonNode(
    * top level.
    */
   public boolean contains(JsonNode other) {
+    // Containment of two arrays takes quadratic time.
+    CancellationScope.checkCancellation();
     if (kind != other.kind) {
       return false;
     }
