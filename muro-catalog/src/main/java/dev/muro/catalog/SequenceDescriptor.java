@@ -62,6 +62,15 @@ public record SequenceDescriptor(
         owner);
   }
 
+  /** Returns whether {@code other} derives the same values from the same counter. */
+  public boolean hasSameValuesAs(SequenceDescriptor other) {
+    return counterId == other.counterId
+        && increment == other.increment
+        && minValue == other.minValue
+        && maxValue == other.maxValue
+        && cycles == other.cycles;
+  }
+
   public Identity getIdentity() {
     return owner == null ? Identity.NONE : owner.identity();
   }

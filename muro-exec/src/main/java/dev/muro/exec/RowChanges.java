@@ -13,8 +13,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The changes of one INSERT, UPDATE or DELETE. They are written only after the statement's last
- * read, so that it never reads its own writes.
+ * The changes of one INSERT, UPDATE or DELETE. They are written after the statement's last read, so
+ * that it never reads its own writes, or earlier for a volatile routine, while a snapshot hides
+ * them from the statement.
  */
 public final class RowChanges {
   /** The rows that are written at once. Their checks share round trips. */
@@ -58,13 +59,20 @@ public final class RowChanges {
     return returnedRows;
   }
 
-  /** Writes the changes and checks their constraints. */
-  public void writeRows(TableWriter writer) {
-    writeRows(writer, false);
+  /**
+   * Writes the changes so far and checks their constraints. Further ones can follow.
+   *
+   * @param mayHaveMoved whether a write to an ancestor has followed the reads
+   */
+  public void writePendingRows(TableWriter writer, boolean mayHaveMoved) {
+    if (!replacedRows.isEmpty() || !insertedRows.isEmpty()) {
+      writeRows(writer, mayHaveMoved);
+      replacedRows.reset();
+      insertedRows.reset();
+    }
   }
 
-  /** The same, where {@code mayHaveMoved} if a write to an ancestor has followed the reads. */
-  public void writeRows(TableWriter writer, boolean mayHaveMoved) {
+  private void writeRows(TableWriter writer, boolean mayHaveMoved) {
     for (var rows = replacedRows.takeGroup(); rows != null; rows = replacedRows.takeGroup()) {
       context.host().checkCancellation();
       List<@Nullable Object[]> oldRows = new ArrayList<>(rows.size());

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -136,13 +137,16 @@ public final class RowModifier {
    * Reads {@code source} to its end, and writes nothing.
    *
    * @param otherChanges those of the statement's other steps, if it has any
+   * @param onStart receives the result while it is still empty
    */
   public RowChanges computeChanges(
       Operator source,
       TaskContext context,
       TableWriter writer,
-      @Nullable ModifiedRows otherChanges) {
+      @Nullable ModifiedRows otherChanges,
+      Consumer<RowChanges> onStart) {
     RowChanges changes = new RowChanges(table, assignedColumns, loadedColumns, returning, context);
+    onStart.accept(changes);
     ModifiedRows modified =
         otherChanges == null && mayRepeatRows
             ? new ModifiedRows(context.memory(), conflicts == null ? Set.of() : Set.of(table.id()))

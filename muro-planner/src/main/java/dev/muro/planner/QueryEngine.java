@@ -240,9 +240,9 @@ public final class QueryEngine implements AutoCloseable {
   }
 
   /**
-   * Executes a statement that was planned for a read-write transaction. It has done all its reads
-   * and writes on return, so later statements do not change the cursor's rows, and one {@link
-   * KvTransaction#confirmReads} covers them.
+   * Executes a statement that was planned for a read-write transaction. Later statements do not
+   * change the cursor's rows. A query with side effects computes each row when it is fetched; any
+   * other statement has done all its reads and writes on return.
    *
    * @param deferChecks whether constraint violations may be reported by the commit instead
    */
@@ -322,7 +322,7 @@ public final class QueryEngine implements AutoCloseable {
     }
   }
 
-  private StatementExecution createExecution(
+  StatementExecution createExecution(
       StatementPlan plan, EvaluationContext evaluation, Runnable cancellationCheck) {
     return createExecution(plan, node, evaluation, cancellationCheck);
   }

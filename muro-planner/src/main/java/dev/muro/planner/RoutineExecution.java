@@ -1,11 +1,10 @@
 package dev.muro.planner;
 
-import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.postgres.PostgresCatalog;
 import dev.muro.common.MuroException;
 import dev.muro.exec.ResultCursor;
-import dev.muro.exec.RowModifier;
 import dev.muro.exec.operator.MemoryAccount;
+import dev.muro.exec.routine.CompiledRoutine;
 import dev.muro.exec.routine.EmbeddedStatement;
 import dev.muro.exec.routine.RoutineHost;
 import dev.muro.sql.SqlErrors;
@@ -13,13 +12,13 @@ import dev.muro.txn.api.KvReader;
 import dev.muro.txn.api.KvSavepoint;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
+import dev.muro.txn.api.StatementSnapshot;
+import dev.muro.types.AttemptAccess;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.RoutineAccess;
 import dev.muro.types.SessionAccess;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -31,9 +30,14 @@ import org.jspecify.annotations.Nullable;
 final class RoutineExecution implements RoutineAccess, RoutineHost {
   private static final int MAX_CALL_DEPTH = 64;
 
+  /** Bounds the blocks, iterations and calls that run on an assumption before it is verified. */
+  private static final int MAX_UNVERIFIED_STEP_COUNT = 1024;
+
   private final QueryEngine engine;
   private final StatementPlan caller;
   private final KvReader source;
+  private final @Nullable StatementSnapshot snapshot;
+  private final PendingChanges pendingChanges;
   private final boolean deferChecks;
   private final MemoryAccount memory;
   private final Runnable cancellationCheck;
@@ -42,19 +46,23 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
   /** The execution whose routine contains the calling statement. */
   private final @Nullable RoutineExecution parent;
 
-  /**
-   * The modifications that the routines have run, whose tables the calling statement can no longer
-   * read.
-   */
-  private final Set<RowModifier> writes = new HashSet<>();
-
   private final EvaluationContext evaluation;
   private int callDepth;
+
+  /**
+   * Whether the running routine is volatile, so that each of its statements sees all writes so far.
+   */
+  private boolean isVolatile;
+
+  /** Counted by the outermost execution. */
+  private int unverifiedStepCount;
 
   RoutineExecution(
       QueryEngine engine,
       StatementPlan caller,
       KvReader source,
+      @Nullable StatementSnapshot snapshot,
+      PendingChanges pendingChanges,
       boolean deferChecks,
       MemoryAccount memory,
       Runnable cancellationCheck,
@@ -62,6 +70,8 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
     this.engine = engine;
     this.caller = caller;
     this.source = source;
+    this.snapshot = snapshot;
+    this.pendingChanges = pendingChanges;
     this.deferChecks = deferChecks;
     this.memory = memory;
     this.cancellationCheck = cancellationCheck;
@@ -83,34 +93,23 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
     return evaluation;
   }
 
-  /**
-   * Fails if the calling statement would see a write of its own functions in {@code table}, which
-   * PostgreSQL hides from it.
-   */
-  void checkReadable(TableDescriptor table) {
-    for (RowModifier write : writes) {
-      if (write.mayChangeTable(table, caller.getCatalog())) {
-        throw SqlErrors.createUnsupported(
-            "reading table "
-                + table.name()
-                + " after a function of the same statement has changed it");
-      }
-    }
-  }
-
   @Override
   public @Nullable Object callRoutine(String routineKey, @Nullable Object[] arguments) {
+    boolean wasVolatile = isVolatile;
     try {
       if (++callDepth > MAX_CALL_DEPTH) {
         throw SqlErrors.createTooComplex(
             "calls are nested more than " + MAX_CALL_DEPTH + " levels deep");
       }
-      return cache.getRoutine(routineKey, caller.getEffects().systemViews()).call(arguments, this);
+      CompiledRoutine routine = cache.getRoutine(routineKey, caller.getEffects().systemViews());
+      isVolatile = routine.isVolatile();
+      return routine.call(arguments, this);
     } catch (StackOverflowError _) {
       // The limits on calls and on the nesting within each of them multiply.
       throw SqlErrors.createTooComplex("stack depth limit exceeded");
     } finally {
       callDepth--;
+      isVolatile = wasVolatile;
     }
   }
 
@@ -127,12 +126,7 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
       EmbeddedStatement statement, @Nullable Object[] values, int maxRowCount) {
     EvaluationContext arguments = createEvaluation(values);
     StatementPlan plan = cache.getPlan(statement, engine, arguments);
-    plan.listModifiers().forEach(this::recordWrite);
-    try (ResultCursor cursor =
-        source instanceof KvTransaction transaction
-            ? engine.executeInTransaction(
-                plan, transaction, deferChecks, arguments, cancellationCheck)
-            : engine.executeOnSnapshot(plan, (KvSnapshot) source, arguments, cancellationCheck)) {
+    try (ResultCursor cursor = openCursor(plan, arguments)) {
       List<@Nullable Object[]> rows = new ArrayList<>();
       long heapBytes = 0;
       for (var row = cursor.nextRow();
@@ -147,6 +141,34 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
     }
   }
 
+  private ResultCursor openCursor(StatementPlan plan, EvaluationContext arguments) {
+    if (!(source instanceof KvTransaction transaction)) {
+      return engine.executeOnSnapshot(plan, (KvSnapshot) source, arguments, cancellationCheck);
+    }
+    if (plan.needsFixedSnapshot()) {
+      // On a wrong branch, a long statement could exhaust the memory or the timeout.
+      verifyAssumptions();
+    }
+    if (isVolatile) {
+      for (RoutineExecution execution = this; execution != null; execution = execution.parent) {
+        execution.pendingChanges.writeIfVisibleTo(plan);
+      }
+    } else if (snapshot != null) {
+      return engine
+          .createExecution(plan, arguments, cancellationCheck)
+          .runInTransaction(transaction, snapshot, deferChecks);
+    }
+    return engine.executeInTransaction(
+        plan, transaction, deferChecks, arguments, cancellationCheck);
+  }
+
+  private void verifyAssumptions() {
+    AttemptAccess attempt = evaluation.findAttachment(AttemptAccess.class);
+    if (attempt != null) {
+      attempt.verifyAssumptions();
+    }
+  }
+
   @Override
   public @Nullable MuroException runAtomically(Runnable body, Predicate<MuroException> isHandled) {
     if (deferChecks) {
@@ -155,6 +177,12 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
       body.run();
       return null;
     }
+    // The handler must neither undo the calling statements' rows nor catch their violations.
+    for (RoutineExecution execution = this; execution != null; execution = execution.parent) {
+      execution.pendingChanges.writeAll();
+    }
+    SessionAccess session = evaluation.findAttachment(SessionAccess.class);
+    Runnable settingsRestorer = session == null ? () -> {} : session.saveSettings();
     KvSavepoint savepoint =
         source instanceof KvTransaction transaction ? transaction.createSavepoint() : null;
     try {
@@ -167,6 +195,7 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
       if (savepoint != null) {
         savepoint.undoWrites();
       }
+      settingsRestorer.run();
       return error;
     } finally {
       if (savepoint != null) {
@@ -177,17 +206,19 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
 
   @Override
   public void checkCancellation() {
+    if (parent != null) {
+      parent.checkCancellation();
+      return;
+    }
     cancellationCheck.run();
+    if (++unverifiedStepCount == MAX_UNVERIFIED_STEP_COUNT) {
+      unverifiedStepCount = 0;
+      verifyAssumptions();
+    }
   }
 
   @Override
   public MemoryAccount getMemory() {
     return memory;
-  }
-
-  private void recordWrite(RowModifier modifier) {
-    for (RoutineExecution execution = this; execution != null; execution = execution.parent) {
-      execution.writes.add(modifier);
-    }
   }
 }

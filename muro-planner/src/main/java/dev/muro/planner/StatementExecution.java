@@ -20,6 +20,7 @@ import dev.muro.exec.operator.Rows;
 import dev.muro.exec.operator.TaskContext;
 import dev.muro.exec.schedule.Schedule;
 import dev.muro.planner.physical.PlanningEnvironment;
+import dev.muro.sql.plan.FunctionEffects;
 import dev.muro.table.DeferredChecks;
 import dev.muro.table.DeferredUpdate;
 import dev.muro.table.PostponedChecks;
@@ -28,6 +29,7 @@ import dev.muro.table.TableWriter;
 import dev.muro.txn.api.KvReader;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
+import dev.muro.txn.api.StatementSnapshot;
 import dev.muro.types.EvaluationContext;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +57,10 @@ final class StatementExecution {
   private @Nullable DistributedExecution distributed;
   private EvaluationContext evaluation;
   private @Nullable RoutineExecution routines;
+  private final PendingChanges pendingChanges;
+
+  /** Present if the transaction can write while the statement is still reading. */
+  private @Nullable StatementSnapshot ownSnapshot;
 
   StatementExecution(
       QueryEngine engine,
@@ -63,6 +69,7 @@ final class StatementExecution {
       EvaluationContext evaluation,
       Runnable cancellationCheck) {
     this.plan = plan;
+    this.pendingChanges = new PendingChanges(plan.getEffects().mayReadOwnWrites());
     this.node = node;
     this.engine = engine;
     this.tasks = engine.getTaskService();
@@ -74,7 +81,7 @@ final class StatementExecution {
 
   /** Runs a read-only statement; {@code onClose} runs when it ends in any way. */
   ResultCursor runQuery(KvSnapshot snapshot, Runnable onClose) {
-    attachFunctions(snapshot, false);
+    attachFunctions(snapshot, null, false);
     Runnable release =
         () -> {
           if (distributed != null) {
@@ -103,9 +110,48 @@ final class StatementExecution {
         });
   }
 
+  /**
+   * Runs the statement, whose operators read from {@code reader} unless they need a snapshot of
+   * their own.
+   */
   ResultCursor runInTransaction(KvTransaction transaction, KvReader reader, boolean deferChecks) {
+    // A routine takes the rows that it needs before its next statement.
     boolean isInRoutine = evaluation.findAttachment(RoutineExecution.class) != null;
-    attachFunctions(transaction, deferChecks);
+    boolean runsOnDemand = isInRoutine || plan.getEffects().hasSideEffects();
+    if (!(reader instanceof StatementSnapshot) && needsOwnSnapshot(isInRoutine)) {
+      ownSnapshot = transaction.openStatementSnapshot(plan.getSnapshotSpans());
+    }
+    StatementSnapshot snapshot =
+        reader instanceof StatementSnapshot inherited ? inherited : ownSnapshot;
+    attachFunctions(transaction, snapshot, deferChecks);
+    return run(
+        this::releaseResources,
+        () ->
+            executeActions(
+                transaction, snapshot == null ? reader : snapshot, deferChecks, runsOnDemand));
+  }
+
+  private boolean needsOwnSnapshot(boolean isInRoutine) {
+    FunctionEffects effects = plan.getEffects();
+    return effects.hasSideEffects()
+        && !plan.getSnapshotSpans().isEmpty()
+        && (effects.writesRows()
+            || (plan.listModifiers().isEmpty() ? !isInRoutine : effects.mayReadOwnWrites()));
+  }
+
+  private void releaseResources() {
+    closeSnapshot();
+    memory.close();
+  }
+
+  private void closeSnapshot() {
+    if (ownSnapshot != null) {
+      ownSnapshot.close();
+    }
+  }
+
+  private ResultCursor executeActions(
+      KvTransaction transaction, KvReader reader, boolean deferChecks, boolean runsOnDemand) {
     DeferredUpdate update = plan.getDeferredUpdate();
     OptionalInt rowCount =
         update == null
@@ -114,41 +160,43 @@ final class StatementExecution {
     if (rowCount.isPresent()) {
       return ResultCursor.ofRows(List.of(), rowCount.getAsInt(), memory::close);
     }
-    return run(
-        memory::close,
-        () -> {
-          Invariants.check(
-              !plan.isDistributed(), "the plan was not made for a read-write transaction");
-          TaskContext context = createContext(reader);
-          StepPlans steps = plan.getSteps();
-          if (steps != null) {
-            return new StepExecution(
-                    steps,
-                    context,
-                    deferChecks,
-                    postponedChecks,
-                    modifier -> createWriter(modifier, transaction, deferChecks),
-                    (pointPlan, arguments) ->
-                        runPointUpdate(pointPlan, arguments, transaction, deferChecks))
-                .runSteps();
-          }
-          Operator source = plan.getRoot().createOperator(context);
-          RowModifier modifier = plan.getModifier();
-          if (modifier == null) {
-            // A routine takes the rows that it needs before its next statement.
-            return isInRoutine
-                ? new ResultCursor(source, 0, memory::close)
-                : ResultCursor.ofRows(Rows.readAll(source, memory), 0, memory::close);
-          }
-          TableWriter writer = createWriter(modifier, transaction, deferChecks);
-          RowChanges changes =
-              modifier.computeChanges(
-                  modifier.mergeLookups(source, plan.getEffects()), context, writer, null);
-          changes.writeRows(writer);
-          postponedChecks.finishChecks();
-          return ResultCursor.ofRows(
-              changes.getReturnedRows(), changes.getRowCount(), memory::close);
-        });
+
+    Invariants.check(!plan.isDistributed(), "the plan was not made for a read-write transaction");
+    TaskContext context = createContext(reader);
+    StepPlans steps = plan.getSteps();
+    if (steps != null) {
+      return new StepExecution(
+              steps,
+              context,
+              deferChecks,
+              postponedChecks,
+              pendingChanges,
+              modifier -> createWriter(modifier, transaction, deferChecks),
+              (pointPlan, arguments) ->
+                  runPointUpdate(pointPlan, arguments, transaction, deferChecks))
+          .runSteps(this::closeSnapshot);
+    }
+    Operator source = plan.getRoot().createOperator(context);
+    RowModifier modifier = plan.getModifier();
+    if (modifier == null) {
+      return runsOnDemand
+          ? ResultCursor.ofPendingRows(source, memory, this::releaseResources)
+          : ResultCursor.ofRows(Rows.readAll(source, memory), 0, memory::close);
+    }
+    TableWriter writer = createWriter(modifier, transaction, deferChecks);
+    RowChanges changes =
+        modifier.computeChanges(
+            modifier.mergeLookups(source, plan.getEffects()),
+            context,
+            writer,
+            null,
+            pending ->
+                pendingChanges.addWriter(
+                    modifier.getTable(), () -> pending.writePendingRows(writer, false)));
+    closeSnapshot();
+    changes.writePendingRows(writer, false);
+    postponedChecks.finishChecks();
+    return ResultCursor.ofRows(changes.getReturnedRows(), changes.getRowCount(), memory::close);
   }
 
   private ResultCursor run(Runnable release, Supplier<ResultCursor> starter) {
@@ -225,11 +273,20 @@ final class StatementExecution {
     return distributed;
   }
 
-  private void attachFunctions(KvReader source, boolean deferChecks) {
+  private void attachFunctions(
+      KvReader source, @Nullable StatementSnapshot snapshot, boolean deferChecks) {
     if (plan.getEffects().needsGateway()) {
       routines =
           new RoutineExecution(
-              engine, plan, source, deferChecks, memory, cancellationCheck, evaluation);
+              engine,
+              plan,
+              source,
+              snapshot,
+              pendingChanges,
+              deferChecks,
+              memory,
+              cancellationCheck,
+              evaluation);
       evaluation = routines.getEvaluation();
     }
   }
@@ -241,9 +298,7 @@ final class StatementExecution {
     if (plan.overwritesRows()) {
       reader.acceptEmptyRows();
     }
-    if (routines != null) {
-      reader.setReadCheck(routines::checkReadable);
-    }
+
     return new TaskContext(
         evaluation, reader, node.systemViews(), memory, cancellationCheck::run, counters);
   }

@@ -51,6 +51,7 @@ public final class StatementPlan {
   private final CostModel costModel;
   private final @Nullable EvaluationContext plannedEvaluation;
   private final List<Span> readSpans;
+  private final List<Span> snapshotSpans;
   private final Map<Integer, BitSet> readColumns = new TreeMap<>();
   private final @Nullable ShippablePlan shippablePlan;
   private final @Nullable PointQuery pointQuery;
@@ -89,11 +90,11 @@ public final class StatementPlan {
           };
     }
     this.locksRows = hasLockingRead || steps != null || effects.writesRows();
-    effects.readSpans().forEach(span -> keySpaceIds.add(StorageKeys.getKeySpaceId(span.start())));
-    this.readSpans =
-        keySpaceIds.stream()
-            .map(id -> StorageKeys.createSpan(id, StorageKeys.ALL_SUFFIXES))
-            .toList();
+    if (steps != null) {
+      steps.steps().forEach(step -> addKeySpaces(step.plan().snapshotSpans, keySpaceIds));
+    }
+    this.snapshotSpans = addKeySpaces(effects.stableReadSpans(), keySpaceIds);
+    this.readSpans = addKeySpaces(effects.readSpans(), keySpaceIds);
     this.pointQuery =
         output == Output.ROWS && !needsTransaction() && !effects.needsGateway()
             ? PointQuery.compile(physical.root())
@@ -127,6 +128,18 @@ public final class StatementPlan {
    */
   public boolean sharesLocks() {
     return effects.sharesLocks();
+  }
+
+  public boolean callsRoutines() {
+    return effects.callsRoutines();
+  }
+
+  /** Returns whether it is an INSERT that reads only to check its constraints. */
+  public boolean isBlindInsert() {
+    return modifier != null
+        && steps == null
+        && readSpans.isEmpty()
+        && !modifier.resolvesConflicts();
   }
 
   /** Returns all keys that a query may read, for which its snapshot must be fresh. */
@@ -181,6 +194,27 @@ public final class StatementPlan {
     return effects;
   }
 
+  /** Returns the keys that the statement and its stable routines read as of its start. */
+  List<Span> getSnapshotSpans() {
+    return snapshotSpans;
+  }
+
+  /** Returns whether the statement or its constraints may read or write {@code table}. */
+  boolean dependsOnTable(TableDescriptor table) {
+    return readSpans.contains(StorageKeys.createSpan(table.id(), StorageKeys.ALL_SUFFIXES))
+        || listModifiers().stream()
+            .map(RowModifier::getTable)
+            .anyMatch(
+                own ->
+                    own.id() == table.id()
+                        || hasForeignKey(own, table)
+                        || hasForeignKey(table, own));
+  }
+
+  private static boolean hasForeignKey(TableDescriptor source, TableDescriptor target) {
+    return source.foreignKeys().stream().anyMatch(key -> key.referencedTableId() == target.id());
+  }
+
   /** Returns the modifications of all steps. */
   List<RowModifier> listModifiers() {
     if (steps != null) {
@@ -212,6 +246,14 @@ public final class StatementPlan {
 
   long getLayoutVersion() {
     return layoutVersion;
+  }
+
+  /** Adds the key spaces of {@code spans} to {@code keySpaceIds}, and returns all of those. */
+  private static List<Span> addKeySpaces(List<Span> spans, Set<Integer> keySpaceIds) {
+    spans.forEach(span -> keySpaceIds.add(StorageKeys.getKeySpaceId(span.start())));
+    return keySpaceIds.stream()
+        .map(id -> StorageKeys.createSpan(id, StorageKeys.ALL_SUFFIXES))
+        .toList();
   }
 
   /** Adds the key spaces that a read touches, and returns whether it takes exclusive locks. */

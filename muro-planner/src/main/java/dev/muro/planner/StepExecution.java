@@ -26,6 +26,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,7 @@ final class StepExecution {
   private final StepPlans plans;
   private final boolean deferChecks;
   private final PostponedChecks postponedChecks;
+  private final PendingChanges pendingChanges;
   private final Function<RowModifier, TableWriter> writers;
   private final BiPredicate<StatementPlan, EvaluationContext> pointUpdater;
   private final ModifiedRows modified;
@@ -62,18 +64,21 @@ final class StepExecution {
       TaskContext context,
       boolean deferChecks,
       PostponedChecks postponedChecks,
+      PendingChanges pendingChanges,
       Function<RowModifier, TableWriter> writers,
       BiPredicate<StatementPlan, EvaluationContext> pointUpdater) {
     this.plans = plans;
     this.context = context;
     this.deferChecks = deferChecks;
     this.postponedChecks = postponedChecks;
+    this.pendingChanges = pendingChanges;
     this.writers = writers;
     this.pointUpdater = pointUpdater;
     this.modified = new ModifiedRows(context.memory(), plans.conflictTableIds());
   }
 
-  ResultCursor runSteps() {
+  /** Runs all steps, and {@code afterReads} before their last writes. */
+  ResultCursor runSteps(Runnable afterReads) {
     List<StepResult> results = new ArrayList<>();
     StepResult mainResult = null;
     for (StepPlans.Step step : plans.steps()) {
@@ -92,6 +97,7 @@ final class StepExecution {
                 });
       }
     }
+    afterReads.run();
     for (int index : plans.writeOrder()) {
       postponedChecks.retryChecks();
       results.get(index).writer().run();
@@ -120,17 +126,20 @@ final class StepExecution {
       return new StepResult(Rows.readAll(source, context.memory()), 0, () -> {});
     }
     TableWriter writer = writers.apply(modifier);
+    boolean writesAncestor = writesAncestor(modifier.getTable(), step.plan().getCatalog());
+    Consumer<RowChanges> changeWriter =
+        pending ->
+            pending.writePendingRows(writer, writesAncestor || postponedChecks.mayHaveMovedRows());
     RowChanges changes =
         modifier.computeChanges(
-            modifier.mergeLookups(source, step.plan().getEffects()), context, writer, modified);
+            modifier.mergeLookups(source, step.plan().getEffects()),
+            context,
+            writer,
+            modified,
+            pending ->
+                pendingChanges.addWriter(modifier.getTable(), () -> changeWriter.accept(pending)));
     return new StepResult(
-        changes.getReturnedRows(),
-        changes.getRowCount(),
-        () ->
-            changes.writeRows(
-                writer,
-                postponedChecks.mayHaveMovedRows()
-                    || writesAncestor(modifier.getTable(), step.plan().getCatalog())));
+        changes.getReturnedRows(), changes.getRowCount(), () -> changeWriter.accept(changes));
   }
 
   /** Returns whether a step can move rows of {@code table} by writing one of its ancestors. */

@@ -91,7 +91,7 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
             new StatementView(environment, topology, transport, executor, statements),
             sessions);
     SequenceAllocator sequences =
-        new SequenceAllocator(environment, topology, transport, data.client(), executor);
+        new SequenceAllocator(environment, transport, data.client(), executor);
     QueryEngine queries =
         new QueryEngine(
             environment,

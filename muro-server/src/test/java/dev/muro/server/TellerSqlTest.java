@@ -53,7 +53,9 @@ class TellerSqlTest extends ClusterTestBase {
         "enums",
         "indexes",
         "statement-rows",
-        "statement-references"
+        "statement-references",
+        "statement-snapshots",
+        "assumptions"
       })
   void agreesWithAndWithoutDeferredChecks(String name) throws Exception {
     List<String> script =
@@ -165,9 +167,12 @@ class TellerSqlTest extends ClusterTestBase {
         "INSERT INTO queue SELECT generate_series(1, 2500)",
         "CREATE FUNCTION enqueue(n int) RETURNS int LANGUAGE plpgsql AS 'BEGIN IF n % 500 = 1 THEN INSERT INTO queue VALUES (n + 5000); END IF; RETURN n; END'");
     assertSqlState("0A000", "UPDATE queue SET id = enqueue(id)");
-    assertSqlState(
-        "0A000",
-        "SELECT (SELECT id FROM queue WHERE id > n ORDER BY id DESC LIMIT 1) FROM enqueue(1) n");
+    executeSql("BEGIN");
+    assertThat(
+            executeSql(
+                "SELECT (SELECT id FROM queue WHERE id > n ORDER BY id DESC LIMIT 1) FROM enqueue(1) n"))
+        .containsExactly("2500");
+    executeSql("ROLLBACK");
     assertSqlState("0A000", "SELECT * FROM (SELECT enqueue(id) FROM queue) q LIMIT 2");
     assertSqlState("0A000", "SELECT id FROM queue WHERE enqueue(id) > 0 LIMIT 1");
     assertSqlState("0A000", "SELECT 1 FROM queue, LATERAL (SELECT enqueue(id)) s LIMIT 1");

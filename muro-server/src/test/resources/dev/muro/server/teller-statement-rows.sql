@@ -17,6 +17,7 @@ CREATE FUNCTION read_loop_state(OUT selected_count int, OUT loop_id int) LANGUAG
 SELECT * FROM read_loop_state()
 CREATE TABLE tickets (id serial PRIMARY KEY, seat int UNIQUE)
 INSERT INTO tickets (seat) VALUES (1), (2), (3) RETURNING id, currval('tickets_id_seq')
+INSERT INTO tickets (seat) SELECT generate_series(3, 5) ON CONFLICT DO NOTHING RETURNING id, lastval()
 SELECT n, currval('tickets_id_seq') FROM (SELECT nextval('tickets_id_seq') n FROM generate_series(1, 9)) q LIMIT 2
 SELECT n FROM generate_series(1, 9) n WHERE nextval('tickets_id_seq') > 0 LIMIT 2
 SELECT nextval('tickets_id_seq')

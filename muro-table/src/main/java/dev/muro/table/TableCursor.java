@@ -85,7 +85,7 @@ public final class TableCursor {
     if (pending.isEmpty()) {
       return matches.isEmpty() ? null : matches;
     }
-    reader.checkReadable(scan.table());
+
     List<Pending> current = pending;
     List<ReadRequest> requests = buildRequests(rowCount);
     int rangeRequestCount = requests.size();

@@ -11,7 +11,7 @@ import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.KvReader;
 import dev.muro.txn.api.KvSnapshot;
-import dev.muro.txn.api.KvTransaction;
+import dev.muro.txn.api.LockingReader;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
 import dev.muro.types.KeyCodec;
@@ -28,7 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +47,7 @@ public final class TableReader {
 
   private long fetchedBytes;
   private boolean acceptsEmptyRows;
-  private @Nullable Consumer<TableDescriptor> readCheck;
+
   private LongConsumer roundListener = _ -> {};
 
   /** Creates a reader of the tables of {@code catalog}. */
@@ -57,17 +56,6 @@ public final class TableReader {
     this.source = source;
     this.hints = hints;
     this.recentRows = source instanceof KvSnapshot ? new RecentRows() : null;
-  }
-
-  /** Sets the check that runs before each round of reads of a table. */
-  public void setReadCheck(Consumer<TableDescriptor> readCheck) {
-    this.readCheck = readCheck;
-  }
-
-  void checkReadable(TableDescriptor table) {
-    if (readCheck != null) {
-      readCheck.accept(table);
-    }
   }
 
   /** Makes a row whose stored value is empty consist of its key columns, in place of XX001. */
@@ -83,7 +71,7 @@ public final class TableReader {
 
   /** Opens a cursor over {@code ranges} of the scan's index. */
   public TableCursor seek(TableScan scan, List<IndexRange> ranges) {
-    checkReadable(scan.table());
+
     IndexDescriptor index = scan.index();
     TableDescriptor parent = findRestrictedParent(scan, ranges);
     HintedParents hintedParents = null;
@@ -271,7 +259,7 @@ public final class TableReader {
     }
     List<ReadResult> results =
         Futures.await(
-            forUpdate ? ((KvTransaction) source).readForUpdate(requests) : source.read(requests));
+            forUpdate ? ((LockingReader) source).readForUpdate(requests) : source.read(requests));
     long roundBytes = 0;
     boolean hasEmptyRow = false;
     for (ReadResult result : results) {

@@ -4,7 +4,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The sequences of a statement's catalog. Changes are not transactional. Methods may block. */
 public interface SequenceAccess {
-  long getNextValue(String sequenceName);
+  /**
+   * Takes the next value. A replay of {@code attempt} gets it again, unless a later one is in use.
+   */
+  long getNextValue(String sequenceName, @Nullable AttemptAccess attempt);
 
   /** Makes {@code value} the last value if {@code isCalled}, and otherwise the next one. */
   void setValue(String sequenceName, long value, boolean isCalled);

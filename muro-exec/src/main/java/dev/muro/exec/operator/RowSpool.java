@@ -47,6 +47,19 @@ public final class RowSpool {
     return last.isEmpty() ? null : last;
   }
 
+  public boolean isEmpty() {
+    return rows.isEmpty();
+  }
+
+  /** Releases the memory of the groups, which must all have been taken, and accepts new rows. */
+  public void reset() {
+    context.memory().free(3 * rowBytes + (spilledRows == null ? 0 : 3 * groupBytes));
+    file = null;
+    spilledRows = null;
+    rows = new ArrayList<>();
+    rowBytes = 0;
+  }
+
   private void spillGroup() {
     ColumnBatch batch = new ColumnBatch(rows.getFirst().length);
     rows.forEach(batch::appendRow);

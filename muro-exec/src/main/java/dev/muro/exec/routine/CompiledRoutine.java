@@ -75,6 +75,10 @@ public final class CompiledRoutine {
     }
   }
 
+  public boolean isVolatile() {
+    return descriptor.volatility() == Volatility.VOLATILE;
+  }
+
   /** Runs the routine, and returns its result as {@code RoutineAccess.callRoutine} does. */
   public @Nullable Object call(@Nullable Object[] arguments, RoutineHost host) {
     return descriptor.strict() && Arrays.asList(arguments).contains(null)

@@ -25,7 +25,11 @@ public final class EmbeddedStatement {
         bound.action() instanceof BoundStatement.Query query
             ? findSingleRow(query.plan())
             : List.of();
-    this.evaluator = outputs.size() == 1 ? ExpressionCompiler.compile(outputs.getFirst()) : null;
+    // A stable routine reads from its calling statement's snapshot, so that must be an execution.
+    this.evaluator =
+        outputs.size() == 1 && bound.effects().stableReadSpans().isEmpty()
+            ? ExpressionCompiler.compile(outputs.getFirst())
+            : null;
   }
 
   public BoundStatement getBound() {

@@ -8,6 +8,7 @@ import dev.muro.exec.ResultCursor;
 import dev.muro.pgwire.engine.EngineTransaction;
 import dev.muro.pgwire.engine.PreparedStatement;
 import dev.muro.pgwire.engine.RetryTransactionException;
+import dev.muro.pgwire.engine.StatementContext;
 import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.pgwire.engine.TransactionOptions;
 import dev.muro.replica.GroupRoute;
@@ -19,6 +20,8 @@ import dev.muro.sql.parser.SourceStatement;
 import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.StaleSchemaException;
+import dev.muro.types.AttemptAccess;
+import dev.muro.types.EvaluationContext;
 import dev.muro.types.SqlType;
 import java.util.List;
 import java.util.Objects;
@@ -27,10 +30,11 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What all transactions share: one catalog version, and the errors that clients get. */
-abstract sealed class AbstractTransaction implements EngineTransaction
+abstract sealed class AbstractTransaction implements EngineTransaction, AttemptAccess
     permits ReadOnlyTransaction, ReadWriteTransaction {
   final EngineServices services;
   final TransactionOptions options;
+  final ReplayActions replayActions = new ReplayActions();
 
   /** The catalog of the first statement, with the changes of this transaction. */
   @Nullable StoredCatalog schema;
@@ -50,6 +54,19 @@ abstract sealed class AbstractTransaction implements EngineTransaction
     this.services = services;
     // Each attempt has a write buffer, so a chain of replays must not stay reachable.
     this.options = options.withoutPreviousAttempt();
+    if (options.previousAttempt() instanceof AbstractTransaction previous) {
+      previous.replayActions.runActions(0);
+    }
+  }
+
+  @Override
+  public final void addReplayAction(Runnable action) {
+    replayActions.addAction(action);
+  }
+
+  /** Returns the context in which a query or modification of this attempt runs. */
+  final EvaluationContext createEvaluation(StatementContext context) {
+    return context.getEvaluationContext().attach(this);
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.muro.common.SqlState;
 import dev.muro.exec.ResultCursor;
 import dev.muro.pgwire.engine.CopySink;
 import dev.muro.pgwire.engine.PreparedStatement;
+import dev.muro.pgwire.engine.RetryTransactionException;
 import dev.muro.pgwire.engine.StatementContext;
 import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.pgwire.engine.TransactionOptions;
@@ -30,8 +31,14 @@ final class ReadOnlyTransaction extends AbstractTransaction {
   /** Whether an earlier statement has read the snapshot, so that no replay can replace it. */
   private boolean isSnapshotInUse;
 
+  /** Whether an attempt has had an irreversible effect, which must not depend on stale rows. */
+  private boolean needsFreshRows;
+
   ReadOnlyTransaction(EngineServices services, TransactionOptions options) {
     super(services, options);
+    needsFreshRows =
+        options.previousAttempt() instanceof ReadOnlyTransaction previous
+            && previous.needsFreshRows;
   }
 
   @Override
@@ -65,7 +72,7 @@ final class ReadOnlyTransaction extends AbstractTransaction {
         && (plan.getReadSpans().isEmpty()
             || (options.singleStatement() && options.maxStaleness().isZero()))) {
       ResultCursor cursor =
-          services.queries().executeAlone(plan, context.getEvaluationContext(), cancellationCheck);
+          services.queries().executeAlone(plan, createEvaluation(context), cancellationCheck);
       if (options.singleStatement()) {
         updateRegistration(OpenTransactions.Registration::recordTimestamp);
       } else if (snapshot == null) {
@@ -88,16 +95,16 @@ final class ReadOnlyTransaction extends AbstractTransaction {
       confirmViews(statement);
     }
     if (snapshot.isStale()) {
-      context.reportStaleRead(Instant.EPOCH.plusNanos(snapshot.getTimestamp()));
+      context.reportStaleRead(Instant.EPOCH.plusNanos(snapshot.getEpochNanos()));
     }
     return services
         .queries()
-        .executeOnSnapshot(plan, snapshot, context.getEvaluationContext(), cancellationCheck);
+        .executeOnSnapshot(plan, snapshot, createEvaluation(context), cancellationCheck);
   }
 
   private KvSnapshot openSnapshot(StoredCatalog schema, List<Span> spans) {
     long version = schema.catalog().version();
-    if (!options.maxStaleness().isZero()) {
+    if (!options.maxStaleness().isZero() && !needsFreshRows) {
       KvSnapshot candidate =
           Futures.await(
               services.client().beginStaleSnapshot(version, spans, options.maxStaleness()));
@@ -107,6 +114,18 @@ final class ReadOnlyTransaction extends AbstractTransaction {
       candidate.close();
     }
     return Futures.await(services.client().beginFixedSnapshot(version, spans));
+  }
+
+  @Override
+  public void verifyAssumptions() {}
+
+  @Override
+  public void prepareIrreversibleEffect() {
+    needsFreshRows = true;
+    if (snapshot != null && snapshot.isStale()) {
+      throw new RetryTransactionException(
+          "a function with a lasting effect cannot follow a stale read");
+    }
   }
 
   @Override

@@ -34,6 +34,7 @@ import dev.muro.txn.api.ReadPolicy;
 import dev.muro.txn.api.StaleSchemaException;
 import dev.muro.types.SqlType;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -68,6 +69,12 @@ final class ReadWriteTransaction extends AbstractTransaction {
   private boolean beginsDeferredWrites;
 
   private @Nullable DeferredWrites deferredWrites;
+
+  /** The replay actions that precede {@link #deferredWrites}. */
+  private int verifiedActionCount;
+
+  /** The queries that compute their rows on demand, with the catalog of their start. */
+  private final List<ResultCursor> pendingCursors = new ArrayList<>(0);
 
   /**
    * Whether a savepoint precedes the first statement, which then creates {@link #initialSavepoint}.
@@ -137,10 +144,15 @@ final class ReadWriteTransaction extends AbstractTransaction {
         services.catalogStore().readVersion(current);
         confirmViews(statement);
       }
-      if (beginsDeferredWrites && schemaChanges == null) {
+      if (plan.callsRoutines()) {
+        // A routine's notices can reach the client while it runs, and then no replay is possible.
+        verifyDeferredWrites();
+      } else if (beginsDeferredWrites && schemaChanges == null) {
+        verifiedActionCount = replayActions.getActionCount();
         deferredWrites = current.beginDeferredWrites();
       }
       beginsDeferredWrites = false;
+      current.setChecksOnly(plan.isBlindInsert());
       ResultCursor cursor =
           policy == ReadPolicy.SNAPSHOT && plan.isAnalyticQuery()
               ? executeOnSnapshot(statement, current, context)
@@ -150,9 +162,12 @@ final class ReadWriteTransaction extends AbstractTransaction {
                       plan,
                       current,
                       deferChecks || deferredWrites != null,
-                      context.getEvaluationContext(),
+                      createEvaluation(context),
                       context.getCancellation()::throwIfCancelled);
       readPolicies.endQuery();
+      current.setChecksOnly(false);
+      pendingCursors.add(cursor);
+      pendingCursors.removeIf(open -> !open.hasPendingRows());
       return createResult(statement, startedAtNanos, cursor);
     } catch (MuroException e) {
       throw translateError(e);
@@ -165,7 +180,7 @@ final class ReadWriteTransaction extends AbstractTransaction {
         .queries()
         .executeAlone(
             statement.getPlan(false, context.getEvaluationContext()),
-            context.getEvaluationContext(),
+            createEvaluation(context),
             context.getCancellation()::throwIfCancelled);
   }
 
@@ -186,7 +201,7 @@ final class ReadWriteTransaction extends AbstractTransaction {
         .executeOnSnapshot(
             plan,
             Futures.await(current.shareSnapshot(plan.getReadSpans())),
-            context.getEvaluationContext(),
+            createEvaluation(context),
             context.getCancellation()::throwIfCancelled);
   }
 
@@ -217,6 +232,7 @@ final class ReadWriteTransaction extends AbstractTransaction {
   }
 
   private void changeOwnSchema(CompiledStatement statement, StatementContext context) {
+    pendingCursors.forEach(ResultCursor::computePendingRows);
     boolean isFirstStatement = transaction == null;
     KvTransaction current = beginStatement(statement, context, ReadPolicy.LOCK);
     SchemaTransaction changes = schemaChanges;
@@ -379,7 +395,28 @@ final class ReadWriteTransaction extends AbstractTransaction {
   public boolean undoDeferredWrites() {
     DeferredWrites writes = deferredWrites;
     deferredWrites = null;
-    return writes != null && writes.undoWrites();
+    boolean isUndone = writes != null && writes.undoWrites();
+    if (isUndone) {
+      replayActions.runActions(verifiedActionCount);
+    }
+    return isUndone;
+  }
+
+  @Override
+  public void verifyAssumptions() {
+    if (hasDeferredChecks && transaction != null) {
+      transaction.verifyAssumptions();
+    }
+  }
+
+  @Override
+  public void prepareIrreversibleEffect() {
+    // A later statement's deferred check would repeat the effect too.
+    if (options.mayDeferChecks() || deferredWrites != null) {
+      throw new RetryTransactionException(
+          "a function with a lasting effect needs immediate checks");
+    }
+    confirmReads();
   }
 
   @Override

@@ -129,6 +129,7 @@ public final class SchemaTransaction {
       rewriteTables(target, context);
     } else {
       Rewrites.checkNoConflict(current.catalog(), target.catalog());
+      sequences.applyAlterations(current.catalog(), target.catalog());
       setCatalog(SchemaObjects.removeOrphans(target.catalog()));
     }
   }

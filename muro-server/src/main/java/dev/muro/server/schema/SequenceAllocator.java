@@ -2,12 +2,12 @@ package dev.muro.server.schema;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.SequenceDescriptor;
-import dev.muro.common.Bytes;
+import dev.muro.common.AddedField;
 import dev.muro.common.CancellationScope;
 import dev.muro.common.Clock;
-import dev.muro.common.ClusterTopology;
 import dev.muro.common.Codec;
 import dev.muro.common.Environment;
+import dev.muro.common.EventLoop;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
@@ -16,19 +16,17 @@ import dev.muro.net.Rpc;
 import dev.muro.net.Service;
 import dev.muro.net.TrafficClass;
 import dev.muro.net.Transport;
+import dev.muro.server.schema.SequenceCounters.Block;
 import dev.muro.txn.api.KvClient;
-import dev.muro.txn.api.KvTransaction;
-import dev.muro.txn.api.ReadRequest;
+import dev.muro.types.AttemptAccess;
 import dev.muro.types.SequenceAccess;
-import dev.muro.types.SqlType;
-import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,68 +35,57 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 public final class SequenceAllocator {
-  private static final long MIN_BLOCK_SIZE = 100;
-  private static final long MAX_BLOCK_SIZE = 1 << 20;
-
-  /** A restart loses the node's blocks, so one is at most this fraction of the sequence's range. */
-  private static final long MIN_BLOCKS_PER_RANGE = 1 << 18;
-
-  /**
-   * A block that is half used within this time is followed by a larger one. Its other half then
-   * outlasts a failover of the system group.
-   */
-  private static final long TARGET_HALF_LIFE_NANOS = TimeUnit.SECONDS.toNanos(30);
-
-  private static final int GROWTH_FACTOR = 8;
-
-  /**
-   * The third and later blocks of a bigint column's own sequence. A node's keys then stay in one
-   * range of the column's index, which the allocator can lead in the node's site.
-   */
-  private static final long KEY_RANGE_SIZE = 1L << 30;
-
-  private static final int BLOCKS_BEFORE_KEY_RANGE = 2;
-
   private static final long INVALIDATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final Codec<Counter> COUNTER_CODEC = Codec.ofStored(Counter.class);
+
+  /** Outlasts the lease of a node whose clock is 5% slower. */
+  private static final long LEASE_EXPIRY_NANOS = SequenceBlockCache.LEASE_NANOS / 10 * 11;
 
   /**
    * The stored state of a sequence: {@code value} was reserved last if {@code isCalled}, and is the
    * next one otherwise.
+   *
+   * @param epoch the number of calls of {@code setval}, each of which voids the earlier blocks
+   * @param holders the nodes that have reserved a block
    */
-  record Counter(long value, boolean isCalled) {}
+  record Counter(
+      long value, boolean isCalled, @AddedField long epoch, @AddedField List<NodeId> holders) {}
 
-  /** Asks a node to discard its blocks of a sequence. The response repeats it. */
-  record Invalidation(String sequenceName) {}
+  /** Asks a node to discard its blocks of a sequence. */
+  record Invalidation(long counterId) {}
 
-  private record Block(long firstValue, long size) {}
+  /** The answer to an {@link Invalidation}. */
+  record UnusedBlocks(List<Block> blocks) {}
 
-  private final KvClient client;
+  private final SequenceCounters counters;
   private final Clock clock;
   private final Executor executor;
-  private final List<NodeId> nodes;
-  private final Rpc<Invalidation, Invalidation> rpc;
+  private final EventLoop loop;
+  private final Rpc<Invalidation, UnusedBlocks> rpc;
 
-  /** By sequence name. A cache of another descriptor is replaced. */
-  private final Map<String, BlockCache> caches = new ConcurrentHashMap<>();
+  /** By counter. A cache of another descriptor is replaced. */
+  private final Map<Long, SequenceBlockCache> caches = new ConcurrentHashMap<>();
 
   /** Creates an allocator whose reservations block threads of {@code executor}. */
   public SequenceAllocator(
-      Environment environment,
-      ClusterTopology topology,
-      Transport transport,
-      KvClient client,
-      Executor executor) {
-    this.client = client.withoutSampling();
+      Environment environment, Transport transport, KvClient client, Executor executor) {
+
+    this.counters = new SequenceCounters(client.withoutSampling(), environment.nodeId());
     this.clock = environment.clock();
     this.executor = executor;
-    this.nodes = List.copyOf(topology.getNodeIds());
-    Codec<Invalidation> codec = Codec.of(Invalidation.class);
-    this.rpc = new Rpc<>(environment, transport, Service.SEQUENCES, codec, codec);
+    this.loop = environment.loop();
+    this.rpc =
+        new Rpc<>(
+            environment,
+            transport,
+            Service.SEQUENCES,
+            Codec.of(Invalidation.class),
+            Codec.of(UnusedBlocks.class));
     rpc.serve(
         (_, request) -> {
-          caches.remove(request.sequenceName());
-          return CompletableFuture.completedFuture(request);
+          SequenceBlockCache cache = caches.remove(request.counterId());
+          return cache == null
+              ? CompletableFuture.completedFuture(new UnusedBlocks(List.of()))
+              : cache.releaseBlocks().thenApplyAsync(UnusedBlocks::new, loop);
         });
   }
 
@@ -106,25 +93,30 @@ public final class SequenceAllocator {
   public SequenceAccess createAccess(Catalog catalog) {
     return new SequenceAccess() {
       @Override
-      public long getNextValue(String sequenceName) {
+      public long getNextValue(String sequenceName, @Nullable AttemptAccess attempt) {
         SequenceDescriptor sequence = catalog.getSequence(sequenceName);
-        BlockCache cache = caches.get(sequenceName);
-        if (cache == null || !cache.sequence.equals(sequence)) {
+        SequenceBlockCache cache = caches.get(sequence.counterId());
+        if (cache == null || !cache.getSequence().hasSameValuesAs(sequence)) {
+          caches
+              .values()
+              .removeIf(
+                  other ->
+                      other.getSequence().name().equals(sequenceName)
+                          && other.getSequence().counterId() != sequence.counterId());
           cache =
               caches.compute(
-                  sequenceName,
+                  sequence.counterId(),
                   (_, current) ->
-                      current != null
-                              && current.sequence.withOwner(sequence.owner()).equals(sequence)
+                      current != null && current.getSequence().hasSameValuesAs(sequence)
                           ? current
-                          : new BlockCache(sequence, catalog));
+                          : new SequenceBlockCache(sequence, catalog, counters, clock, executor));
         }
-        return cache.takeValue();
+        return cache.takeValue(attempt);
       }
 
       @Override
       public void setValue(String sequenceName, long value, boolean isCalled) {
-        setCounter(catalog.getSequence(sequenceName), new Counter(value, isCalled));
+        setCounter(catalog.getSequence(sequenceName), value, isCalled);
       }
 
       @Override
@@ -137,168 +129,79 @@ public final class SequenceAllocator {
     };
   }
 
-  private void setCounter(SequenceDescriptor sequence, Counter counter) {
-    if (counter.value() < sequence.minValue() || counter.value() > sequence.maxValue()) {
-      throw new MuroException(
-          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
-          "setval: value %d is out of bounds for sequence \"%s\" (%d..%d)"
-              .formatted(
-                  counter.value(), sequence.name(), sequence.minValue(), sequence.maxValue()));
-    }
-    changeCounter(
-        sequence,
-        (transaction, key) -> {
-          transaction.put(key, COUNTER_CODEC.encode(counter));
-          return counter;
-        });
-    // An unreachable node keeps its blocks, as a PostgreSQL session keeps its cached values.
-    CompletableFuture<List<Boolean>> invalidations =
-        Futures.collectAll(
-            nodes.stream()
-                .map(
-                    node ->
-                        rpc.call(
-                                node,
-                                new Invalidation(sequence.name()),
-                                TrafficClass.QUERY,
-                                INVALIDATION_TIMEOUT_NANOS)
-                            .handle((_, error) -> error == null))
-                .toList());
-    CancellationScope.runUncancellable(() -> Futures.await(invalidations));
-  }
-
-  private Block reserveBlock(SequenceDescriptor sequence, long maxSize) {
-    return changeCounter(
-        sequence,
-        (transaction, key) -> {
-          Bytes stored =
-              Futures.await(transaction.readForUpdate(List.of(new ReadRequest.Get(key))))
-                  .getFirst()
-                  .getValue();
-          long firstValue =
-              stored == null
-                  ? sequence.firstValue()
-                  : computeNextValue(sequence, COUNTER_CODEC.decode(stored));
-          long size = 1 + Math.clamp(countSteps(sequence, firstValue), 0, maxSize - 1);
-          transaction.put(
-              key,
-              COUNTER_CODEC.encode(
-                  new Counter(firstValue + (size - 1) * sequence.increment(), true)));
-          return new Block(firstValue, size);
-        });
-  }
-
-  private <T> T changeCounter(
-      SequenceDescriptor sequence, BiFunction<KvTransaction, Bytes, T> change) {
-    Bytes key = SystemKeys.createCounterKey(sequence.counterId());
-    try {
-      return Transactions.runWithRetries(
-              client, KvClient.ANY_SCHEMA_VERSION, transaction -> change.apply(transaction, key))
-          .value();
-    } catch (MuroException e) {
-      throw CatalogStore.toNotApplied(e, "the counter of sequence " + sequence.name());
-    }
-  }
-
-  private static long computeNextValue(SequenceDescriptor sequence, Counter counter) {
-    if (!counter.isCalled()) {
-      return counter.value();
-    }
-    if (countSteps(sequence, counter.value()) > 0) {
-      return Math.clamp(
-          counter.value() + sequence.increment(), sequence.minValue(), sequence.maxValue());
-    }
-    if (!sequence.cycles()) {
-      throw new MuroException(
-          SqlState.SEQUENCE_GENERATOR_LIMIT_EXCEEDED,
-          "nextval: reached %s value of sequence \"%s\""
-              .formatted(sequence.increment() > 0 ? "maximum" : "minimum", sequence.name()));
-    }
-    return getFirstBound(sequence);
-  }
-
-  private static boolean isOwnedByBigint(SequenceDescriptor sequence, Catalog catalog) {
-    SequenceDescriptor.Owner owner = sequence.owner();
-    return owner != null
-        && catalog
-            .findTable(owner.tableName())
-            .filter(table -> table.columns().get(owner.columnIndex()).type().equals(SqlType.INT8))
-            .isPresent();
-  }
-
-  private static long getFirstBound(SequenceDescriptor sequence) {
-    return sequence.increment() > 0 ? sequence.minValue() : sequence.maxValue();
-  }
-
-  /** Returns how often the increment can be added to {@code value} within the bounds. */
-  private static long countSteps(SequenceDescriptor sequence, long value) {
-    return BigInteger.valueOf(sequence.increment() > 0 ? sequence.maxValue() : sequence.minValue())
-        .subtract(BigInteger.valueOf(value))
-        .divide(BigInteger.valueOf(sequence.increment()))
-        .max(BigInteger.ZERO)
-        .min(BigInteger.valueOf(Long.MAX_VALUE))
-        .longValue();
-  }
-
-  /** The current and the next block of one sequence. */
-  private final class BlockCache {
-    private final SequenceDescriptor sequence;
-    private final long maxBlockSize;
-    private final boolean usesKeyRanges;
-    private long blockCount;
-    private Block current = new Block(0, 0);
-    private long usedCount;
-    private long startedAtNanos;
-    private @Nullable CompletableFuture<Block> next;
-
-    BlockCache(SequenceDescriptor sequence, Catalog catalog) {
-      this.sequence = sequence;
-      long rangeFraction = countSteps(sequence, getFirstBound(sequence)) / MIN_BLOCKS_PER_RANGE;
-      this.maxBlockSize = Math.clamp(rangeFraction, 1, MAX_BLOCK_SIZE);
-      this.usesKeyRanges = rangeFraction >= KEY_RANGE_SIZE && isOwnedByBigint(sequence, catalog);
-    }
-
-    long takeValue() {
-      while (true) {
-        CompletableFuture<Block> reservation;
-        synchronized (this) {
-          if (usedCount == current.size() && next != null && next.isDone()) {
-            // A reservation that failed in the background is repeated below, and then reported.
-            if (!next.isCompletedExceptionally()) {
-              current = next.join();
-              usedCount = 0;
-              blockCount++;
-              startedAtNanos = clock.getMonotonicNanos();
-            }
-            next = null;
-          }
-          if (usedCount < current.size()) {
-            long value = current.firstValue() + usedCount++ * sequence.increment();
-            if (current.size() > 1
-                && usedCount > current.size() / 2
-                && (next == null || next.isCompletedExceptionally())) {
-              next = startReservation();
-            }
-            return value;
-          }
-          next = next == null ? startReservation() : next;
-          reservation = next;
-        }
-        Futures.await(reservation);
+  /**
+   * Makes each sequence that {@code target} alters continue after its last issued value. Fails with
+   * 22023 if that is out of its new bounds.
+   */
+  void applyAlterations(Catalog current, Catalog target) {
+    for (SequenceDescriptor altered : target.listObjects(SequenceDescriptor.class)) {
+      if (current
+          .findSequence(altered.name())
+          .filter(old -> old.counterId() == altered.counterId() && !old.hasSameValuesAs(altered))
+          .isPresent()) {
+        continueFromLastValue(altered);
       }
     }
+  }
 
-    private CompletableFuture<Block> startReservation() {
-      boolean isShortLived = clock.getMonotonicNanos() - startedAtNanos < TARGET_HALF_LIFE_NANOS;
-      long size =
-          usesKeyRanges && blockCount >= BLOCKS_BEFORE_KEY_RANGE
-              ? KEY_RANGE_SIZE
-              : Math.min(
-                  maxBlockSize,
-                  Math.max(
-                      MIN_BLOCK_SIZE,
-                      isShortLived ? current.size() * GROWTH_FACTOR : current.size()));
-      return CompletableFuture.supplyAsync(() -> reserveBlock(sequence, size), executor);
+  private void setCounter(SequenceDescriptor sequence, long value, boolean isCalled) {
+    checkBounds(sequence, value, SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "setval: value");
+    List<NodeId> holders = counters.setValue(sequence, value, isCalled).holders();
+    long expiryNanos = clock.getMonotonicNanos() + LEASE_EXPIRY_NANOS;
+    CompletableFuture<List<UnusedBlocks>> answers = discardBlocks(sequence, holders);
+    CancellationScope.runUncancellable(() -> Futures.await(answers));
+    if (answers.join().size() < holders.size()) {
+      CompletableFuture<Void> expiry = new CompletableFuture<>();
+      loop.schedule(
+          Math.max(0, expiryNanos - clock.getMonotonicNanos()), () -> expiry.complete(null));
+      try {
+        Futures.await(expiry);
+      } catch (MuroException cancellation) {
+        throw new MuroException(
+            SqlState.STATEMENT_COMPLETION_UNKNOWN,
+            cancellation.getMessage()
+                + "; sequence "
+                + sequence.name()
+                + " is set, but an unreachable node may still issue earlier values",
+            cancellation);
+      }
+    }
+  }
+
+  private void continueFromLastValue(SequenceDescriptor sequence) {
+    List<Block> unusedBlocks =
+        Futures.await(discardBlocks(sequence, counters.readCounter(sequence).holders())).stream()
+            .flatMap(answer -> answer.blocks().stream())
+            .toList();
+    checkBounds(
+        sequence,
+        counters.releaseBlocks(sequence, unusedBlocks).value(),
+        SqlState.INVALID_PARAMETER_VALUE,
+        "current value");
+  }
+
+  /** Asks {@code holders} to discard their blocks, and returns the answers that arrive in time. */
+  private CompletableFuture<List<UnusedBlocks>> discardBlocks(
+      SequenceDescriptor sequence, List<NodeId> holders) {
+    Invalidation request = new Invalidation(sequence.counterId());
+    return Futures.collectAll(
+            holders.stream()
+                .map(
+                    node ->
+                        rpc.call(node, request, TrafficClass.QUERY, INVALIDATION_TIMEOUT_NANOS)
+                            .handle((answer, _) -> Optional.ofNullable(answer)))
+                .toList())
+        .thenApply(answers -> answers.stream().flatMap(Optional::stream).toList());
+  }
+
+  private static void checkBounds(
+      SequenceDescriptor sequence, long value, SqlState sqlState, String subject) {
+    if (value < sequence.minValue() || value > sequence.maxValue()) {
+      throw new MuroException(
+          sqlState,
+          "%s %d is out of bounds for sequence \"%s\" (%d..%d)"
+              .formatted(
+                  subject, value, sequence.name(), sequence.minValue(), sequence.maxValue()));
     }
   }
 }

@@ -98,8 +98,8 @@ final class SqlSession implements StatementContext {
       }
       return new Result(catalog, rows);
     } catch (MuroException e) {
-      // Only a schema change commits during its statement.
-      if (!statements.getFirst().matches("(CREATE|ALTER|DROP) .*")) {
+      // Only a schema change or setval commits during its statement.
+      if (!statements.getFirst().matches("(CREATE |ALTER |DROP |SELECT setval).*")) {
         assertThat(e.getSqlState())
             .as("error before the commit: %s", e)
             .isNotEqualTo(SqlState.STATEMENT_COMPLETION_UNKNOWN);

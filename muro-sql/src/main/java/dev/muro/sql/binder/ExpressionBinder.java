@@ -404,15 +404,16 @@ final class ExpressionBinder {
     if (routineCall != null) {
       return routines.toValue(routineCall, windows != null);
     }
-    if (GatewayFunctions.isGatewayFunction(call.name())) {
-      context.getRoutineUsage().recordGatewayCall();
-    }
     Expression result =
         call.name().equals("nullif")
             ? countNodes(
                 builder.buildFunction(
                     call.name(), call.arguments().stream().map(this::bindOnce).toList()))
             : builder.buildFunction(call.name(), bindArguments(call));
+    if (GatewayFunctions.isGatewayFunction(call.name())) {
+      context.getRoutineUsage().recordGatewayCall(result);
+    }
+
     if (call.star() || call.hasAggregateClause()) {
       throw new MuroException(
           SqlState.WRONG_OBJECT_TYPE,

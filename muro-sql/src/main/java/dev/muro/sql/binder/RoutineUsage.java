@@ -7,6 +7,8 @@ import dev.muro.catalog.ViewDescriptor;
 import dev.muro.common.Span;
 import dev.muro.sql.parser.RoutineParser;
 import dev.muro.sql.plan.FunctionEffects;
+import dev.muro.types.expr.Expression;
+import dev.muro.types.function.GatewayFunctions;
 import dev.muro.types.function.Volatility;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -15,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * Collects what the functions of one statement may do. A routine's statements are bound only when
@@ -27,12 +30,18 @@ final class RoutineUsage {
   private final Set<Span> readSpans = new LinkedHashSet<>();
   private final Set<Span> stableReadSpans = new LinkedHashSet<>();
   private boolean callsRoutines;
+  private boolean hasSideEffects;
   private boolean needsGateway;
   private boolean writesRows;
   private boolean sharesLocks;
 
   RoutineUsage(RelationResolver relations) {
     this.relations = relations;
+  }
+
+  void recordGatewayCall(Expression call) {
+    hasSideEffects |= GatewayFunctions.hasSideEffects(call);
+    recordGatewayCall();
   }
 
   void recordGatewayCall() {
@@ -78,6 +87,11 @@ final class RoutineUsage {
             && (!Collections.disjoint(words, WRITING_KEYWORDS) || hasForShare);
     needsGateway = true;
     callsRoutines = true;
+    hasSideEffects |=
+        Stream.concat(
+                Stream.of(routine),
+                words.stream().flatMap(word -> catalog.listRoutines(word).stream()))
+            .anyMatch(called -> called.volatility() == Volatility.VOLATILE);
     writesRows |= writes;
     return writes;
   }
@@ -87,6 +101,7 @@ final class RoutineUsage {
         ? new FunctionEffects(
             needsGateway,
             callsRoutines,
+            hasSideEffects,
             writesRows,
             sharesLocks,
             List.copyOf(readSpans),

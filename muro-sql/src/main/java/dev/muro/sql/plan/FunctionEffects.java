@@ -8,6 +8,8 @@ import java.util.List;
  *
  * @param needsGateway whether one uses the session, a sequence or a routine
  * @param callsRoutines whether one is a routine
+ * @param hasSideEffects whether one, or a routine that it names, is a volatile routine or uses a
+ *     sequence or the session
  * @param writesRows whether a routine may write or lock rows
  * @param sharesLocks whether the statement or a routine may have FOR SHARE
  * @param readSpans the keys that routines may read
@@ -17,11 +19,17 @@ import java.util.List;
 public record FunctionEffects(
     boolean needsGateway,
     boolean callsRoutines,
+    boolean hasSideEffects,
     boolean writesRows,
     boolean sharesLocks,
     List<Span> readSpans,
     List<Span> stableReadSpans,
     List<SystemView> systemViews) {
   public static final FunctionEffects NONE =
-      new FunctionEffects(false, false, false, false, List.of(), List.of(), List.of());
+      new FunctionEffects(false, false, false, false, false, List.of(), List.of(), List.of());
+
+  /** Returns whether a volatile routine may read the rows that the statement has written so far. */
+  public boolean mayReadOwnWrites() {
+    return hasSideEffects && !readSpans.isEmpty();
+  }
 }

@@ -12,15 +12,29 @@ import org.jspecify.annotations.Nullable;
  * writes, which stay buffered at the gateway until {@link #commit}. One thread at a time may call
  * it, except that any thread may call {@link #rollback}. Any future may fail with 40001.
  */
-public interface KvTransaction extends KvReader {
+public interface KvTransaction extends LockingReader {
   /**
    * The limit on one write plus all deferred checks, beyond which a write throws 54000. See also
    * {@link StagingLimits}.
    */
   int MAX_WRITE_BYTES = 32 << 20;
 
-  /** Like {@link #read}, with exclusive locks. Use it for every row that will be written. */
-  CompletableFuture<List<ReadResult>> readForUpdate(List<ReadRequest> requests);
+  /**
+   * Opens a snapshot of this transaction's present writes within {@code spans}. Its reads fail with
+   * 53200 once the hidden writes have exceeded the node's memory.
+   */
+  default StatementSnapshot openStatementSnapshot(List<Span> spans) {
+    throw new UnsupportedOperationException(
+        "the transaction " + this + " has no statement snapshots");
+  }
+
+  /**
+   * Locks and checks now the conditions and operations that were left to the commit, and confirms
+   * the reads. Blocks.
+   *
+   * @throws ConditionFailedException if one fails, or they were too many to track
+   */
+  default void verifyAssumptions() {}
 
   /**
    * Creates a savepoint. Its undo does not cover what was left to the commit: conditions,
@@ -109,10 +123,10 @@ public interface KvTransaction extends KvReader {
    *
    * <p>Locks pass on when a commit is appended, so a read can return a write that is not yet
    * replicated. And locks can be lost, so it can return a commit that changed an earlier read.
-   * Await this before sending the client a row or an error that depends on a read, and before
-   * {@link #rollback}. It is already complete unless a read met such a write, or a version newer
-   * than an earlier read under another leader. {@link #commit} implies it. Awaiting it for a mere
-   * command tag would hold a hot row's lock for a round trip.
+   * Await this before sending the client a row, row count or error that depends on a read or a
+   * reserved delta, and before {@link #rollback}. It is already complete unless a read met such a
+   * write, or a version newer than an earlier read under another leader. After a reserved delta and
+   * any other request, it checks that both still hold. {@link #commit} implies it.
    */
   CompletableFuture<Void> confirmReads();
 
@@ -162,6 +176,12 @@ public interface KvTransaction extends KvReader {
    * validate them at the commit. They then lock nothing, so a change fails the commit with 40001.
    */
   default void setLeasedReads(boolean isAllowed) {}
+
+  /**
+   * Declares whether later reads only check constraints. Those concern the latest state, so {@link
+   * #confirmReads} need not reconcile them with the reserved deltas.
+   */
+  default void setChecksOnly(boolean checksOnly) {}
 
   /**
    * Lets {@link #readForUpdate} return the values of undecided prepares; the commit then succeeds

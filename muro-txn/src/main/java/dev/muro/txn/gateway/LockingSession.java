@@ -12,6 +12,7 @@ import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.replica.GroupRoute;
 import dev.muro.txn.api.ConditionFailedException;
+import dev.muro.txn.api.DeltaDeclinedException;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.ReadPolicy;
 import dev.muro.txn.api.ReadRequest;
@@ -49,10 +50,12 @@ final class LockingSession {
   private final EarlyReads earlyReads;
   private final LockOwner owner;
   private final ReadSet readSet;
+  private final ReservedDeltas reservations = new ReservedDeltas();
   private final TransactionSnapshot snapshot;
   private volatile ReadPolicy policy = ReadPolicy.LOCK;
   private volatile boolean usesLeases;
   private volatile boolean speculates;
+  private volatile boolean checksOnly;
   private boolean holdsContendedLock;
 
   /** Whether the running read asks for the transaction's first lock and no other. */
@@ -89,10 +92,13 @@ final class LockingSession {
 
   /** Thread-safe. */
   boolean hasUnconfirmedReads() {
-    return !readSet.isConfirmed();
+    return !readSet.isConfirmed() || !reservations.isConfirmed();
   }
 
   CompletableFuture<List<ReadResult>> read(List<ReadRequest> requests, boolean exclusive) {
+    if (!checksOnly) {
+      reservations.recordRead();
+    }
     return enqueueRead(
         () ->
             (speculates
@@ -118,6 +124,15 @@ final class LockingSession {
   /** Thread-safe. */
   void allowSpeculativeReads() {
     speculates = true;
+  }
+
+  /** Thread-safe. */
+  void setChecksOnly(boolean isEnabled) {
+    checksOnly = isEnabled;
+  }
+
+  void removeReservation(Bytes key) {
+    reservations.removeDelta(key);
   }
 
   CompletableFuture<KvSnapshot> shareSnapshot(List<Span> spans) {
@@ -151,13 +166,22 @@ final class LockingSession {
                         .toList(),
                     List.of());
           }
-          return usesLeases && !part.conditions().isEmpty()
-              ? lockUnleasedParts(part)
-              : owner.tryLockPart(part, readSet.getNewestTimestamp(), watchRunningRead());
+          reservations.recordRequest(part, !readSet.listReads().isEmpty());
+          return lockUnleasedParts(part)
+              .thenApply(
+                  isReserved -> {
+                    if (isReserved) {
+                      reservations.recordAdmission(part);
+                    }
+                    return isReserved;
+                  });
         });
   }
 
   private CompletableFuture<Boolean> lockUnleasedParts(CommitPart whole) {
+    if (!usesLeases || (whole.conditions().isEmpty() && whole.reads().isEmpty())) {
+      return owner.tryLockPart(whole, readSet.getNewestTimestamp(), watchRunningRead());
+    }
     Map<GroupId, CommitPart> parts =
         KeyOwnership.partitionCommit(gateway.node().getLayout(), whole);
     return new LeasedReads(gateway.node(), owner.getSchemaVersion())
@@ -167,7 +191,10 @@ final class LockingSession {
               List<Condition> conditions = new ArrayList<>();
               parts.values().forEach(part -> conditions.addAll(part.conditions()));
               return owner.tryLockPart(
-                  new CommitPart(whole.writes(), conditions, whole.reads()),
+                  new CommitPart(
+                      whole.writes(),
+                      conditions,
+                      parts.values().stream().flatMap(part -> part.reads().stream()).toList()),
                   readSet.getNewestTimestamp(),
                   watchRunningRead());
             });
@@ -183,7 +210,29 @@ final class LockingSession {
                     .thenCompose(
                         _ ->
                             readSet.validateReads(
-                                owner, readSet.getNewestTimestamp(), watchRunningRead())));
+                                owner, readSet.getNewestTimestamp(), watchRunningRead()))
+                    .thenCompose(_ -> confirmReservations()));
+  }
+
+  private CompletableFuture<Void> confirmReservations() {
+    if (reservations.isConfirmed()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return lockUnleasedParts(reservations.toUnconfirmedPart(readSet.listReads()))
+        .exceptionallyCompose(
+            failure ->
+                Futures.unwrap(failure) instanceof DeltaDeclinedException
+                    ? CompletableFuture.completedFuture(false)
+                    : CompletableFuture.failedFuture(failure))
+        .thenAccept(
+            isReserved -> {
+              if (!isReserved) {
+                throw new MuroException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "could not serialize access: a row that it updated was changed concurrently");
+              }
+              reservations.recordConfirmation();
+            });
   }
 
   CompletableFuture<Long> commit(

@@ -18,6 +18,7 @@ import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadPolicy;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
+import dev.muro.txn.api.StatementSnapshot;
 import dev.muro.txn.api.ValueTransformer;
 import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.Condition;
@@ -84,14 +85,77 @@ final class Transaction implements KvTransaction {
 
   @Override
   public CompletableFuture<List<ReadResult>> read(List<ReadRequest> requests) {
-    buffer.reserveReads(requests.size());
-    return readThroughBuffer(requests, false);
+    return startRead(requests, false, null);
   }
 
   @Override
   public CompletableFuture<List<ReadResult>> readForUpdate(List<ReadRequest> requests) {
+    return startRead(requests, true, null);
+  }
+
+  private CompletableFuture<List<ReadResult>> startRead(
+      List<ReadRequest> requests, boolean exclusive, @Nullable HiddenWrites hidden) {
     buffer.reserveReads(requests.size());
-    return readThroughBuffer(requests, true);
+    return readThroughBuffer(requests, exclusive, hidden);
+  }
+
+  @Override
+  public StatementSnapshot openStatementSnapshot(List<Span> spans) {
+    HiddenWrites hidden = buffer.openSnapshot(spans);
+    return new StatementSnapshot() {
+      @Override
+      public CompletableFuture<List<ReadResult>> read(List<ReadRequest> requests) {
+        return startRead(requests, false, hidden);
+      }
+
+      @Override
+      public CompletableFuture<List<ReadResult>> readForUpdate(List<ReadRequest> requests) {
+        return startRead(requests, true, hidden);
+      }
+
+      @Override
+      public List<Span> partitionScan(Span span) {
+        return Transaction.this.partitionScan(span);
+      }
+
+      @Override
+      public void close() {
+        buffer.closeSnapshot(hidden);
+      }
+    };
+  }
+
+  @Override
+  public void verifyAssumptions() {
+    started = true;
+    checkNotEnded();
+    List<Condition> conditions = buffer.takeAssumptions();
+    List<Bytes> operationKeys = buffer.listOperationKeys();
+    buffer.reserveReads(conditions.size() + operationKeys.size());
+    verifyConditions(conditions, false);
+    verifyConditions(conditions, true);
+    if (!operationKeys.isEmpty()) {
+      Futures.await(submitRead(() -> applyOperations(operationKeys)));
+    }
+    Futures.await(confirmReads());
+  }
+
+  /** Checks those of {@code conditions} that require {@code present} against the stored keys. */
+  private void verifyConditions(List<Condition> conditions, boolean present) {
+    List<ReadRequest> reads =
+        conditions.stream()
+            .filter(condition -> condition.present() == present)
+            .<ReadRequest>map(condition -> new ReadRequest.Get(condition.key()))
+            .toList();
+    List<ReadResult> results =
+        reads.isEmpty()
+            ? List.of()
+            : Futures.await(submitRead(() -> session.read(reads, !present)));
+    for (int index = 0; index < results.size(); index++) {
+      if (results.get(index).rows().isEmpty() == present) {
+        throw new ConditionFailedException(KeyRange.ofRead(reads.get(index)).start());
+      }
+    }
   }
 
   @Override
@@ -260,8 +324,9 @@ final class Transaction implements KvTransaction {
       return CompletableFuture.completedFuture(false);
     }
     Write write = new Write(key, delta, Write.Kind.DELTA);
+    // Whatever this attempt has read or reserved is newer than that decline, and may contradict it.
     CompletableFuture<Boolean> reserved =
-        previousDecline != null && previousDecline.delta().equals(write)
+        !started && previousDecline != null && previousDecline.delta().equals(write)
             ? CompletableFuture.failedFuture(previousDecline.failure())
             : reservePart(
                 new CommitPart(List.of(write), List.of(), List.of()),
@@ -336,6 +401,11 @@ final class Transaction implements KvTransaction {
   @Override
   public void setLeasedReads(boolean isAllowed) {
     session.setLeasedReads(isAllowed);
+  }
+
+  @Override
+  public void setChecksOnly(boolean checksOnly) {
+    session.setChecksOnly(checksOnly);
   }
 
   @Override
@@ -448,7 +518,7 @@ final class Transaction implements KvTransaction {
   }
 
   private CompletableFuture<List<ReadResult>> readThroughBuffer(
-      List<ReadRequest> requests, boolean exclusive) {
+      List<ReadRequest> requests, boolean exclusive, @Nullable HiddenWrites hidden) {
     started = true;
     if (ended.get()) {
       return CompletableFuture.failedFuture(LockingSession.createCancellation());
@@ -458,7 +528,8 @@ final class Transaction implements KvTransaction {
     if (!transformedKeys.isEmpty()) {
       return submitRead(
           () ->
-              applyOperations(transformedKeys).thenCompose(_ -> readThroughBuffer(all, exclusive)));
+              applyOperations(transformedKeys)
+                  .thenCompose(_ -> readThroughBuffer(all, exclusive, hidden)));
     }
     List<ReadRequest> remote = new ArrayList<>(all.size());
     List<List<Write>> overrides = new ArrayList<>(all.size());
@@ -466,26 +537,33 @@ final class Transaction implements KvTransaction {
       switch (request) {
         case ReadRequest.Get get -> {
           Write own = buffer.findWrite(get.key());
+          own = hidden == null ? own : hidden.selectWrite(get.key(), own);
           overrides.add(own == null ? List.of() : List.of(own));
           if (own == null) {
             remote.add(get);
           }
         }
         case ReadRequest.Scan scan -> {
-          WriteBuffer.ScanOverlay overlay = buffer.findOverlay(scan);
+          ScanOverlay overlay = buffer.findOverlay(scan);
+          overlay = hidden == null ? overlay : hidden.selectWrites(overlay);
           overrides.add(overlay.writes());
           remote.add(scan.withSpan(overlay.span()));
         }
       }
     }
     if (remote.isEmpty()) {
-      return CompletableFuture.completedFuture(mergeResults(all, overrides, remote, List.of()));
+      return CompletableFuture.completedFuture(
+          ScanOverlay.mergeResults(all, overrides, remote, List.of()));
     }
     return submitRead(
         () ->
             session
                 .read(remote, exclusive)
-                .thenApply(results -> mergeResults(all, overrides, remote, results)));
+                .thenApply(
+                    results -> {
+                      buffer.getValueSizes().recordResults(results);
+                      return ScanOverlay.mergeResults(all, overrides, remote, results);
+                    }));
   }
 
   /** Makes ordinary writes of the operations on {@code keys}. Confined to the node loop. */
@@ -496,52 +574,8 @@ final class Transaction implements KvTransaction {
             results -> {
               for (int i = 0; i < keys.size(); i++) {
                 buffer.applyOperation(keys.get(i), results.get(i).getValue(), transformer);
+                session.removeReservation(keys.get(i));
               }
             });
-  }
-
-  private List<ReadResult> mergeResults(
-      List<ReadRequest> requests,
-      List<List<Write>> overrides,
-      List<ReadRequest> remoteRequests,
-      List<ReadResult> remoteResults) {
-    buffer.getValueSizes().recordResults(remoteResults);
-    int remoteIndex = 0;
-    List<ReadResult> results = new ArrayList<>(requests.size());
-    for (int i = 0; i < requests.size(); i++) {
-      List<Write> own = overrides.get(i);
-      results.add(
-          switch (requests.get(i)) {
-            case ReadRequest.Get get ->
-                own.isEmpty()
-                    ? remoteResults.get(remoteIndex++)
-                    : ReadResult.ofValue(get.key(), own.getFirst().value());
-            case ReadRequest.Scan scan -> {
-              ReadRequest.Scan sent = (ReadRequest.Scan) remoteRequests.get(remoteIndex);
-              yield extendResumeSpan(
-                  scan,
-                  sent.span(),
-                  SortedWrites.overlayScan(sent, remoteResults.get(remoteIndex++), own));
-            }
-          });
-    }
-    return results;
-  }
-
-  /**
-   * Adds the rest of the span of {@code scan} to {@code result}, which covers only {@code
-   * readSpan}.
-   */
-  private static ReadResult extendResumeSpan(
-      ReadRequest.Scan scan, Span readSpan, ReadResult result) {
-    if (readSpan.equals(scan.span())) {
-      return result;
-    }
-    Span unread = result.resumeSpan();
-    return new ReadResult(
-        result.rows(),
-        scan.reverse()
-            ? new Span(scan.span().start(), unread == null ? readSpan.start() : unread.end())
-            : new Span(unread == null ? readSpan.end() : unread.start(), scan.span().end()));
   }
 }

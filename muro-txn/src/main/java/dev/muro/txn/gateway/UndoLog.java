@@ -6,11 +6,14 @@ import dev.muro.common.SqlState;
 import dev.muro.txn.api.KvSavepoint;
 import dev.muro.txn.protocol.Write;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The buffered writes that the open savepoints of a transaction restore. */
@@ -40,9 +43,23 @@ final class UndoLog {
     }
   }
 
-  /** Makes all savepoints unusable, since their writes have left the buffer. */
-  void invalidateSavepoints() {
-    savepoints.clear();
+  /**
+   * Makes the savepoints unusable whose writes exceed {@code maxBytes}, and returns the keys that
+   * the others can restore.
+   */
+  Set<Bytes> retainSavepoints(long maxBytes, ToLongFunction<Bytes> writeSizes) {
+    Set<Bytes> keys = new HashSet<>();
+    long sizeBytes = 0;
+    for (int index = savepoints.size() - 1; index >= 0; index--) {
+      Set<Bytes> ownKeys = savepoints.get(index).earlierWrites.keySet();
+      sizeBytes += ownKeys.stream().filter(key -> !keys.contains(key)).mapToLong(writeSizes).sum();
+      if (sizeBytes > maxBytes) {
+        savepoints.subList(0, index + 1).clear();
+        break;
+      }
+      keys.addAll(ownKeys);
+    }
+    return keys;
   }
 
   private final class Savepoint implements KvSavepoint {

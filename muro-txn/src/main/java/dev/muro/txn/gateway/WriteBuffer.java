@@ -28,6 +28,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,10 +58,8 @@ final class WriteBuffer {
   /** The same for writes that supersede a stored value, which take four times as long. */
   private static final int MAX_ENTRY_SUPERSEDING_COUNT = MAX_ENTRY_WRITE_COUNT / 4;
 
-  /** The spilled writes that one scan reads at most. */
-  private static final int MAX_OVERLAY_COUNT = 4096;
-
-  private static final int MAX_OVERLAY_BYTES = 1 << 20;
+  /** Bounds the keys in {@link #assumptions}, which outlast a spill. */
+  private static final int MAX_ASSUMPTION_BYTES = 1 << 20;
 
   /** A write is also held in the commit's request and in its encoded message. */
   private static final int COPY_COUNT = 3;
@@ -93,6 +93,12 @@ final class WriteBuffer {
   private final SpillArea spillArea;
   private final UndoLog undoLog = new UndoLog(this::restoreWrite);
 
+  /** One for each open statement snapshot. */
+  private final List<HiddenWrites> snapshots = new ArrayList<>(0);
+
+  /** The conditions since the last {@link #takeAssumptions}, or null if they are too many. */
+  private @Nullable List<Condition> assumptions = new ArrayList<>();
+
   /** Whether a savepoint has undone an operation, whose reservation stays at its leader. */
   private boolean hasUndoneOperation;
 
@@ -107,6 +113,7 @@ final class WriteBuffer {
   private long sizeBytes;
 
   private long writeBytes;
+  private long assumptionBytes;
   private long spilledBytes;
 
   /** The estimated size of the stored values that {@link #writes} supersede. */
@@ -137,7 +144,11 @@ final class WriteBuffer {
 
   private long estimateHeapBytes() {
     return COPY_COUNT * sizeBytes
-        + ENTRY_HEAP_BYTES * (writes.size() + conditions.size() + readCount);
+        + ENTRY_HEAP_BYTES
+            * (writes.size()
+                + conditions.size()
+                + readCount
+                + (spill == null || assumptions == null ? 0 : assumptions.size()));
   }
 
   ValueSizes getValueSizes() {
@@ -165,6 +176,7 @@ final class WriteBuffer {
       addCondition(key, false);
       addWrite(key, value);
     } else {
+      recordAssumption(key, false);
       putWrite(new Write(key, value, Write.Kind.INSERT));
     }
   }
@@ -182,6 +194,10 @@ final class WriteBuffer {
   private @Nullable Write putWrite(Write write) {
     chargeBytes(write.getSizeBytes() + KEY_OVERHEAD_BYTES);
     writeBytes += write.getSizeBytes() + KEY_OVERHEAD_BYTES;
+    if (!snapshots.isEmpty()
+        && !needsOperation(writes.getOrDefault(write.key(), new Write(write.key(), null)))) {
+      snapshots.forEach(snapshot -> snapshot.recordWrite(write.key(), this::findWrite));
+    }
     Write replaced = writes.put(write.key(), write);
     // The result of an operation has the same effect as the operation, so no undo restores that.
     if (replaced == null || !needsOperation(replaced)) {
@@ -197,18 +213,46 @@ final class WriteBuffer {
   }
 
   KvSavepoint createSavepoint() {
-    // A spill invalidates the open savepoints, so the outermost one starts with half a buffer.
-    if (!undoLog.hasSavepoint()
-        && Math.max(writeBytes, spill == null ? supersededBytes : 0)
-            > spillArea.getLimits().bufferBytes() / 2) {
-      spillWrites();
-    }
     return undoLog.createSavepoint();
   }
 
   /** Records that a leader may have reserved a delta after its caller had stopped waiting. */
   void recordAbandonedReservation() {
     hasUndoneOperation = true;
+  }
+
+  HiddenWrites openSnapshot(List<Span> spans) {
+    snapshots.add(new HiddenWrites(spans, spillArea.openAccount()));
+    return snapshots.getLast();
+  }
+
+  void closeSnapshot(HiddenWrites snapshot) {
+    snapshots.remove(snapshot);
+    snapshot.close();
+  }
+
+  private void recordAssumption(Bytes key, boolean present) {
+    assumptionBytes += key.length() + KEY_OVERHEAD_BYTES;
+    if (assumptions != null && assumptionBytes < MAX_ASSUMPTION_BYTES) {
+      assumptions.add(new Condition(key, present, null));
+    } else {
+      assumptions = null;
+    }
+  }
+
+  /** Returns the conditions since the last call, or fails if they were too many. */
+  List<Condition> takeAssumptions() {
+    List<Condition> taken = assumptions;
+    if (taken == null) {
+      throw new ConditionFailedException(Bytes.EMPTY);
+    }
+    assumptions = new ArrayList<>();
+    assumptionBytes = 0;
+    return taken;
+  }
+
+  List<Bytes> listOperationKeys() {
+    return List.copyOf(operations.keySet());
   }
 
   boolean hasSavepoint() {
@@ -248,6 +292,7 @@ final class WriteBuffer {
     if (known == null) {
       chargeBytes(key.length());
       conditions.put(key, new Condition(key, present, null));
+      recordAssumption(key, present);
     } else if (known != present) {
       throw new ConditionFailedException(key);
     }
@@ -342,37 +387,8 @@ final class WriteBuffer {
     return write == null && spilled != null ? spilled.findWrite(key) : write;
   }
 
-  /**
-   * The transaction's writes in {@code span}, sorted by key.
-   *
-   * @param span the start of a scan's span in scan order; all of it unless it has too many writes
-   */
-  record ScanOverlay(Span span, List<Write> writes) {}
-
   ScanOverlay findOverlay(ReadRequest.Scan scan) {
-    Span span = scan.span();
-    SpilledWrites spilled = spill;
-    if (spilled == null) {
-      return new ScanOverlay(span, List.copyOf(writes.subMap(span.start(), span.end()).values()));
-    }
-    ReadRequest.Scan limited =
-        new ReadRequest.Scan(
-            span,
-            scan.reverse(),
-            Math.clamp(scan.maxRows(), MAX_SMALL_COUNT, MAX_OVERLAY_COUNT),
-            MAX_OVERLAY_BYTES);
-    List<Write> older = spilled.listWrites(limited);
-    if (older.size() == limited.maxRows()
-        || SortedWrites.computeSizeBytes(older) >= limited.maxBytes()) {
-      Bytes lastKey = older.getLast().key();
-      span =
-          scan.reverse()
-              ? new Span(lastKey, span.end())
-              : new Span(span.start(), lastKey.successor());
-    }
-    NavigableMap<Bytes, Write> merged = new TreeMap<>(writes.subMap(span.start(), span.end()));
-    older.forEach(write -> merged.putIfAbsent(write.key(), write));
-    return new ScanOverlay(span, List.copyOf(merged.values()));
+    return ScanOverlay.find(scan, writes, spill);
   }
 
   /** Returns whether the transaction has so many conditions that further checks should be reads. */
@@ -398,7 +414,7 @@ final class WriteBuffer {
       throw new ConditionFailedException(writes.firstKey());
     }
     if (isFull) {
-      spillWrites();
+      spillWrites(bufferBytes / 2);
     }
     memory.growTo(estimateHeapBytes());
     return isFull;
@@ -413,7 +429,7 @@ final class WriteBuffer {
         || writes.size() > MAX_ENTRY_WRITE_COUNT
         || supersedingCount > MAX_ENTRY_SUPERSEDING_COUNT
         || supersededBytes > spillArea.getLimits().bufferBytes()) {
-      spillWrites();
+      spillWrites(0);
       memory.awaitGrowth(
           estimateHeapBytes()
               + COPY_COUNT * Math.min(spilledBytes, StagingAttempt.MAX_PENDING_BYTES),
@@ -430,9 +446,15 @@ final class WriteBuffer {
     }
   }
 
-  private void spillWrites() {
+  /** Keeps the innermost savepoints usable whose writes take up to {@code maxUndoableBytes}. */
+  private void spillWrites(long maxUndoableBytes) {
+    Set<Bytes> undoableKeys =
+        undoLog.retainSavepoints(
+            maxUndoableBytes,
+            key -> requireNonNull(writes.get(key)).getSizeBytes() + KEY_OVERHEAD_BYTES);
+    Predicate<Bytes> isMoved = key -> !operations.containsKey(key) && !undoableKeys.contains(key);
     List<Write> moved =
-        writes.values().stream().filter(write -> !operations.containsKey(write.key())).toList();
+        writes.values().stream().filter(write -> isMoved.test(write.key())).toList();
     if (moved.isEmpty()) {
       return;
     }
@@ -451,9 +473,10 @@ final class WriteBuffer {
     spill = spilled;
     spilled.addWrites(moved);
     List<Write> retained =
-        operations.keySet().stream().map(key -> requireNonNull(writes.get(key))).toList();
+        Stream.concat(operations.keySet().stream(), undoableKeys.stream())
+            .map(key -> requireNonNull(writes.get(key)))
+            .toList();
     writes.clear();
-    undoLog.invalidateSavepoints();
     absentKeys.clear();
     retained.forEach(write -> writes.put(write.key(), write));
     spilledBytes += movedBytes;

@@ -8,6 +8,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.types.AttemptAccess;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.Identifiers;
 import dev.muro.types.RoutineAccess;
@@ -69,11 +70,11 @@ public final class GatewayFunctions {
         INT8,
         (values, context) -> {
           String name = parseRelationName((String) values[0]);
-          SequencedMap<String, Long> sessionValues =
-              context.findAttachment(SessionAccess.class) == null
-                  ? new LinkedHashMap<>()
-                  : getWritableSession(context).getSequenceValues();
-          long value = context.getAttachment(SequenceAccess.class).getNextValue(name);
+          SequencedMap<String, Long> sessionValues = getWritableValues(context);
+          long value =
+              context
+                  .getAttachment(SequenceAccess.class)
+                  .getNextValue(name, context.findAttachment(AttemptAccess.class));
           sessionValues.putLast(name, value);
           return value;
         });
@@ -221,12 +222,21 @@ public final class GatewayFunctions {
   private static Object setSequenceValue(Object[] values, EvaluationContext context) {
     String name = parseRelationName((String) values[0]);
     boolean isCalled = values.length == 2 || (Boolean) values[2];
-    SessionAccess session = getWritableSession(context);
+    SequencedMap<String, Long> sessionValues = getWritableValues(context);
+    prepareIrreversibleEffect(context);
     context.getAttachment(SequenceAccess.class).setValue(name, (Long) values[1], isCalled);
     if (isCalled) {
-      session.getSequenceValues().put(name, (Long) values[1]);
+      sessionValues.put(name, (Long) values[1]);
     }
     return values[1];
+  }
+
+  private static void prepareIrreversibleEffect(EvaluationContext context) {
+    // COPY and schema changes, which evaluate defaults, have no attempt.
+    AttemptAccess attempt = context.findAttachment(AttemptAccess.class);
+    if (attempt != null) {
+      attempt.prepareIrreversibleEffect();
+    }
   }
 
   private static Object setConfig(@Nullable Object[] values, EvaluationContext context) {
@@ -243,14 +253,17 @@ public final class GatewayFunctions {
     return context.getAttachment(SessionAccess.class).getSequenceValues();
   }
 
-  private static SessionAccess getWritableSession(EvaluationContext context) {
-    SessionAccess session = context.getAttachment(SessionAccess.class);
+  private static SequencedMap<String, Long> getWritableValues(EvaluationContext context) {
+    SessionAccess session = context.findAttachment(SessionAccess.class);
+    if (session == null) {
+      return new LinkedHashMap<>();
+    }
     if (session.isReadOnly()) {
       throw new MuroException(
           SqlState.READ_ONLY_SQL_TRANSACTION,
           "cannot change a sequence in a read-only transaction");
     }
-    return session;
+    return session.getSequenceValues();
   }
 
   private static <T> T requireDefined(@Nullable T value, String subject) {
@@ -265,6 +278,7 @@ public final class GatewayFunctions {
   private static boolean signalSession(
       long processId, boolean terminates, EvaluationContext context) {
     SessionAccess session = context.getAttachment(SessionAccess.class);
+    prepareIrreversibleEffect(context);
     boolean exists = session.signalSession((int) processId, terminates);
     if (!exists) {
       session.sendNotice("WARNING", "01000", "PID " + processId + " is not a backend process");

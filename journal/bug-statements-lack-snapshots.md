@@ -1,0 +1,20 @@
+# Statements had no snapshot of their own
+
+**Found by** the testers of schema changes and of clients.
+
+**Symptom.** `INSERT ... VALUES (next_number()), (next_number())` stored one number twice, since a volatile function missed the
+statement's earlier rows. A stable function saw the writes of a volatile one beside it. A cursor ran functions for rows that were
+never fetched, and a handler kept its block's `set_config`.
+
+**Cause.** All reads went through one write buffer, so statements wrote only after their last read, and queries ran to their end at once.
+
+**Fix.** A `StatementSnapshot` keeps the earlier write of each key that changes after its opening. The statement and its stable
+routines read through it. Before a volatile routine's statement that depends on the modified table, the caller's pending rows are
+written. They are also written before a block with handlers, which would otherwise undo them. A query with side effects computes
+rows when they are fetched, or before a schema change of its transaction. Numbering every buffered write was rejected: all
+transactions and the spill format would pay for it.
+
+**Cost.** None without volatile routines. A statement whose function reads its target checks each row in a round of its own. The
+snapshot needs about 150 bytes per hidden key; beyond the node's memory, a further read of it fails with 53200.
+
+**Tests.** `TellerSqlTest` with `teller-statement-snapshots.sql`, `ConsistentResultTest`, `RandomRoutineTest`.

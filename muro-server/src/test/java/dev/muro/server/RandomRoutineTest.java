@@ -1,0 +1,40 @@
+package dev.muro.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.muro.server.differential.RoutineScriptGenerator;
+import dev.muro.server.differential.SqlClient;
+import dev.muro.server.differential.SqlScript;
+import dev.muro.testpg.PostgresServer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Compares the rows, tags, notices, errors and sequences of random transactions with PostgreSQL's.
+ */
+class RandomRoutineTest extends ClusterTestBase {
+  private static final long FIRST_SEED = Long.getLong("muro.seed", 1);
+  private static final int SEED_COUNT = Integer.getInteger("muro.seedCount", 12);
+  private static final int TRANSACTION_COUNT = 40;
+
+  @Test
+  void agreesWithAndWithoutDeferralAndReplays() throws Exception {
+    List<String> differences = new ArrayList<>();
+    try (PostgresServer server = PostgresServer.start();
+        SqlClient postgres = new SqlClient(server.getPort(), "");
+        SqlClient muro = cluster.connectClient(3)) {
+      for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
+        List<String> script = new RoutineScriptGenerator(seed).generateScript(TRANSACTION_COUNT);
+        List<String> found = SqlScript.compareServers(script, postgres, muro);
+        if (!found.isEmpty()) {
+          Path file = Files.write(Path.of("target", "routine-script-" + seed + ".sql"), script);
+          differences.add(file + ", " + found.getFirst());
+        }
+      }
+    }
+    assertThat(differences).isEmpty();
+  }
+}

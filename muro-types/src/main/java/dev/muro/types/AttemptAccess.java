@@ -1,0 +1,19 @@
+package dev.muro.types;
+
+/**
+ * One attempt of the calling transaction, which the node may discard and replay unnoticed. Used
+ * only on the session's thread.
+ */
+public interface AttemptAccess {
+  /** Checks now what the attempt has left to its commit, or fails with 40001. Blocks. */
+  void verifyAssumptions();
+
+  /**
+   * Precedes an effect that no rollback undoes. Fails with 40001, for a replay, unless the attempt
+   * assumes nothing and has read one fresh, durable state.
+   */
+  void prepareIrreversibleEffect();
+
+  /** Runs {@code action} if the statement is replayed. The last action runs first. */
+  void addReplayAction(Runnable action);
+}
