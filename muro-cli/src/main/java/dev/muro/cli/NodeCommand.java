@@ -4,7 +4,6 @@ import dev.muro.cli.cluster.JvmOptions;
 import dev.muro.common.MemoryPages;
 import dev.muro.common.PriorityGovernor;
 import dev.muro.server.MuroNode;
-import dev.muro.server.NodeConfig;
 import dev.muro.server.ProcessRestarter;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -30,13 +29,16 @@ final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     MemoryPages.populateHeap();
-    MuroNode node = MuroNode.start(NodeConfig.read(configFile), ProcessRestarter.prepareRestart());
+    JoinMarker joinMarker = new JoinMarker(configFile);
+    MuroNode node = MuroNode.start(joinMarker.readConfig(), ProcessRestarter.prepareRestart());
     if (!Boolean.getBoolean(JvmOptions.SHARED_CORES_PROPERTY) && !PriorityGovernor.start()) {
       LoggerFactory.getLogger(NodeCommand.class)
           .info(
               "background threads keep their niceness: idle priority needs Linux and an RLIMIT_NICE of 20");
     }
     Runtime.getRuntime().addShutdownHook(new Thread(node::close, "node-shutdown"));
+    node.waitUntilJoined();
+    joinMarker.createFile();
     Thread.currentThread().join();
     return ExitCode.OK;
   }

@@ -2,6 +2,7 @@ package dev.muro.cli;
 
 import dev.muro.server.DataDirectory;
 import dev.muro.server.NodeConfig;
+import dev.muro.server.status.RecoveryEndpoint;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
@@ -35,9 +36,14 @@ final class RecoverCommand implements Callable<Integer> {
   @Option(
       names = "--force",
       description =
-          "Unblock them. Can lose acknowledged updates if this node's disk was wiped, rolled back"
-              + " or corrupt.")
+          "Unblock them. Can lose acknowledged updates if this node's disk was rolled back.")
   boolean force;
+
+  @Option(
+      names = "--" + RecoveryEndpoint.ACCEPT_DATA_LOSS,
+      description =
+          "With --force: also if wiped or corrupt disks may have held acknowledged updates.")
+  boolean acceptsDataLoss;
 
   @Override
   public Integer call() throws IOException, InterruptedException, URISyntaxException {
@@ -55,7 +61,15 @@ final class RecoverCommand implements Callable<Integer> {
 
   private String requestBlockedGroups(NodeConfig config)
       throws IOException, InterruptedException, URISyntaxException {
-    URI uri = new URI("http", null, config.host(), config.httpPort(), "/recovery", null, null);
+    URI uri =
+        new URI(
+            "http",
+            null,
+            config.host(),
+            config.httpPort(),
+            "/recovery",
+            acceptsDataLoss ? RecoveryEndpoint.ACCEPT_DATA_LOSS : null,
+            null);
     HttpRequest.Builder request = HttpRequest.newBuilder(uri).timeout(TIMEOUT);
     if (force) {
       String token = new DataDirectory(Path.of(config.dataDirectory())).readAdminToken();

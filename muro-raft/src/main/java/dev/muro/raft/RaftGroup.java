@@ -4,6 +4,7 @@ import dev.muro.common.Bytes;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
+import dev.muro.raft.log.Fork;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -160,4 +161,23 @@ public interface RaftGroup {
    * it loses acknowledged entries if this node's disk was rolled back or wiped.
    */
   void forceRecovery();
+
+  /** Returns whether this replica's log is known to hold all that it ever helped to commit. */
+  boolean isIntact();
+
+  /**
+   * Returns the voters whose disks were lost, if a forced recovery may lose updates because of
+   * them.
+   */
+  List<NodeId> getLostVoters();
+
+  /** Returns the latest fork that this replica knows of. */
+  @Nullable Fork getFork();
+
+  /**
+   * Adopts the {@code fork} of another replica. If it abandons entries of this one, throws an
+   * exception that reports corrupt data, so that the node moves its files aside instead of
+   * overwriting them.
+   */
+  void checkFork(@Nullable Fork fork);
 }

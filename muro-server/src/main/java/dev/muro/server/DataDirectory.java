@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -52,6 +53,19 @@ public record DataDirectory(Path root) {
 
   private Path getAdminTokenFile() {
     return root.resolve("admin-token");
+  }
+
+  /**
+   * Returns whether another process has the store open. Not for the node's own process, which would
+   * lose its lock.
+   */
+  public boolean isInUse() throws IOException {
+    try (FileChannel lockFile =
+        FileChannel.open(getStoreDirectory().resolve("tables/LOCK"), StandardOpenOption.READ)) {
+      return lockFile.tryLock(0, Long.MAX_VALUE, /* shared= */ true) == null;
+    } catch (NoSuchFileException _) {
+      return false;
+    }
   }
 
   /** Returns the secret that authorizes operator requests to the running node. */

@@ -76,6 +76,8 @@ public final class MuroNode implements AutoCloseable {
   /** What {@link #close} closes, the most recently opened first. */
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
 
+  private final CompletableFuture<Void> joined = new CompletableFuture<>();
+
   private @Nullable GroupAdmin admin;
   private @Nullable CatalogCache catalogCache;
   private boolean stopsCleanly = true;
@@ -109,6 +111,11 @@ public final class MuroNode implements AutoCloseable {
     }
     LOG.info("node {} accepts clients on {}:{}", config.name(), config.host(), config.sqlPort());
     return node;
+  }
+
+  /** Blocks until this node has learned that its cluster has started. */
+  public void waitUntilJoined() {
+    joined.join();
   }
 
   /** For tests that arrange a layout. */
@@ -190,6 +197,7 @@ public final class MuroNode implements AutoCloseable {
     catalogCache = catalog;
     SqlEngine engine = createEngine(environment, transport, data, columns);
     sockets.start(listPeers(nodeId));
+    loop.detach(data.replicas().getLayoutFetch().thenAccept(joined::complete));
     if (config.bootstrap() && !directory.hasQuarantine()) {
       loop.detach(data.replicas().bootstrap());
     }

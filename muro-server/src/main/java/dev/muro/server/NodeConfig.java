@@ -74,6 +74,22 @@ public record NodeConfig(
     return MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(this);
   }
 
+  public NodeConfig withoutBootstrap() {
+    return new NodeConfig(
+        name,
+        dataDirectory,
+        host,
+        sqlPort,
+        httpPort,
+        peerPort,
+        nodes,
+        tls,
+        database,
+        user,
+        password,
+        false);
+  }
+
   /** Numbers the nodes, and the sites in order of first appearance, from zero. */
   ClusterTopology createTopology() {
     List<String> sites = nodes.stream().map(Member::site).distinct().toList();

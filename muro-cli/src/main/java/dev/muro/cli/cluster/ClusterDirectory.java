@@ -130,7 +130,10 @@ public record ClusterDirectory(Path root) {
   static void copyRecursively(Path source, Path target) throws IOException {
     try (Stream<Path> paths = Files.walk(source)) {
       for (Path path : paths.toList()) {
-        Files.copy(path, target.resolve(source.relativize(path)));
+        Path copy = target.resolve(source.relativize(path));
+        if (!Files.isDirectory(copy)) {
+          Files.copy(path, copy);
+        }
       }
     }
   }

@@ -2,11 +2,14 @@ package dev.muro.cli.cluster;
 
 import dev.muro.bench.LocalAccess;
 import dev.muro.cli.cluster.ClusterDescription.Node;
+import dev.muro.server.DataDirectory;
+import dev.muro.server.NodeConfig;
 import dev.muro.wan.LinkStatus;
 import dev.muro.wan.WanControlClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -99,6 +102,27 @@ public final class LocalCluster {
         ManagedProcess.killAll(group);
       }
     }
+    requireUnusedData(description.listLocalNodes());
+  }
+
+  /** Fails if a node runs that has no pid file, as under a supervisor. */
+  private void requireUnusedData(List<Node> nodes) throws IOException, InterruptedException {
+    for (Node node : nodes) {
+      DataDirectory data = new DataDirectory(readDataDirectory(node.name()));
+      if (!Deadline.after(STOP_TIMEOUT).waitUntil(() -> !data.isInUse())) {
+        throw new IOException(
+            "%s runs in a process that 'muro cluster' did not start, and uses %s; stop that process"
+                .formatted(node.name(), data.root()));
+      }
+    }
+  }
+
+  /**
+   * Returns the directory that the node's configuration names, which may be on a volume of its own.
+   */
+  Path readDataDirectory(String nodeName) throws IOException {
+    ManagedProcess process = directory.getNodeProcess(nodeName);
+    return process.directory().resolve(NodeConfig.read(process.getConfigFile()).dataDirectory());
   }
 
   /** Sends SIGKILL to {@code nodes} and waits until they have ended. */
@@ -121,11 +145,18 @@ public final class LocalCluster {
   public void wipeNodes(List<Node> nodes) throws IOException, InterruptedException {
     try (FileChannel _ = directory.acquireLock()) {
       killNodes(nodes);
+      requireUnusedData(nodes);
       disableBootstrap(nodes);
       for (Node node : nodes) {
-        Path dataDirectory = directory.getDataDirectory(node.name());
-        ClusterDirectory.deleteRecursively(dataDirectory);
-        Files.createDirectories(dataDirectory);
+        // The directory itself stays, since it may be a mount point or a symbolic link.
+        try (DirectoryStream<Path> entries =
+            Files.newDirectoryStream(
+                Files.createDirectories(readDataDirectory(node.name())),
+                entry -> !entry.endsWith("lost+found"))) {
+          for (Path entry : entries) {
+            ClusterDirectory.deleteRecursively(entry);
+          }
+        }
       }
     }
   }

@@ -5,7 +5,6 @@ import dev.muro.cli.cluster.ClusterDescription.Node;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -54,7 +53,8 @@ public final class LocalFaultInjector implements FaultInjector, AutoCloseable {
   public void saveDisks(List<String> nodes) throws IOException {
     for (String node : nodes) {
       ClusterDirectory.deleteRecursively(getSavedDisk(node));
-      ClusterDirectory.copyRecursively(directory.getDataDirectory(node), getSavedDisk(node));
+      ClusterDirectory.copyRecursively(
+          cluster.readDataDirectory(node).toRealPath(), getSavedDisk(node));
     }
   }
 
@@ -62,8 +62,7 @@ public final class LocalFaultInjector implements FaultInjector, AutoCloseable {
   public void restoreDisks(List<String> nodes) throws IOException, InterruptedException {
     wipeNodes(nodes);
     for (String node : nodes) {
-      Files.delete(directory.getDataDirectory(node));
-      ClusterDirectory.copyRecursively(getSavedDisk(node), directory.getDataDirectory(node));
+      ClusterDirectory.copyRecursively(getSavedDisk(node), cluster.readDataDirectory(node));
     }
   }
 

@@ -17,21 +17,7 @@ final class NodeConfigFiles {
   static void disableBootstrap(Path file) throws IOException {
     NodeConfig config = NodeConfig.read(file);
     if (config.bootstrap()) {
-      JsonFiles.write(
-          file,
-          new NodeConfig(
-              config.name(),
-              config.dataDirectory(),
-              config.host(),
-              config.sqlPort(),
-              config.httpPort(),
-              config.peerPort(),
-              config.nodes(),
-              config.tls(),
-              config.database(),
-              config.user(),
-              config.password(),
-              false));
+      JsonFiles.write(file, config.withoutBootstrap());
     }
   }
 }

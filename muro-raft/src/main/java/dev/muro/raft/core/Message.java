@@ -97,6 +97,7 @@ public sealed interface Message {
    * The answer to a probe, from any node, whether or not it holds a replica.
    *
    * @param intact whether the sender's log is known to hold all that it ever helped to commit
+   * @param diskLost whether the sender started with an empty disk, and is not intact yet
    * @param leaseholder whether the sender leads with a valid lease, so that no later leader exists
    * @param token what the receiver's previous process left with the sender
    */
@@ -106,6 +107,7 @@ public sealed interface Message {
       LogPosition lastPosition,
       Configuration configuration,
       boolean intact,
+      boolean diskLost,
       boolean leaseholder,
       @Nullable RecoveryToken token)
       implements Message {}

@@ -4,11 +4,13 @@ import dev.muro.common.NodeId;
 import dev.muro.raft.Configuration;
 import dev.muro.raft.core.Message.RecoveryProbe;
 import dev.muro.raft.core.Message.RecoveryReply;
+import dev.muro.raft.log.Fork;
 import dev.muro.raft.log.GroupLog;
 import dev.muro.raft.log.LogPosition;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  *       only for the current voters, so in that case the nodes outside the group are asked whether
  *       it has moved, and any voters that they name must answer too. A bare majority suffices if
  *       the previous process left a {@link RecoveryToken}, and a leaseholder makes up for voters
- *       that are not intact.
+ *       that are not intact. If most of the disks are known to be lost, all voters do not suffice,
+ *       and an operator must decide.
  *   <li>Adopt their highest term, and take their highest log position as the <em>floor</em>. The
  *       replica now counts in quorums, and votes only for logs at or above the floor.
  *   <li>Once its own log reaches the floor, the replica is intact and may campaign.
@@ -51,6 +54,9 @@ final class Recovery {
 
   /** When an operator's override takes effect. */
   private long forceDueNanos = NEVER;
+
+  /** Whether an operator has forced this recovery, which decides for the other voters too. */
+  private boolean lossAccepted;
 
   private boolean intact;
 
@@ -86,6 +92,37 @@ final class Recovery {
     return listProbedVoters().stream()
         .filter(voter -> isSilent(voter, nowNanos) || lacksReplica(voter))
         .toList();
+  }
+
+  boolean isDiskLost() {
+    return replica.getContext().isDiskLost() && !lossAccepted && !isIntact();
+  }
+
+  /** Returns the voters with lost disks, if they form a majority together with the silent ones. */
+  List<NodeId> getLostVoters() {
+    if (isIntact()) {
+      return List.of();
+    }
+    Configuration configuration = findLatestConfiguration();
+    long nowNanos = replica.getNowNanos();
+    Predicate<NodeId> isLostOrSilent =
+        voter ->
+            hasLostDisk(voter)
+                || (!voter.equals(replica.getSelf())
+                    && (!replies.containsKey(voter) || isSilent(voter, nowNanos)));
+    return isMajority(configuration.voters(), isLostOrSilent)
+            || isMajority(configuration.outgoingVoters(), isLostOrSilent)
+        ? configuration.getAllVoters().stream().filter(this::hasLostDisk).toList()
+        : List.of();
+  }
+
+  private boolean hasLostDisk(NodeId voter) {
+    RecoveryReply reply = replies.get(voter);
+    return voter.equals(replica.getSelf()) ? isDiskLost() : reply != null && reply.diskLost();
+  }
+
+  private static boolean isMajority(List<NodeId> voters, Predicate<NodeId> condition) {
+    return 2 * voters.stream().filter(condition).count() > voters.size();
   }
 
   private List<NodeId> listProbedVoters() {
@@ -136,9 +173,9 @@ final class Recovery {
   private void updateFloor(boolean forced) {
     Configuration configuration = findLatestConfiguration();
     boolean covered =
-        forced || (isCovered(configuration.voters()) && isCovered(configuration.outgoingVoters()));
-    RecoveryToken token = covered ? null : findToken(configuration);
-    if (!covered && token == null) {
+        isCovered(configuration.voters()) && isCovered(configuration.outgoingVoters());
+    RecoveryToken token = covered || forced ? null : findToken(configuration);
+    if (!covered && !forced && token == null) {
       return;
     }
     long term = log.getTerm();
@@ -154,13 +191,19 @@ final class Recovery {
       term = Math.max(term, token.term());
       highest = highest.isAtLeast(token.position()) ? highest : token.position();
     }
-    if (floor == null) {
+    boolean overridden = forced && !covered;
+    if (overridden) {
+      term = Fork.raiseTerm(term, !getLostVoters().isEmpty());
+      lossAccepted = true;
+    }
+    boolean adoptsTerm = floor == null || overridden;
+    // Each computed floor is safe. Taking the lowest avoids waiting for uncommitted entries that
+    // their only holder has lost since.
+    if (floor == null || floor.isAtLeast(highest)) {
       floor = highest;
+    }
+    if (adoptsTerm) {
       replica.finishRecovery(term);
-    } else if (floor.isAtLeast(highest)) {
-      // Each computed floor is safe. Taking the lowest avoids waiting for uncommitted entries that
-      // their only holder has lost since.
-      floor = highest;
     }
   }
 
@@ -225,7 +268,7 @@ final class Recovery {
     // A leaseholder has every commit. The other replies ensure that an earlier token is spent.
     return voters.isEmpty()
         || (hasLeaseholder ? replyCount : intactCount) + majority > voters.size()
-        || (allReplied && haveNewerVotersReplied(voters));
+        || (allReplied && !isMajority(voters, this::hasLostDisk) && haveNewerVotersReplied(voters));
   }
 
   /** Their replies replace an obsolete configuration; see {@link #findLatestConfiguration}. */

@@ -22,6 +22,7 @@ import dev.muro.raft.core.ReplicaContext;
 import dev.muro.raft.core.SendWindow;
 import dev.muro.raft.core.TokenTiming;
 import dev.muro.raft.log.Entry;
+import dev.muro.raft.log.Fork;
 import dev.muro.raft.log.GroupLog;
 import dev.muro.raft.log.LogReader;
 import dev.muro.raft.log.Payload;
@@ -423,6 +424,28 @@ final class HostedGroup implements RaftGroup {
   }
 
   @Override
+  public boolean isIntact() {
+    return replica.isIntact();
+  }
+
+  @Override
+  public List<NodeId> getLostVoters() {
+    return replica.getLostVoters();
+  }
+
+  @Override
+  public @Nullable Fork getFork() {
+    return log.getFork();
+  }
+
+  @Override
+  public void checkFork(@Nullable Fork fork) {
+    if (fork != null) {
+      replica.checkFork(fork);
+    }
+  }
+
+  @Override
   public GroupId getGroupId() {
     return log.getGroupId();
   }
@@ -536,7 +559,13 @@ final class HostedGroup implements RaftGroup {
 
     @Override
     public void send(NodeId destination, Message message) {
-      host.send(destination, log.getGroupId(), message);
+      host.send(
+          destination, new MessageBatch.GroupMessage(log.getGroupId(), message, log.getFork()));
+    }
+
+    @Override
+    public boolean isDiskLost() {
+      return host.isDiskLost();
     }
 
     @Override

@@ -3,7 +3,6 @@ package dev.muro.raft.host;
 import dev.muro.common.BufferedEncoder;
 import dev.muro.common.DeadlineTimer;
 import dev.muro.common.Environment;
-import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.net.Service;
 import dev.muro.net.TrafficClass;
@@ -56,9 +55,8 @@ final class Outbox {
     return sendWindow;
   }
 
-  void add(GroupId groupId, Message message) {
-    GroupMessage groupMessage = new GroupMessage(groupId, message);
-    switch (message) {
+  void add(GroupMessage groupMessage) {
+    switch (groupMessage.message()) {
       case Message.Append append -> {
         logMessages.add(groupMessage);
         for (Entry entry : append.entries()) {

@@ -37,6 +37,7 @@ public final class GroupLog {
   private boolean voteCast;
   private @Nullable NodeId votedFor;
   private boolean removed;
+  private @Nullable Fork fork;
   private long durableIndex;
   private long commitIndex;
 
@@ -81,6 +82,15 @@ public final class GroupLog {
   public void abstain() {
     voteCast = true;
     votedFor = null;
+    writeState();
+  }
+
+  public @Nullable Fork getFork() {
+    return fork;
+  }
+
+  public void recordFork(Fork newFork) {
+    fork = newFork;
     writeState();
   }
 
@@ -221,7 +231,7 @@ public final class GroupLog {
     base = newBase;
     removed = nowRemoved;
     clearEntries(base.index() + 1);
-    storage.write(new StateRecord(groupId, term, voteCast, votedFor, base, true, removed), 0);
+    storage.write(new StateRecord(groupId, term, voteCast, votedFor, base, true, removed, fork), 0);
   }
 
   private void clearEntries(long nextIndex) {
@@ -309,7 +319,8 @@ public final class GroupLog {
   }
 
   void writeState() {
-    storage.write(new StateRecord(groupId, term, voteCast, votedFor, base, false, removed), 0);
+    storage.write(
+        new StateRecord(groupId, term, voteCast, votedFor, base, false, removed, fork), 0);
   }
 
   /**
@@ -332,6 +343,7 @@ public final class GroupLog {
     voteCast = record.voteCast();
     votedFor = record.votedFor();
     removed = record.removed();
+    fork = record.fork();
     if (record.discardsEntries()) {
       clearEntries(record.base().index() + 1);
     }

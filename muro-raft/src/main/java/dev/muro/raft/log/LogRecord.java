@@ -1,5 +1,6 @@
 package dev.muro.raft.log;
 
+import dev.muro.common.AddedField;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.raft.SnapshotMetadata;
@@ -23,6 +24,7 @@ sealed interface LogRecord {
    * @param base the point up to which the log is truncated
    * @param discardsEntries whether the entries above {@code base} are dropped too
    * @param removed whether the replica is gone, and {@code base} is where its log ended
+   * @param fork the latest one that this replica knows of
    */
   record StateRecord(
       GroupId groupId,
@@ -31,6 +33,7 @@ sealed interface LogRecord {
       @Nullable NodeId votedFor,
       SnapshotMetadata base,
       boolean discardsEntries,
-      boolean removed)
+      boolean removed,
+      @AddedField @Nullable Fork fork)
       implements LogRecord {}
 }

@@ -13,7 +13,11 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * header: format (4), segment number (4), salt (8), length of the previous segment (4), CRC (4)
  * record: body length (4), CRC of the salt and the body (4), body
+ * marker: negated segment number (4), CRC of the salt and the offset (4)
  * </pre>
+ *
+ * <p>A marker precedes the first record after each sync. So an invalid record before a marker was
+ * once durable, and is no torn write.
  *
  * <p>Files are reused, so that a sync need not update the file system's metadata. The salt differs
  * with each use, which makes the records of an earlier use invalid.
@@ -25,9 +29,10 @@ record Segment(DiskFile file, int number, long salt, int previousLengthBytes) {
 
   static final int HEADER_BYTES = 24;
   static final int RECORD_HEADER_BYTES = 8;
+  static final int MARKER_BYTES = 8;
 
   /** "MRL" and the format version. Later versions must keep the header's size and checksum. */
-  private static final int FORMAT = 0x4D524C02;
+  private static final int FORMAT = 0x4D524C03;
 
   /** Its records are a subset of the current format's. */
   private static final int OLDEST_FORMAT = 0x4D524C01;
@@ -63,6 +68,46 @@ record Segment(DiskFile file, int number, long salt, int previousLengthBytes) {
         .putInt(body.length)
         .putInt(computeChecksum(salt, body, body.length))
         .array();
+  }
+
+  byte[] encodeMarker(int offset) {
+    return ByteBuffer.allocate(MARKER_BYTES)
+        .putInt(-number)
+        .putInt(computeChecksum(salt + offset, new byte[0], 0))
+        .array();
+  }
+
+  boolean hasMarkerAt(int offset, ReadBuffer buffer) throws IOException {
+    byte[] bytes = buffer.read(file, offset, MARKER_BYTES);
+    return bytes != null && bytes[0] < 0 && Arrays.equals(bytes, encodeMarker(offset));
+  }
+
+  /** Returns whether a sync has completed beyond {@code offset}. */
+  boolean hasMarkerAfter(int offset) throws IOException {
+    ReadBuffer buffer = new ReadBuffer();
+    long fileSize = file.size();
+    for (int start = offset + 1;
+        start + MARKER_BYTES <= fileSize;
+        start += ReadBuffer.MAX_READ_BYTES - MARKER_BYTES) {
+      ByteBuffer block =
+          ByteBuffer.wrap(
+              ReadBuffer.readFully(
+                  file, start, (int) Math.min(ReadBuffer.MAX_READ_BYTES, fileSize - start)));
+      for (int index = 0; index + MARKER_BYTES <= block.limit(); index++) {
+        if (block.getInt(index) == -number && hasMarkerAt(start + index, buffer)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns whether segment {@code number} has records in {@code file}, whatever its header says.
+   */
+  static boolean hasFirstMarker(DiskFile file, int number) throws IOException {
+    byte[] bytes = new ReadBuffer().read(file, HEADER_BYTES, MARKER_BYTES);
+    return bytes != null && ByteBuffer.wrap(bytes).getInt() == -number;
   }
 
   /** Returns the body of the record at {@code offset}, or null if no valid record starts there. */

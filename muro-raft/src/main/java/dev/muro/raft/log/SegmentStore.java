@@ -84,7 +84,7 @@ final class SegmentStore {
         rewriteAndSync(file);
       }
       Segment segment = Segment.readHeader(file, number);
-      if (segment == null && number == numbers.last()) {
+      if (segment == null && number == numbers.last() && !Segment.hasFirstMarker(file, number)) {
         // A crash interrupted the creation of this segment, which is now repeated.
         file.close();
         nextNumber = number;
@@ -100,6 +100,11 @@ final class SegmentStore {
       }
       segments.put(number, segment);
       lengthBytes = replaySegment(segment, replay);
+      if (number == numbers.last() && segment.hasMarkerAfter(lengthBytes)) {
+        close();
+        throw new CorruptDataException(
+            "the Raft log is damaged at offset " + lengthBytes + " of segment " + number);
+      }
       nextNumber = number + 1;
     }
     startSegment(nextNumber);
@@ -126,19 +131,23 @@ final class SegmentStore {
       throws IOException {
     Segment.ReadBuffer buffer = new Segment.ReadBuffer();
     int offset = Segment.HEADER_BYTES;
-    byte[] body;
-    while ((body = segment.readRecord(offset, buffer)) != null) {
+    while (true) {
+      int start = segment.hasMarkerAt(offset, buffer) ? offset + Segment.MARKER_BYTES : offset;
+      byte[] body = segment.readRecord(start, buffer);
+      if (body == null) {
+        return offset;
+      }
       int length = Segment.RECORD_HEADER_BYTES + body.length;
-      replay.accept(decodeRecord(body), new RecordLocation(segment.number(), offset, length));
-      offset += length;
+      replay.accept(decodeRecord(body), new RecordLocation(segment.number(), start, length));
+      offset = start + length;
     }
-    return offset;
   }
 
   private void startSegment(int number) throws IOException {
     String name = formatName(SEGMENT_PREFIX, number);
     String spareName = spareNames.poll();
-    if (spareName != null) {
+    // A spare holds no data, so one that was deleted is not missed.
+    if (spareName != null && disk.list().contains(spareName)) {
       disk.rename(spareName, name);
     }
     Segment segment = new Segment(disk.open(name), number, salts.nextLong(), lengthBytes);
@@ -185,6 +194,9 @@ final class SegmentStore {
         syncSegment(segment);
         startSegment(segment.number() + 1);
         segment = getLastSegment();
+      }
+      if (lengthBytes == syncedLengthBytes) {
+        appendBytes(segment, segment.encodeMarker(lengthBytes));
       }
       byte[] body = encoder.encode(record).unwrap();
       locations.add(

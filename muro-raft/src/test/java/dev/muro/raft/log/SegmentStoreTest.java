@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.ClusterTopology;
+import dev.muro.common.CorruptDataException;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.simenv.SimulatedDisk;
@@ -12,7 +13,9 @@ import dev.muro.simenv.Simulation;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -45,6 +48,31 @@ final class SegmentStoreTest {
     openStore();
 
     assertThat(durableRecords).isEqualTo(expected);
+  }
+
+  @Test
+  void damageBeforeTheLastSyncIsNotTakenForATornWrite() throws IOException {
+    appendRecords(openStore(), 3);
+    SimulatedDisk.Snapshot image = disk.takeSnapshot();
+    String name = disk.list().getLast();
+    // The header and the first two records.
+    for (int offset = 0; offset < 640; offset++) {
+      byte[] damaged = image.files().get(name).toByteArray();
+      damaged[offset] ^= 0x10;
+      disk.restoreSnapshot(new SimulatedDisk.Snapshot(Map.of(name, Bytes.wrap(damaged))));
+      assertThatThrownBy(this::openStore, "offset %d", offset)
+          .isInstanceOf(CorruptDataException.class);
+    }
+  }
+
+  @Test
+  void deletedSpareIsNotMissed() throws IOException {
+    SegmentStore store = openStore();
+    assertThat(store.tryPrewriteSpare()).isTrue();
+    disk.delete("raft-spare-new");
+    appendRecords(store, 10);
+    openStore();
+    assertThat(durableRecords).hasSize(10);
   }
 
   private SegmentStore openStore() throws IOException {

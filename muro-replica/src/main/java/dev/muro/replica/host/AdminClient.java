@@ -121,10 +121,10 @@ final class AdminClient implements GroupAdmin {
   }
 
   /** Asks the leader of {@code groupId} whether this node is a member. */
-  CompletableFuture<Boolean> checkMembership(GroupId groupId) {
+  CompletableFuture<AdminProtocol.Membership> checkMembership(GroupId groupId) {
     return new LeaderCall(context, rpc, new AdminProtocol.CheckMembership(groupId), () -> false)
         .start()
-        .thenApply(outcome -> ((AdminProtocol.Membership) outcome).member());
+        .thenApply(AdminProtocol.Membership.class::cast);
   }
 
   /** Runs {@code action} on the node loop. Cancelling the result ends the action's calls. */

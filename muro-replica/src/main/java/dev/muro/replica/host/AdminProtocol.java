@@ -4,6 +4,7 @@ import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
+import dev.muro.raft.log.Fork;
 import dev.muro.replica.GroupAdminException;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupRoute;
@@ -70,7 +71,7 @@ final class AdminProtocol {
 
   record Keys(List<Bytes> keys) implements Outcome {}
 
-  record Membership(boolean member) implements Outcome {}
+  record Membership(boolean member, @Nullable Fork fork) implements Outcome {}
 
   /** The requested change is running. It is aborted if the client stops polling. */
   record Running(long copiedBytes) implements Outcome {}

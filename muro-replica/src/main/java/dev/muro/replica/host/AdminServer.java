@@ -45,12 +45,15 @@ final class AdminServer {
   private final OperationRunner operations;
   private final SnapshotSender snapshotSender;
   private final MergeParticipant merges;
+  private final CatchUpTracker catchUp;
 
   AdminServer(
       NodeContext context,
       ReplicaSet replicas,
       OperationRunner operations,
-      SnapshotSender snapshotSender) {
+      SnapshotSender snapshotSender,
+      CatchUpTracker catchUp) {
+    this.catchUp = catchUp;
     this.context = context;
     polledReads = new PolledReads(context.loop());
     this.replicas = replicas;
@@ -101,7 +104,8 @@ final class AdminServer {
                   CompletableFuture.completedFuture(
                       new Membership(
                           replica.getAppliedConfiguration().isMember(source)
-                              || replica.getRaftGroup().getConfiguration().isMember(source))));
+                              || replica.getRaftGroup().getConfiguration().isMember(source),
+                          replica.getRaftGroup().getFork())));
     };
   }
 
@@ -154,6 +158,7 @@ final class AdminServer {
     if (InitialLayout.hasStarted(route)) {
       return CompletableFuture.completedFuture(done);
     }
+    catchUp.clearDiskLost();
     return replicas
         .createInitialReplica(route.descriptor(), route.leader().equals(context.self()))
         .thenApply(_ -> done);

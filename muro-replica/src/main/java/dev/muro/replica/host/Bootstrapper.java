@@ -75,7 +75,7 @@ final class Bootstrapper {
     return initialRoutes.stream()
         .filter(
             initial -> {
-              GroupRoute newest = context.directory().findNewestRoute(initial.getGroupId());
+              GroupRoute newest = context.directory().findNewestOrSuccessor(initial.getGroupId());
               return newest == null || !InitialLayout.hasStarted(newest);
             })
         .toList();

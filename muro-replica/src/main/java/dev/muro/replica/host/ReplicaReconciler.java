@@ -78,17 +78,24 @@ final class ReplicaReconciler {
           .loop()
           .onComplete(
               admin.checkMembership(groupId),
-              (member, failure) -> {
-                runningChecks.remove(groupId);
-                // To become a voter again since that answer, its log would have had to grow.
-                if (failure == null
-                    && !member
-                    && replica.equals(replicas.findActiveReplica(groupId))
-                    && replica.getLastIndex() == lastIndex
-                    && !isListedAsVoter(groupId)) {
-                  replicas.removeReplica(replica);
-                }
-              });
+              // A separate task, because a future would swallow the exception that stops the node.
+              (membership, failure) ->
+                  context
+                      .loop()
+                      .execute(
+                          () -> {
+                            runningChecks.remove(groupId);
+                            // To become a voter again since that answer, its log would have had to
+                            // grow.
+                            if (failure == null
+                                && !membership.member()
+                                && replica.equals(replicas.findActiveReplica(groupId))
+                                && replica.getLastIndex() == lastIndex
+                                && !isListedAsVoter(groupId)) {
+                              replica.getRaftGroup().checkFork(membership.fork());
+                              replicas.removeReplica(replica);
+                            }
+                          }));
     }
   }
 

@@ -73,8 +73,11 @@ final class SuspendedImports {
                 .loop()
                 .onComplete(
                     admin.checkMembership(groupId),
-                    (member, failure) -> {
-                      area.busy = failure == null && !member && area.equals(areas.get(groupId));
+                    (membership, failure) -> {
+                      area.busy =
+                          failure == null
+                              && !membership.member()
+                              && area.equals(areas.get(groupId));
                       if (area.busy) {
                         discardArea(groupId, area);
                       }

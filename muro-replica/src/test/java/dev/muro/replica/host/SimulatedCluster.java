@@ -212,6 +212,11 @@ final class SimulatedCluster {
     }
   }
 
+  /** Allows the loss of the increments that have been acknowledged so far. */
+  void acceptDataLoss() {
+    acknowledgedCounts.clear();
+  }
+
   long getAcknowledgedCount() {
     return acknowledgedCounts.values().stream().mapToLong(Long::longValue).sum();
   }

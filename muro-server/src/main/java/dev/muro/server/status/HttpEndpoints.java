@@ -18,6 +18,7 @@ import java.net.InetSocketAddress;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 
 /**
@@ -71,7 +72,12 @@ public final class HttpEndpoints implements AutoCloseable {
 
   /** The request passes through the node loop, so a stalled loop shows as no status. */
   private Optional<NodeStatus> fetchStatus() {
-    return Futures.await(statusService.fetchStatus(statusService.getSelf(), true));
+    return Futures.await(
+        statusService
+            .fetchStatus(statusService.getSelf(), true)
+            // The timeout of the request would run on the stalled loop.
+            .completeOnTimeout(
+                Optional.empty(), StatusService.TIMEOUT_NANOS, TimeUnit.NANOSECONDS));
   }
 
   /** One group's outage affects all nodes alike, and must not take them all out of service. */
@@ -83,6 +89,11 @@ public final class HttpEndpoints implements AutoCloseable {
           HttpURLConnection.HTTP_UNAVAILABLE,
           "this node reaches a majority of only %d of %d groups\n"
               .formatted(status.get().reachableGroupCount(), status.get().groupCount()));
+    } else if (status.isPresent() && status.get().diskLost()) {
+      sendText(
+          exchange,
+          HttpURLConnection.HTTP_UNAVAILABLE,
+          "this node started without data, and has not caught up yet\n");
     } else {
       sendResponse(exchange, status.map(_ -> "ready\n"));
     }

@@ -7,7 +7,9 @@ import java.util.List;
 /**
  * What a node reports about itself.
  *
- * @param recoveringCount the local replicas that wait for their peers before they may vote
+ * @param recoveringCount the replicas that this node lacks or that have not caught up; at least 1
+ *     while it cannot tell
+ * @param diskLost whether the node started with an empty disk and has not caught up since
  * @param blockedCount the leaderless groups in which this node waits for voters that do not answer
  * @param groupCount the groups of the whole cluster
  * @param reachableGroupCount those of which this node reaches a majority of the voters
@@ -19,6 +21,7 @@ public record NodeStatus(
     int replicaCount,
     int leaderCount,
     int recoveringCount,
+    boolean diskLost,
     int blockedCount,
     int groupCount,
     int reachableGroupCount,

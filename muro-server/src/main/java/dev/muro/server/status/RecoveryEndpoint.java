@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpHandler;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.EventLoop;
 import dev.muro.common.Futures;
+import dev.muro.common.NodeId;
 import dev.muro.replica.BlockedGroup;
 import dev.muro.replica.host.ReplicaManager;
 import java.io.IOException;
@@ -18,9 +19,14 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Serves {@code /recovery}: one line for each group whose recovery on this node is blocked. A POST
- * with the node's admin token also forces their recovery.
+ * with the node's admin token also forces their recovery; if that may lose updates, only with the
+ * query {@link #ACCEPT_DATA_LOSS}.
  */
 public final class RecoveryEndpoint implements HttpHandler {
+  public static final String ACCEPT_DATA_LOSS = "accept-data-loss";
+
+  private record Answer(int statusCode, String text) {}
+
   private final EventLoop loop;
   private final ClusterTopology topology;
   private final ReplicaManager replicas;
@@ -43,23 +49,44 @@ public final class RecoveryEndpoint implements HttpHandler {
           exchange, HttpURLConnection.HTTP_FORBIDDEN, "the admin token is missing or wrong\n");
       return;
     }
-    List<BlockedGroup> groups =
+    boolean acceptsDataLoss = ACCEPT_DATA_LOSS.equals(exchange.getRequestURI().getQuery());
+    Answer answer =
         Futures.await(
-            CompletableFuture.supplyAsync(
-                force ? replicas::forceRecovery : replicas::getBlockedGroups, loop));
-    HttpEndpoints.sendText(
-        exchange,
-        HttpURLConnection.HTTP_OK,
-        groups.stream().map(this::formatGroup).collect(joining()));
+            CompletableFuture.supplyAsync(() -> answerRequest(force, acceptsDataLoss), loop));
+    HttpEndpoints.sendText(exchange, answer.statusCode(), answer.text());
+  }
+
+  private Answer answerRequest(boolean force, boolean acceptsDataLoss) {
+    List<BlockedGroup> groups = replicas.getBlockedGroups();
+    String text = groups.stream().map(this::formatGroup).collect(joining());
+    if (force
+        && !acceptsDataLoss
+        && groups.stream().anyMatch(group -> !replicas.getLostVoters(group.groupId()).isEmpty())) {
+      return new Answer(
+          HttpURLConnection.HTTP_CONFLICT,
+          "forcing may lose acknowledged updates\n"
+              + text
+              + "bring back the missing nodes or disks, or repeat with --"
+              + ACCEPT_DATA_LOSS
+              + "\n");
+    }
+    if (force) {
+      replicas.forceRecovery();
+    }
+    return new Answer(HttpURLConnection.HTTP_OK, text);
   }
 
   private String formatGroup(BlockedGroup group) {
+    List<NodeId> lostVoters = replicas.getLostVoters(group.groupId());
+    String loss = lostVoters.isEmpty() ? "" : "; copies were lost on " + formatNodes(lostVoters);
     return "group %d waits for %s%s\n"
         .formatted(
             group.groupId().value(),
-            group.awaitedVoters().stream()
-                .map(node -> topology.getNode(node).name())
-                .collect(joining(", ")),
-            group.hasReplica() ? "" : "; this node has lost its replica");
+            group.awaitedVoters().isEmpty() ? "an operator" : formatNodes(group.awaitedVoters()),
+            group.hasReplica() ? loss : "; this node has lost its replica");
+  }
+
+  private String formatNodes(List<NodeId> nodes) {
+    return nodes.stream().map(node -> topology.getNode(node).name()).collect(joining(", "));
   }
 }

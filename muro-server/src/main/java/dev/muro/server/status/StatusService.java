@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Asks nodes for their {@link NodeStatus}, and answers for this one. Thread-safe. */
 public final class StatusService {
-  private static final long TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
+  static final long TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final NodeId self;
   private final Transport transport;
@@ -62,7 +62,10 @@ public final class StatusService {
     return new NodeStatus(
         replicas.getReplicas().size(),
         ledGroups.size(),
-        replicas.getRecoveringGroups().size(),
+        Math.max(
+            replicas.getRecoveringGroups().size(),
+            replicas.isDiskLost() || !replicas.getLayoutFetch().isDone() ? 1 : 0),
+        replicas.isDiskLost(),
         replicas.getBlockedGroups().size(),
         routes.size(),
         countReachableGroups(routes),

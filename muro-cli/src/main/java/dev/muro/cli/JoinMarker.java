@@ -1,0 +1,45 @@
+package dev.muro.cli;
+
+import dev.muro.server.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The file beside a node's configuration which records that the node has been part of a running
+ * cluster. Unlike the data, it is there while a volume is not mounted, and unlike the key {@code
+ * bootstrap}, it outlasts a new copy of the configuration.
+ */
+record JoinMarker(Path configFile) {
+  private static final Logger LOG = LoggerFactory.getLogger(JoinMarker.class);
+
+  /** Reads the configuration, with {@code bootstrap} false if the marker exists. */
+  NodeConfig readConfig() throws IOException {
+    NodeConfig config = NodeConfig.read(configFile);
+    if (!config.bootstrap() || !Files.exists(getFile())) {
+      return config;
+    }
+    LOG.warn(
+        "bootstrap is ignored, since {} has been part of a cluster; to create a new, empty one, delete {}",
+        config.name(),
+        getFile());
+    return config.withoutBootstrap();
+  }
+
+  void createFile() {
+    try {
+      if (!Files.exists(getFile())) {
+        Files.createFile(getFile());
+      }
+    } catch (IOException e) {
+      LOG.warn(
+          "cannot create {}, so bootstrap must be false from now on: {}", getFile(), e.toString());
+    }
+  }
+
+  private Path getFile() {
+    return configFile.resolveSibling(configFile.getFileName() + ".joined");
+  }
+}

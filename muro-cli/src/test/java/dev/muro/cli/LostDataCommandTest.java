@@ -1,0 +1,119 @@
+package dev.muro.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.muro.server.NodeConfig;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An operator's commands after the loss of disks, on real processes. */
+@Timeout(400)
+class LostDataCommandTest {
+  private static final List<String> NODES = List.of("hq-1", "r01-1", "r02-1");
+
+  @TempDir Path directory;
+  @TempDir Path volume;
+  private final StringWriter errors = new StringWriter();
+
+  @AfterEach
+  void stopCluster() {
+    runClusterCommand("stop");
+  }
+
+  @Test
+  void recoveryAfterTheLossOfMostDisksNeedsConsent() throws Exception {
+    assertThat(
+            runClusterCommand("start --sites=3 --base-port=" + ClusterCommandTest.findBasePort()))
+        .isZero();
+    for (String node : NODES) {
+      // A second copy of the configuration sets the flag again.
+      editConfig(node, "\"bootstrap\" *: *false", "\"bootstrap\": true");
+      assertThat(NodeConfig.read(getConfigFile(node)).bootstrap()).isTrue();
+      waitUntil(() -> !new JoinMarker(getConfigFile(node)).readConfig().bootstrap());
+    }
+
+    assertThat(runClusterCommand("fault kill r02")).isZero();
+    editConfig("r02-1", "\"data_directory\" *: *\"[^\"]*", "\"data_directory\": \"" + volume);
+    Files.createFile(volume.resolve("admin-token"));
+    assertThat(runClusterCommand("fault wipe r01 r02")).isZero();
+    assertThat(volume).isEmptyDirectory();
+
+    CompletableFuture<Integer> restart =
+        CompletableFuture.supplyAsync(() -> runClusterCommand("fault restart r01 r02"));
+    waitUntil(
+        () ->
+            fetchPage("r01-1", "/recovery")
+                    .lines()
+                    .filter(
+                        line ->
+                            line.endsWith(
+                                "waits for an operator; copies were lost on r01-1, r02-1"))
+                    .count()
+                == 2);
+    assertThat(fetchPage("r01-1", "/ready")).contains("has not caught up");
+    String config = "--config=" + getConfigFile("r01-1");
+    assertThat(runCommand("recover --force", config)).isEqualTo(1);
+    assertThat(errors.toString()).contains("forcing may lose acknowledged updates");
+
+    assertThat(runCommand("recover --force --accept-data-loss", config)).isZero();
+    waitUntil(() -> fetchPage("r02-1", "/ready").equals("ready\n"));
+    assertThat(restart.get()).isZero();
+  }
+
+  private Path getConfigFile(String node) {
+    return directory.resolve("nodes").resolve(node).resolve("config.json");
+  }
+
+  private void editConfig(String node, String regex, String replacement) throws IOException {
+    Files.writeString(
+        getConfigFile(node),
+        Files.readString(getConfigFile(node)).replaceFirst(regex, replacement));
+  }
+
+  private String fetchPage(String node, String path) throws Exception {
+    URI uri =
+        URI.create("http://127.0.0.1:" + NodeConfig.read(getConfigFile(node)).httpPort() + path);
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      return client
+          .send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString())
+          .body();
+    } catch (ConnectException _) {
+      return "";
+    }
+  }
+
+  private static void waitUntil(Callable<Boolean> condition) throws Exception {
+    for (int attempt = 0; !condition.call(); attempt++) {
+      assertThat(attempt).as("attempts").isLessThan(600);
+      Thread.sleep(200);
+    }
+  }
+
+  private int runClusterCommand(String words) {
+    return runCommand("cluster " + words, "--dir=" + directory);
+  }
+
+  private int runCommand(String words, String pathOption) {
+    return Main.createCommandLine()
+        .setErr(new PrintWriter(errors, true))
+        .execute(
+            Stream.concat(Stream.of(words.split(" ")), Stream.of(pathOption))
+                .toArray(String[]::new));
+  }
+}

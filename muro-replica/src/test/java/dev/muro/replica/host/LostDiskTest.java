@@ -1,0 +1,111 @@
+package dev.muro.replica.host;
+
+import static dev.muro.replica.GroupDescriptor.INITIAL_USER_GROUP;
+import static dev.muro.replica.host.SimulatedCluster.toNodeIds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.muro.common.CorruptDataException;
+import dev.muro.replica.BlockedGroup;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The user group is on the nodes 1, 2 and 3. The cluster's client fails on any lost increment. */
+final class LostDiskTest {
+  private final SimulatedCluster cluster = new SimulatedCluster(1, 6);
+
+  @BeforeEach
+  void writeCounters() {
+    cluster.runForSeconds(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void groupWaitsForAnOperatorAfterTheLossOfMostDisks(boolean restartsAgain) {
+    cluster.crashNode(3);
+    cluster.runForSeconds(3);
+    cluster.wipeNode(1);
+    cluster.wipeNode(2);
+    cluster.startStoppedNodes();
+    cluster.runForSeconds(20);
+    if (restartsAgain) {
+      cluster.crashAllNodes();
+      cluster.startStoppedNodes();
+      cluster.runForSeconds(20);
+    }
+
+    for (int node = 1; node <= 3; node++) {
+      assertThat(cluster.getManager(node).getBlockedGroups())
+          .containsExactly(new BlockedGroup(INITIAL_USER_GROUP, true, List.of()));
+      assertThat(cluster.getManager(node).getLostVoters(INITIAL_USER_GROUP))
+          .isEqualTo(toNodeIds(1, 2));
+    }
+
+    forceRecovery(1);
+    cluster.checkConvergence();
+  }
+
+  @Test
+  void wipedNodeReportsItsGroupsUntilItHasCaughtUp() {
+    cluster.wipeNode(2);
+    cluster.startNode(2);
+    ReplicaManager wiped = cluster.getManager(2);
+    cluster.await(wiped.getLayoutFetch());
+    assertThat(wiped.getReplicas()).isEmpty();
+    assertThat(wiped.getRecoveringGroups()).hasSize(2);
+
+    for (int next : List.of(1, 3, 2)) {
+      waitUntilCaughtUp();
+      cluster.wipeNode(next);
+      cluster.startNode(next);
+    }
+    cluster.checkConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyWithAbandonedUpdatesIsNeitherUsedNorDeleted(boolean groupMovesAway) {
+    cluster.crashNode(3);
+    cluster.runForSeconds(3);
+    cluster.getSimulation().getNetwork().partition(toNodeIds(1));
+    cluster.wipeNode(2);
+    cluster.startStoppedNodes();
+    cluster.runForSeconds(15);
+    forceRecovery(2, 3);
+    if (groupMovesAway) {
+      cluster.await(cluster.getAdmin(2).changeReplicas(INITIAL_USER_GROUP, 0, toNodeIds(4, 5, 6)));
+      cluster.runForSeconds(10);
+    }
+
+    cluster.getSimulation().getNetwork().heal();
+
+    assertThatThrownBy(() -> cluster.runForSeconds(30))
+        .rootCause()
+        .isInstanceOf(CorruptDataException.class)
+        .hasMessageContaining("forced recovery");
+    assertThat(cluster.getManager(1).findReplica(INITIAL_USER_GROUP)).isNotNull();
+  }
+
+  private void waitUntilCaughtUp() {
+    cluster
+        .getSimulation()
+        .runUntil(
+            () ->
+                IntStream.rangeClosed(1, 3)
+                    .noneMatch(node -> cluster.getManager(node).isDiskLost()),
+            SimulatedCluster.TIMEOUT);
+  }
+
+  private void forceRecovery(int... nodes) {
+    cluster.acceptDataLoss();
+    for (int node : nodes) {
+      cluster.getManager(node).forceRecovery();
+    }
+    cluster.runForSeconds(20);
+    assertThat(cluster.getAcknowledgedCount()).isPositive();
+  }
+}
