@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class DeltaAdmission {
   /**
-   * If its queue stands still for this long, a delta asks for a write lock, which ends a deadlock.
+   * A delta that has waited this long in a stalled queue asks for a write lock, which ends a
+   * deadlock.
    */
   private static final long MAX_UNLOCKED_WAIT_NANOS = 3000 * Timeouts.MILLISECOND;
 
@@ -165,9 +166,11 @@ final class DeltaAdmission {
                 new DeltaWaitQueue(group.node(), log, reservations, () -> queuesByKey.remove(key)));
     BooleanSupplier hasWaitedTooLong =
         () ->
-            group.node().getMonotonicNanos() - Math.max(startNanos, queue.getDecisionNanos())
-                >= MAX_UNLOCKED_WAIT_NANOS;
+            group.node().getMonotonicNanos() - startNanos >= MAX_UNLOCKED_WAIT_NANOS
+                && queue.isStalled();
     if (hasWaitedTooLong.getAsBoolean()) {
+      // One at a time: each write lock drains the row, so many of them form a convoy.
+      queue.recordProgress();
       return false;
     }
     BooleanSupplier tryEnd =

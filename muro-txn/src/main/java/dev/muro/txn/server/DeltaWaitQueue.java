@@ -27,6 +27,9 @@ final class DeltaWaitQueue {
 
   private static final long POLL_NANOS_PER_WAITER = Timeouts.MILLISECOND / 4;
 
+  /** Longer than a commit across the slowest links. */
+  private static final long STALL_NANOS = 500 * Timeouts.MILLISECOND;
+
   private static final long OPEN = Long.MAX_VALUE;
 
   /**
@@ -54,7 +57,9 @@ final class DeltaWaitQueue {
   private long closedTimestamp = OPEN;
   private long decisionNanos = Long.MIN_VALUE;
 
-  /** Creates a queue that polls until it is empty, and then calls {@code emptyListener}. */
+  /**
+   * Creates a queue that polls until it is empty and stalled, and then calls {@code emptyListener}.
+   */
   DeltaWaitQueue(
       NodeServices node, LeaderLog log, DeltaReservations reservations, Runnable emptyListener) {
     this.node = node;
@@ -65,9 +70,13 @@ final class DeltaWaitQueue {
     node.schedule(MIN_POLL_INTERVAL_NANOS, this::pollWaiters);
   }
 
-  /** Returns when it last decided a delta, or Long.MIN_VALUE. */
-  long getDecisionNanos() {
-    return decisionNanos;
+  /** Returns whether no delta has lately been decided or has asked for a write lock. */
+  boolean isStalled() {
+    return decisionNanos <= node.getMonotonicNanos() - STALL_NANOS;
+  }
+
+  void recordProgress() {
+    decisionNanos = node.getMonotonicNanos();
   }
 
   void addWaiter(Waiter waiter) {
@@ -90,16 +99,18 @@ final class DeltaWaitQueue {
       }
       if (!isClosedTo(waiter.priority()) && isDecidable(waiter.delta())) {
         waiters.remove(waiter);
-        decisionNanos = node.getMonotonicNanos();
+        recordProgress();
         waiter.retry().run();
       }
     }
-    if (waiters.isEmpty()) {
-      emptyListener.run();
-      return;
-    }
     long nowNanos = node.getMonotonicNanos();
-    if (closedTimestamp == OPEN
+    if (waiters.isEmpty()) {
+      closedTimestamp = OPEN;
+      if (isStalled()) {
+        emptyListener.run();
+        return;
+      }
+    } else if (closedTimestamp == OPEN
         && nowNanos - waiters.getFirst().startNanos() >= MAX_OPEN_WAIT_NANOS) {
       closedTimestamp = node.getClock().getTimestamp();
     }
