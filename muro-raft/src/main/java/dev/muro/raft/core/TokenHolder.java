@@ -54,6 +54,11 @@ final class TokenHolder {
     }
   }
 
+  /** Forgets all tokens, since a forced recovery may have bypassed their holders. */
+  void discardTokens() {
+    peers.clear();
+  }
+
   void handleOffer(NodeId issuer, TokenOffer offer) {
     RecoveryToken token = offer.token();
     if (!replica.isIntact() || !token.matchesConfiguration(replica.getLog().getConfiguration())) {

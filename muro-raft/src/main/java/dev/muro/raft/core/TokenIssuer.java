@@ -10,8 +10,10 @@ import dev.muro.raft.log.GroupLog;
 import dev.muro.raft.log.LogPosition;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +34,10 @@ final class TokenIssuer {
   private final TokenHolder peerTokens;
   private final List<NodeId> holders = new ArrayList<>();
   private final Map<NodeId, Renewal> renewals = new LinkedHashMap<>();
+
+  /** The voters that have answered the offer of the final token. */
+  private final Set<NodeId> stopResponders = new LinkedHashSet<>();
+
   private @Nullable RecoveryToken token;
   private boolean revoking;
   private boolean stopped;
@@ -126,7 +132,8 @@ final class TokenIssuer {
 
   /**
    * Ignores all voters from now on, and issues the final token. Its holders are those of a token
-   * that still binds this replica, or else the first voters to answer.
+   * that still binds this replica, or else the first voters to answer. If all voters answer, it is
+   * revoked: there is no outage, and a forced recovery could leave it unspent for a later process.
    */
   void stopReplica() {
     if (!stopped) {
@@ -147,15 +154,21 @@ final class TokenIssuer {
     return stopped;
   }
 
-  /** Returns whether enough peers are reachable to hold the token, and have yet to confirm it. */
+  /**
+   * Returns whether enough peers are reachable to hold the token, and have yet to answer, or to
+   * confirm it or its revocation.
+   */
   boolean isAwaitingHolders() {
     if (token == null) {
       return false;
     }
     int holderCount = RecoveryToken.computeHolderCount(token.voters());
-    return listReachablePeers().size() >= holderCount
-        && renewals.values().stream().filter(renewal -> renewal.receipt().held()).count()
-            < holderCount;
+    List<NodeId> reachable = listReachablePeers();
+    return reachable.size() >= holderCount
+        && (revoking
+            || !stopResponders.containsAll(reachable)
+            || renewals.values().stream().filter(renewal -> renewal.receipt().held()).count()
+                < holderCount);
   }
 
   private void sendRequests(RecoveryToken current) {
@@ -183,6 +196,12 @@ final class TokenIssuer {
     }
     if (lacksHolders(current) && !holders.contains(sender)) {
       holders.add(sender);
+    }
+    if (stopped
+        && stopResponders.add(sender)
+        && stopResponders.size() == current.voters().size() - 1) {
+      startRevocation();
+      return;
     }
     if (holders.contains(sender)) {
       renewals.put(sender, new Renewal(receipt, replica.getNowNanos()));

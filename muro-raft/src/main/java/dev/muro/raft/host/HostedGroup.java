@@ -4,7 +4,6 @@ import dev.muro.common.Bytes;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
-import dev.muro.common.resource.Event;
 import dev.muro.raft.Configuration;
 import dev.muro.raft.FollowerStatus;
 import dev.muro.raft.Proposal;
@@ -14,13 +13,8 @@ import dev.muro.raft.Role;
 import dev.muro.raft.SnapshotMetadata;
 import dev.muro.raft.StateMachine;
 import dev.muro.raft.Urgency;
-import dev.muro.raft.core.AppendPacer;
 import dev.muro.raft.core.Leader;
-import dev.muro.raft.core.Message;
 import dev.muro.raft.core.RaftReplica;
-import dev.muro.raft.core.ReplicaContext;
-import dev.muro.raft.core.SendWindow;
-import dev.muro.raft.core.TokenTiming;
 import dev.muro.raft.log.Entry;
 import dev.muro.raft.log.Fork;
 import dev.muro.raft.log.GroupLog;
@@ -83,7 +77,8 @@ final class HostedGroup implements RaftGroup {
     this.log = log;
     this.stateMachine = stateMachine;
     this.reader = new LogReader(log, this::scheduleFlush);
-    this.replica = new RaftReplica(host.getSelf(), log, state, firstProbeNanos, new Context());
+    this.replica =
+        new RaftReplica(host.getSelf(), log, state, firstProbeNanos, new HostedContext(host, this));
   }
 
   RaftReplica getReplica() {
@@ -92,6 +87,10 @@ final class HostedGroup implements RaftGroup {
 
   GroupLog getLog() {
     return log;
+  }
+
+  boolean isSuspended() {
+    return suspended;
   }
 
   boolean isClosed() {
@@ -517,99 +516,5 @@ final class HostedGroup implements RaftGroup {
   public List<FollowerStatus> getFollowers() {
     Leader leader = replica.getLeaderRole();
     return leader == null ? List.of() : leader.getFollowers();
-  }
-
-  /** Gives the protocol the host's clock, randomness and network. */
-  private final class Context implements ReplicaContext {
-
-    @Override
-    public long getMonotonicNanos() {
-      return host.getMonotonicNanos();
-    }
-
-    @Override
-    public long getMonotonicUpperBoundNanos(long sinceNanos) {
-      return host.getMonotonicUpperBoundNanos(sinceNanos);
-    }
-
-    @Override
-    public long getOutageNanos(NodeId node) {
-      return host.getOutageNanos(node);
-    }
-
-    @Override
-    public TokenTiming getTokenTiming() {
-      return host.getTokenTiming();
-    }
-
-    @Override
-    public long nextRandomLong() {
-      return host.nextRandomLong();
-    }
-
-    @Override
-    public DiskSpace getDiskSpace() {
-      return host.getDiskSpace();
-    }
-
-    @Override
-    public boolean isLogBlocked() {
-      return host.isLogBlocked();
-    }
-
-    @Override
-    public void send(NodeId destination, Message message) {
-      host.send(
-          destination, new MessageBatch.GroupMessage(log.getGroupId(), message, log.getFork()));
-    }
-
-    @Override
-    public boolean isDiskLost() {
-      return host.isDiskLost();
-    }
-
-    @Override
-    public void recordUnplannedElection() {
-      LOG.info(
-          "{} has won an unplanned election in {} (term {})",
-          host.getSelf(),
-          getGroupId(),
-          log.getTerm());
-      host.countEvent(Event.UNPLANNED_ELECTIONS_WON);
-    }
-
-    @Override
-    public void scheduleFlush() {
-      HostedGroup.this.scheduleFlush();
-    }
-
-    @Override
-    public @Nullable List<NodeId> findNewerVoters(List<NodeId> voters) {
-      return stateMachine.findNewerVoters(voters);
-    }
-
-    @Override
-    public SendWindow getSendWindow(NodeId destination) {
-      return host.getSendWindow(destination);
-    }
-
-    @Override
-    public AppendPacer getAppendPacer(NodeId destination) {
-      return host.getAppendPacer(destination);
-    }
-
-    @Override
-    public void sendSnapshot(NodeId destination, Runnable onFinished) {
-      // Deferred, because the state machine may call back into the protocol.
-      host.execute(
-          () -> {
-            if (closed || suspended) {
-              onFinished.run();
-            } else {
-              host.getLoop()
-                  .onComplete(stateMachine.sendSnapshot(destination), (_, _) -> onFinished.run());
-            }
-          });
-    }
   }
 }
