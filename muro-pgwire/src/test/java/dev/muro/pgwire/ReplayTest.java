@@ -138,6 +138,16 @@ class ReplayTest extends ServerFixture {
   }
 
   @Test
+  void timeoutOfConfirmationKeepsTheSavepoint() throws IOException {
+    client.runQuery("BEGIN; " + INSERT);
+    engine.confirmationFailures.add(new MuroException(SqlState.LOCK_NOT_AVAILABLE, "lock timeout"));
+    assertThat(client.runQuery("SAVEPOINT a; SELECT 1"))
+        .isEqualTo("tag(SAVEPOINT) columns(23) error(55P03) ready(E)");
+    assertThat(client.runQuery("ROLLBACK TO a; COMMIT"))
+        .isEqualTo("tag(ROLLBACK) tag(COMMIT) ready(I)");
+  }
+
+  @Test
   void limitsReplayCount() throws IOException {
     engine.commitFailures.addAll(Collections.nCopies(1000, CONFLICT));
     assertThat(client.runQuery(INSERT)).isEqualTo("error(40001) ready(I)");

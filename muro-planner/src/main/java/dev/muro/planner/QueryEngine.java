@@ -294,7 +294,10 @@ public final class QueryEngine implements AutoCloseable {
     return ResultCursor.ofRows(rows, 0, memory::close);
   }
 
-  /** Returns all rows, or null if they are too many to hold back until no restart can occur. */
+  /**
+   * Returns all rows, or null if the query affects its session or has too many rows to hold back
+   * until no restart can occur.
+   */
   private @Nullable List<@Nullable Object[]> readWithRestarts(
       StatementPlan plan,
       KvSnapshot snapshot,
@@ -303,7 +306,11 @@ public final class QueryEngine implements AutoCloseable {
       Runnable cancellationCheck) {
     while (true) {
       try (ResultCursor cursor =
-          createExecution(plan, node.withHints(hints), evaluation, cancellationCheck)
+          createExecution(
+                  plan,
+                  node.withHints(hints),
+                  RestartableSession.substituteSession(evaluation),
+                  cancellationCheck)
               .runQuery(snapshot, () -> {})) {
         List<@Nullable Object[]> rows = new ArrayList<>();
         long sizeBytes = 0;
@@ -315,6 +322,8 @@ public final class QueryEngine implements AutoCloseable {
           rows.add(row);
         }
         return rows;
+      } catch (RestartableSession.EffectException _) {
+        return null;
       } catch (SnapshotRestartException _) {
         // The snapshot bounds the number of restarts.
         cancellationCheck.run();

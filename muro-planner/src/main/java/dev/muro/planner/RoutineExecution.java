@@ -1,7 +1,9 @@
 package dev.muro.planner;
 
 import dev.muro.catalog.postgres.PostgresCatalog;
+import dev.muro.common.CancellationScope;
 import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
 import dev.muro.exec.ResultCursor;
 import dev.muro.exec.operator.MemoryAccount;
 import dev.muro.exec.routine.CompiledRoutine;
@@ -172,6 +174,11 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
   @Override
   public @Nullable MuroException runAtomically(Runnable body, Predicate<MuroException> isHandled) {
     if (deferChecks) {
+      if (CancellationScope.getLockTimeout().isPositive()
+          && isHandled.test(new MuroException(SqlState.LOCK_NOT_AVAILABLE, "lock timeout"))) {
+        // A deferred write would wait for its lock in the commit, outside the block.
+        evaluation.getAttachment(AttemptAccess.class).prepareIrreversibleEffect();
+      }
       // An earlier, deferred check may be the first to fail. Any error replays the transaction
       // without deferring.
       body.run();

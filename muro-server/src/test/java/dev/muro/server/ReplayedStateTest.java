@@ -72,6 +72,18 @@ class ReplayedStateTest extends WireTestBase {
   }
 
   @Test
+  void largeResultRepeatsNoEffect() throws Exception {
+    runBatch(
+        "CREATE SEQUENCE tickets",
+        "CREATE FUNCTION announce() RETURNS int STABLE LANGUAGE plpgsql AS $$ BEGIN RAISE NOTICE 'read'; RETURN 1; END $$");
+    String query = "SELECT %s, repeat('x', balance * 4000) FROM wallets WHERE id IN (1, 2, 3)";
+    assertThat(runBatch(query.formatted("nextval('tickets')")).replace("x", ""))
+        .isEqualTo("row(1,) row(2,) row(3,) tag(SELECT 3) ready(I)");
+    assertThat(runBatch(query.formatted("(SELECT announce())")).replace("x", ""))
+        .containsOnlyOnce("notice");
+  }
+
+  @Test
   void replayRestoresCurrval() throws Exception {
     runBatch("CREATE SEQUENCE numbers START 7");
     runBatch("SELECT nextval('numbers')");

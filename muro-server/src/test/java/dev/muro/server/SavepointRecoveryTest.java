@@ -36,6 +36,19 @@ class SavepointRecoveryTest extends WireTestBase {
   }
 
   @Test
+  void handlerCatchesLockTimeout() throws Exception {
+    executeSql("BEGIN", "SELECT * FROM wallets WHERE id = 3 FOR UPDATE");
+    runBatch("SET lock_timeout = '1s'");
+    assertThat(
+            runBatch(
+                "DO $$ BEGIN UPDATE wallets SET balance = balance + 1 WHERE id = 3; EXCEPTION WHEN lock_not_available THEN "
+                    + DEBIT
+                    + "; END $$"))
+        .isEqualTo("tag(DO) ready(I)");
+    assertThat(readBalances()).containsExactly("90", "100", "100");
+  }
+
+  @Test
   void commitFailsAfterConflictHasDiscardedSavepoints() throws Exception {
     runBatch("BEGIN", "SELECT * FROM wallets WHERE id = 2");
     runBatch("SAVEPOINT optional");

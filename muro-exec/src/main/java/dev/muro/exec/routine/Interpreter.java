@@ -153,8 +153,7 @@ final class Interpreter {
 
   private static Optional<RoutineBody.Handler> findHandler(
       RoutineBody.Block block, MuroException error) {
-    if (UNCATCHABLE_CLASSES.contains(error.getSqlState().getCode().substring(0, 2))
-        || error.getSqlState() == SqlState.LOCK_NOT_AVAILABLE) {
+    if (UNCATCHABLE_CLASSES.contains(error.getSqlState().getCode().substring(0, 2))) {
       return Optional.empty();
     }
     String code = RaisedException.getCode(error);

@@ -236,6 +236,10 @@ public final class Session {
     if (reported == null) {
       return;
     }
+    if (reported.getSqlState() == SqlState.QUERY_CANCELED) {
+      // The cancellation may have ended the confirmation of another error.
+      reported = Objects.requireNonNullElse(executor.getCancellation().getCause(), reported);
+    }
     executor.endStatement();
     executor.getCancellation().reset();
     writer.writeError("ERROR", reported, location);

@@ -393,19 +393,24 @@ final class TransactionController {
         && transaction.tryConfirmReads()) {
       unconfirmedStart = null;
     }
-    if (state.savepoint() != null
+    Savepoint savepoint = state.savepoint();
+    if (savepoint != null
         && state.status() != SessionState.Status.NO_BLOCK
         && (kind == FailureKind.DATA || kind == FailureKind.INTERRUPTION)
-        && keepsSavepoints
         && canContinue
         && !hasDeferredChecks
-        && unconfirmedStart == null) {
+        && (unconfirmedStart == null
+            ? keepsSavepoints
+            : savepoint.equals(unconfirmedStart.state().savepoint()))) {
+      if (unconfirmedStart != null) {
+        // The client can continue only by undoing the statements whose results are discarded.
+        restoreCheckpoint(unconfirmedStart);
+        objects.listPortals().forEach(portal -> portal.replaceResult(FailedResult.REPORTED));
+      }
+      hasConfirmationFailed = false;
       // The engine's transaction stays open for ROLLBACK TO.
       discardCheckpoint();
-      state =
-          state
-              .withSettingsOf(state.savepoint().state)
-              .withStatus(SessionState.Status.FAILED_BLOCK);
+      state = state.withSettingsOf(savepoint.state).withStatus(SessionState.Status.FAILED_BLOCK);
     } else {
       failTransaction(cause);
     }
