@@ -10,6 +10,7 @@ that did not answer within 1 s kept issuing its old blocks.
 **Fix.** `setval` keeps 40003. After a stale read it forces a replay on a fresh snapshot. The counter stores an epoch, which
 `setval` raises, and the nodes that have reserved blocks. A block is usable for 10 s after a read of its epoch, and `setval` waits
 that lease out if one of those nodes does not answer. Failing instead was rejected: one dead node would prevent every `setval`.
+Discarding all blocks on request left gaps after a concurrent reservation, as `RandomRoutineTest` showed, so the request names the epoch.
 
 **Cost.** Two stored fields. `setval` takes 11 s while such a node is down. A node reads the counter every 3 s of use, waits for
 that read after 10 idle seconds, and issues no value once it has not reached the system group for 10 s.

@@ -50,8 +50,8 @@ public final class SequenceAllocator {
   record Counter(
       long value, boolean isCalled, @AddedField long epoch, @AddedField List<NodeId> holders) {}
 
-  /** Asks a node to discard its blocks of a sequence. */
-  record Invalidation(long counterId) {}
+  /** Asks a node to discard its blocks from before {@code epoch}, or all if that is null. */
+  record Invalidation(long counterId, @Nullable Long epoch) {}
 
   /** The answer to an {@link Invalidation}. */
   record UnusedBlocks(List<Block> blocks) {}
@@ -82,8 +82,11 @@ public final class SequenceAllocator {
             Codec.of(UnusedBlocks.class));
     rpc.serve(
         (_, request) -> {
-          SequenceBlockCache cache = caches.remove(request.counterId());
-          return cache == null
+          SequenceBlockCache cache = caches.get(request.counterId());
+          if (cache != null && request.epoch() != null) {
+            cache.raiseEpoch(request.epoch());
+          }
+          return cache == null || request.epoch() != null
               ? CompletableFuture.completedFuture(new UnusedBlocks(List.of()))
               : cache.releaseBlocks().thenApplyAsync(UnusedBlocks::new, loop);
         });
@@ -146,9 +149,11 @@ public final class SequenceAllocator {
 
   private void setCounter(SequenceDescriptor sequence, long value, boolean isCalled) {
     checkBounds(sequence, value, SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "setval: value");
-    List<NodeId> holders = counters.setValue(sequence, value, isCalled).holders();
+    Counter counter = counters.setValue(sequence, value, isCalled);
+    List<NodeId> holders = counter.holders();
     long expiryNanos = clock.getMonotonicNanos() + LEASE_EXPIRY_NANOS;
-    CompletableFuture<List<UnusedBlocks>> answers = discardBlocks(sequence, holders);
+    CompletableFuture<List<UnusedBlocks>> answers =
+        discardBlocks(new Invalidation(sequence.counterId(), counter.epoch()), holders);
     CancellationScope.runUncancellable(() -> Futures.await(answers));
     if (answers.join().size() < holders.size()) {
       CompletableFuture<Void> expiry = new CompletableFuture<>();
@@ -170,7 +175,11 @@ public final class SequenceAllocator {
 
   private void continueFromLastValue(SequenceDescriptor sequence) {
     List<Block> unusedBlocks =
-        Futures.await(discardBlocks(sequence, counters.readCounter(sequence).holders())).stream()
+        Futures.await(
+                discardBlocks(
+                    new Invalidation(sequence.counterId(), null),
+                    counters.readCounter(sequence).holders()))
+            .stream()
             .flatMap(answer -> answer.blocks().stream())
             .toList();
     checkBounds(
@@ -182,8 +191,7 @@ public final class SequenceAllocator {
 
   /** Asks {@code holders} to discard their blocks, and returns the answers that arrive in time. */
   private CompletableFuture<List<UnusedBlocks>> discardBlocks(
-      SequenceDescriptor sequence, List<NodeId> holders) {
-    Invalidation request = new Invalidation(sequence.counterId());
+      Invalidation request, List<NodeId> holders) {
     return Futures.collectAll(
             holders.stream()
                 .map(

@@ -110,6 +110,21 @@ final class SequenceBlockCache {
     }
   }
 
+  /** Makes the blocks from before {@code newEpoch} unusable. */
+  synchronized void raiseEpoch(long newEpoch) {
+    if (newEpoch > epoch) {
+      epoch = newEpoch;
+      discardCurrentBlock();
+    }
+  }
+
+  /** Later reservations start from the smallest size again. */
+  private void discardCurrentBlock() {
+    current = Block.NONE;
+    usedCount = 0;
+    blockCount = 0;
+  }
+
   /** Gives up the values that this node has reserved and not issued, and returns them. */
   synchronized CompletableFuture<List<Block>> releaseBlocks() {
     Block rest =
@@ -121,8 +136,7 @@ final class SequenceBlockCache {
             usedCount > 0 || (usedCount == 0 && current.hasPredecessor()));
     List<Block> unused = rest.size() > 0 ? List.of(rest) : List.of();
     CompletableFuture<Block> reservation = next;
-    current = Block.NONE;
-    usedCount = 0;
+    discardCurrentBlock();
     next = null;
     return reservation == null
         ? CompletableFuture.completedFuture(unused)
@@ -137,7 +151,7 @@ final class SequenceBlockCache {
   private void advanceBlock() {
     if (!hasValue() && next != null && next.isDone()) {
       // A reservation that failed in the background is repeated by the caller, and then reported.
-      if (!next.isCompletedExceptionally()) {
+      if (!next.isCompletedExceptionally() && next.join().epoch() == epoch) {
         current = next.join();
         usedCount = 0;
         blockCount++;
@@ -178,7 +192,7 @@ final class SequenceBlockCache {
   }
 
   private synchronized void recordEpoch(long readEpoch, long readStartNanos) {
-    epoch = Math.max(epoch, readEpoch);
+    raiseEpoch(readEpoch);
     leaseStartNanos = Math.max(leaseStartNanos, readStartNanos);
   }
 
