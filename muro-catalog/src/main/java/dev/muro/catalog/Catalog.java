@@ -307,7 +307,9 @@ public record Catalog(
 
   /** Returns the index called {@code name}, which may belong to a shadow. */
   public Optional<IndexDescriptor> findIndex(String name) {
-    return streamIndexes().filter(index -> index.name().equals(name)).findFirst();
+    return streamIndexes()
+        .filter(index -> GeneratedNames.matchesIdentifier(index.name(), name))
+        .findFirst();
   }
 
   /** Returns the index that is stored in {@code keySpaceId}. */
@@ -348,8 +350,21 @@ public record Catalog(
         .toList();
   }
 
+  /**
+   * As {@link #containsName}, but fails with 55006 if only the shadow of a rewrite has the name.
+   */
+  public boolean containsSettledName(String name) {
+    for (TableDescriptor table : tables.values()) {
+      Shadow shadow = table.shadow();
+      if (shadow != null && shadow.table().containsName(name) && !table.containsName(name)) {
+        throw new RewriteInProgressException(table.name(), shadow.rewriteId());
+      }
+    }
+    return containsName(name);
+  }
+
   void checkNameIsFree(String name) {
-    if (containsName(name)) {
+    if (containsSettledName(name)) {
       throw createDuplicateNameError(name);
     }
   }

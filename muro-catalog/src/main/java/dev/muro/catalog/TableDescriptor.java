@@ -71,6 +71,11 @@ public record TableDescriptor(
     return columns.stream().map(column -> column.hidden() ? "" : column.name()).toList();
   }
 
+  boolean containsName(String relationName) {
+    return name.equals(relationName)
+        || indexes.stream().anyMatch(index -> index.name().equals(relationName));
+  }
+
   boolean hasSameNames(TableDescriptor other) {
     return name.equals(other.name) && listColumnNames().equals(other.listColumnNames());
   }

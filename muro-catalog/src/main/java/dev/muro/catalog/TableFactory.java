@@ -43,7 +43,9 @@ final class TableFactory {
     if (primaryKey == null) {
       primaryKey =
           new TableDefinition.KeyDefinition(
-              chooseFreeName(definition.name() + "$row_id"), List.of(columns.size()));
+              GeneratedNames.chooseName(
+                  definition.name(), List.of(), "$row_id", catalog::containsName),
+              List.of(columns.size()));
       columns.add(new ColumnDescriptor("$row_id", SqlType.UUID, true, null, true));
     }
 
@@ -222,7 +224,7 @@ final class TableFactory {
     List<String> names = definition.columns().stream().map(IndexDefinition.Column::name).toList();
     String name = definition.name();
     if (name == null) {
-      name = chooseFreeName(table.name() + "_" + String.join("_", names) + "_idx");
+      name = GeneratedNames.chooseName(table.name(), names, "idx", catalog::containsName);
     }
     Set<Integer> descendingColumns = new HashSet<>();
     Set<Integer> columns = new LinkedHashSet<>();
@@ -287,14 +289,6 @@ final class TableFactory {
     return table.withIndexes(indexes);
   }
 
-  private String chooseFreeName(String base) {
-    String name = base;
-    for (int number = 1; catalog.containsName(name); number++) {
-      name = base + number;
-    }
-    return name;
-  }
-
   private void checkNameIsFree(String tableName, String indexName) {
     if (indexName.equals(tableName)) {
       throw Catalog.createDuplicateNameError(indexName);
@@ -352,20 +346,25 @@ final class TableFactory {
     List<Integer> columns = new ArrayList<>();
     for (int referencedColumn : referenced) {
       columns.add(key.columns().get(declared.indexOf(referencedColumn)));
-      TypeKind kind = tableColumns.get(columns.getLast()).type().kind();
-      checkKeyTypes(key.name(), kind, target.columns().get(referencedColumn).type().kind());
+      checkKeyTypes(
+          key.name(),
+          tableColumns.get(columns.getLast()).type(),
+          target.columns().get(referencedColumn).type());
     }
     return new ForeignKey(key.name(), List.copyOf(columns), target.id(), referenced, false);
   }
 
-  private static void checkKeyTypes(String keyName, TypeKind source, TypeKind target) {
-    if (source.hasSameRepresentation(target)) {
+  private static void checkKeyTypes(String keyName, SqlType sourceType, SqlType targetType) {
+    TypeKind source = sourceType.kind();
+    TypeKind target = targetType.kind();
+    boolean hasOtherEnum = source.hasEnumType() && sourceType.getOid() != targetType.getOid();
+    if (source.hasSameRepresentation(target) && !hasOtherEnum) {
       return;
     }
     boolean isComparable =
         Casts.canCast(source, target, CastContext.IMPLICIT)
             || (source.isDateTime() && target.isDateTime());
-    throw isComparable
+    throw isComparable && !hasOtherEnum
         ? new MuroException(
             SqlState.FEATURE_NOT_SUPPORTED,
             "a foreign key from type %s to type %s is not supported"

@@ -26,7 +26,7 @@ public final class Views {
     ViewDescriptor previous = catalog.views().get(view.name());
     if (!replace) {
       catalog.checkNameIsFree(view.name());
-    } else if (previous == null && catalog.containsName(view.name())) {
+    } else if (previous == null && catalog.containsSettledName(view.name())) {
       throw new MuroException(SqlState.WRONG_OBJECT_TYPE, "\"" + view.name() + "\" is not a view");
     } else if (previous != null) {
       checkReplacement(catalog, previous, view);

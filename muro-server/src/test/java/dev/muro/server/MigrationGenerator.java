@@ -56,6 +56,15 @@ final class MigrationGenerator {
           .lines()
           .toList();
 
+  /** Only Muro runs these, and they change no result. */
+  private static final List<String> LAYOUTS =
+      List.of(
+          "clustering_path = 'f#n'",
+          "clustering_path = '#c'",
+          "clustering_path = '#c REFERENCES #t'",
+          "column_groups = '#c'",
+          "slice_column = '#c', slice_bounds = '#n'");
+
   private final Random random;
   private final List<String> requests = new ArrayList<>();
 
@@ -68,6 +77,17 @@ final class MigrationGenerator {
     MigrationGenerator generator = new MigrationGenerator(seed);
     generator.requests.add("DROP TABLE IF EXISTS t0, t1, t2, t3 CASCADE");
     for (int count = 0; count < transactionCount; count++) {
+      // Without these, the tables would soon be empty and have no views.
+      if (count % 3 == 0) {
+        generator.addStatement(
+            TEMPLATES.stream()
+                .filter(sql -> sql.matches("CREATE (TABLE|VIEW).*|.*generate_series.*"))
+                .toList());
+      }
+      if (count % 5 == 0) {
+        generator.addStatement(
+            LAYOUTS.stream().map(layout -> "ALTER TABLE %1$s SET (" + layout + ")").toList());
+      }
       generator.addTransaction();
     }
 
@@ -76,12 +96,12 @@ final class MigrationGenerator {
 
   private void addTransaction() {
     if (random.nextInt(3) > 0) {
-      addStatement();
+      addStatement(TEMPLATES);
     } else {
       requests.add("BEGIN");
       for (int count = random.nextInt(1, 4); count > 0; count--) {
         requests.add("SAVEPOINT s");
-        addStatement();
+        addStatement(TEMPLATES);
         if (random.nextBoolean()) {
           // This fails after an error, so that the next request undoes the failed statement.
           requests.add("SAVEPOINT s");
@@ -94,8 +114,8 @@ final class MigrationGenerator {
     IntStream.range(0, VIEW_COUNT).forEach(index -> requests.add("TABLE v" + index));
   }
 
-  private void addStatement() {
-    String template = TEMPLATES.get(random.nextInt(TEMPLATES.size()));
+  private void addStatement(List<String> templates) {
+    String template = templates.get(random.nextInt(templates.size()));
     requests.add(
         PLACEHOLDER
             .matcher(template.formatted("t" + random.nextInt(TABLE_COUNT), requests.size()))

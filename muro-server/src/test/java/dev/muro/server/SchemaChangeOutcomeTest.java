@@ -96,6 +96,19 @@ class SchemaChangeOutcomeTest {
   }
 
   @Test
+  void creationWaitsForTheRenameThatFreesItsName() throws Exception {
+    Future<?> change = startUntilSwitched("postings", "RENAME TO old_postings");
+    Future<?> creation =
+        executor.submit(() -> executeSql(first, "CREATE TABLE IF NOT EXISTS postings (id int)"));
+    assertThatThrownBy(() -> creation.get(300, TimeUnit.MILLISECONDS))
+        .isInstanceOf(TimeoutException.class);
+    executeSql(second, "ROLLBACK");
+    change.get();
+    creation.get();
+    assertThat(executeSql(first, "TABLE postings")).isEmpty();
+  }
+
+  @Test
   void insertOmitsANotNullColumnAsSoonAsItIsDropped() throws Exception {
     Future<?> change = startUntilSwitched("members", "DROP code");
     executeSql(first, "INSERT INTO members VALUES (2)");

@@ -32,3 +32,10 @@ DROP TABLE invoices CASCADE
 DROP SEQUENCE tickets
 DROP SEQUENCE tickets CASCADE
 INSERT INTO credit_notes DEFAULT VALUES RETURNING *
+# Generated names have at most 63 bytes, and the constraints of a table have distinct names.
+CREATE TABLE standing_order_instructions_of_members (customer_account_number_at_head_office serial, bénéficiaire int, UNIQUE (bénéficiaire, customer_account_number_at_head_office))
+CREATE INDEX ON standing_order_instructions_of_members (customer_account_number_at_head_office)
+CREATE INDEX ON standing_order_instructions_of_members (customer_account_number_at_head_office, bénéficiaire)
+SELECT relname::text FROM pg_class WHERE relname LIKE 'standing%'
+ALTER TABLE members ADD CONSTRAINT one_id UNIQUE (id)
+ALTER TABLE members ADD CONSTRAINT one_id CHECK (id > 0)

@@ -37,3 +37,7 @@ DROP INDEX tellers_by_branch
 ALTER TABLE tellers ALTER branch_id DROP NOT NULL
 INSERT INTO tellers VALUES (1, 1)
 INSERT INTO logins VALUES (1, 1)
+# Different enum types cannot reference each other.
+CREATE TYPE color AS ENUM ('red'); CREATE TYPE shape AS ENUM ('round'); CREATE TABLE colors (name color PRIMARY KEY)
+CREATE TABLE shapes (name shape REFERENCES colors)
+CREATE TABLE paints (name color REFERENCES colors)

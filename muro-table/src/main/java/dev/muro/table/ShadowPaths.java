@@ -46,7 +46,7 @@ final class ShadowPaths {
 
   /**
    * Returns copies of {@code rows}, which belong to {@code table}, with their keys in its shadow. A
-   * row whose parent there is missing is omitted: the backfill fails, or the shadow is retired.
+   * row whose parent there is missing is omitted.
    */
   List<@Nullable Object[]> toShadowRows(TableDescriptor table, List<@Nullable Object[]> rows) {
     Shadow shadow = requireNonNull(table.shadow());

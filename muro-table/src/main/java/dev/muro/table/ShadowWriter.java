@@ -78,7 +78,7 @@ final class ShadowWriter {
           replaceEntries(
               table,
               paths.toShadowRows(table, oldRows),
-              shadow.isWritten() ? paths.toShadowRows(table, newRows) : List.of(),
+              shadow.isWritten() ? toCompleteShadowRows(table, newRows) : List.of(),
               newRows);
         });
   }
@@ -99,15 +99,21 @@ final class ShadowWriter {
     replaceRows(table, List.of(), rows);
   }
 
-  /** As {@link #copyRows}, but fails with 23503 if a row has no parent in the shadow. */
+  /** As {@link #copyRows}, but a violation is final. */
   void backfillRows(TableDescriptor table, List<@Nullable Object[]> rows) {
     checkConstraints(table, rows, /* isUpdate= */ false);
+    replaceEntries(table, List.of(), toCompleteShadowRows(table, rows), rows);
+  }
+
+  /** Fails with 23503 for a row without a parent, even if its statement has yet to write that. */
+  private List<@Nullable Object[]> toCompleteShadowRows(
+      TableDescriptor table, List<@Nullable Object[]> rows) {
     List<@Nullable Object[]> shadowRows = paths.toShadowRows(table, rows);
     if (shadowRows.size() < rows.size()) {
       throw createOrphanViolation(
           table, rows.get(paths.computeSuffixes(table, rows).indexOf(null)));
     }
-    replaceEntries(table, List.of(), shadowRows, rows);
+    return shadowRows;
   }
 
   /** Returns the violation of {@code row}, or of its ancestor whose parent row is missing. */
@@ -153,7 +159,7 @@ final class ShadowWriter {
                 .readAllRows();
         boolean isWritten = requireNonNull(table.shadow()).isWritten();
         replaceEntries(
-            table, rows, isWritten ? paths.toShadowRows(table, rows) : List.of(), List.of());
+            table, rows, isWritten ? toCompleteShadowRows(table, rows) : List.of(), List.of());
       }
       moveDescendants(form, oldSpans);
     }

@@ -1,10 +1,12 @@
 package dev.muro.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.ConstraintViolationException;
+import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.IndexDefinition;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.LayoutChange;
@@ -12,6 +14,7 @@ import dev.muro.catalog.RewriteTarget;
 import dev.muro.catalog.Rewrites;
 import dev.muro.catalog.Shadow;
 import dev.muro.catalog.StorageKeys;
+import dev.muro.catalog.TableAlteration;
 import dev.muro.catalog.TableDefinition;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TableLayout;
@@ -20,6 +23,7 @@ import dev.muro.common.Span;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.KeyCodec;
 import dev.muro.types.SqlType;
+import dev.muro.types.expr.Expression;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -72,6 +76,36 @@ class RandomRewriteTest {
         checkNoLeftovers();
       }
     }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void backfillFailsAtAnOrphan(int seed) {
+    random.setSeed(seed);
+    while (readRows(catalog, store, "accounts").isEmpty()) {
+      writeRandomRows(100);
+    }
+    // The accounts lie under their customers, so they outlast their branches.
+
+    catalog
+        .getTable("branches")
+        .listSpans()
+        .forEach(span -> store.listEntries(span).forEach(entry -> store.delete(entry.key())));
+    Catalog begun =
+        Rewrites.begin(
+            catalog,
+            RewriteTarget.of(
+                catalog.applyLayoutChange(
+                    new LayoutChange.Recluster("accounts", "branches_fkey", List.of()))),
+            EvaluationContext.EMPTY);
+    catalog = Rewrites.setMode(begun, begun.version(), Shadow.Mode.FILLED);
+    TableDescriptor accounts = catalog.getTable("accounts");
+    assertThatThrownBy(
+            () ->
+                new TableBackfill(catalog, accounts, TableBackfill.Pass.COPY)
+                    .processBatch(
+                        store, EvaluationContext.EMPTY, StorageKeys.ALL_SUFFIXES, VALUE_COUNT))
+        .hasMessageContaining("branches_fkey");
   }
 
   private void runRewrite(Catalog target, boolean isCancelled) {
@@ -149,12 +183,12 @@ class RandomRewriteTest {
                 .filter(_ -> random.nextInt(3) > 0)
                 .collect(Collectors.groupingBy(_ -> random.nextInt(2)))
                 .values());
+    List<ForeignKey> parentKeys =
+        table.foreignKeys().stream().filter(key -> key.referencedTableId() != table.id()).toList();
     return switch (random.nextInt(7)) {
       case 0 ->
           new LayoutChange.Recluster(
-              table.name(),
-              table.foreignKeys().get(random.nextInt(table.foreignKeys().size())).name(),
-              List.of());
+              table.name(), parentKeys.get(random.nextInt(parentKeys.size())).name(), List.of());
       case 1 ->
           new LayoutChange.Recluster(
               table.name(), null, random.nextBoolean() ? List.of() : List.of(1));
@@ -231,23 +265,30 @@ class RandomRewriteTest {
   private void checkTables(Catalog readCatalog) {
     TableReader reader = new TableReader(readCatalog, store, KeyHints.NONE);
     for (String name : TABLE_NAMES) {
-      List<List<Object>> expected =
-          toValues(
-              new TableReader(referenceCatalog, referenceStore, KeyHints.NONE)
-                  .scanSuffixes(
-                      TableScan.ofWholeRows(referenceCatalog.getTable(name), false),
-                      StorageKeys.ALL_SUFFIXES)
-                  .readAllRows());
+      List<List<Object>> expected = toValues(readRows(referenceCatalog, referenceStore, name));
       TableDescriptor table = readCatalog.getTable(name);
+      for (ForeignKey key : table.foreignKeys()) {
+        assertThat(ConstraintChecker.selectKeys(readRows(readCatalog, store, name), key.columns()))
+            .as("references of %s", key)
+            .isSubsetOf(
+                ConstraintChecker.selectKeys(
+                    readRows(
+                        readCatalog, store, readCatalog.getTable(key.referencedTableId()).name()),
+                    key.referencedColumns()));
+      }
       for (IndexDescriptor index : table.indexes()) {
+        List<List<Object>> indexed =
+            expected.stream()
+                .filter(row -> IndexExpressions.hasEntry(index, row.toArray()))
+                .toList();
         TableScan scan =
             new TableScan(
                 table, index, TableScan.ofWholeRows(table, false).projection(), false, false);
         assertThat(toValues(reader.scanSuffixes(scan, StorageKeys.ALL_SUFFIXES).readAllRows()))
             .as("scan of %s", index)
-            .isEqualTo(expected);
+            .isEqualTo(indexed);
         List<List<Object>> keyed =
-            expected.stream()
+            indexed.stream()
                 .filter(row -> index.columns().stream().allMatch(column -> row.get(column) != null))
                 .toList();
         List<IndexRange> ranges =
@@ -265,20 +306,25 @@ class RandomRewriteTest {
   private void checkNoLeftovers() {
     Set<Bytes> keys = new HashSet<>();
     for (TableDescriptor table : catalog.tables().values()) {
-      List<Object[]> rows =
-          new TableReader(catalog, store, KeyHints.NONE)
-              .scanSuffixes(TableScan.ofWholeRows(table, false), StorageKeys.ALL_SUFFIXES)
-              .readAllRows();
+      List<Object[]> rows = readRows(catalog, store, table.name());
       keys.addAll(RowEncoder.listPartKeys(table, rows));
       table
           .indexes()
           .forEach(
               index ->
-                  rows.forEach(row -> keys.add(RowEncoder.encodeEntry(table, index, row).key())));
+                  IndexExpressions.selectIndexedRows(index, rows)
+                      .forEach(row -> keys.add(RowEncoder.encodeEntry(table, index, row).key())));
     }
     assertThat(store.listEntries(Span.USER))
         .filteredOn(entry -> !keys.contains(entry.key()))
         .isEmpty();
+  }
+
+  private static List<Object[]> readRows(Catalog catalog, MemoryTransaction store, String name) {
+    return new TableReader(catalog, store, KeyHints.NONE)
+        .scanSuffixes(
+            TableScan.ofWholeRows(catalog.getTable(name), false), StorageKeys.ALL_SUFFIXES)
+        .readAllRows();
   }
 
   private static List<List<Object>> toValues(List<Object[]> rows) {
@@ -299,6 +345,20 @@ class RandomRewriteTest {
     result = addTable(result, "accounts", List.of(0), "customers", "branches");
     result = addTable(result, "entries", List.of(1, 0), "accounts");
     result = addIndex(result, "accounts", true, "c3");
+    TableDefinition selfReference =
+        new TableDefinition(
+            "customers",
+            result.getTable("customers").columns(),
+            null,
+            List.of(),
+            List.of(
+                new TableDefinition.ForeignKeyDefinition(
+                    "sponsor_fkey", List.of(4), "customers", List.of())),
+            List.of());
+    result =
+        result.alterTable(
+            new TableAlteration("customers", selfReference, List.of(), false), _ -> 0);
+    result = addPartialIndex(addPartialIndex(result, "customers", "c4"), "accounts", "c1");
     result = addIndex(result, "accounts", false, "c1", "c4");
     return addIndex(result, "entries", false, "c1", "c3");
   }
@@ -326,6 +386,13 @@ class RandomRewriteTest {
                 .toList(),
             List.of()),
         _ -> 0);
+  }
+
+  private static Catalog addPartialIndex(Catalog catalog, String table, String column) {
+    Expression predicate = new Expression.IsNull(new Expression.ColumnReference(3, SqlType.INT8));
+    return catalog.createIndex(
+        new IndexDefinition(
+            null, table, List.of(new IndexDefinition.Column(column, false)), false, predicate));
   }
 
   private static Catalog addIndex(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.LayoutChange;
+import dev.muro.catalog.PendingRewriteException;
 import dev.muro.catalog.RewriteTarget;
 import dev.muro.catalog.Rewrites;
 import dev.muro.catalog.Shadow;
@@ -126,6 +127,43 @@ class TableBackfillTest {
     assertThat(store.listEntries(postings.shadow().table().getClusteredIndex().getSpan()))
         .map(entry -> StorageKeys.getSuffix(entry.key()))
         .containsExactly(KeyCodec.encode(3L, 10L, 1L));
+  }
+
+  @Test
+  void writerDoesNotOmitARowWhoseParentItHasYetToWrite() {
+    TableDefinition.ForeignKeyDefinition key =
+        new TableDefinition.ForeignKeyDefinition("item_fkey", List.of(1), "items", List.of());
+    Catalog before =
+        original
+            .createTable(
+                new TableDefinition(
+                    "postings",
+                    COLUMNS,
+                    new TableDefinition.KeyDefinition("postings_pkey", List.of(0)),
+                    List.of(),
+                    List.of(key),
+                    List.of()),
+                _ -> 0)
+            .applyLayoutChange(new LayoutChange.Recluster("postings", null, List.of()));
+    Catalog begun =
+        Rewrites.begin(
+            before,
+            RewriteTarget.of(
+                before.applyLayoutChange(
+                    new LayoutChange.Recluster("postings", key.name(), List.of()))),
+            EvaluationContext.EMPTY);
+    Catalog catalog = Rewrites.setMode(begun, begun.version(), Shadow.Mode.FILLED);
+    TableWriter writer =
+        new TableWriter(
+            catalog, store, KeyHints.NONE, EvaluationContext.EMPTY, DeferredChecks.NONE);
+    writer.setPostponedChecks(new PostponedChecks(_ -> true));
+
+    assertThatThrownBy(
+            () ->
+                writer.insertRows(
+                    catalog.getTable("postings"),
+                    Collections.singletonList(new Object[] {1L, -1L, null})))
+        .isInstanceOf(PendingRewriteException.class);
   }
 
   private Catalog copyFirstBatch(RewriteTarget target) {

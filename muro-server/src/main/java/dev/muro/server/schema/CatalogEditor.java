@@ -126,7 +126,7 @@ record CatalogEditor(
    * Returns whether a relation is called {@code name}, and sends the notice of IF NOT EXISTS if so.
    */
   private boolean reportIfExisting(@Nullable String name) {
-    boolean exists = name != null && catalog.containsName(name);
+    boolean exists = name != null && catalog.containsSettledName(name);
     if (exists) {
       notices.accept(
           new Notice(
@@ -151,7 +151,7 @@ record CatalogEditor(
       String message = kind + " \"" + name + "\" does not exist";
       if (match.isPresent()) {
         found.add(match.get());
-      } else if (catalog.containsName(name)) {
+      } else if (catalog.containsSettledName(name)) {
         throw new MuroException(
             SqlState.WRONG_OBJECT_TYPE, "relation \"" + name + "\" is not of the kind " + kind);
       } else if (ifExists) {

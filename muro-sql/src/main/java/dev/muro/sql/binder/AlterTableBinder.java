@@ -2,6 +2,8 @@ package dev.muro.sql.binder;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ColumnDescriptor;
+import dev.muro.catalog.GeneratedNames;
+import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.SchemaObjects;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.TableAlteration;
@@ -50,6 +52,9 @@ final class AlterTableBinder {
     this.tableName = table.name();
     table.foreignKeys().forEach(key -> constraintNames.add(key.name()));
     table.checks().forEach(check -> constraintNames.add(check.name()));
+    table.indexes().stream()
+        .filter(IndexDescriptor::constraint)
+        .forEach(index -> constraintNames.add(index.name()));
   }
 
   BoundStatement.AlterTable bindActions(List<TableAction> actions) {
@@ -226,12 +231,16 @@ final class AlterTableBinder {
   }
 
   private void dropConstraint(TableAction.DropConstraint drop) {
-    boolean isKey =
-        table.indexes().stream()
-            .anyMatch(index -> index.constraint() && index.name().equals(drop.name()));
-    if (constraintNames.remove(drop.name()) || isKey) {
+    String name =
+        constraintNames.contains(drop.name())
+            ? drop.name()
+            : constraintNames.stream()
+                .filter(stored -> GeneratedNames.matchesIdentifier(stored, drop.name()))
+                .findFirst()
+                .orElse(drop.name());
+    if (constraintNames.remove(name)) {
       cascade |= drop.cascade();
-      droppedConstraints.add(drop.name());
+      droppedConstraints.add(name);
     } else {
       skipOrFail(
           drop.ifExists(),

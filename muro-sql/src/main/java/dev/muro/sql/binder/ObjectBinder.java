@@ -97,7 +97,7 @@ record ObjectBinder(BindContext context) {
     return createChange(
         "CREATE SEQUENCE",
         (catalog, notices) -> {
-          if (create.ifNotExists() && catalog.containsName(name)) {
+          if (create.ifNotExists() && catalog.containsSettledName(name)) {
             notices.accept(
                 new Notice(
                     SqlState.DUPLICATE_TABLE,
@@ -221,7 +221,7 @@ record ObjectBinder(BindContext context) {
       Consumer<Notice> notices) {
     String name = RelationResolver.getUserObjectName(objectName.name());
     if (drop.kind() == ObjectKind.SEQUENCE) {
-      if (catalog.containsName(name)) {
+      if (catalog.containsSettledName(name)) {
         return SchemaObjects.dropSequence(catalog, catalog.getSequence(name), drop.cascade());
       }
     } else if (drop.kind() == ObjectKind.TYPE) {

@@ -3,6 +3,7 @@ package dev.muro.sql.binder;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.CheckConstraint;
 import dev.muro.catalog.ColumnDescriptor;
+import dev.muro.catalog.GeneratedNames;
 import dev.muro.catalog.SchemaObjects;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.TableDefinition;
@@ -268,7 +269,7 @@ final class SchemaBinder {
     SequenceOptions options = identity == null ? SequenceOptions.NONE : identity.options();
     String name =
         options.sequenceName() == null
-            ? generateName(table + "_" + columnName + "_seq")
+            ? generateName(table, List.of(columnName), "seq")
             : RelationResolver.getUserObjectName(options.sequenceName());
     SequenceDescriptor.Identity kind =
         identity == null
@@ -371,18 +372,15 @@ final class SchemaBinder {
     if (constraint.name() != null) {
       return constraint.name();
     }
-    return generateName(
-        String.join("_", Relation.concatenate(List.of(table), columns)) + "_" + suffix);
+    return generateName(table, columns, suffix);
   }
 
-  private String generateName(String base) {
-    String name = base;
-    for (int number = 1;
-        context.getRelations().catalog().containsName(name) || !constraintNames.add(name);
-        number++) {
-      name = base + number;
-    }
-    return name;
+  private String generateName(String table, List<String> columns, String suffix) {
+    return GeneratedNames.chooseName(
+        table,
+        columns,
+        suffix,
+        name -> context.getRelations().catalog().containsName(name) || !constraintNames.add(name));
   }
 
   private static BoundStatement.SchemaChange skipAlteration(QualifiedName table) {

@@ -180,7 +180,7 @@ public final class TextFormat {
     }
   }
 
-  private static String truncateUtf8(String text, int maxBytes) {
+  public static String truncateUtf8(String text, int maxBytes) {
     CharBuffer characters = CharBuffer.wrap(text);
     var _ =
         StandardCharsets.UTF_8.newEncoder().encode(characters, ByteBuffer.allocate(maxBytes), true);

@@ -1,0 +1,11 @@
+# A row that was written before its parent was lost in a rewrite
+
+**Found** by the tester of writes, in unreleased code. A `WITH` that inserts a child and then its parent was acknowledged
+during a change of the clustering path, and the child was gone after the switch.
+
+**Cause.** Foreign keys had come to be checked at the statement's end, but writers still omitted a row without a parent from
+the shadow. The checksums cover only writes before their snapshot.
+
+**Fix.** No writer omits a row. Its transaction waits for the rewrite, or cancels one of the allocator, and is replayed.
+
+**Test.** `TableBackfillTest.writerDoesNotOmitARowWhoseParentItHasYetToWrite`.
