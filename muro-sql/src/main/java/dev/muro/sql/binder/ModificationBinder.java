@@ -16,11 +16,13 @@ import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.BoundStatement.Assignment;
 import dev.muro.sql.plan.LogicalPlan;
 import dev.muro.sql.plan.ResultColumn;
+import dev.muro.types.SqlType;
+import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
 import dev.muro.types.function.GatewayFunctions;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -115,11 +117,7 @@ final class ModificationBinder {
     ExpressionBinder binder = new ExpressionBinder(context, scope, "VALUES");
     List<List<Expression>> rows = new ArrayList<>();
     for (List<Expr> row : values.rows()) {
-      List<Expression> givenValues =
-          IntStream.range(0, row.size())
-              .mapToObj(i -> bindColumnValue(table, targets.get(i), row.get(i), binder))
-              .toList();
-      rows.add(completeRow(table, targets, givenValues));
+      rows.add(completeRow(table, targets, bindColumnValues(table, targets, row, binder)));
     }
     return queries.planRows(rows);
   }
@@ -187,18 +185,21 @@ final class ModificationBinder {
   /** Returns the assignments over column ids. */
   private List<Assignment> bindAssignments(
       TableDescriptor table, List<Statement.Assignment> clauses, ExpressionBinder binder) {
-    Set<Integer> targets = new HashSet<>();
-    List<Assignment> assignments = new ArrayList<>();
+    Set<Integer> targets = new LinkedHashSet<>();
     for (Statement.Assignment assignment : clauses) {
       int target = table.getColumnIndex(assignment.column());
       if (!targets.add(target)) {
         throw SqlErrors.createSyntaxError(
             "multiple assignments to same column \"" + assignment.column() + "\"");
       }
-      assignments.add(
-          new Assignment(target, bindColumnValue(table, target, assignment.value(), binder)));
     }
-    return assignments;
+    List<Integer> indexes = List.copyOf(targets);
+    List<Expression> values =
+        bindColumnValues(
+            table, indexes, clauses.stream().map(Statement.Assignment::value).toList(), binder);
+    return IntStream.range(0, values.size())
+        .mapToObj(i -> new Assignment(indexes.get(i), values.get(i)))
+        .toList();
   }
 
   BoundStatement bindDelete(Statement.Delete delete, Scope scope) {
@@ -273,16 +274,41 @@ final class ModificationBinder {
     return new Returning(List.copyOf(values), List.copyOf(columns));
   }
 
-  private Expression bindColumnValue(
-      TableDescriptor table, int columnIndex, Expr value, ExpressionBinder binder) {
-    return value instanceof Expr.Default
-        ? getDefault(table, columnIndex)
-        : coerceToColumn(table, columnIndex, binder.bind(value));
+  /**
+   * Binds all {@code exprs} before it converts any, so that a cast can decide a parameter's type.
+   */
+  private List<Expression> bindColumnValues(
+      TableDescriptor table, List<Integer> targets, List<Expr> exprs, ExpressionBinder binder) {
+    List<Expression> values =
+        exprs.stream()
+            .map(expr -> binder.bind(expr instanceof Expr.Default ? new Expr.NullLiteral() : expr))
+            .toList();
+    return IntStream.range(0, exprs.size())
+        .mapToObj(
+            i ->
+                exprs.get(i) instanceof Expr.Default
+                    ? getDefault(table, targets.get(i))
+                    : coerceToColumn(table, targets.get(i), values.get(i)))
+        .toList();
   }
 
   private Expression coerceToColumn(TableDescriptor table, int columnIndex, Expression value) {
     checkAssignable(table, columnIndex);
     ColumnDescriptor column = table.columns().get(columnIndex);
+    if (value instanceof Expression.Parameter(int index, SqlType type)
+        && type.equals(SqlType.UNKNOWN)) {
+      // Reading the parameter in another type first could change the stored value.
+      TypeKind inferred = context.createParameter(index).type().kind();
+      TypeKind kind = column.type().kind();
+      if (inferred != TypeKind.UNKNOWN
+          && !inferred.hasSameRepresentation(kind)
+          && !(inferred.isInteger() && kind.isNumber())) {
+        throw new MuroException(
+            SqlState.AMBIGUOUS_PARAMETER,
+            "inconsistent types deduced for parameter $%d: %s versus %s"
+                .formatted(index + 1, inferred.getSqlName(), kind.getSqlName()));
+      }
+    }
     return context.getBuilder().coerceForAssignment(value, column.type(), column.name());
   }
 

@@ -33,13 +33,15 @@ final class SelectBinder {
     FromBinder.Source from =
         new FromBinder(context, outer, query.locking()).bindFromList(select.from());
     Scope scope = from.scope();
-    List<Expression> where =
-        new ExpressionBinder(context, scope, "WHERE").bindConjuncts(select.where());
+
     GroupingBinder groups = new GroupingBinder(context, from.relation());
     ExpressionBinder values =
         new ExpressionBinder(
             context, scope, "SELECT", groups, new WindowBinder(context, select.windows()));
     List<NamedValue> outputs = bindItems(select.items(), scope, values);
+    // The clauses are bound in PostgreSQL's order, since a parameter's first use decides its type.
+    List<Expression> where =
+        new ExpressionBinder(context, scope, "WHERE").bindConjuncts(select.where());
     List<Expression> having =
         new ExpressionBinder(context, scope, "HAVING", groups, null).bindConjuncts(select.having());
     groups.shareVolatileCalls();
