@@ -30,7 +30,14 @@ class LivePostgresTest extends ClusterTestBase {
       fragmentTables();
       List<String> requests = new ArrayList<>();
       for (String name :
-          List.of("types", "queries", "functions", "evaluation", "subqueries", "edge-cases")) {
+          List.of(
+              "types",
+              "queries",
+              "functions",
+              "evaluation",
+              "subqueries",
+              "edge-cases",
+              "side-effects")) {
         requests.addAll(readRequests(name));
       }
       Stream.generate(new ReportGenerator(SEED)::generateQuery)

@@ -66,3 +66,6 @@ SELECT ('1'::jsonb)[0], ('[1]'::jsonb)['0'], ('{"0": 1}'::jsonb)[0], ('{"a": [2]
 SELECT 'a.c' SIMILAR TO 'a[[:alpha:]_]c', 'a%' SIMILAR TO 'a[]%]', 'ab' SIMILAR TO 'a\"b', 'a\' SIMILAR TO 'a[\]' ESCAPE '#', 'a' SIMILAR TO 'a#' ESCAPE '#'
 SELECT 'a'::char(4) < ANY (SELECT x::varchar FROM (VALUES ('a '), (E'a\t'), ('a')) v (x)), '2' > ALL (SELECT 1), {{2}} > ALL (SELECT 1)
 SELECT 'a'::char(3)::bytea, true::name, timestamp '2027-01-01' AT TIME ZONE interval '1.5 s', ((ARRAY[1, 2, 3])[2:3])[1]
+# The clauses after a parenthesized query belong to it.
+(SELECT g FROM generate_series(1, 9) g LIMIT 1) ORDER BY -g
+WITH w AS (SELECT 2 n) (SELECT g FROM generate_series(1, 9) g ORDER BY g LIMIT 3) OFFSET (SELECT n FROM w)

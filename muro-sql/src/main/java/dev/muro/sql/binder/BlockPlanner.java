@@ -12,6 +12,7 @@ import dev.muro.types.expr.ExpressionBuilder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 
@@ -55,7 +56,10 @@ final class BlockPlanner {
         && (!sortKeys.isEmpty() || ordering.limitsRows())
         && (hasSideEffects(values)
             || (ordering.limitsRows() && EvaluationGuard.mayFailWithSubqueries(context, values)))) {
-      return projectAfterOrdering(relation, values, sortKeys, block);
+      return projectAfterOrdering(relation, values, sortKeys, distinctIndexes, block);
+    }
+    if (distinctIndexes.length > 0 && !sortKeys.isEmpty() && hasSideEffects(values)) {
+      return projectAfterOrdering(relation, values, sortKeys, distinctIndexes, block);
     }
     relation = project(relation, values);
     if (block.distinct()) {
@@ -78,18 +82,38 @@ final class BlockPlanner {
    * order of {@code block}, and no row beyond its limit can fail.
    */
   private Relation projectAfterOrdering(
-      Relation input, List<Expression> values, List<SortKey> sortKeys, QueryBlock block) {
+      Relation input,
+      List<Expression> values,
+      List<SortKey> sortKeys,
+      int[] distinctIndexes,
+      QueryBlock block) {
+    List<Integer> keyIndexes =
+        Stream.concat(
+                sortKeys.stream().map(SortKey::columnIndex), Arrays.stream(distinctIndexes).boxed())
+            .distinct()
+            .toList();
     Relation rows =
         addDeferredValues(
             new RowSetPlanner(context).addValues(input, values),
-            sortKeys.stream().map(key -> values.get(key.columnIndex())).toList());
+            keyIndexes.stream().map(values::get).toList());
+    int inputWidth = rows.columns().size();
     List<Expression> outputs = new ArrayList<>(values);
-    List<SortKey> keys = new ArrayList<>();
-    for (SortKey key : sortKeys) {
-      Expression value = outputs.get(key.columnIndex());
-      keys.add(new SortKey(rows.columns().size(), key.descending(), key.nullsFirst()));
-      rows = rows.append(value, context.createColumn(value.type()));
-      outputs.set(key.columnIndex(), rows.columns().getLast());
+    for (int index : keyIndexes) {
+      rows = rows.append(values.get(index), context.createColumn(values.get(index).type()));
+      outputs.set(index, rows.columns().getLast());
+    }
+    IntUnaryOperator findColumn = index -> inputWidth + keyIndexes.indexOf(index);
+    List<SortKey> keys =
+        sortKeys.stream()
+            .map(
+                key ->
+                    new SortKey(
+                        findColumn.applyAsInt(key.columnIndex()),
+                        key.descending(),
+                        key.nullsFirst()))
+            .toList();
+    if (distinctIndexes.length > 0) {
+      rows = keepFirstRows(rows, Arrays.stream(distinctIndexes).map(findColumn).toArray(), keys);
     }
     List<Expression> results = outputs.subList(0, block.outputs().size());
     QueryBlock.Ordering ordering = block.ordering();
@@ -178,16 +202,8 @@ final class BlockPlanner {
             .project(relation.columns(), relation.columns());
   }
 
-  /**
-   * Applies {@code conjuncts}; those without subqueries first, so that the joins see fewer rows.
-   */
   Relation filter(Relation input, List<Expression> conjuncts) {
-    Relation filtered =
-        input.filter(
-            conjuncts.stream().filter(conjunct -> !context.hasDeferredValue(conjunct)).toList());
-    SubqueryPlanner subqueries = new SubqueryPlanner(context, filtered);
-    conjuncts.stream().filter(context::hasDeferredValue).forEach(subqueries::applyCondition);
-    return subqueries.getRelation();
+    return new FilterPlanner(context).applyConjuncts(input, conjuncts);
   }
 
   Relation aggregate(Relation input, QueryBlock.Grouping grouping) {

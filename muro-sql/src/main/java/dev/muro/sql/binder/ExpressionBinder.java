@@ -79,7 +79,22 @@ final class ExpressionBinder {
 
   Expression bind(Expr expr) {
     context.countExpressionNode();
-    return context.bindNested(() -> bindNode(expr));
+    return computeGuardsOnce(context.bindNested(() -> bindNode(expr)));
+  }
+
+  /** Lets a volatile operand guard a later subquery with side effects, by making it a column. */
+  private Expression computeGuardsOnce(Expression node) {
+    boolean isConditional =
+        node instanceof Expression.Case
+            || node instanceof Expression.Coalesce
+            || node instanceof Expression.And
+            || node instanceof Expression.Or;
+    return (isConditional
+            && context.getRoutineUsage().needsGateway()
+            && context.hasStatePerEvaluation(
+                List.copyOf(BindContext.collectColumns(List.of(node)))))
+        ? Expressions.mapChildren(node, this::computeOnce)
+        : node;
   }
 
   private Expression bindNode(Expr expr) {
@@ -186,7 +201,10 @@ final class ExpressionBinder {
 
   /** Binds an operand that the result repeats; a volatile one is evaluated ahead, as a column. */
   Expression bindOnce(Expr expr) {
-    Expression value = bind(expr);
+    return computeOnce(bind(expr));
+  }
+
+  private Expression computeOnce(Expression value) {
     return Expressions.isVolatile(value)
         ? context.defer(new DeferredValue.Computed(value), value.type())
         : value;
@@ -292,7 +310,8 @@ final class ExpressionBinder {
     if (operands.size() == 2
         && operands.get(0) instanceof Expr.Row left
         && operands.get(1) instanceof Expr.Row right) {
-      return bind(RowComparisons.expand(operator.symbol(), left, right));
+      return countNodes(
+          new RowComparisons(builder, this).bindComparison(operator.symbol(), left, right));
     }
     return builder.buildOperator(operator.symbol(), bindAll(operands));
   }

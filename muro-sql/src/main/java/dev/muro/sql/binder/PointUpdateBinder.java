@@ -2,6 +2,7 @@ package dev.muro.sql.binder;
 
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.sql.plan.BoundStatement;
+import dev.muro.sql.plan.LogicalPlan;
 import dev.muro.sql.plan.LogicalPlans;
 import dev.muro.types.expr.ComparisonOperator;
 import dev.muro.types.expr.Expression;
@@ -56,8 +57,7 @@ record PointUpdateBinder(BindContext context, TableDescriptor table, Relation ta
         Relation.concatenate(
             rowConjuncts, assignments.stream().map(BoundStatement.Assignment::value).toList());
     if (outputs.stream().anyMatch(this::readsTarget)
-        || BindContext.collectColumns(rowValues).stream()
-            .anyMatch(column -> context.hasDeferredValue(column) && readsTarget(column))) {
+        || rowValues.stream().anyMatch(this::hasSubqueryNeedingRow)) {
       return null;
     }
     BlockPlanner planner = new BlockPlanner(context);
@@ -86,6 +86,39 @@ record PointUpdateBinder(BindContext context, TableDescriptor table, Relation ta
             false,
             null),
         target.resolveAll(outputs));
+  }
+
+  /** Returns whether the stored row decides a subquery's value, or whether it may run at all. */
+  private boolean hasSubqueryNeedingRow(Expression value) {
+    List<ColumnReference> dependent = new ArrayList<>();
+    EvaluationGuard.NONE.visitDeferredValues(
+        context,
+        value,
+        (column, guard) -> {
+          if (readsTarget(column)
+              || guard.skipConditions().stream().anyMatch(this::readsTarget)
+              || selectsWithoutKey(column)) {
+            dependent.add(column);
+          }
+        });
+    return !dependent.isEmpty();
+  }
+
+  /** Such a scalar subquery can fail for its second row. */
+  private boolean selectsWithoutKey(ColumnReference column) {
+    if (!(context.findDeferredValue(column) instanceof DeferredValue.Scalar(QueryBlock query)
+        && query.isPlainSelection(context)
+        && query.from().plan() instanceof LogicalPlan.Scan scan)) {
+      return false;
+    }
+    PointUpdateBinder source = new PointUpdateBinder(context, scan.table(), query.from());
+    List<Integer> key = scan.table().primaryKey();
+    return key.isEmpty()
+        || key.stream()
+            .anyMatch(
+                index ->
+                    source.findEqualValue(query.from().columns().get(index), query.where())
+                        == null);
   }
 
   private @Nullable Expression findEqualValue(ColumnReference column, List<Expression> conjuncts) {

@@ -52,6 +52,10 @@ final class RoutineUsage {
     sharesLocks = true;
   }
 
+  boolean needsGateway() {
+    return needsGateway;
+  }
+
   boolean writesRows() {
     return writesRows;
   }

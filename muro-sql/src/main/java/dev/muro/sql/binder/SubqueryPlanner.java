@@ -72,6 +72,8 @@ final class SubqueryPlanner {
     Expression test = negated ? Expressions.getChildren(condition).getFirst() : condition;
     switch (context.findDeferredValue(test)) {
       case DeferredValue value when needsRunPerRow(value) -> filterByValue(condition);
+      case DeferredValue.Exists(QueryBlock query) when hasSideEffects(query) ->
+          filterByValue(condition);
       case DeferredValue.Exists(QueryBlock query) when !isCorrelatedGlobalAggregate(query) -> {
         Subplan subplan = planSubquery(simplifyExists(query), false);
         join(negated ? JoinType.ANTI : JoinType.SEMI, subplan.rows(), subplan.getConditions());
@@ -97,6 +99,16 @@ final class SubqueryPlanner {
     };
   }
 
+  /** Returns whether {@code query} must not run before a row needs its result. */
+  private boolean hasSideEffects(QueryBlock query) {
+    return context.getRoutineUsage().needsGateway() && context.hasStatePerEvaluation(query);
+  }
+
+  /** Makes all outer rows read one run of {@code rows}, unless they depend on the outer row. */
+  private Relation shareIfUncorrelated(Relation rows) {
+    return relation.findColumnsReadBy(rows).isEmpty() ? context.makeRepeatable(rows) : rows;
+  }
+
   /** Appends the only row of a run of {@code rows} per outer row, and returns its first column. */
   private Expression applySubquery(Relation rows) {
     relation =
@@ -106,7 +118,8 @@ final class SubqueryPlanner {
 
   private Expression applyExists(QueryBlock query) {
     Relation rows = planner.planBlock(simplifyExists(query));
-    Relation firstRow = rows.wrap(new LogicalPlan.Limit(rows.plan(), ONE, null));
+    Relation firstRow =
+        shareIfUncorrelated(rows.wrap(new LogicalPlan.Limit(rows.plan(), ONE, null)));
     Relation marker = planner.project(firstRow, List.of(Constant.TRUE));
     return coalesce(
         applySubquery(
@@ -117,7 +130,7 @@ final class SubqueryPlanner {
   /** The greatest rank decides: 2 for a row that matches, 1 for one that compares as NULL. */
   private Expression applyMembershipValue(DeferredValue.In in) {
     addDeferredValues(in.operands());
-    Relation rows = planner.planBlock(in.query());
+    Relation rows = shareIfUncorrelated(planner.planBlock(in.query()));
     Expression equality =
         Expressions.combineConjuncts(buildEqualities(in.operands(), rows.columns()));
     Expression rank =
@@ -183,8 +196,9 @@ final class SubqueryPlanner {
       case DeferredValue.Computed(Expression value) -> value;
       case DeferredValue.Window _, DeferredValue.Element _ ->
           throw new IllegalStateException("RowSetPlanner did not plan " + deferred);
-      case DeferredValue.Scalar(QueryBlock query) when needsRunPerRow(deferred) ->
-          applySubquery(planner.planBlock(query));
+      case DeferredValue.Scalar(QueryBlock query)
+          when needsRunPerRow(deferred) || hasSideEffects(query) ->
+          applySubquery(shareIfUncorrelated(planner.planBlock(query)));
       // It runs once, when the first row needs it.
       case DeferredValue.Scalar(QueryBlock query)
           when !isCondition && context.hasStatePerEvaluation(query) ->
@@ -192,7 +206,11 @@ final class SubqueryPlanner {
       case DeferredValue.Exists(QueryBlock query)
           when needsRunPerRow(deferred) || context.hasStatePerEvaluation(query) ->
           applyExists(query);
-      case DeferredValue.In in when in.operands().size() > 1 || needsRunPerRow(in) ->
+      case DeferredValue.In in
+          when in.operands().size() > 1
+              || needsRunPerRow(in)
+              || (hasSideEffects(in.query())
+                  && (context.getRoutineUsage().writesRows() || !guard.getConjuncts().isEmpty())) ->
           applyMembershipValue(in);
       case DeferredValue.Scalar(QueryBlock query) when isCorrelatedGlobalAggregate(query) -> {
         Expression value = query.getOutputValues().getFirst();

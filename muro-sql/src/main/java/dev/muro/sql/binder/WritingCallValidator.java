@@ -43,7 +43,9 @@ final class WritingCallValidator {
     return switch (operator) {
       case LogicalPlan.Values values -> hasWritingCall(values) && !isSingleRow(values);
       case LogicalPlan.Apply apply ->
-          !isSingleRow(apply.input())
+          // Without arguments, the subquery runs at most once.
+          !apply.arguments().isEmpty()
+              && !isSingleRow(apply.input())
               && LogicalPlans.streamOperators(apply.subquery())
                   .anyMatch(WritingCallValidator::hasWritingCall);
       default ->
@@ -58,12 +60,15 @@ final class WritingCallValidator {
   }
 
   private static boolean isSingleRow(LogicalPlan plan) {
-    return LogicalPlans.streamOperators(plan)
-        .allMatch(
-            operator ->
-                operator instanceof LogicalPlan.Project
-                    || operator instanceof LogicalPlan.Filter
-                    || (operator instanceof LogicalPlan.Values values
-                        && values.rows().size() <= 1));
+    return switch (plan) {
+      case LogicalPlan.Values values -> values.rows().size() <= 1;
+      case LogicalPlan.Project project -> isSingleRow(project.input());
+      case LogicalPlan.Filter filter -> isSingleRow(filter.input());
+      case LogicalPlan.Join join ->
+          (join.type() == JoinType.SINGLE || !join.type().outputsRightColumns())
+              && isSingleRow(join.left());
+      case LogicalPlan.Apply apply -> apply.type() == JoinType.SINGLE && isSingleRow(apply.input());
+      default -> false;
+    };
   }
 }

@@ -90,9 +90,25 @@ final class QueryParser {
     }
     tokens.restoreDepth(previousDepth);
     Query query = new Query(with, body, orderBy, limit, offset, locking);
-    return body instanceof Query.Nested(Query inner) && query.equals(Query.of(body))
-        ? inner
-        : query;
+    return body instanceof Query.Nested(Query inner) ? mergeClauses(inner, query) : query;
+  }
+
+  /** The clauses around a parenthesized query belong to it, unless it has one of them already. */
+  private static Query mergeClauses(Query inner, Query outer) {
+    if ((!inner.with().isEmpty() && !outer.with().isEmpty())
+        || (!inner.orderBy().isEmpty() && !outer.orderBy().isEmpty())
+        || (inner.limit() != null && outer.limit() != null)
+        || (inner.offset() != null && outer.offset() != null)
+        || (inner.locking() != null && outer.locking() != null)) {
+      return outer;
+    }
+    return new Query(
+        inner.with().isEmpty() ? outer.with() : inner.with(),
+        inner.body(),
+        inner.orderBy().isEmpty() ? outer.orderBy() : inner.orderBy(),
+        inner.limit() == null ? outer.limit() : inner.limit(),
+        inner.offset() == null ? outer.offset() : inner.offset(),
+        inner.locking() == null ? outer.locking() : inner.locking());
   }
 
   private Expr parseFetchCount() {
