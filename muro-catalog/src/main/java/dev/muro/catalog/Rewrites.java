@@ -51,6 +51,9 @@ public final class Rewrites {
         columns.add(new ColumnDescriptor(added.name(), added.type(), false, value, true));
       }
       boolean changesPath = !describePath(catalog, table).equals(describePath(target, newForm));
+      if (changesPath) {
+        target = TablePlacement.keepInherited(catalog, table, target, newForm);
+      }
       tables.put(
           table.id(),
           table

@@ -133,7 +133,7 @@ public final class SchemaObjects {
             switch (object) {
               case SequenceDescriptor sequence -> listTablesUsing(before, sequence);
               case RoutineDescriptor _ -> before.tables().values();
-              case ObjectComment _ -> List.of();
+              case ObjectComment _, TablePlacement _ -> List.of();
               case EnumDescriptor type -> EnumTypes.listTablesUsing(before, type.toEnumType());
             });
       }
@@ -146,7 +146,7 @@ public final class SchemaObjects {
         Set.of(
             ObjectComment.Kind.RELATION, ObjectComment.Kind.COLUMN, ObjectComment.Kind.CONSTRAINT);
     return mapObjects(
-        catalog,
+        TablePlacement.renameTable(catalog, oldName, newName),
         object -> {
           if (object instanceof SequenceDescriptor sequence
               && sequence.owner()

@@ -17,6 +17,7 @@ import dev.muro.server.admin.SystemProcedures;
 import dev.muro.server.engine.EngineServices;
 import dev.muro.server.schema.CatalogCache;
 import dev.muro.server.schema.CatalogStore;
+import dev.muro.server.schema.PlacementStore;
 import dev.muro.server.schema.SchemaChanger;
 import dev.muro.server.schema.SequenceAllocator;
 import dev.muro.server.status.SessionService;
@@ -81,12 +82,14 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
             resources.hintBytes());
     StatementRegistry statements = new StatementRegistry();
     SessionService sessions = new SessionService(environment, topology, transport, executor);
+    PlacementStore placements = new PlacementStore(catalogStore, data.moves());
     SystemViews views =
         new SystemViews(
             topology,
             catalog,
             new FragmentView(environment.loop(), topology, groups, admin),
             data.moves(),
+            placements,
             data.status(),
             new StatementView(environment, topology, transport, executor, statements),
             sessions);
@@ -110,6 +113,7 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
             limits);
     Map<String, Runnable> refreshTasks = new LinkedHashMap<>();
     refreshTasks.put("catalog", catalogStore::refreshCache);
+    refreshTasks.put("placement constraints", placements::migrateConstraints);
     refreshTasks.put("rewrites", data.rewrites()::resumeRewrites);
     refreshTasks.put("statistics", statistics::refreshStatistics);
     refreshTasks.put(
@@ -133,7 +137,8 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
             statements,
             statistics,
             hints,
-            new SystemProcedures(topology, groups, data.allocatorControl(), catalogStore),
+            new SystemProcedures(
+                topology, groups, data.allocatorControl(), catalogStore, placements),
             sessions,
             views.listViews()),
         refreshTasks);

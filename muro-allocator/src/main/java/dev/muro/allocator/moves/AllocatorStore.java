@@ -97,19 +97,28 @@ public final class AllocatorStore {
 
   /** Replaces the policy with the result of {@code change}, in one transaction. */
   public CompletableFuture<Void> updatePolicy(UnaryOperator<AllocatorPolicy> change) {
-    Bytes key = keyPrefix.concat(POLICY_KEY);
     KvTransaction transaction = client.begin(KvClient.ANY_SCHEMA_VERSION, null);
+    return replacePolicy(transaction, change)
+        .thenCompose(_ -> transaction.commit())
+        .whenComplete((_, _) -> transaction.rollback())
+        .thenAccept(_ -> {});
+  }
+
+  /**
+   * Writes the result of {@code change} in {@code transaction}, and returns the previous policy.
+   */
+  public CompletableFuture<AllocatorPolicy> replacePolicy(
+      KvTransaction transaction, UnaryOperator<AllocatorPolicy> change) {
+    Bytes key = keyPrefix.concat(POLICY_KEY);
     return transaction
         .readForUpdate(List.of(new ReadRequest.Get(key)))
-        .thenCompose(
+        .thenApply(
             results -> {
               AllocatorPolicy policy =
                   decodePolicy(Optional.ofNullable(results.getFirst().getValue()));
               transaction.put(key, POLICY_CODEC.encode(change.apply(policy)));
-              return transaction.commit();
-            })
-        .whenComplete((_, _) -> transaction.rollback())
-        .thenAccept(_ -> {});
+              return policy;
+            });
   }
 
   private static AllocatorPolicy decodePolicy(Optional<Bytes> value) {

@@ -6,10 +6,8 @@ import dev.muro.common.SqlState;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The operator's durable instructions to the allocator.
@@ -18,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param alpha the weight of total cost against response time in the objective
  * @param surgeShare the share of all requests for which each site's nodes are prepared; a higher
  *     one spreads groups over more nodes, so that more transactions span groups
- * @param constraints by table name
+ * @param constraints by table name, as releases up to 0.3.0 stored them, until they have moved into
+ *     the catalog
  */
 public record AllocatorPolicy(
     boolean paused,
@@ -66,11 +65,10 @@ public record AllocatorPolicy(
           SqlState.INVALID_PARAMETER_VALUE,
           "alpha=%s and surge_share=%s must be from 0 to 1".formatted(alpha, surgeShare));
     }
-    if (Math.max(constraints.size(), peaks.size()) > MAX_ENTRY_COUNT) {
+    if (peaks.size() > MAX_ENTRY_COUNT) {
       throw new MuroException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "the allocator keeps at most %d constraints and as many peaks"
-              .formatted(MAX_ENTRY_COUNT));
+          "the allocator keeps at most %d peaks".formatted(MAX_ENTRY_COUNT));
     }
   }
 
@@ -98,12 +96,8 @@ public record AllocatorPolicy(
     return new AllocatorPolicy(paused, mode, alpha, value, constraints, peaks);
   }
 
-  /** Returns this policy with the constraint of {@code tableName} set, or removed if null. */
-  public AllocatorPolicy withConstraint(
-      String tableName, @Nullable PlacementConstraint constraint) {
-    Map<String, PlacementConstraint> changed = new TreeMap<>(constraints);
-    changed.compute(tableName, (_, _) -> constraint);
-    return new AllocatorPolicy(paused, mode, alpha, surgeShare, changed, peaks);
+  public AllocatorPolicy withoutConstraints() {
+    return new AllocatorPolicy(paused, mode, alpha, surgeShare, Map.of(), peaks);
   }
 
   /** Returns this policy with {@code peak}, and without those that it replaces or that are over. */

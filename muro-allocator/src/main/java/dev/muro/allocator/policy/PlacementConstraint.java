@@ -1,8 +1,11 @@
 package dev.muro.allocator.policy;
 
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.TablePlacement;
 import dev.muro.common.SiteId;
 import dev.muro.cost.Placement;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Limits the placements of a table, its descendants and their indexes.
@@ -12,6 +15,19 @@ import java.util.List;
 public record PlacementConstraint(int minCopyCount, List<SiteId> allowedSites) {
   /** Three copies in three sites survive the loss of a site. */
   public static final PlacementConstraint NONE = new PlacementConstraint(3, List.of());
+
+  /** Returns {@code catalog} with {@code constraintsByTable}. */
+  public static Catalog addAll(
+      Catalog catalog, Map<String, PlacementConstraint> constraintsByTable) {
+    Catalog result = catalog;
+    for (Map.Entry<String, PlacementConstraint> entry : constraintsByTable.entrySet()) {
+      PlacementConstraint constraint = entry.getValue();
+      result =
+          new TablePlacement(entry.getKey(), constraint.minCopyCount, constraint.allowedSites)
+              .addTo(result);
+    }
+    return result;
+  }
 
   public boolean allowsSite(SiteId site) {
     return allowedSites.isEmpty() || allowedSites.contains(site);

@@ -5,6 +5,7 @@ import dev.muro.catalog.Catalog;
 import dev.muro.catalog.Family;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.TablePlacement;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import java.util.ArrayList;
@@ -16,7 +17,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +46,10 @@ public final class Families {
     }
   }
 
-  /** Returns the families of {@code catalog}. A table without a constraint has its parent's. */
+  /**
+   * Returns the families of {@code catalog}. {@code constraintsByTable} are those that it does not
+   * have yet.
+   */
   public static Families of(Catalog catalog, Map<String, PlacementConstraint> constraintsByTable) {
     return of(catalog, constraintsByTable, false);
   }
@@ -57,11 +60,12 @@ public final class Families {
       Map<String, PlacementConstraint> constraintsByTable,
       boolean expectsRewrite) {
     Map<Integer, PlacementConstraint> constraints = new HashMap<>();
+    Catalog constrained = PlacementConstraint.addAll(catalog, constraintsByTable);
     for (TableDescriptor table : catalog.tables().values()) {
-      Stream.iterate(table, Objects::nonNull, catalog::findParent)
-          .map(ancestor -> constraintsByTable.get(ancestor.name()))
-          .filter(Objects::nonNull)
-          .findFirst()
+      TablePlacement.findEffective(constrained, table)
+          .map(
+              placement ->
+                  new PlacementConstraint(placement.minCopyCount(), placement.allowedSites()))
           .ifPresent(
               constraint ->
                   table

@@ -9,10 +9,11 @@ import static dev.muro.types.SqlType.TIMESTAMPTZ;
 import dev.muro.allocator.AllocatorControl;
 import dev.muro.allocator.policy.AllocatorPolicy;
 import dev.muro.allocator.policy.PlacementConstraint;
-import dev.muro.catalog.Catalog;
+import dev.muro.catalog.TablePlacement;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.SiteId;
 import dev.muro.server.admin.ProcedureDefinition.Arguments;
+import dev.muro.server.schema.PlacementStore;
 import dev.muro.types.DateTimes;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.format.TextFormat;
@@ -21,19 +22,18 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
-/** The procedures that change the {@link AllocatorPolicy}. */
+/** The procedures that change the {@link AllocatorPolicy} and the placement constraints. */
 final class PolicyProcedures {
   private final ClusterTopology topology;
   private final AllocatorControl control;
-  private final Supplier<Catalog> catalog;
+  private final PlacementStore placements;
 
-  PolicyProcedures(ClusterTopology topology, AllocatorControl control, Supplier<Catalog> catalog) {
+  PolicyProcedures(ClusterTopology topology, AllocatorControl control, PlacementStore placements) {
     this.topology = topology;
     this.control = control;
-    this.catalog = catalog;
+    this.placements = placements;
   }
 
   List<ProcedureDefinition> defineProcedures() {
@@ -44,15 +44,14 @@ final class PolicyProcedures {
         defineChange("set_allocator", PolicyProcedures::changeSetting)
             .addParameter("setting", TEXT)
             .addParameter("value", TEXT),
-        defineChange("set_constraint", this::setConstraint)
+        ProcedureDefinition.ofCommand("set_constraint", this::setConstraint)
             .addParameter("table_name", TEXT)
             .addParameter("min_copies", INT4)
             .addOptionalParameter("allowed_sites", TEXT),
-        defineChange(
+        ProcedureDefinition.ofCommand(
                 "drop_constraint",
                 arguments ->
-                    policy ->
-                        policy.withConstraint(arguments.getValue("table_name", String.class), null))
+                    placements.dropConstraint(arguments.getValue("table_name", String.class)))
             .addParameter("table_name", TEXT),
         defineChange("announce_peak", this::announcePeak)
             .addParameter("site", TEXT)
@@ -94,9 +93,8 @@ final class PolicyProcedures {
     return (Double) TextFormat.parse(value, FLOAT8, EvaluationContext.EMPTY);
   }
 
-  private UnaryOperator<AllocatorPolicy> setConstraint(Arguments arguments) {
-    String tableName =
-        catalog.get().getTable(arguments.getValue("table_name", String.class)).name();
+  private void setConstraint(Arguments arguments) {
+    String tableName = arguments.getValue("table_name", String.class);
     long minCopyCount = arguments.getValue("min_copies", Long.class);
     List<SiteId> sites =
         arguments.getList("allowed_sites").stream()
@@ -110,8 +108,7 @@ final class PolicyProcedures {
           "min_copies=%d must be at least 3, and at most the number of allowed sites, %d"
               .formatted(minCopyCount, siteCount));
     }
-    return policy ->
-        policy.withConstraint(tableName, new PlacementConstraint((int) minCopyCount, sites));
+    placements.setConstraint(new TablePlacement(tableName, (int) minCopyCount, sites));
   }
 
   private UnaryOperator<AllocatorPolicy> announcePeak(Arguments arguments) {

@@ -10,6 +10,7 @@ import dev.muro.pgwire.engine.StatementContext;
 import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.replica.GroupDirectory;
 import dev.muro.server.schema.CatalogStore;
+import dev.muro.server.schema.PlacementStore;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.SystemProcedure;
 import java.util.LinkedHashMap;
@@ -27,14 +28,15 @@ public final class SystemProcedures {
       ClusterTopology topology,
       GroupDirectory directory,
       AllocatorControl control,
-      CatalogStore catalogStore) {
+      CatalogStore catalogStore,
+      PlacementStore placements) {
     Supplier<Catalog> catalog =
         () -> {
           catalogStore.refreshCache();
           return catalogStore.getCache().getCatalog();
         };
     Stream.of(
-            new PolicyProcedures(topology, control, catalog).defineProcedures(),
+            new PolicyProcedures(topology, control, placements).defineProcedures(),
             new DryRunProcedures(topology, control, catalog).defineProcedures(),
             new MoveProcedures(
                     topology, directory, control, catalog, catalogStore::checkSystemGroupWritable)

@@ -178,6 +178,10 @@ public final class CatalogStore {
     cache.offerCatalog(committed);
   }
 
+  ClusterTopology getTopology() {
+    return topology;
+  }
+
   KvClient getClient() {
     return client;
   }

@@ -34,8 +34,8 @@ import org.slf4j.LoggerFactory;
  */
 final class KeySpacePlacer {
   private static final Logger LOG = LoggerFactory.getLogger(KeySpacePlacer.class);
-  private static final int MAX_ATTEMPTS = 6;
-  private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
+  static final int MAX_ATTEMPTS = 6;
+  static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
 
   private final RewriteContext context;
   private final long rewriteId;
@@ -79,7 +79,11 @@ final class KeySpacePlacer {
               spansByOwner.forEach(
                   (owner, spans) ->
                       moves.add(
-                          moveSpans(owner, spans, requireNonNull(layout.findGroup(target))))));
+                          moveSpans(
+                              context.admin(),
+                              owner,
+                              spans,
+                              requireNonNull(layout.findGroup(target))))));
       if (Futures.await(Futures.collectAll(moves)).contains(false)) {
         context.sleepFor(RETRY_INTERVAL);
       }
@@ -139,8 +143,8 @@ final class KeySpacePlacer {
   }
 
   /** Blocks for the split, since a group runs one at a time, and returns the rest of the move. */
-  private CompletableFuture<Boolean> moveSpans(GroupId owner, List<Span> spans, GroupRoute target) {
-    GroupAdmin admin = context.admin();
+  static CompletableFuture<Boolean> moveSpans(
+      GroupAdmin admin, GroupId owner, List<Span> spans, GroupRoute target) {
     CompletableFuture<GroupAdmin.SplitResult> split =
         admin.split(owner, GroupAdmin.ANY_GENERATION, spans);
     Futures.await(split.handle((_, _) -> true));
@@ -156,8 +160,8 @@ final class KeySpacePlacer {
             (_, failure) -> {
               if (failure != null) {
                 LOG.info(
-                    "rewrite {} cannot move key spaces to {}: {}",
-                    rewriteId,
+                    "cannot move new key spaces from {} to {}: {}",
+                    owner,
                     target.getGroupId(),
                     Futures.unwrap(failure).getMessage());
               }

@@ -4,6 +4,8 @@ import dev.muro.catalog.Catalog;
 import dev.muro.catalog.RewriteJob;
 import dev.muro.catalog.RewriteJob.Phase;
 import dev.muro.catalog.Rewrites;
+import dev.muro.catalog.StorageKeys;
+import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
@@ -83,6 +85,14 @@ final class RewriteDriver {
     }
   }
 
+  private void placeAtAllowedSites(Catalog catalog) {
+    for (TableDescriptor table : Rewrites.listTables(catalog, rewriteId)) {
+      List<Span> oldSpans = table.listKeySpaces().stream().map(StorageKeys::createSpan).toList();
+      new AllowedSitePlacer(context, catalog)
+          .placeKeySpaces(table, span -> !oldSpans.contains(span));
+    }
+  }
+
   private void runPhase(Catalog catalog, RewriteJob job) {
     long startNanos = context.getNowNanos();
     long drainedNanos = startNanos;
@@ -99,6 +109,9 @@ final class RewriteDriver {
         switch (job.phase()) {
           case PLACING -> {
             new KeySpacePlacer(context, catalog, job).placeKeySpaces();
+            if (job.failure() == null) {
+              placeAtAllowedSites(catalog);
+            }
             yield PassCoordinator.Result.EMPTY;
           }
           case BACKFILLING -> backfillShadows(catalog, job);

@@ -2,6 +2,7 @@ package dev.muro.server.schema;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.LayoutRewriter;
 import dev.muro.catalog.RewriteJob;
@@ -151,6 +152,10 @@ public final class RewriteService implements LayoutRewriter {
     Futures.await(context.client().checkWritable(spans, transaction));
     context.countTransactions(new RewriteProtocol.AnnounceFence(version, spans));
     Futures.await(context.client().fenceLaterTimestamps(spans, version));
+  }
+
+  AllowedSitePlacer createPlacer(Catalog catalog) {
+    return new AllowedSitePlacer(context, catalog);
   }
 
   /** Starts to clear {@code dropped}, whose record is committed. */

@@ -276,6 +276,11 @@ public final class SchemaTransaction {
 
   private void setCatalog(Catalog catalog) {
     current.catalog().tables().values().forEach(table -> usedSpans.addAll(table.listSpans()));
+    AllowedSitePlacer placer = rewrites.createPlacer(catalog);
+    catalog
+        .tables()
+        .values()
+        .forEach(table -> placer.placeKeySpaces(table, span -> !usedSpans.contains(span)));
     current = current.withCatalog(catalog);
   }
 

@@ -12,15 +12,16 @@ import dev.muro.allocator.moves.MoveRecord;
 import dev.muro.allocator.policy.AllocatorPolicy;
 import dev.muro.allocator.search.Decision;
 import dev.muro.catalog.RewriteJob;
+import dev.muro.catalog.TablePlacement;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Futures;
 import dev.muro.server.schema.CatalogCache;
+import dev.muro.server.schema.PlacementStore;
 import dev.muro.types.DateTimes;
 import dev.muro.types.SqlType;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -67,7 +68,8 @@ final class LayoutViews {
   }
 
   /** Defines the views of the allocator's policy. */
-  static List<ViewDefinition<?>> definePolicyViews(AllocatorStore store, ClusterTopology topology) {
+  static List<ViewDefinition<?>> definePolicyViews(
+      AllocatorStore store, PlacementStore placements, ClusterTopology topology) {
     Supplier<AllocatorPolicy> policy = () -> Futures.await(store.readPolicy());
     return List.of(
         new ViewDefinition<>("allocator", () -> List.of(policy.get()))
@@ -75,15 +77,14 @@ final class LayoutViews {
             .addColumn("mode", TEXT, row -> row.mode().getSqlName())
             .addColumn("alpha", FLOAT8, AllocatorPolicy::alpha)
             .addColumn("surge_share", FLOAT8, AllocatorPolicy::surgeShare),
-        new ViewDefinition<>(
-                "placement_constraints", () -> List.copyOf(policy.get().constraints().entrySet()))
-            .addColumn("table_name", TEXT, Map.Entry::getKey)
-            .addColumn("min_copies", INT4, row -> (long) row.getValue().minCopyCount())
+        new ViewDefinition<>("placement_constraints", placements::listConstraints)
+            .addColumn("table_name", TEXT, TablePlacement::tableName)
+            .addColumn("min_copies", INT4, row -> (long) row.minCopyCount())
             .addColumn(
                 "allowed_sites",
                 TEXT,
                 row ->
-                    row.getValue().allowedSites().stream()
+                    row.allowedSites().stream()
                         .map(topology::getSiteName)
                         .collect(Collectors.joining(","))),
         new ViewDefinition<>("peaks", () -> policy.get().peaks())

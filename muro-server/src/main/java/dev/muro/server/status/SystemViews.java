@@ -5,6 +5,7 @@ import dev.muro.allocator.moves.AllocatorStore;
 import dev.muro.common.ClusterTopology;
 import dev.muro.exec.operator.SystemViewSource;
 import dev.muro.server.schema.CatalogCache;
+import dev.muro.server.schema.PlacementStore;
 import dev.muro.sql.plan.SystemView;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +20,7 @@ public final class SystemViews implements SystemViewSource {
       CatalogCache catalog,
       FragmentView fragments,
       AllocatorStore moves,
+      PlacementStore placements,
       StatusService status,
       StatementView statements,
       SessionService sessions) {
@@ -33,7 +35,7 @@ public final class SystemViews implements SystemViewSource {
             nodeViews.defineLocalLinks(),
             statements.defineStatements(),
             sessions.defineActivity()));
-    views.addAll(LayoutViews.definePolicyViews(moves, topology));
+    views.addAll(LayoutViews.definePolicyViews(moves, placements, topology));
   }
 
   /** Returns the views' names and columns, for the binder. */

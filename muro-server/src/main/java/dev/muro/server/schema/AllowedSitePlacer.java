@@ -1,0 +1,94 @@
+package dev.muro.server.schema;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.TablePlacement;
+import dev.muro.common.Futures;
+import dev.muro.common.MuroException;
+import dev.muro.common.SiteId;
+import dev.muro.common.Span;
+import dev.muro.common.SpanSets;
+import dev.muro.common.SqlState;
+import dev.muro.replica.GroupDescriptor;
+import dev.muro.replica.GroupRoute;
+import dev.muro.replica.Layout;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Moves the new, empty key spaces of constrained tables into a group at allowed sites, before any
+ * row is written to them.
+ */
+final class AllowedSitePlacer {
+  private final RewriteContext context;
+  private final Catalog catalog;
+
+  AllowedSitePlacer(RewriteContext context, Catalog catalog) {
+    this.context = context;
+    this.catalog = catalog;
+  }
+
+  /** Blocks, and fails with 55006 if a key space for which {@code isNew} holds cannot be moved. */
+  void placeKeySpaces(TableDescriptor table, Predicate<Span> isNew) {
+    List<Span> newSpans = SpanSets.normalize(table.listSpans().stream().filter(isNew).toList());
+    List<SiteId> allowedSites =
+        newSpans.isEmpty()
+            ? List.of()
+            : TablePlacement.findEffective(catalog, table)
+                .map(TablePlacement::allowedSites)
+                .orElse(List.of());
+    for (int attempt = 1;
+        !allowedSites.isEmpty() && !tryPlaceSpans(table, newSpans, allowedSites);
+        attempt++) {
+      if (attempt == KeySpacePlacer.MAX_ATTEMPTS) {
+        throw new MuroException(
+            SqlState.OBJECT_IN_USE,
+            "cannot move the new key spaces of table \"%s\" to its allowed sites"
+                .formatted(table.name()));
+      }
+      context.sleepFor(KeySpacePlacer.RETRY_INTERVAL);
+    }
+  }
+
+  private boolean tryPlaceSpans(
+      TableDescriptor table, List<Span> spans, List<SiteId> allowedSites) {
+    Layout layout = context.directory().getLayout();
+    Optional<GroupRoute> target = findTarget(layout, table, allowedSites);
+    // Without such a group, the allocator has yet to enforce the constraint, for these keys too.
+    if (target.isEmpty()) {
+      return true;
+    }
+    for (GroupRoute owner : layout.getRoutes()) {
+      List<Span> owned = SpanSets.intersect(owner.descriptor().spans(), spans);
+      if (!owned.isEmpty()
+          && !isAllowed(owner, allowedSites)
+          && !Futures.await(
+              KeySpacePlacer.moveSpans(context.admin(), owner.getGroupId(), owned, target.get()))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Prefers a group of the table, and then one of an ancestor. */
+  private Optional<GroupRoute> findTarget(
+      Layout layout, TableDescriptor table, List<SiteId> allowedSites) {
+    Stream<GroupRoute> familyGroups =
+        Stream.iterate(table, Objects::nonNull, catalog::findParent)
+            .flatMap(member -> member.listSpans().stream())
+            .map(span -> layout.locateKey(span.start()));
+    return Stream.concat(familyGroups, layout.getRoutes().stream())
+        .filter(group -> !group.getGroupId().equals(GroupDescriptor.SYSTEM_GROUP))
+        .filter(group -> isAllowed(group, allowedSites))
+        .findFirst();
+  }
+
+  private boolean isAllowed(GroupRoute group, List<SiteId> allowedSites) {
+    return group.descriptor().voters().stream()
+        .map(context.store().getTopology()::getSiteOf)
+        .allMatch(allowedSites::contains);
+  }
+}

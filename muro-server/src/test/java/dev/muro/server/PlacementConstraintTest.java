@@ -1,0 +1,90 @@
+package dev.muro.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.StringReader;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+
+/**
+ * No schema change stores a constrained table at s0. The allocator is paused, and corrects none.
+ */
+class PlacementConstraintTest extends ClusterTestBase {
+  @BeforeEach
+  void createConstrainedTables() throws SQLException {
+    executeSql(
+        "CALL muro.pause_allocator()",
+        "CREATE TABLE customers (id int PRIMARY KEY, region int, name text)",
+        "CREATE TABLE accounts (id int, customer_id int NOT NULL REFERENCES customers, PRIMARY KEY (customer_id, id))",
+        "CALL muro.set_constraint('customers', 3, 's1,s2,s3')",
+        "CALL muro.place_rows('customers', NULL, NULL, 's1', 's1,s2,s3')",
+        "INSERT INTO customers VALUES (1, 1, 'first')",
+        "INSERT INTO accounts VALUES (1, 1)");
+  }
+
+  @AfterEach
+  void dropTablesAndConstraints() throws SQLException {
+    executeSql("DROP TABLE IF EXISTS customers, clients, accounts, cards");
+    for (String tableName : executeSql("SELECT table_name FROM muro.placement_constraints")) {
+      executeSql("CALL muro.drop_constraint('" + tableName + "')");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE INDEX ON customers (name)",
+        "BEGIN; CREATE INDEX ON accounts (id); SELECT 1; COMMIT",
+        "ALTER TABLE customers SET (clustering_path = 'region')",
+        "TRUNCATE customers CASCADE",
+        "CREATE TABLE cards (id int PRIMARY KEY, customer_id int NOT NULL REFERENCES customers)",
+        "ALTER TABLE accounts SET (clustering_path = 'id')|TRUNCATE accounts",
+        "ALTER TABLE customers RENAME TO clients|TRUNCATE clients CASCADE",
+        "BEGIN; ALTER TABLE customers RENAME TO clients; TRUNCATE clients CASCADE; COMMIT",
+        "CALL muro.set_constraint('accounts', 3)|TRUNCATE accounts"
+      })
+  void newKeySpacesStartAtAllowedSites(String statements) throws SQLException {
+    executeSql(statements.split("\\|"));
+
+    assertThat(listReplicaSites()).containsExactly("s1,s2,s3");
+  }
+
+  @Test
+  void bulkLoadWritesOnlyToAllowedSites() throws Exception {
+    executeSql("BEGIN", "TRUNCATE customers CASCADE");
+    connection
+        .unwrap(PGConnection.class)
+        .getCopyAPI()
+        .copyIn("COPY customers FROM STDIN", new StringReader("2\t1\tsecond\n"));
+    executeSql("COMMIT");
+
+    assertThat(listReplicaSites()).containsExactly("s1,s2,s3");
+    assertThat(executeSql("SELECT name FROM customers")).containsExactly("second");
+  }
+
+  @Test
+  void constraintFollowsACommittedRename() throws SQLException {
+    String query = "SELECT * FROM muro.placement_constraints";
+    String rename = "ALTER TABLE customers RENAME TO clients";
+
+    assertThat(executeSql("BEGIN", rename, "ROLLBACK", query))
+        .containsExactly("customers|3|s1,s2,s3");
+    assertThat(executeSql(rename, query)).containsExactly("clients|3|s1,s2,s3");
+  }
+
+  @Test
+  void constraintThatContradictsAnAncestorsIsRefused() {
+    assertSqlState("22023", "CALL muro.set_constraint('accounts', 3, 's0,s1,s2')");
+    assertSqlState("22023", "CALL muro.set_constraint('accounts', 4)");
+  }
+
+  private List<String> listReplicaSites() throws SQLException {
+    return executeSql("SELECT DISTINCT replica_sites FROM muro.fragments");
+  }
+}
