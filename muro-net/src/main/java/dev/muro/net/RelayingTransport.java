@@ -45,7 +45,8 @@ public final class RelayingTransport implements Transport {
 
   sealed interface Content {}
 
-  record Probe() implements Content {}
+  /** {@code hasRoute} says that the source already sends through the probe's relay. */
+  record Probe(boolean hasRoute) implements Content {}
 
   record ProbeAnswer() implements Content {}
 
@@ -60,6 +61,13 @@ public final class RelayingTransport implements Transport {
 
   /** Written only on the node loop. */
   private final Map<NodeId, Route> routes = new ConcurrentHashMap<>();
+
+  /**
+   * The relays of peers that do not reach this node directly. After a one-way failure, this node
+   * can still receive from such a peer, and so take it for reachable. Written only on the node
+   * loop.
+   */
+  private final Map<NodeId, Route> returnRoutes = new ConcurrentHashMap<>();
 
   /** By unreachable peer, the rounds of its outage. In the first, it may merely be reconnecting. */
   private final Map<NodeId, Long> outageRoundCounts = new HashMap<>();
@@ -81,7 +89,7 @@ public final class RelayingTransport implements Transport {
 
   @Override
   public void send(NodeId destination, Service service, TrafficClass trafficClass, Bytes message) {
-    Route route = routes.get(destination);
+    Route route = routes.getOrDefault(destination, returnRoutes.get(destination));
     if (route == null || message.length() > MAX_RELAYED_BYTES) {
       direct.send(destination, service, trafficClass, message);
     } else {
@@ -127,12 +135,14 @@ public final class RelayingTransport implements Transport {
     Set<NodeId> unreachable = direct.getUnreachablePeers();
     outageRoundCounts.keySet().retainAll(unreachable);
     routes.keySet().retainAll(unreachable);
+    returnRoutes
+        .values()
+        .removeIf(route -> isExpired(route) || unreachable.contains(route.relay()));
     if (unreachable.isEmpty()) {
       return;
     }
     List<NodeId> relays = neighbors.stream().filter(node -> !unreachable.contains(node)).toList();
-    long nowNanos = environment.clock().getMonotonicNanos();
-    routes.values().removeIf(route -> nowNanos - route.answeredAtNanos() > ROUTE_TIMEOUT_NANOS);
+    routes.values().removeIf(this::isExpired);
     int sharedIntervalRounds =
         Math.ceilDiv(unreachable.size() - routes.size(), SHARED_PROBES_PER_ROUND);
     for (NodeId peer : unreachable) {
@@ -143,15 +153,19 @@ public final class RelayingTransport implements Transport {
               roundCount < LONG_OUTAGE_ROUND_COUNT ? 1 : LONG_OUTAGE_INTERVAL_ROUNDS);
       Route route = routes.get(peer);
       if (route != null) {
-        sendThrough(route.relay(), peer, TrafficClass.CONTROL, new Probe());
+        sendThrough(route.relay(), peer, TrafficClass.CONTROL, new Probe(true));
       } else if (roundCount > 1
           && !relays.isEmpty()
           && (roundCount <= EAGER_ROUND_COUNT
               || (roundCount + peer.value()) % intervalRounds == 0)) {
         NodeId candidate = relays.get(environment.random().nextInt(relays.size()));
-        sendThrough(candidate, peer, TrafficClass.CONTROL, new Probe());
+        sendThrough(candidate, peer, TrafficClass.CONTROL, new Probe(false));
       }
     }
+  }
+
+  private boolean isExpired(Route route) {
+    return environment.clock().getMonotonicNanos() - route.answeredAtNanos() > ROUTE_TIMEOUT_NANOS;
   }
 
   private void sendThrough(NodeId relay, NodeId destination, TrafficClass type, Content content) {
@@ -169,7 +183,13 @@ public final class RelayingTransport implements Transport {
       return;
     }
     switch (envelope.content()) {
-      case Probe _ -> sendThrough(sender, envelope.source(), trafficClass, new ProbeAnswer());
+      case Probe(boolean hasRoute) -> {
+        if (hasRoute) {
+          returnRoutes.put(
+              envelope.source(), new Route(sender, environment.clock().getMonotonicNanos()));
+        }
+        sendThrough(sender, envelope.source(), trafficClass, new ProbeAnswer());
+      }
       case ProbeAnswer _ -> recordRoute(envelope.source(), sender);
       case Payload(Service service, Bytes message) -> {
         Handler handler = handlers.get(service);
@@ -188,6 +208,7 @@ public final class RelayingTransport implements Transport {
       routes.put(peer, new Route(relay, environment.clock().getMonotonicNanos()));
       if (previous == null) {
         LOG.info("Peer {} is reachable through {}", peer, relay);
+        sendThrough(relay, peer, TrafficClass.CONTROL, new Probe(true));
       }
     }
   }

@@ -50,6 +50,7 @@ public final class KvCluster {
   private final StagingLimits stagingLimits;
   private final CachePolicy cachePolicy;
   private final Map<NodeId, Node> nodes = new TreeMap<>();
+  private final Map<NodeId, Duration> detectionDelayByNode = new TreeMap<>();
   private Duration detectionDelay = Duration.ZERO;
 
   public KvCluster(long seed) {
@@ -161,6 +162,11 @@ public final class KvCluster {
     detectionDelay = delay;
   }
 
+  /** Overrides the detection delay of {@code observer}. */
+  public void setDetectionDelay(NodeId observer, Duration delay) {
+    detectionDelayByNode.put(observer, delay);
+  }
+
   public void stopNodeCleanly(NodeId id) {
     await(nodes.get(id).replicas().prepareStop());
     crashNode(id);
@@ -234,7 +240,7 @@ public final class KvCluster {
             new DelayedDetectionTransport(
                 network,
                 environment.clock(),
-                () -> detectionDelay,
+                () -> detectionDelayByNode.getOrDefault(environment.nodeId(), detectionDelay),
                 directCalls.attachNode(environment)));
     ClusterTopology topology = simulation.getTopology();
     MemoryStore store = new MemoryStore(environment.disk());
