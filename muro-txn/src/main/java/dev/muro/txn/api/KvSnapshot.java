@@ -25,6 +25,19 @@ public interface KvSnapshot extends KvReader, AutoCloseable {
   /** Returns whether updates that were acknowledged before the snapshot began may be missing. */
   boolean isStale();
 
+  /** Returns the highest schema version that a fence demanded when the snapshot began, or 0. */
+  default long getFencedVersion() {
+    return 0;
+  }
+
+  /**
+   * Returns whether this stale snapshot is too new for the nearest copy of one of {@code spans},
+   * because its other spans no longer have versions that old.
+   */
+  default boolean isAheadOfCopies(List<Span> spans) {
+    return false;
+  }
+
   /**
    * Throws 57P03 if a group that overlaps {@code spans} was unreachable when a fixed snapshot
    * began. Call it before passing the timestamp to {@link KvClient#openSnapshotAt}, which can't

@@ -9,8 +9,13 @@ public final class UnprovenAgeException extends MuroException {
   private static final long serialVersionUID = 1L;
 
   public UnprovenAgeException(GroupId group) {
+    this(group, "cannot prove the age");
+  }
+
+  /** Creates the failure "group N {@code reason} of the stale snapshot". */
+  public UnprovenAgeException(GroupId group, String reason) {
     super(
         SqlState.SERIALIZATION_FAILURE,
-        "group " + group.value() + " cannot prove the age of the stale snapshot");
+        "group " + group.value() + " " + reason + " of the stale snapshot");
   }
 }

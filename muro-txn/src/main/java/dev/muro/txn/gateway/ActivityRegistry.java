@@ -108,6 +108,12 @@ final class ActivityRegistry {
     }
     retainIfOpen(newestSnapshot.getAndSet(null));
     snapshots.removeIf(open -> open.snapshot().isClosed());
+    for (OpenSnapshot open : snapshots) {
+      if (nowNanos - open.openedNanos() >= Timeouts.TICK_NANOS / 2
+          && open.snapshot() instanceof FixedSnapshot fixed) {
+        fixed.requestAgeProofs();
+      }
+    }
     unavailableUntilNanos.values().removeIf(untilNanos -> nowNanos >= untilNanos);
     if (nowNanos - lastPinNanos < Timeouts.PIN_INTERVAL_NANOS) {
       return;

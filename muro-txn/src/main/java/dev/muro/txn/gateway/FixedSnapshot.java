@@ -10,6 +10,7 @@ import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.txn.api.LocalView;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
+import dev.muro.txn.api.UnprovenAgeException;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
@@ -25,13 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A snapshot whose timestamp was chosen before its first read, so any copy can serve it. */
 final class FixedSnapshot extends Snapshot {
-  /**
-   * The age that a stale snapshot promises.
-   *
-   * @param beganNanos when the snapshot began, on the monotonic clock
-   * @param epochNanos see {@link #getEpochNanos}
-   */
-  record Staleness(long maxStalenessNanos, long beganNanos, long epochNanos) {}
 
   /** The spans of a group that did not confirm the timestamp as fresh. */
   record UnconfirmedSpans(GroupId group, List<KeyRange> ranges) {}
@@ -40,6 +34,7 @@ final class FixedSnapshot extends Snapshot {
   private static final long NO_COPY_TIMEOUT_NANOS = 250 * Timeouts.MILLISECOND;
 
   private final long timestamp;
+  private final long fencedVersion;
   private final @Nullable Staleness staleness;
   private final List<UnconfirmedSpans> unconfirmed;
 
@@ -47,10 +42,12 @@ final class FixedSnapshot extends Snapshot {
       GatewayContext gateway,
       long schemaVersion,
       long timestamp,
+      long fencedVersion,
       @Nullable Staleness staleness,
       List<UnconfirmedSpans> unconfirmed) {
     super(gateway, schemaVersion, true);
     this.timestamp = timestamp;
+    this.fencedVersion = fencedVersion;
     this.staleness = staleness;
     this.unconfirmed = unconfirmed;
   }
@@ -62,12 +59,29 @@ final class FixedSnapshot extends Snapshot {
 
   @Override
   public long getEpochNanos() {
-    return staleness == null ? timestamp : staleness.epochNanos();
+    return staleness == null ? timestamp : staleness.getEpochNanos();
   }
 
   @Override
   public boolean isStale() {
     return staleness != null;
+  }
+
+  @Override
+  public long getFencedVersion() {
+    return fencedVersion;
+  }
+
+  @Override
+  public boolean isAheadOfCopies(List<Span> spans) {
+    return staleness != null && staleness.isAheadOfCopies(spans);
+  }
+
+  /** Keeps a stale snapshot that stays open readable through layout changes. */
+  void requestAgeProofs() {
+    if (staleness != null) {
+      staleness.requestProofs();
+    }
   }
 
   @Override
@@ -126,7 +140,12 @@ final class FixedSnapshot extends Snapshot {
   /** Returns a copy of this unused snapshot whose timestamp is at least {@code minimum}. */
   FixedSnapshot raiseTimestamp(long minimum) {
     return new FixedSnapshot(
-        gateway, schemaVersion, Math.max(timestamp, minimum), staleness, unconfirmed);
+        gateway,
+        schemaVersion,
+        Math.max(timestamp, minimum),
+        fencedVersion,
+        staleness,
+        unconfirmed);
   }
 
   /** Returns whether every group confirmed the timestamp as fresh. */
@@ -166,10 +185,10 @@ final class FixedSnapshot extends Snapshot {
     if (staleness == null) {
       copy = CopyChooser.chooseCopyInSite(node, route);
     } else {
-      mode = SnapshotMode.STALE;
-      // The bound counts from the snapshot's start, and the replica measures from now.
-      maxStalenessNanos =
-          staleness.maxStalenessNanos() + (node.getMonotonicNanos() - staleness.beganNanos());
+      if (!staleness.isProvenFor(KeyRange.ofReads(reads))) {
+        mode = SnapshotMode.STALE;
+        maxStalenessNanos = staleness.getMaxStalenessNanos();
+      }
       copy = CopyChooser.chooseNearestCopy(node, route);
       if (copy == null) {
         options = options.withTimeout(NO_COPY_TIMEOUT_NANOS);
@@ -189,6 +208,8 @@ final class FixedSnapshot extends Snapshot {
                     gateway.registry().recordUnprovenAge();
                     throw gateway.toException(group, response);
                   }
+                  case Response.SnapshotTooOld _ when staleness != null ->
+                      throw new UnprovenAgeException(group, "has collected the versions");
                   default -> throw gateway.toException(group, response);
                 });
   }

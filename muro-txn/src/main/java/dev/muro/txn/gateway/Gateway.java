@@ -133,7 +133,7 @@ public final class Gateway implements KvClient {
 
   @Override
   public KvSnapshot openSnapshotAt(long schemaVersion, long timestamp) {
-    return new FixedSnapshot(createContext(), schemaVersion, timestamp, null, List.of());
+    return new FixedSnapshot(createContext(), schemaVersion, timestamp, 0, null, List.of());
   }
 
   @Override
@@ -141,7 +141,7 @@ public final class Gateway implements KvClient {
     StatementDeadline deadline =
         StatementDeadline.continueStatement(age, context.node().getMonotonicNanos());
     return new FixedSnapshot(
-        context.withDeadline(deadline), schemaVersion, timestamp, null, List.of());
+        context.withDeadline(deadline), schemaVersion, timestamp, 0, null, List.of());
   }
 
   @Override

@@ -23,6 +23,7 @@ import dev.muro.txn.routing.NodeServices;
 import dev.muro.txn.routing.StatementDeadline;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -134,7 +135,10 @@ record GatewayContext(
       case Response.Declined(Bytes key, Bytes value) -> new DeltaDeclinedException(key, value);
       case Response.ConditionFailed failed -> new ConditionFailedException(failed.key());
       case Response.StaleSchema stale -> new StaleSchemaException(stale.minimumVersion());
-      case Response.Unavailable _ -> new GroupUnavailableException(group, describeGroup(group));
+      case Response.Unavailable unavailable -> {
+        GroupId cause = Objects.requireNonNullElse(unavailable.blockingGroup(), group);
+        yield new GroupUnavailableException(cause, describeGroup(cause));
+      }
       default ->
           new MuroException(
               SqlState.INTERNAL_ERROR, "unexpected answer from group " + group + ": " + response);

@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 
 /** Lets one node of each site that leads many groups collect their fresh timestamps. */
 final class SiteTimestamps {
@@ -29,10 +29,10 @@ final class SiteTimestamps {
   private static final long TIMEOUT_NANOS = 300 * Timeouts.MILLISECOND;
 
   private final NodeServices node;
-  private final LongConsumer timestampListener;
+  private final Consumer<Response.FreshTimestamp> timestampListener;
 
   /** {@code timestampListener} gets each site's highest fresh timestamp. */
-  SiteTimestamps(NodeServices node, LongConsumer timestampListener) {
+  SiteTimestamps(NodeServices node, Consumer<Response.FreshTimestamp> timestampListener) {
     this.node = node;
     this.timestampListener = timestampListener;
   }
@@ -71,7 +71,7 @@ final class SiteTimestamps {
         TIMEOUT_NANOS,
         response -> {
           if (response instanceof Response.FreshTimestamp fresh) {
-            timestampListener.accept(fresh.timestamp());
+            timestampListener.accept(fresh);
             unconfirmedSpans.complete(List.of());
           } else {
             unconfirmedSpans.complete(spans);

@@ -1,23 +1,16 @@
 package dev.muro.txn.gateway;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.muro.common.GroupId;
-import dev.muro.common.NodeId;
 import dev.muro.common.Span;
-import dev.muro.net.TrafficClass;
 import dev.muro.replica.GroupRoute;
-import dev.muro.replica.Layout;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.routing.CallOptions;
-import dev.muro.txn.routing.KeyOwnership;
 import dev.muro.txn.routing.NodeServices;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +37,7 @@ final class SnapshotOpener {
 
   /** Takes the highest of the leaders' fresh timestamps. */
   CompletableFuture<FixedSnapshot> openFresh(long schemaVersion, List<Span> spans) {
-    List<Long> timestamps = new ArrayList<>();
+    List<Response.FreshTimestamp> timestamps = new ArrayList<>();
     return new SiteTimestamps(node, timestamps::add)
         .confirmSpans(spans)
         .thenCompose(remainingSpans -> askLeaders(schemaVersion, remainingSpans, timestamps));
@@ -56,13 +49,14 @@ final class SnapshotOpener {
         .thenApply(
             snapshot ->
                 snapshot.isComplete()
-                    ? new Response.FreshTimestamp(snapshot.getTimestamp(), List.of(), List.of())
+                    ? new Response.FreshTimestamp(
+                        snapshot.getTimestamp(), List.of(), List.of(), snapshot.getFencedVersion())
                     : new Response.Unavailable());
   }
 
   /** Adds the fresh timestamps of {@code spans} to {@code timestamps}, and takes the highest. */
   private CompletableFuture<FixedSnapshot> askLeaders(
-      long schemaVersion, List<Span> spans, List<Long> timestamps) {
+      long schemaVersion, List<Span> spans, List<Response.FreshTimestamp> timestamps) {
     Map<GroupId, List<KeyRange>> stuckRanges = new LinkedHashMap<>();
     List<FixedSnapshot.UnconfirmedSpans> unconfirmed = new ArrayList<>();
     return gateway
@@ -72,7 +66,7 @@ final class SnapshotOpener {
             this::chooseFreshOptions,
             (request, response) -> {
               if (response instanceof Response.FreshTimestamp fresh) {
-                timestamps.add(fresh.timestamp());
+                timestamps.add(fresh);
                 for (GroupId participant : fresh.stuckParticipants()) {
                   stuckRanges
                       .computeIfAbsent(participant, _ -> new ArrayList<>())
@@ -90,10 +84,17 @@ final class SnapshotOpener {
         .thenApply(
             ignored -> {
               long timestamp =
-                  timestamps.isEmpty()
-                      ? node.getClock().getTimestamp()
-                      : Collections.max(timestamps);
-              return new FixedSnapshot(gateway, schemaVersion, timestamp, null, unconfirmed);
+                  timestamps.stream()
+                      .mapToLong(Response.FreshTimestamp::timestamp)
+                      .max()
+                      .orElseGet(node.getClock()::getTimestamp);
+              long fencedVersion =
+                  timestamps.stream()
+                      .mapToLong(Response.FreshTimestamp::fencedVersion)
+                      .max()
+                      .orElse(0);
+              return new FixedSnapshot(
+                  gateway, schemaVersion, timestamp, fencedVersion, null, unconfirmed);
             });
   }
 
@@ -103,7 +104,7 @@ final class SnapshotOpener {
    */
   private CompletableFuture<Void> confirmStuckRanges(
       Map<GroupId, List<KeyRange>> rangesByParticipant,
-      List<Long> timestamps,
+      List<Response.FreshTimestamp> timestamps,
       List<FixedSnapshot.UnconfirmedSpans> unconfirmed) {
     List<CompletableFuture<Void>> calls = new ArrayList<>(0);
     rangesByParticipant.forEach(
@@ -119,7 +120,7 @@ final class SnapshotOpener {
               answer.thenAccept(
                   response -> {
                     if (response instanceof Response.FreshTimestamp fresh) {
-                      timestamps.add(fresh.timestamp());
+                      timestamps.add(fresh);
                     } else {
                       unconfirmed.add(new FixedSnapshot.UnconfirmedSpans(group, ranges));
                     }
@@ -132,9 +133,10 @@ final class SnapshotOpener {
   CompletableFuture<FixedSnapshot> openStale(
       long schemaVersion, List<Span> spans, long maxStalenessNanos) {
     long beganNanos = node.getMonotonicNanos();
-    return probeCopies(spans, maxStalenessNanos)
+    return CopyBounds.probeCopies(node, spans, maxStalenessNanos, true)
         .thenCompose(
-            bounds -> {
+            answers -> {
+              List<Response.StaleBounds> bounds = answers.stream().map(CopyBounds::bounds).toList();
               if (bounds.isEmpty()) {
                 return openFresh(schemaVersion, spans);
               }
@@ -147,18 +149,30 @@ final class SnapshotOpener {
                       .min()
                       .orElseThrow();
               long ageNanos = bounds.stream().mapToLong(b -> b.ageNanos()).max().orElseThrow();
+              long fencedVersion =
+                  bounds.stream().mapToLong(b -> b.fencedVersion()).max().orElseThrow();
               CompletableFuture<SnapshotTime> pendingTime =
                   bounds.stream().anyMatch(Response.StaleBounds::timestampsAhead)
                       ? SnapshotTime.askCopies(node, spans, timestamp)
                       : CompletableFuture.completedFuture(new SnapshotTime(timestamp, List.of()));
               return pendingTime.thenCompose(
                   time -> {
-                    FixedSnapshot.Staleness staleness =
-                        new FixedSnapshot.Staleness(
-                            maxStalenessNanos, beganNanos, time.epochNanos());
+                    Staleness staleness =
+                        new Staleness(
+                            node,
+                            spans,
+                            timestamp,
+                            beganNanos - maxStalenessNanos,
+                            time.epochNanos(),
+                            answers);
                     FixedSnapshot stale =
                         new FixedSnapshot(
-                            gateway, schemaVersion, timestamp, staleness, time.unconfirmed());
+                            gateway,
+                            schemaVersion,
+                            timestamp,
+                            fencedVersion,
+                            staleness,
+                            time.unconfirmed());
                     if (ageNanos + STALENESS_SLACK_NANOS <= maxStalenessNanos
                         && stale.isComplete()
                         && !gateway.registry().hasRecentUnprovenAge()) {
@@ -175,40 +189,5 @@ final class SnapshotOpener {
     return route != null && gateway.registry().isKnownUnavailable(route)
         ? CallOptions.DEFAULT.withTimeout(PROBE_NANOS)
         : CallOptions.DEFAULT;
-  }
-
-  private CompletableFuture<List<Response.StaleBounds>> probeCopies(
-      List<Span> spans, long maxStalenessNanos) {
-    Layout layout = node.getLayout();
-    Map<GroupId, NodeId> copies = new LinkedHashMap<>();
-    for (GroupId group : KeyOwnership.partitionSpans(layout, spans).keySet()) {
-      NodeId copy = CopyChooser.chooseNearestCopy(node, requireNonNull(layout.findGroup(group)));
-      if (copy != null) {
-        copies.put(group, copy);
-      }
-    }
-    if (copies.values().stream().anyMatch(node::isInSameSite)) {
-      copies.values().removeIf(copy -> !node.isInSameSite(copy));
-    }
-    List<Response.StaleBounds> bounds = new ArrayList<>();
-    List<CompletableFuture<Void>> probes = new ArrayList<>();
-    copies.forEach(
-        (group, copy) -> {
-          CompletableFuture<Void> probe = new CompletableFuture<>();
-          probes.add(probe);
-          node.sendRequest(
-              copy,
-              new Request.GetStaleBounds(group, maxStalenessNanos),
-              TrafficClass.FOREGROUND,
-              PROBE_NANOS,
-              response -> {
-                if (response instanceof Response.StaleBounds answer) {
-                  bounds.add(answer);
-                }
-                probe.complete(null);
-              });
-        });
-    return CompletableFuture.allOf(probes.toArray(CompletableFuture<?>[]::new))
-        .thenApply(ignored -> bounds);
   }
 }

@@ -42,8 +42,13 @@ public sealed interface Response {
    * @param timestamp also at or above every applied prepare of the group
    * @param stuckRanges the ranges of stuck prepares, which are fresh only at or above the
    *     timestamps of all {@code stuckParticipants}
+   * @param fencedVersion the highest schema version that a fence of the group demands, or 0
    */
-  record FreshTimestamp(long timestamp, List<KeyRange> stuckRanges, List<GroupId> stuckParticipants)
+  record FreshTimestamp(
+      long timestamp,
+      List<KeyRange> stuckRanges,
+      List<GroupId> stuckParticipants,
+      long fencedVersion)
       implements Response {}
 
   /**
@@ -51,8 +56,16 @@ public sealed interface Response {
    *
    * @param ageNanos an upper bound on the staleness of {@code closed}
    * @param timestampsAhead whether timestamps were ahead of real time at the copy's last poll
+   * @param generation that of the copy's descriptor
+   * @param fencedVersion as in {@link FreshTimestamp}
    */
-  record StaleBounds(long lowest, long closed, long ageNanos, boolean timestampsAhead)
+  record StaleBounds(
+      long lowest,
+      long closed,
+      long ageNanos,
+      boolean timestampsAhead,
+      long generation,
+      long fencedVersion)
       implements Response {}
 
   /** Answers {@code GetSnapshotTime}. */
@@ -126,14 +139,27 @@ public sealed interface Response {
    * appended for a commit.
    *
    * @param stuck whether it waits for a prepare that has been unresolved for a long time
+   * @param awaitedGroups the other participants of such prepares
    */
-  record Waiting(boolean stuck) implements Response {}
+  record Waiting(boolean stuck, List<GroupId> awaitedGroups) implements Response {
+    public Waiting(boolean stuck) {
+      this(stuck, List.of());
+    }
+  }
 
   /** The commit may or may not be in the group's log. */
   record Unknown() implements Response {}
 
-  /** No replica served the request before the deadline. Nothing was appended for a commit. */
-  record Unavailable() implements Response {}
+  /**
+   * No replica served the request before the deadline. Nothing was appended for a commit.
+   *
+   * @param blockingGroup the other group whose missing vote kept the request waiting, if any
+   */
+  record Unavailable(@Nullable GroupId blockingGroup) implements Response {
+    public Unavailable() {
+      this(null);
+    }
+  }
 
   /** The node no longer serves reads under a lease that it got in {@code incarnation}. */
   record Revoked(long incarnation) implements Response {}

@@ -10,7 +10,9 @@ import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.state.SortedWrites;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +60,7 @@ public final class GroupCaller {
 
   private final GroupOutages outages = new GroupOutages();
   private final CommitWindows commitWindows = new CommitWindows();
+  private final Set<GroupId> probedGroups = new HashSet<>();
 
   private boolean sweepScheduled;
 
@@ -86,7 +89,7 @@ public final class GroupCaller {
       CallOptions options,
       StatementDeadline deadline,
       Consumer<Response> callback) {
-    new GroupCall(request, options, deadline, callback).sendAttempt();
+    new GroupCall(request, options, deadline, callback).start();
   }
 
   /** Sends {@code request} once to the last known leader and ignores the answer. */
@@ -127,6 +130,16 @@ public final class GroupCaller {
     return nowNanos - silentSinceNanos.getOrDefault(peer, nowNanos) >= SILENT_NANOS;
   }
 
+  /** Records in {@link #outages} whether {@code group} has a leader, unless a probe is running. */
+  private void probeGroup(GroupId group) {
+    if (probedGroups.add(group)) {
+      callGroup(
+          new Request.GetOldestPrepare(group),
+          CallOptions.DEFAULT,
+          _ -> probedGroups.remove(group));
+    }
+  }
+
   private void scheduleSweep() {
     node.execute(this::abandonSilentLeaders);
     if (!sweepScheduled) {
@@ -144,7 +157,7 @@ public final class GroupCaller {
     private final Request.ToGroup request;
     private final CallOptions options;
     private final StatementDeadline deadline;
-    private final long spentNanos;
+    private long spentNanos;
     private final Consumer<Response> callback;
     private final boolean idempotent;
     private @Nullable NodeId preferredCopy;
@@ -170,6 +183,9 @@ public final class GroupCaller {
 
     private int heldCount;
 
+    /** The last answer, if it was a wait and no attempt has failed since. */
+    private Response.@Nullable Waiting lastWait;
+
     GroupCall(
         Request.ToGroup request,
         CallOptions options,
@@ -187,11 +203,23 @@ public final class GroupCaller {
       deadlineNanos = progressNanos + options.unavailableNanos() - spentNanos;
     }
 
-    void sendAttempt() {
+    /** Lock holders that fail in turn would add up their attempts at a group that was refused. */
+    void start() {
+      if (preferredCopy == null
+          && outages.wasJustRefused(request.group())
+          && deadline.getState(progressNanos).ageNanos() >= RetryPolicy.MIN_TIMEOUT_NANOS
+          && lacksReachableMajority(request.group())) {
+        node.execute(() -> callback.accept(new Response.Unavailable()));
+      } else {
+        sendAttempt();
+      }
+    }
+
+    private void sendAttempt() {
       NodeId chosen = isCancelled() ? null : chooseTarget();
       if (chosen == null) {
         failureCount++;
-        recordStall();
+        recordFailure();
         node.execute(this::retryAfterBackoff);
         return;
       }
@@ -302,8 +330,10 @@ public final class GroupCaller {
         case Response.Waiting waiting -> {
           preferredCopy = null;
           failureCount = 0;
+          lastWait = waiting;
           heldNanos = node.getMonotonicNanos();
           if (waiting.stuck()) {
+            waiting.awaitedGroups().forEach(GroupCaller.this::probeGroup);
             recordStall();
           } else {
             recordOrdinaryWait();
@@ -328,11 +358,37 @@ public final class GroupCaller {
     /** Keeps the call alive, without a new full timeout: the wait may yet turn out to be stuck. */
     private void recordOrdinaryWait() {
       progressNanos = node.getMonotonicNanos();
+      spentNanos = Math.min(spentNanos, deadline.computeSpentNanos(progressNanos));
       deadlineNanos =
           Math.max(
               deadlineNanos,
               progressNanos
                   + RetryPolicy.computeWaitGraceNanos(options.unavailableNanos(), spentNanos));
+    }
+
+    /** A leader that is lost during an ordinary wait gets as much time as at the call's start. */
+    private void recordFailure() {
+      if (lastWait != null && !lastWait.stuck()) {
+        deadlineNanos =
+            Math.max(deadlineNanos, progressNanos + options.unavailableNanos() - spentNanos);
+      }
+      lastWait = null;
+      recordStall();
+    }
+
+    private boolean lacksReachableMajority(GroupId group) {
+      GroupRoute route = node.getLayout().findGroupOrSuccessor(group);
+      return route != null && !hasReachableMajority(route);
+    }
+
+    private @Nullable GroupId findBlockingGroup() {
+      return lastWait == null
+          ? null
+          : lastWait.awaitedGroups().stream()
+              .max(
+                  Comparator.comparing(this::lacksReachableMajority)
+                      .thenComparingLong(outages::getOutageNanos))
+              .orElse(null);
     }
 
     private boolean hasReachableMajority(GroupRoute route) {
@@ -353,7 +409,7 @@ public final class GroupCaller {
     }
 
     private void retryAfterFailure() {
-      recordStall();
+      recordFailure();
       if (preferredCopy != null || hasLeaderChanged()) {
         preferredCopy = null;
         retryNow();
@@ -388,7 +444,7 @@ public final class GroupCaller {
 
     private void retryNow() {
       if (isCancelled() || !shouldRetry()) {
-        callback.accept(new Response.Unavailable());
+        callback.accept(new Response.Unavailable(findBlockingGroup()));
       } else if (!isRoutedHere()) {
         callback.accept(new Response.WrongGroup(List.of()));
       } else {
@@ -407,9 +463,8 @@ public final class GroupCaller {
 
     private RetryPolicy.ClusterState describeCluster() {
       GroupId group = request.group();
-      GroupRoute route = node.getLayout().findGroupOrSuccessor(group);
       return new RetryPolicy.ClusterState(
-          failureCount > 0 && route != null && !hasReachableMajority(route),
+          failureCount > 0 && lacksReachableMajority(group),
           outages.wasJustRefused(group),
           !node.reachesAllVoters(),
           outages.getOutageNanos(group),
@@ -446,11 +501,11 @@ public final class GroupCaller {
         return true;
       }
       // A merged group's successor answers only its requests without keys, such as those about
-      // outcomes.
+      // outcomes. The keys of a staged commit are not in its request.
       List<KeyRange> ranges = request.listRanges();
       return route.getGroupId().equals(request.group())
           ? KeyOwnership.ownsAll(route.descriptor(), ranges)
-          : ranges.isEmpty();
+          : ranges.isEmpty() && !(request instanceof Request.Commit);
     }
   }
 }

@@ -32,6 +32,9 @@ final class GroupOutages {
     if (!outages.isEmpty()) {
       outages.remove(group);
     }
+    if (!refusalNanos.isEmpty()) {
+      refusalNanos.remove(group);
+    }
   }
 
   void recordRefusal(GroupId group, long nowNanos) {

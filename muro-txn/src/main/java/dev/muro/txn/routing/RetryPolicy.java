@@ -23,7 +23,7 @@ final class RetryPolicy {
   /** What a call has left after an ordinary wait. It covers a lost message or a leader transfer. */
   private static final long WAIT_GRACE_NANOS = 1200 * Timeouts.MILLISECOND;
 
-  /** The wait for a group that was just refused. Lock holders that fail in turn add theirs up. */
+  /** The wait for a group that was just refused. */
   private static final long REPEATED_REFUSAL_NANOS = 100 * Timeouts.MILLISECOND;
 
   /** A call follows a redirection to a new leader within this time. */
@@ -96,10 +96,14 @@ final class RetryPolicy {
     long failingNanos =
         Math.max(outageNanos, isDegraded ? call.stalledNanos() : call.leaderlessNanos());
     boolean stalledInTime = statement.ageNanos() - stalledNanos <= PROMISED_NANOS - FAILOVER_NANOS;
+    // After a stall that has ended, a planned leader change is no outage.
+    boolean mayBePlanned =
+        call.leaderlessNanos() >= call.stalledNanos()
+            && cluster.longestOutageNanos() < FAILOVER_NANOS;
     return isDue
             && stalledInTime
             && stalledNanos >= FAILOVER_NANOS
-            && failingNanos >= REDIRECTION_NANOS
+            && failingNanos >= (mayBePlanned ? MIN_TIMEOUT_NANOS : REDIRECTION_NANOS)
         ? Decision.STATEMENT_OVERDUE
         : Decision.RETRY;
   }

@@ -11,6 +11,7 @@ import dev.muro.storage.WriteBatch;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.SnapshotMode;
+import dev.muro.txn.state.UnresolvedPrepare;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -90,6 +91,25 @@ final class GroupServer implements ReplicaStateMachine {
     } else {
       call.sendReply(group.createNotLeader());
     }
+  }
+
+  /** Names the groups that {@code request} depends on, if {@code response} is a stuck wait. */
+  Response addAwaitedGroups(Request.ToGroup request, Response response) {
+    if (!(response instanceof Response.Waiting waiting && waiting.stuck()) || copy.isDiscarded()) {
+      return response;
+    }
+    List<UnresolvedPrepare> overlapping = group.findPrepares(request.listRanges(), Long.MAX_VALUE);
+    long nowNanos = group.node().getMonotonicNanos();
+    // A request can also wait for a prepare's shared lock, or behind another waiter.
+    return new Response.Waiting(
+        true,
+        (overlapping.isEmpty() ? group.state().getPrepares() : overlapping)
+            .stream()
+                .filter(prepare -> prepare.isStuck(nowNanos))
+                .flatMap(prepare -> prepare.getCommand().participants().stream())
+                .filter(participant -> !participant.equals(group.getGroupId()))
+                .distinct()
+                .toList());
   }
 
   private void readSnapshot(Request.SnapshotRead read, Call call) {

@@ -127,7 +127,7 @@ final class LeaderGate {
   }
 
   void addFences(List<SchemaFences.Fence> fences) {
-    appendedFences = appendedFences.addFences(fences);
+    appendedFences = appendedFences.addFences(fences, group.getLimits().collectionThreshold());
     permit.revokeTerms();
     fenceCount++;
   }

@@ -189,7 +189,12 @@ final class LocalCopy {
     return lowest > closed
         ? null
         : new Response.StaleBounds(
-            lowest, closed, getAgeNanos(usable.getLast()), usable.getLast().timestampsAhead());
+            lowest,
+            closed,
+            getAgeNanos(usable.getLast()),
+            usable.getLast().timestampsAhead(),
+            group.replica().getDescriptor().generation(),
+            group.state().getFences().getHighestVersion());
   }
 
   /** Answers with the time of the newest sample that the request's timestamp covers. */

@@ -18,6 +18,9 @@ final class RetentionTracker {
   private final Map<NodeId, TimedTimestamp> pins = new LinkedHashMap<>();
   private long expiredTimestamp;
 
+  /** Until then, this node may lack the pins that were sent while it was cut off or paused. */
+  private long pinsCompleteNanos;
+
   RetentionTracker(NodeServices node) {
     this.node = node;
   }
@@ -25,6 +28,11 @@ final class RetentionTracker {
   /** Samples the clock and drops expired pins. */
   void runTick() {
     long nowNanos = node.getMonotonicNanos();
+    if (node.missesMostVoters()
+        || (!clockSamples.isEmpty()
+            && nowNanos - clockSamples.getLast().monotonicNanos() > Timeouts.PIN_INTERVAL_NANOS)) {
+      pinsCompleteNanos = nowNanos + 2 * Timeouts.PIN_INTERVAL_NANOS;
+    }
     clockSamples.addLast(new TimedTimestamp(nowNanos, node.getClock().getTimestamp()));
     // Counting ticks as well keeps a node that was paused from expiring everything at once.
     while (clockSamples.size() > Timeouts.RETENTION_NANOS / Timeouts.TICK_NANOS
@@ -46,7 +54,7 @@ final class RetentionTracker {
 
   /** Returns the timestamp below which no snapshot is known to read. */
   long getCollectionThreshold() {
-    long threshold = expiredTimestamp;
+    long threshold = node.getMonotonicNanos() < pinsCompleteNanos ? 0 : expiredTimestamp;
     for (TimedTimestamp pin : pins.values()) {
       threshold = Math.min(threshold, pin.timestamp());
     }

@@ -358,7 +358,7 @@ public final class GroupState {
   }
 
   private void addFences(List<SchemaFences.Fence> added, WriteBatch batch) {
-    fences = fences.addFences(added);
+    fences = fences.addFences(added, limits.collectionThreshold());
     batch.put(encodeSectionKey(groupId, FENCES), SchemaFences.CODEC.encode(fences));
   }
 

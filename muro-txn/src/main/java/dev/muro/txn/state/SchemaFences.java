@@ -31,6 +31,9 @@ public record SchemaFences(List<Fence> fences) {
    */
   private static final int MAX_FENCE_COUNT = 64;
 
+  /** The same limit while a snapshot may still be below the bounds of the oldest fences. */
+  private static final int MAX_PINNED_FENCE_COUNT = 1024;
+
   /**
    * Requests for {@code spans} must have at least {@code schemaVersion}.
    *
@@ -45,6 +48,11 @@ public record SchemaFences(List<Fence> fences) {
               .map(KeyRange::ofSpan)
               .anyMatch(span -> ranges.stream().anyMatch(span::overlaps));
     }
+  }
+
+  /** Returns the version of the newest fence, or 0. */
+  public long getHighestVersion() {
+    return fences.isEmpty() ? 0 : fences.getLast().schemaVersion();
   }
 
   /** Returns the rejection of a request for {@code ranges}, or null if its version suffices. */
@@ -74,8 +82,8 @@ public record SchemaFences(List<Fence> fences) {
     return null;
   }
 
-  /** Returns these fences and {@code added}. */
-  public SchemaFences addFences(List<Fence> added) {
+  /** Returns these fences and {@code added}. No snapshot is below {@code collectionThreshold}. */
+  public SchemaFences addFences(List<Fence> added, long collectionThreshold) {
     NavigableMap<Fence, Fence> merged =
         new TreeMap<>(
             Comparator.comparingLong(Fence::schemaVersion)
@@ -84,7 +92,14 @@ public record SchemaFences(List<Fence> fences) {
         .filter(fence -> !fence.spans().isEmpty())
         .forEach(fence -> merged.merge(fence, fence, SchemaFences::mergeFences));
     List<Fence> sorted = new ArrayList<>(merged.values());
-    while (sorted.size() > MAX_FENCE_COUNT) {
+    while (sorted.size() > MAX_PINNED_FENCE_COUNT
+        || (sorted.size() > MAX_FENCE_COUNT
+            && sorted.stream()
+                .skip(1)
+                .anyMatch(
+                    fence ->
+                        fence.snapshotBound() > 0
+                            && fence.snapshotBound() <= collectionThreshold))) {
       long bound =
           Math.min(sorted.removeFirst().snapshotBound(), sorted.getFirst().snapshotBound());
       sorted.set(0, new Fence(sorted.getFirst().schemaVersion(), List.of(Span.ALL), bound));

@@ -1,5 +1,6 @@
 package dev.muro.txn.state;
 
+import dev.muro.txn.protocol.Timeouts;
 import org.jspecify.annotations.Nullable;
 
 /** A prepare that a replica has applied, and whose outcome it has not. */
@@ -69,5 +70,11 @@ public final class UnresolvedPrepare {
 
   void raiseVote(long timestamp) {
     raisedTimestamp = timestamp;
+  }
+
+  /** Returns whether the outcome has been unknown for a long time at {@code nowNanos}. */
+  public boolean isStuck(long nowNanos) {
+    return getOutcomeTimestamp() == null
+        && nowNanos - getAppliedNanos() > Timeouts.STUCK_PREPARE_NANOS;
   }
 }

@@ -1,0 +1,103 @@
+package dev.muro.txn.gateway;
+
+import dev.muro.common.Span;
+import dev.muro.common.SpanSets;
+import dev.muro.replica.GroupDescriptor;
+import dev.muro.txn.protocol.KeyRange;
+import dev.muro.txn.routing.KeyOwnership;
+import dev.muro.txn.routing.NodeServices;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The age that a stale snapshot promises, and the spans for which a copy has proven it. A proof
+ * holds for the keys, so it outlasts the splits, merges, moves and restarts in which copies lose
+ * their own. Confined to the node loop, except for the getters of final fields.
+ */
+final class Staleness {
+  private static final int MAX_PROBE_ROUND_COUNT = 3;
+
+  private final NodeServices node;
+  private final long timestamp;
+  private final long oldestAllowedNanos;
+  private final long epochNanos;
+  private final List<CopyBounds> openingAnswers;
+  private final List<Span> spans;
+
+  private final List<GroupDescriptor> provenGroups = new ArrayList<>();
+  private int probeRoundCount;
+
+  /**
+   * Creates the state of a snapshot of {@code spans} at {@code timestamp}.
+   *
+   * @param oldestAllowedNanos the monotonic time before which it must have every acknowledged
+   *     commit
+   * @param epochNanos see {@link FixedSnapshot#getEpochNanos}
+   */
+  Staleness(
+      NodeServices node,
+      List<Span> spans,
+      long timestamp,
+      long oldestAllowedNanos,
+      long epochNanos,
+      List<CopyBounds> openingAnswers) {
+    this.node = node;
+    this.spans = spans;
+    this.timestamp = timestamp;
+    this.oldestAllowedNanos = oldestAllowedNanos;
+    this.epochNanos = epochNanos;
+    this.openingAnswers = openingAnswers;
+    recordProofs(openingAnswers);
+  }
+
+  long getEpochNanos() {
+    return epochNanos;
+  }
+
+  /** The bound counts from the snapshot's start, and a replica measures from now. */
+  long getMaxStalenessNanos() {
+    return node.getMonotonicNanos() - oldestAllowedNanos;
+  }
+
+  /** Implements {@link FixedSnapshot#isAheadOfCopies}. Thread-safe. */
+  boolean isAheadOfCopies(List<Span> readSpans) {
+    return openingAnswers.stream()
+        .filter(answer -> answer.bounds().closed() < timestamp)
+        .flatMap(answer -> answer.group().spans().stream())
+        .anyMatch(span -> readSpans.stream().anyMatch(span::overlaps));
+  }
+
+  boolean isProvenFor(List<KeyRange> ranges) {
+    return provenGroups.stream().anyMatch(group -> KeyOwnership.ownsAll(group, ranges))
+        || listUnprovenSpans(ranges.stream().map(KeyRange::toSpan).toList()).isEmpty();
+  }
+
+  /**
+   * Asks for the missing proofs, such as those of other sites, while the copies still have them.
+   */
+  void requestProofs() {
+    if (probeRoundCount < MAX_PROBE_ROUND_COUNT) {
+      probeRoundCount++;
+      var _ =
+          CopyBounds.probeCopies(node, listUnprovenSpans(spans), getMaxStalenessNanos(), false)
+              .thenAccept(this::recordProofs);
+    }
+  }
+
+  private List<Span> listUnprovenSpans(List<Span> candidates) {
+    return SpanSets.subtract(
+        SpanSets.normalize(candidates),
+        SpanSets.normalize(
+            provenGroups.stream().flatMap(group -> group.spans().stream()).toList()));
+  }
+
+  private void recordProofs(List<CopyBounds> answers) {
+    for (CopyBounds answer : answers) {
+      // In another generation, the copy may own other keys than the gateway's layout says.
+      if (answer.bounds().generation() == answer.group().generation()
+          && answer.bounds().lowest() <= timestamp) {
+        provenGroups.add(answer.group());
+      }
+    }
+  }
+}
