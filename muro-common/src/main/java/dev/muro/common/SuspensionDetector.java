@@ -15,6 +15,11 @@ public final class SuspensionDetector {
 
   private static final int MAX_JUMP_COUNT = 64;
 
+  /** How far a corrected wall clock may be from its setting before the jump. */
+  private static final long CORRECTION_TOLERANCE_NANOS = 250_000_000;
+
+  private static final long MIN_UNDONE_JUMP_NANOS = 4 * CORRECTION_TOLERANCE_NANOS;
+
   private record Jump(long detectedNanos, long durationNanos) {}
 
   /**
@@ -55,6 +60,8 @@ public final class SuspensionDetector {
     List<Jump> jumps = new ArrayList<>(state.jumps());
     if (jumpNanos > 0) {
       jumps.add(new Jump(nowNanos, jumpNanos));
+    } else {
+      cancelUndoneJump(jumps, -jumpNanos);
     }
     if (jumps.size() > MAX_JUMP_COUNT) {
       // Dating the oldest jump later can only raise a bound.
@@ -65,6 +72,23 @@ public final class SuspensionDetector {
     State updated = new State(epochNanos - nowNanos, List.copyOf(jumps));
     state = updated;
     return updated;
+  }
+
+  /**
+   * A wall clock that is set back by what it last jumped was wrong, and showed no suspension. Any
+   * other backward step proves nothing, and neither does a short one.
+   */
+  private static void cancelUndoneJump(List<Jump> jumps, long backwardNanos) {
+    for (int index = jumps.size() - 1; index >= 0; index--) {
+      Jump jump = jumps.get(index);
+      if (jump.durationNanos() >= MIN_UNDONE_JUMP_NANOS) {
+        long remainingNanos = jump.durationNanos() - backwardNanos;
+        if (Math.abs(remainingNanos) <= CORRECTION_TOLERANCE_NANOS) {
+          jumps.set(index, new Jump(jump.detectedNanos(), Math.max(0, remainingNanos)));
+        }
+        return;
+      }
+    }
   }
 
   private static long addSaturated(long nanos, long durationNanos) {

@@ -33,6 +33,9 @@ public final class Leader implements RoleState {
   /** Bounds the delay of the leader's own sync, which must end before the quorum has answered. */
   private static final long MAX_SYNC_DELAY_NANOS = 10_000_000;
 
+  /** A single step of the wall clock ends the lease only until the next heartbeat is answered. */
+  private static final long MAX_LEASE_LAPSE_TICKS = Timing.LEASE_NANOS / Timing.TICK_NANOS;
+
   private final RaftReplica replica;
   private final GroupLog log;
   private final NodeId self;
@@ -55,6 +58,13 @@ public final class Leader implements RoleState {
 
   private long lastUrgentIndex;
   private long syncDelayNanos;
+
+  /**
+   * The recent ticks at which only the wall clock had ended the lease, and the time of the last.
+   */
+  private int leaseLapseTickCount;
+
+  private long lastLeaseLapseNanos;
 
   /** The voter that gets the leadership if it catches up before the deadline. */
   private @Nullable NodeId laggingSuccessor;
@@ -313,6 +323,13 @@ public final class Leader implements RoleState {
       transferTarget = null;
       replica.getContext().scheduleFlush();
     }
+    countLeaseLapses(nowNanos);
+    if (transferTarget == null && leaseLapseTickCount > MAX_LEASE_LAPSE_TICKS) {
+      NodeId successor = findSuccessor();
+      if (successor != null && startTransfer(successor)) {
+        leaseLapseTickCount = 0;
+      }
+    }
     if (transferTarget == null && hasWorseDiskThanQuorum()) {
       DiskSpace quorumSpace = getQuorumDiskSpace();
       log.getConfiguration().voters().stream()
@@ -324,6 +341,16 @@ public final class Leader implements RoleState {
     replicators.values().removeIf(replicator -> replicator.closeIfRemoved(nowNanos));
     for (Replicator replicator : replicators.values()) {
       replicator.handleTick(nowNanos);
+    }
+  }
+
+  /** A wall clock that runs fast keeps ending the lease, although a quorum answers in time. */
+  private void countLeaseLapses(long nowNanos) {
+    if (!isLeaseValid() && replica.getNowNanos() < leaseStartNanos + Timing.LEASE_NANOS) {
+      leaseLapseTickCount++;
+      lastLeaseLapseNanos = nowNanos;
+    } else if (nowNanos - lastLeaseLapseNanos > Timing.LEASE_NANOS) {
+      leaseLapseTickCount = 0;
     }
   }
 

@@ -1,0 +1,204 @@
+package dev.muro.sim;
+
+import static dev.muro.sim.BankFixture.HOME_ACCOUNT;
+import static dev.muro.sim.BankFixture.HOME_LEADER;
+import static dev.muro.sim.KvCluster.getNode;
+import static dev.muro.sim.KvCluster.listSiteNodes;
+import static dev.muro.sim.bank.BankKeys.encodeAccountKey;
+import static dev.muro.sim.bank.BankKeys.encodeLedgerKey;
+import static dev.muro.sim.bank.BankKeys.getAccountSpan;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.muro.common.Bytes;
+import dev.muro.common.NodeId;
+import dev.muro.common.Span;
+import dev.muro.replica.GroupAdmin;
+import dev.muro.simenv.SimulatedNode;
+import dev.muro.testing.ExpectedFailure;
+import dev.muro.txn.api.KvClient;
+import dev.muro.txn.api.KvSnapshot;
+import dev.muro.txn.api.ReadRequest;
+import dev.muro.txn.api.StaleSchemaException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An open snapshot stays readable, and a young enough copy serves stale reads. */
+class OpenSnapshotTest {
+  private static final Bytes KEY = encodeLedgerKey(HOME_ACCOUNT + 6, 1);
+  private static final Span UPPER_HALF = getAccountSpan(HOME_ACCOUNT + 4, HOME_ACCOUNT + 8);
+  private static final List<Span> ALL_ACCOUNTS = List.of(getAccountSpan(0, 32));
+
+  private enum LayoutChange {
+    SPLIT,
+    MOVE,
+    MERGE
+  }
+
+  private final BankFixture fixture = new BankFixture(1);
+  private final KvCluster cluster = fixture.cluster;
+
+  @BeforeEach
+  void commitFirstValue() {
+    cluster.commitValue(HOME_LEADER, KEY, 1);
+    cluster.runFor(Duration.ofSeconds(10));
+  }
+
+  /** Site 1 has a copy of the key. Site 3 has copies of other keys only. */
+  @ParameterizedTest
+  @CsvSource({"SPLIT, 1", "MOVE, 1", "MERGE, 1", "SPLIT, 3", "MOVE, 3", "MERGE, 3"})
+  void staleSnapshotOutlastsALayoutChangeAndAFence(LayoutChange change, int site) {
+    GroupAdmin admin = cluster.getAdmin(HOME_LEADER);
+    if (change == LayoutChange.MERGE) {
+      splitHomeGroup();
+    }
+    KvSnapshot snapshot = beginStaleSnapshot(getNode(site, 0));
+    assertReadsFirstValue(snapshot);
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.commitValue(HOME_LEADER, KEY, 2);
+
+    switch (change) {
+      case SPLIT -> splitHomeGroup();
+      case MOVE ->
+          cluster.await(
+              admin.changeReplicas(
+                  fixture.homeGroup,
+                  GroupAdmin.ANY_GENERATION,
+                  List.of(getNode(1, 1), getNode(2, 1), getNode(4, 1))));
+      case MERGE ->
+          cluster.await(
+              admin.merge(
+                  fixture.homeGroup, cluster.getLayout(HOME_LEADER).locateKey(KEY).getGroupId()));
+    }
+    cluster.runFor(Duration.ofSeconds(3));
+    assertReadsFirstValue(snapshot);
+
+    cluster.await(cluster.getClient(HOME_LEADER).fenceLaterTimestamps(List.of(UPPER_HALF), 2));
+    cluster.runFor(Duration.ofSeconds(1));
+    assertReadsFirstValue(snapshot);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void snapshotOutlastsTheReturnOfANodeThatMissedItsPins(boolean isPaused) {
+    KvSnapshot snapshot = beginFreshSnapshot(getNode(1, 0));
+    SimulatedNode machine = cluster.getSimulation().getNode(HOME_LEADER);
+    if (isPaused) {
+      cluster.runFor(Duration.ofSeconds(70));
+      machine.pause();
+    }
+    cluster.getNetwork().partition(listSiteNodes(0));
+    cluster.runFor(Duration.ofSeconds(70));
+    cluster.getNetwork().heal();
+    if (isPaused) {
+      machine.resume();
+    }
+    cluster.await(cluster.getAdmin(getNode(1, 0)).transferLeader(fixture.homeGroup, HOME_LEADER));
+    cluster.runFor(Duration.ofSeconds(3));
+
+    assertReadsFirstValue(snapshot);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "cut-off-reader-loses-snapshot", message = "snapshot too old")
+  void snapshotOutlastsALongPartitionOfItsOwnSite() {
+    KvSnapshot snapshot = beginFreshSnapshot(getNode(3, 1));
+    cluster.getNetwork().partition(listSiteNodes(3));
+    cluster.runFor(Duration.ofSeconds(70));
+    cluster.getNetwork().heal();
+
+    assertReadsFirstValue(snapshot);
+  }
+
+  /** The first fence stands for dropped data, and so exempts no snapshot. */
+  @Test
+  void snapshotOutlastsManyFencesAfterADropOfOtherKeys() {
+    KvSnapshot snapshot = beginFreshSnapshot(HOME_LEADER);
+    KvClient client = cluster.getClient(HOME_LEADER);
+    cluster.await(client.fence(List.of(getAccountSpan(0, 1)), 2));
+    for (int version = 3; version < 100; version++) {
+      cluster.await(client.fenceLaterTimestamps(List.of(UPPER_HALF), version));
+    }
+
+    assertReadsFirstValue(snapshot);
+    assertThatThrownBy(
+            () -> cluster.await(snapshot.read(List.of(new ReadRequest.Get(encodeAccountKey(0))))))
+        .isInstanceOf(StaleSchemaException.class);
+  }
+
+  @Test
+  void cutOffSiteServesStaleReadsAfterItsWallClockWasCorrected() {
+    cluster.getNetwork().partition(listSiteNodes(0));
+    for (int stepMinutes : new int[] {10, -10}) {
+      cluster.runFor(Duration.ofSeconds(3));
+      cluster
+          .getSimulation()
+          .getNode(HOME_LEADER)
+          .getClock()
+          .jumpWallClock(Duration.ofMinutes(stepMinutes));
+    }
+
+    assertReadsFirstValue(beginStaleSnapshot(HOME_LEADER));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "rebooted-site-refuses-stale-reads", message = "cannot reach a majority")
+  void cutOffSiteServesStaleReadsAfterAllItsMachinesRebooted() {
+    cluster.getNetwork().partition(listSiteNodes(0));
+    listSiteNodes(0).forEach(cluster::crashNode);
+    listSiteNodes(0).forEach(cluster::startNode);
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertReadsFirstValue(beginStaleSnapshot(HOME_LEADER));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "suspension-missed-by-both-clocks", message = "value after the suspension")
+  void leaderWhoseClocksBothMissedASuspensionServesNoOutdatedRead() {
+    SimulatedNode machine = cluster.getSimulation().getNode(HOME_LEADER);
+    long startNanos = cluster.getNowNanos();
+    machine.pause();
+    machine.getClock().setMonotonicRate(1e-9);
+    cluster.getNetwork().partition(List.of(HOME_LEADER));
+    cluster.commitValue(getNode(1, 0), KEY, 2);
+    machine.getClock().setMonotonicRate(1);
+    machine.getClock().jumpWallClock(Duration.ofNanos(startNanos - cluster.getNowNanos()));
+    cluster.getNetwork().heal();
+    machine.resume();
+
+    assertThat(cluster.readValue(HOME_LEADER, KEY))
+        .as("value after the suspension")
+        .isEqualTo(Bytes.of(2));
+  }
+
+  private void splitHomeGroup() {
+    cluster.await(
+        cluster
+            .getAdmin(HOME_LEADER)
+            .split(fixture.homeGroup, GroupAdmin.ANY_GENERATION, List.of(UPPER_HALF)));
+    cluster.runFor(Duration.ofSeconds(3));
+  }
+
+  private KvSnapshot beginFreshSnapshot(NodeId gateway) {
+    KvSnapshot snapshot =
+        cluster.await(cluster.getClient(gateway).beginFixedSnapshot(1, ALL_ACCOUNTS));
+    assertReadsFirstValue(snapshot);
+    return snapshot;
+  }
+
+  private KvSnapshot beginStaleSnapshot(NodeId gateway) {
+    return cluster.await(
+        cluster.getClient(gateway).beginStaleSnapshot(1, ALL_ACCOUNTS, Duration.ofMinutes(5)));
+  }
+
+  private void assertReadsFirstValue(KvSnapshot snapshot) {
+    assertThat(
+            cluster.await(snapshot.read(List.of(new ReadRequest.Get(KEY)))).getFirst().getValue())
+        .isEqualTo(Bytes.of(1));
+  }
+}
