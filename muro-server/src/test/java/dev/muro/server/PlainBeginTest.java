@@ -25,7 +25,7 @@ class PlainBeginTest extends ClusterTestBase {
         "INSERT INTO wallets VALUES (1, 100), (2, 100)");
   }
 
-  /** After enough brief transactions, the point query starts with locks. */
+  /** Earlier transactions with the same query do not make it take locks. */
   @ParameterizedTest
   @CsvSource({
     "SELECT sum(balance) / 2 FROM wallets, 0",
@@ -39,7 +39,7 @@ class PlainBeginTest extends ClusterTestBase {
     }
     assertThat(executeSql("BEGIN", query)).containsExactly("100");
     try (Connection writer = cluster.connect(0)) {
-      TestCluster.executeSql(writer, "UPDATE wallets SET balance = 7");
+      TestCluster.executeSql(writer, "SET lock_timeout = 1", "UPDATE wallets SET balance = 7");
     }
     assertThat(executeSql("SELECT balance FROM wallets WHERE id = 2")).containsExactly("100");
     assertThat(executeSql("SELECT sum(balance) FROM wallets")).containsExactly("200");
@@ -47,11 +47,11 @@ class PlainBeginTest extends ClusterTestBase {
   }
 
   @Test
-  void readerThatHasLostAPredictedLockGetsTheSnapshotOnItsRetry() throws SQLException {
+  void readerKeepsItsSnapshotAfterAWriterWithTheSameQueryFailed() throws SQLException {
     String query = "SELECT balance AS contended FROM wallets WHERE id = 1";
     String update = "UPDATE wallets SET balance = balance + 1 WHERE id = ";
     try (Connection writer = cluster.connect(0)) {
-      // This conflict makes the query lock its row.
+
       executeSql("BEGIN", query);
       TestCluster.executeSql(writer, update + 1);
       assertSqlState("40001", update + "1; COMMIT");
@@ -60,13 +60,8 @@ class PlainBeginTest extends ClusterTestBase {
         TestCluster.executeSql(writer, "BEGIN", update + 2);
         long firstBalance = Long.parseLong(executeSql("ROLLBACK", "BEGIN", query).getFirst());
         TestCluster.executeSql(writer, update + 1, "COMMIT");
-        try {
-          assertThat(executeSql("SELECT balance FROM wallets WHERE id = 2"))
-              .containsExactly(Long.toString(firstBalance - 1));
-        } catch (SQLException e) {
-          assertThat(e.getSQLState()).isEqualTo("40001");
-          assertThat(attempt).isEqualTo(1);
-        }
+        assertThat(executeSql("SELECT balance FROM wallets WHERE id = 2"))
+            .containsExactly(Long.toString(firstBalance - 1));
       }
       executeSql("COMMIT");
     }
@@ -89,20 +84,17 @@ class PlainBeginTest extends ClusterTestBase {
   }
 
   @Test
-  void clientsThatReadAndThenUpdateOneRowQueueForIt() throws Exception {
+  void clientsThatReadAndThenUpdateOneRowLoseNoUpdate() throws Exception {
     int clientCount = 20;
     int incrementCount = 10;
-    int conflictCount = 0;
     try (ExecutorService clients = Executors.newFixedThreadPool(clientCount)) {
       Callable<Integer> client = () -> incrementBalance(incrementCount);
       for (Future<Integer> result : clients.invokeAll(Collections.nCopies(clientCount, client))) {
-        conflictCount += result.get();
+        result.get();
       }
     }
     assertThat(executeSql("SELECT balance - 100 FROM wallets WHERE id = 1"))
         .containsExactly(Integer.toString(clientCount * incrementCount));
-    // Without locks, each commit fails about half of the other clients.
-    assertThat(conflictCount).isLessThan(clientCount * incrementCount);
   }
 
   /** Returns the number of conflicts. */

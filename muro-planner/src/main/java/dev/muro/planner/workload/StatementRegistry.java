@@ -32,7 +32,7 @@ public final class StatementRegistry {
    */
   public static final class Entry {
     private final String normalizedText;
-    private final TransactionProfile transactionProfile = new TransactionProfile();
+
     private final LongAdder executionCount = new LongAdder();
     private final LongAdder rowCount = new LongAdder();
     private final LongAdder elapsedNanos = new LongAdder();
@@ -45,10 +45,6 @@ public final class StatementRegistry {
 
     private Entry(String normalizedText) {
       this.normalizedText = normalizedText;
-    }
-
-    public TransactionProfile getTransactionProfile() {
-      return transactionProfile;
     }
 
     /** Returns whether the statement must {@link #register} again. */

@@ -47,6 +47,9 @@ abstract sealed class AbstractTransaction implements EngineTransaction, AttemptA
   /** The snapshot of all reads so far, if it is fresh for the catalog too. */
   private @Nullable KvSnapshot catalogSnapshot;
 
+  /** The snapshot of all reads so far, also if it is stale. */
+  private @Nullable KvSnapshot readSnapshot;
+
   /** A statement that waits for a schema change rolls its transaction back first. */
   boolean isRolledBack;
 
@@ -105,7 +108,7 @@ abstract sealed class AbstractTransaction implements EngineTransaction, AttemptA
   /**
    * Keeps schema changes from failing the reads of {@code snapshot}, which is still unused.
    *
-   * @return false if a change was about to fence it. Then {@code discard} has run, and the
+   * @return false if a change has fenced it, or was about to. Then {@code discard} has run, and the
    *     statement must start again with the new catalog
    */
   final boolean protectSnapshot(KvSnapshot snapshot, Runnable discard) {
@@ -119,11 +122,44 @@ abstract sealed class AbstractTransaction implements EngineTransaction, AttemptA
       services.catalogStore().awaitVersion(neededVersion);
       return false;
     }
-    if (!options.singleStatement()
-        && !(options.readOnly() && options.maxStaleness().isPositive())) {
+    if (options.singleStatement()) {
+      return true;
+    }
+    if (fetchMissedCatalog(snapshot, registration.getSchema().catalog().version())) {
+      discard.run();
+      unpinSchema();
+      return false;
+    }
+    readSnapshot = snapshot;
+    if (!(options.readOnly() && options.maxStaleness().isPositive())) {
       catalogSnapshot = snapshot;
     }
     return true;
+  }
+
+  /**
+   * Returns whether a fence that {@code snapshot} met belongs to a catalog after {@code version},
+   * which the cache then has. A node that was unreachable has missed its announcement.
+   */
+  private boolean fetchMissedCatalog(KvSnapshot snapshot, long version) {
+    if (snapshot.getFencedVersion() <= version) {
+      return false;
+    }
+    CatalogStore store = services.catalogStore();
+    try {
+      store.refreshCache();
+    } catch (GroupUnavailableException _) {
+      // The tables outside the fence are readable without the catalog's group.
+    }
+    return store.getCache().getCatalog().version() > version;
+  }
+
+  private static boolean isQuery(Statement syntax) {
+    return switch (syntax) {
+      case Statement.CopyTo copy -> isQuery(copy.source());
+      case Statement.Explain explain -> isQuery(explain.statement());
+      default -> syntax instanceof Statement.Select;
+    };
   }
 
   /**
@@ -135,14 +171,14 @@ abstract sealed class AbstractTransaction implements EngineTransaction, AttemptA
     StoredCatalog pinned = schema;
     if (pinned == null
         || pinned.catalog().version() == services.catalogStore().getCache().getCatalog().version()
-        || !(source.syntax() instanceof Statement.Select)) {
+        || !isQuery(source.syntax())) {
       return Optional.empty();
     }
     try {
       return Optional.of(new CompiledStatement(services, source, declaredTypes, pinned));
     } catch (MuroException _) {
       // The pinned catalog may have been outdated when the snapshot began.
-      return catalogSnapshot == null
+      return readSnapshot == null
           ? Optional.empty()
           : Optional.of(
               new CompiledStatement(services, source, declaredTypes, adoptSnapshotSchema()));
@@ -164,13 +200,14 @@ abstract sealed class AbstractTransaction implements EngineTransaction, AttemptA
   /** Declares that the transaction no longer reads only a snapshot. */
   final void recordLocks() {
     catalogSnapshot = null;
+    readSnapshot = null;
     updateRegistration(OpenTransactions.Registration::recordLocks);
   }
 
   /** Earlier reads agree with that catalog, since no fence has rejected them. */
   private StoredCatalog adoptSnapshotSchema() {
     StoredCatalog exact =
-        services.catalogStore().readCatalogAt(Objects.requireNonNull(catalogSnapshot));
+        services.catalogStore().readCatalogAt(Objects.requireNonNull(readSnapshot));
     if (exact.catalog().version() > Objects.requireNonNull(schema).catalog().version()) {
       schema = exact;
       updateRegistration(current -> current.setSchema(exact));

@@ -9,7 +9,6 @@ import dev.muro.pgwire.engine.ResultColumn;
 import dev.muro.pgwire.engine.RetryTransactionException;
 import dev.muro.planner.StatementPlan;
 import dev.muro.planner.workload.StatementRegistry;
-import dev.muro.planner.workload.TransactionProfile;
 import dev.muro.server.schema.StoredCatalog;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.binder.Binder;
@@ -194,10 +193,6 @@ final class CompiledStatement implements PreparedStatement {
         .recordDuration(
             isReadOnly() ? Timing.READ_STATEMENT : Timing.WRITE_STATEMENT, elapsedNanos);
     getStatistics().recordExecution(elapsedNanos, rowCount, wideAreaBytes);
-  }
-
-  TransactionProfile getTransactionProfile() {
-    return getStatistics().getTransactionProfile();
   }
 
   private StatementRegistry.Entry getStatistics() {

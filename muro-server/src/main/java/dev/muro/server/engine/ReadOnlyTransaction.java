@@ -81,14 +81,15 @@ final class ReadOnlyTransaction extends AbstractTransaction {
       return cursor;
     }
     if (snapshot == null) {
-      Span blockSpan = options.maxStaleness().isZero() ? Span.ALL : Span.USER;
-      snapshot =
-          openSnapshot(
-              statement.getSchema(),
-              options.singleStatement() ? plan.getReadSpans() : List.of(blockSpan));
+      snapshot = openSnapshot(statement.getSchema(), plan.getReadSpans());
       if (!protectSnapshot(snapshot, this::discardSnapshot)) {
         return openCursor(pinSchema(statement), context);
       }
+    } else if (!describesSnapshot(statement.getSchema(), plan.getReadSpans(), snapshot)) {
+      throw new MuroException(
+          SqlState.CANNOT_CONNECT_NOW,
+          "the stale snapshot is older than the definition of a table among "
+              + statement.getRelationNames());
     }
     if (hasUnfencedViews) {
       // A change that this check misses commits above the timestamp that is already chosen.
@@ -102,18 +103,41 @@ final class ReadOnlyTransaction extends AbstractTransaction {
         .executeOnSnapshot(plan, snapshot, createEvaluation(context), cancellationCheck);
   }
 
-  private KvSnapshot openSnapshot(StoredCatalog schema, List<Span> spans) {
+  private KvSnapshot openSnapshot(StoredCatalog schema, List<Span> readSpans) {
+    Span blockSpan = options.maxStaleness().isZero() ? Span.ALL : Span.USER;
+    List<Span> spans = options.singleStatement() ? readSpans : List.of(blockSpan);
     long version = schema.catalog().version();
     if (!options.maxStaleness().isZero() && !needsFreshRows) {
-      KvSnapshot candidate =
-          Futures.await(
-              services.client().beginStaleSnapshot(version, spans, options.maxStaleness()));
-      if (!candidate.isStale() || candidate.getTimestamp() >= schema.minimumTimestamp()) {
+      KvSnapshot candidate = openStaleSnapshot(version, spans);
+      if (!options.singleStatement() && candidate.isAheadOfCopies(readSpans)) {
+        candidate.close();
+        candidate = openStaleSnapshot(version, readSpans);
+        // Copies check the age at each read, but freshness or a derived time holds only for
+        // readSpans.
+        if (!candidate.isStale() || candidate.getEpochNanos() != candidate.getTimestamp()) {
+          candidate.close();
+          candidate = openStaleSnapshot(version, spans);
+        }
+      }
+      if (describesSnapshot(schema, readSpans, candidate)) {
         return candidate;
       }
       candidate.close();
     }
     return Futures.await(services.client().beginFixedSnapshot(version, spans));
+  }
+
+  private KvSnapshot openStaleSnapshot(long version, List<Span> spans) {
+    return Futures.await(
+        services.client().beginStaleSnapshot(version, spans, options.maxStaleness()));
+  }
+
+  private boolean describesSnapshot(StoredCatalog schema, List<Span> spans, KvSnapshot candidate) {
+    return !candidate.isStale()
+        || services
+            .catalogStore()
+            .getCache()
+            .describesSnapshot(schema, spans, candidate.getTimestamp());
   }
 
   @Override

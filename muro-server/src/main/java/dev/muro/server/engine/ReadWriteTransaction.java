@@ -5,7 +5,6 @@ import dev.muro.catalog.RewriteInProgressException;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
-import dev.muro.common.SqlState;
 import dev.muro.common.resource.LedgerAccount;
 import dev.muro.common.resource.MemoryUse;
 import dev.muro.common.resource.Timing;
@@ -31,7 +30,6 @@ import dev.muro.txn.api.DeferredWrites;
 import dev.muro.txn.api.KvSavepoint;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadPolicy;
-import dev.muro.txn.api.StaleSchemaException;
 import dev.muro.types.SqlType;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -55,7 +53,8 @@ final class ReadWriteTransaction extends AbstractTransaction {
   /** The attempt whose lock priority this one inherits. */
   private final @Nullable KvTransaction previousAttempt;
 
-  private final ReadPolicyChooser readPolicies;
+  /** False while the transaction has run only plain queries, which read a snapshot. */
+  private boolean isLocking;
 
   /** Begun by the first statement, which determines the schema version. */
   private @Nullable KvTransaction transaction;
@@ -99,19 +98,15 @@ final class ReadWriteTransaction extends AbstractTransaction {
             ? previous.transaction
             : null;
     boolean replaysWrites =
-        options.previousAttempt() instanceof ReadWriteTransaction previous
-            && previous.readPolicies.isLocking();
-    readPolicies =
-        new ReadPolicyChooser(services.clock(), !options.mayStayReadOnly() || replaysWrites);
+        options.previousAttempt() instanceof ReadWriteTransaction previous && previous.isLocking;
+    isLocking = !options.mayStayReadOnly() || replaysWrites;
   }
 
   @Override
   public StatementResult execute(PreparedStatement prepared, StatementContext context) {
     try {
       CompiledStatement statement = pinSchema(prepared);
-      if (!statement.isReadOnly()) {
-        readPolicies.startWrite(statement.getAction());
-      }
+      isLocking |= !statement.isReadOnly();
       if (statement.getAction() instanceof BoundStatement.SchemaChange change) {
         return StatementResult.ofTag(changeSchema(statement, change, context));
       }
@@ -122,7 +117,7 @@ final class ReadWriteTransaction extends AbstractTransaction {
       hasDeferredChecks |= deferChecks;
       long startedAtNanos = services.clock().getMonotonicNanos();
       StatementPlan plan = statement.getPlan(true, context.getEvaluationContext());
-      ReadPolicy policy = readPolicies.startQuery(statement, plan);
+      ReadPolicy policy = isLocking ? ReadPolicy.LOCK : ReadPolicy.SNAPSHOT;
       boolean opensSnapshot = policy == ReadPolicy.SNAPSHOT && transaction == null;
       if (opensSnapshot && plan.getReadSpans().isEmpty() && !statement.hasUnfencedViews(plan)) {
         return createResult(statement, startedAtNanos, executeWithoutTables(statement, context));
@@ -131,7 +126,6 @@ final class ReadWriteTransaction extends AbstractTransaction {
       if (opensSnapshot
           && !protectSnapshot(
               Futures.await(current.shareSnapshot(List.of())), this::discardUnusedTransaction)) {
-        readPolicies.endQuery();
         return execute(prepared, context);
       }
       current.setLeasedReads(
@@ -164,7 +158,6 @@ final class ReadWriteTransaction extends AbstractTransaction {
                       deferChecks || deferredWrites != null,
                       createEvaluation(context),
                       context.getCancellation()::throwIfCancelled);
-      readPolicies.endQuery();
       current.setChecksOnly(false);
       pendingCursors.add(cursor);
       pendingCursors.removeIf(open -> !open.hasPendingRows());
@@ -253,7 +246,7 @@ final class ReadWriteTransaction extends AbstractTransaction {
   @Override
   public Optional<PreparedStatement> prepareForOwnSchema(
       SourceStatement statement, List<SqlType> declaredParameterTypes) {
-    if (!readPolicies.isLocking()) {
+    if (!isLocking) {
       return prepareForSnapshot(statement, declaredParameterTypes);
     }
     return Optional.ofNullable(schemaChanges)
@@ -269,7 +262,7 @@ final class ReadWriteTransaction extends AbstractTransaction {
       registerTransaction();
     }
     CompiledStatement statement = pinSchema(prepared);
-    readPolicies.startWrite(statement.getAction());
+    isLocking = true;
     Catalog catalog = statement.getSchema().catalog();
 
     TableWriter writer =
@@ -439,7 +432,6 @@ final class ReadWriteTransaction extends AbstractTransaction {
       throw translateError(e);
     } finally {
       unregisterTransaction();
-      readPolicies.endTransaction();
       services
           .controls()
           .metrics()
@@ -452,7 +444,6 @@ final class ReadWriteTransaction extends AbstractTransaction {
     isRolledBack = true;
     releaseCopyMemory();
     unregisterTransaction();
-    readPolicies.endTransaction();
     if (schemaChanges != null) {
       schemaChanges.discardLoadedRows();
     }
@@ -467,10 +458,6 @@ final class ReadWriteTransaction extends AbstractTransaction {
       return copyWriter == null
           ? new RetryTransactionException("a deferred check failed")
           : copyWriter.createUniqueViolation(failed.getKey());
-    }
-    if (error.getSqlState() == SqlState.SERIALIZATION_FAILURE
-        && !(error instanceof StaleSchemaException)) {
-      readPolicies.recordConflict();
     }
     return super.translateError(error);
   }

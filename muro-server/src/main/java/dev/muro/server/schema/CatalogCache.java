@@ -4,8 +4,10 @@ import dev.muro.catalog.Catalog;
 import dev.muro.common.Bytes;
 import dev.muro.common.Disk;
 import dev.muro.common.DiskFile;
+import dev.muro.common.Span;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +24,7 @@ public final class CatalogCache {
 
   private final Disk disk;
   private volatile StoredCatalog current = StoredCatalog.EMPTY;
+  private volatile TableTimestamps tableTimestamps = TableTimestamps.NONE;
 
   /** Loads the cache from {@code disk}, which it owns. */
   public CatalogCache(Disk disk) throws IOException {
@@ -34,6 +37,7 @@ public final class CatalogCache {
         if (length > 0
             && ByteBuffer.wrap(content).getInt(length) == computeChecksum(content, length)) {
           current = StoredCatalog.decode(Bytes.wrap(content).slice(0, length));
+          tableTimestamps = TableTimestamps.NONE.advanceTo(Catalog.EMPTY, current);
         } else {
           LOG.warn("the catalog cache fails its checksum; it is read again from the system group");
         }
@@ -49,12 +53,25 @@ public final class CatalogCache {
     return current.catalog();
   }
 
+  /** Returns whether {@code schema} describes the tables of {@code spans} at {@code timestamp}. */
+  public boolean describesSnapshot(StoredCatalog schema, List<Span> spans, long timestamp) {
+    return timestamp >= schema.minimumTimestamp()
+        || schema.catalog().tables().values().stream()
+            .filter(
+                table ->
+                    table.listSpans().stream()
+                        .anyMatch(span -> spans.stream().anyMatch(span::overlaps)))
+            .allMatch(table -> timestamp >= tableTimestamps.findTimestamp(schema, table));
+  }
+
   /** Adopts the committed {@code candidate} if it is newer. Blocks on the disk. */
   synchronized void offerCatalog(StoredCatalog candidate) {
     if (candidate.catalog().version() <= current.catalog().version()) {
       return;
     }
-    current = candidate.shareTablesWith(current.catalog());
+    StoredCatalog next = candidate.shareTablesWith(current.catalog());
+    tableTimestamps = tableTimestamps.advanceTo(current.catalog(), next);
+    current = next;
     try {
       try (DiskFile file = disk.open(TEMPORARY_FILE_NAME)) {
         file.truncate(0);

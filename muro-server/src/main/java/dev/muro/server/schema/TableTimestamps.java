@@ -1,0 +1,40 @@
+package dev.muro.server.schema;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.TableDescriptor;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+
+/**
+ * For each table, the {@link StoredCatalog#minimumTimestamp} of the first catalog in which this
+ * process saw its present definition. Immutable.
+ */
+record TableTimestamps(Map<Integer, Entry> entries) {
+  static final TableTimestamps NONE = new TableTimestamps(Map.of());
+
+  private record Entry(TableDescriptor table, long timestamp) {}
+
+  /** Returns the timestamps after the change from {@code previous} to {@code next}. */
+  TableTimestamps advanceTo(Catalog previous, StoredCatalog next) {
+    // A query of any table can use a view, routine or type, whose change must be in its snapshot.
+    boolean keepsOtherObjects =
+        next.catalog().views().entrySet().containsAll(previous.views().entrySet())
+            && new HashSet<>(next.catalog().objects()).containsAll(previous.objects());
+    TableTimestamps valid = keepsOtherObjects ? this : NONE;
+    Map<Integer, Entry> advanced = new HashMap<>();
+    next.catalog()
+        .tables()
+        .forEach(
+            (id, table) -> advanced.put(id, new Entry(table, valid.findTimestamp(next, table))));
+    return new TableTimestamps(advanced);
+  }
+
+  /** Returns the lowest timestamp at which {@code table} of {@code schema} can be read. */
+  long findTimestamp(StoredCatalog schema, TableDescriptor table) {
+    Entry entry = entries.get(table.id());
+    return entry != null && entry.table().equals(table)
+        ? Math.min(entry.timestamp(), schema.minimumTimestamp())
+        : schema.minimumTimestamp();
+  }
+}

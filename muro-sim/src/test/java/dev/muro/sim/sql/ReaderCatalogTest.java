@@ -1,0 +1,175 @@
+package dev.muro.sim.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.muro.common.ClusterTopology;
+import dev.muro.common.MuroException;
+import dev.muro.pgwire.engine.Cancellation;
+import dev.muro.pgwire.engine.Engine;
+import dev.muro.pgwire.engine.EngineTransaction;
+import dev.muro.pgwire.engine.PreparedStatement;
+import dev.muro.pgwire.engine.StatementContext;
+import dev.muro.pgwire.engine.StatementResult;
+import dev.muro.pgwire.engine.TransactionOptions;
+import dev.muro.sql.parser.SourceStatement;
+import dev.muro.sql.parser.SqlParser;
+import dev.muro.txn.api.StagingLimits;
+import dev.muro.types.EvaluationContext;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Transactions that only read get neither 40001 nor a needless 57P03 from other tables. */
+class ReaderCatalogTest {
+  private static final String ACCOUNT_QUERY = "SELECT balance FROM accounts WHERE id = 1";
+  private static final String BRANCH_QUERY = "SELECT id FROM branches WHERE id = 1";
+  private static final Duration MAX_STALENESS = Duration.ofMinutes(5);
+
+  /** A transaction whose statements arrive one by one. */
+  private final class Reader implements StatementContext {
+    private final SqlNode node = cluster.getFirstNode();
+    private final Engine engine = node.createEngine();
+    private final Cancellation cancellation = new Cancellation(() -> Duration.ZERO);
+    private final EngineTransaction transaction;
+
+    Reader(boolean readOnly, boolean singleStatement, Duration maxStaleness) {
+      transaction =
+          engine.begin(
+              new TransactionOptions(readOnly, true, singleStatement, false, maxStaleness, null));
+    }
+
+    /** Returns the first row of {@code sql}, or its SQLSTATE. */
+    String runQuery(String sql) {
+      try {
+        return cluster.await(
+            node.submitTask(_ -> fetchFirstRow(SqlParser.parseWithText(sql).getFirst())));
+      } catch (MuroException e) {
+        return e.getSqlState().getCode();
+      }
+    }
+
+    private String fetchFirstRow(SourceStatement source) {
+      engine.startBatch(cancellation);
+      PreparedStatement prepared =
+          transaction
+              .prepareForOwnSchema(source, List.of())
+              .orElseGet(() -> engine.prepare(source, List.of()));
+      try (StatementResult result = transaction.execute(prepared, this)) {
+        return Arrays.toString(result.fetchRow());
+      }
+    }
+
+    @Override
+    public EvaluationContext getEvaluationContext() {
+      return EvaluationContext.EMPTY;
+    }
+
+    @Override
+    public Cancellation getCancellation() {
+      return cancellation;
+    }
+
+    @Override
+    public void reportNotice(String sqlStateCode, String message) {}
+
+    @Override
+    public void reportStaleRead(Instant readTimestamp) {}
+  }
+
+  private final SqlCluster cluster =
+      new SqlCluster(1, StagingLimits.DEFAULT, ClusterTopology.createUniform(3, 2));
+
+  @BeforeEach
+  void createTables() {
+    runStatements(
+        "CALL muro.pause_allocator()",
+        "CREATE TABLE accounts (id int PRIMARY KEY, balance int)",
+        "CREATE INDEX by_balance ON accounts (balance)",
+        "CREATE TABLE branches (id int PRIMARY KEY)",
+        "INSERT INTO accounts VALUES (1, 100)",
+        "INSERT INTO branches VALUES (1)",
+        "CALL muro.place_rows('accounts', NULL, NULL, 'r01-2', 'hq-2,r01-2,r02-2')");
+    cluster.getSimulation().runFor(Duration.ofSeconds(5));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readerBeginsAtANodeThatMissedASchemaChange(boolean readOnly) {
+    Reader earlyReader = new Reader(readOnly, false, Duration.ZERO);
+    assertThat(earlyReader.runQuery(ACCOUNT_QUERY)).isEqualTo("[100]");
+    cluster.getSimulation().getNetwork().partition(cluster.listSiteNodes(0));
+    cluster.getSimulation().runFor(Duration.ofSeconds(8));
+    runStatements("ALTER TABLE accounts ADD COLUMN note text", "DROP INDEX by_balance");
+    cluster.getSimulation().getNetwork().heal();
+
+    Reader lateReader = new Reader(readOnly, false, Duration.ZERO);
+
+    assertThat(lateReader.runQuery(BRANCH_QUERY)).isEqualTo("[1]");
+    assertThat(earlyReader.runQuery(ACCOUNT_QUERY)).isEqualTo("[100]");
+    assertThat(lateReader.runQuery(ACCOUNT_QUERY)).isEqualTo("[100]");
+  }
+
+  @Test
+  void staleReaderNamesATableThatIsNewerThanItsSnapshot() {
+    Reader reader = new Reader(true, false, MAX_STALENESS);
+    assertThat(reader.runQuery(ACCOUNT_QUERY)).isEqualTo("[100]");
+    runStatements("CREATE TABLE loans (id int PRIMARY KEY)");
+
+    assertThat(reader.runQuery("SELECT * FROM loans")).isEqualTo("42P01");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ALTER TABLE accounts ADD COLUMN note text", "DROP TABLE accounts"})
+  void exportKeepsItsSnapshot(String change) {
+    Reader reader = new Reader(true, false, Duration.ZERO);
+    assertThat(reader.runQuery(BRANCH_QUERY)).isEqualTo("[1]");
+    runStatements(change);
+
+    assertThat(reader.runQuery("COPY (SELECT * FROM accounts WHERE id = 1) TO STDOUT"))
+        .isEqualTo("[1, 100]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyWithoutAMajorityIsReadAfterAnotherTableWasCreated(boolean singleStatement) {
+    crashMajorityOfAccounts(Duration.ofSeconds(3));
+    cluster.await(
+        cluster
+            .getFirstNode()
+            .submitTask(
+                node ->
+                    SqlSession.runTransaction(
+                        node, false, "CREATE TABLE loans (id int PRIMARY KEY)")));
+
+    assertThat(new Reader(true, singleStatement, MAX_STALENESS).runQuery(ACCOUNT_QUERY))
+        .isEqualTo("[100]");
+  }
+
+  @Test
+  void copyWithoutAMajorityIsReadAfterOtherGroupsCollectedTheirVersions() {
+    crashMajorityOfAccounts(Duration.ofSeconds(70));
+    Reader reader = new Reader(true, false, MAX_STALENESS);
+
+    assertThat(reader.runQuery(ACCOUNT_QUERY)).isEqualTo("[100]");
+    assertThat(reader.runQuery(BRANCH_QUERY)).isEqualTo("57P03");
+    assertThat(new Reader(true, false, MAX_STALENESS).runQuery(BRANCH_QUERY)).isEqualTo("[1]");
+  }
+
+  private void crashMajorityOfAccounts(Duration outage) {
+    cluster.setDisabledNodes(
+        List.of(cluster.listSiteNodes(1).getLast(), cluster.listSiteNodes(2).getLast()));
+    cluster.getSimulation().runFor(outage);
+  }
+
+  private void runStatements(String... statements) {
+    for (String sql : statements) {
+      cluster.runStatement(1, sql);
+    }
+    cluster.getSimulation().runFor(Duration.ofMillis(200));
+  }
+}
