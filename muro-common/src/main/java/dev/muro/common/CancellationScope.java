@@ -68,6 +68,11 @@ public final class CancellationScope {
     CURRENT.orElse(NONE).cancellationCheck.run();
   }
 
+  /** Returns whether this thread is in a scope other than that of {@link #runUncancellable}. */
+  public static boolean isActive() {
+    return !CURRENT.orElse(NONE).equals(NONE);
+  }
+
   /** Returns whether {@link #checkCancellation} throws. */
   public static boolean isCancelled() {
     try {

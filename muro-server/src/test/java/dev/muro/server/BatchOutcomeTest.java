@@ -22,6 +22,18 @@ class BatchOutcomeTest extends WireTestBase {
   }
 
   @Test
+  void terminationFollowsTheTagsOfCommittedStatements() throws Exception {
+    executeSql("BEGIN", "SELECT * FROM wallets WHERE id = 1 FOR UPDATE");
+    String blocked = "DELETE FROM wallets WHERE id = 1";
+    client.addMessage('Q', "BEGIN; DELETE FROM wallets WHERE id = 2; COMMIT; " + blocked).flush();
+    awaitStatement(blocked);
+    executeSql(
+        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE query = '" + blocked + "'");
+    assertThat(client.readResponses(1))
+        .isEqualTo("tag(BEGIN) tag(DELETE 1) tag(COMMIT) error(57P01) closed");
+  }
+
+  @Test
   void timeoutIsReportedAtItsOwnStatement() throws Exception {
     executeSql("BEGIN", "SELECT * FROM wallets WHERE id = 1 FOR UPDATE");
     runBatch("BEGIN", "SET lock_timeout = 100");

@@ -58,6 +58,19 @@ class CancellationScopeTest extends WireTestBase {
   }
 
   @Test
+  void timeoutEndsPlanning() throws Exception {
+    StringBuilder sql = new StringBuilder("EXPLAIN SELECT FROM wallets w0");
+    for (int right = 1; right < 100; right++) {
+      sql.append(" JOIN wallets w%d ON true".formatted(right));
+      for (int left = 0; left < right; left++) {
+        sql.append(" AND w%d.balance = w%d.balance + %d".formatted(right, left, left));
+      }
+    }
+    runBatch("SET statement_timeout = '1s'");
+    assertThat(runBatch(sql.toString())).isEqualTo("error(57014) ready(I)");
+  }
+
+  @Test
   void searchForNearlyMatchingTextEnds() throws Exception {
     assertThat(
             runBatch(

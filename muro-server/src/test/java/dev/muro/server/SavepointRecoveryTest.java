@@ -48,6 +48,20 @@ class SavepointRecoveryTest extends WireTestBase {
     assertThat(readBalances()).containsExactly("90", "100", "100");
   }
 
+  /** The commit validates a read whose lock an older transaction has taken. */
+  @Test
+  void commitIgnoresUndoneLockTimeout() throws Exception {
+    executeSql("BEGIN", "SELECT * FROM wallets WHERE id = 3 FOR UPDATE");
+    runBatch("BEGIN", "UPDATE wallets SET balance = 1 WHERE id = 1", "SAVEPOINT optional");
+    runBatch("SET LOCAL lock_timeout = 1", "DELETE FROM wallets WHERE id = 3");
+    runBatch("ROLLBACK TO optional");
+    executeSql("SELECT * FROM wallets WHERE id = 1 FOR UPDATE");
+    client.addMessage('Q', "COMMIT").flush();
+    Thread.sleep(300);
+    executeSql("COMMIT");
+    assertThat(client.readResponses(1)).isEqualTo("tag(COMMIT) ready(I)");
+  }
+
   @Test
   void commitFailsAfterConflictHasDiscardedSavepoints() throws Exception {
     runBatch("BEGIN", "SELECT * FROM wallets WHERE id = 2");

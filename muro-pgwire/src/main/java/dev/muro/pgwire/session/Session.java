@@ -226,7 +226,10 @@ public final class Session {
     MuroException cancellationCause = executor.getCancellation().getCause();
     boolean isCancelled =
         cancellationCause != null && error.getSqlState() != SqlState.STATEMENT_COMPLETION_UNKNOWN;
-    if (isCancelled) {
+    if (isCancelled && executor.getCancellation().isPermanent()) {
+      // The fatal error must not seem to answer an earlier transaction of the batch.
+      transactions.failTransaction(error);
+      writer.flush();
       throwIfTerminated();
     }
     MuroException reported =

@@ -418,7 +418,7 @@ final class TransactionController {
   }
 
   /** Aborts, and makes {@code cause} precede the unconfirmed output as if no later step had run. */
-  private void failTransaction(MuroException cause) {
+  void failTransaction(MuroException cause) {
     if (unconfirmedStart != null) {
       restoreCheckpoint(unconfirmedStart);
     }

@@ -1,5 +1,6 @@
 package dev.muro.planner.physical;
 
+import dev.muro.common.CancellationScope;
 import dev.muro.exec.plan.JoinKind;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
@@ -147,6 +148,7 @@ final class JoinOrderSearch {
 
   /** Returns the plans of joining any of {@code pairs}, which all cover the same inputs. */
   private Plans joinPairs(List<List<Plans>> pairs) {
+    CancellationScope.checkCancellation();
     BitSet variables =
         unite(pairs.getFirst().getFirst().plain(), pairs.getFirst().getLast().plain());
     Cardinality rows = estimateRows(variables);
@@ -202,6 +204,7 @@ final class JoinOrderSearch {
 
   /** Estimating from the original inputs gives every order of one subset the same row count. */
   private Cardinality estimateRows(BitSet variables) {
+    CancellationScope.checkCancellation();
     return search.estimator.estimateJoin(
         inputs.stream()
             .filter(input -> input.variables().intersects(variables))
@@ -215,6 +218,7 @@ final class JoinOrderSearch {
 
   /** Returns the conjuncts that can be evaluated once both inputs are joined, and not before. */
   private List<Expression> findConnecting(JoinInput first, JoinInput second) {
+    CancellationScope.checkCancellation();
     BitSet variables = unite(first, second);
     List<Expression> connecting = new ArrayList<>();
     for (int index = 0; index < conjuncts.size(); index++) {

@@ -1,6 +1,5 @@
 package dev.muro.txn.gateway;
 
-import dev.muro.common.CancellationScope;
 import dev.muro.common.GroupId;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
@@ -102,14 +101,11 @@ public final class Gateway implements KvClient {
 
   @Override
   public KvTransaction begin(long schemaVersion, @Nullable KvTransaction previousAttempt) {
-    Transaction transaction =
-        new Transaction(
-            createContext(),
-            transformer,
-            schemaVersion,
-            previousAttempt instanceof Transaction previous ? previous : null);
-    transaction.setLockTimeout(CancellationScope.getLockTimeout());
-    return transaction;
+    return new Transaction(
+        createContext(),
+        transformer,
+        schemaVersion,
+        previousAttempt instanceof Transaction previous ? previous : null);
   }
 
   @Override

@@ -215,6 +215,9 @@ final class Transaction implements KvTransaction {
   /** Runs {@code operation} on the node loop, which may use the buffer until the result is done. */
   private <T> CompletableFuture<T> submitOperation(
       Consumer<CompletableFuture<?>> interrupter, Supplier<CompletableFuture<T>> operation) {
+    if (CancellationScope.isActive()) {
+      setLockTimeout(CancellationScope.getLockTimeout());
+    }
     CompletableFuture<T> result = new InterruptibleFuture<>(interrupter);
     gateway.node().execute(() -> GatewayContext.forwardResult(operation.get(), result));
     return result;

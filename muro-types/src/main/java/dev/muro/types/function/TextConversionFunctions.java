@@ -136,6 +136,7 @@ final class TextConversionFunctions {
       if (index < 1 || index >= values.length) {
         throw createError("format() has no argument " + index);
       }
+      context.checkCancellation();
       String text = formatArgument(values[index], matcher.group(4), context);
       int width = matcher.group(3) == null ? 0 : Integer.parseInt(matcher.group(3));
       Values.checkTextLength((long) result.length() + Math.max(width, text.length()));
