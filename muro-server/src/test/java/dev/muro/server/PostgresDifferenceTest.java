@@ -13,6 +13,12 @@ import org.postgresql.PGStatement;
 /** Shows where an answer differs from that of PostgreSQL 15 on Debian. */
 class PostgresDifferenceTest extends ClusterTestBase {
   @Test
+  void currentSettingAgreesWithShow() throws SQLException {
+    assertThat(executeSql("BEGIN READ ONLY", "SELECT current_setting('transaction_read_only')"))
+        .containsExactly("on");
+  }
+
+  @Test
   void refusesSlicesOfSeveralDimensions() {
     assertSqlState("0A000", "SELECT (ARRAY[1, 2, 3])[2:3][1]");
   }

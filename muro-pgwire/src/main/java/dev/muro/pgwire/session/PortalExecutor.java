@@ -98,7 +98,7 @@ final class PortalExecutor {
         transactions.getStartTime(),
         statementTime,
         settings.getTimeZone(),
-        settings.getValues());
+        commands.getVariables());
   }
 
   /** Sends the buffered output if it has reached its limit. */

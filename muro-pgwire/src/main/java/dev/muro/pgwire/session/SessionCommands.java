@@ -8,7 +8,9 @@ import dev.muro.pgwire.settings.Settings;
 import dev.muro.sql.ast.Statement;
 import dev.muro.types.SqlType;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -183,6 +185,17 @@ final class SessionCommands {
 
   SequencedMap<String, Long> getSequenceValues() {
     return objects.getSequenceValues();
+  }
+
+  /** Returns the settings for {@code current_setting}, with the transaction's access mode. */
+  Map<String, String> getVariables() {
+    Map<String, String> values = transactions.getState().settings().getValues();
+    String readOnly = getVariable(Settings.TRANSACTION_READ_ONLY);
+    if (!readOnly.equals(values.get(Settings.TRANSACTION_READ_ONLY))) {
+      values = new HashMap<>(values);
+      values.put(Settings.TRANSACTION_READ_ONLY, readOnly);
+    }
+    return values;
   }
 
   String getVariable(String name) {

@@ -51,7 +51,7 @@ final class SessionFunctions implements SessionAccess {
   @Override
   public EvaluationContext refreshSettings(EvaluationContext context) {
     Settings settings = transactions.getState().settings();
-    return context.withSettings(settings.getTimeZone(), settings.getValues());
+    return context.withSettings(settings.getTimeZone(), commands.getVariables());
   }
 
   @Override
