@@ -15,7 +15,7 @@ The cluster identifier cannot come from the configuration, since `cluster config
 draws it once all its neighbors have reported that they have none. A majority of them would not do: a wiped site can hold most nodes.
 
 Directories of earlier releases adopt the configuration of their first start. Only a cluster that was itself upgraded accepts them; such
-a cluster cannot tell another cluster's old directory from its own old backup.
+a cluster cannot tell another cluster's old directory from its own old backup. A cluster that was restored from the backup of another has that one's identifier.
 
 **Cost.** A larger first frame, now in both directions, and one flush at a directory's first start. A node that has lost `log/` is copied
 again, where it used to continue from its store.

@@ -13,7 +13,7 @@ do, the group waits for `muro recover --force --accept-data-loss`. The record is
 replica and has lost nothing.
 
 Damage in the last log segment had the same effect without any quarantine, because it passed for a torn write. A marker now follows each
-sync, and an invalid record before a marker is corruption.
+sync, and an invalid record before a marker is corruption. So is a store that is older than the start of its log, which used to be discarded for it.
 
 **Not fixed.** The updates are kept in `quarantine/`, but nothing extracts them. Damage in the very last write, and a rolled-back disk, cannot
 be told from a disk that was never written.

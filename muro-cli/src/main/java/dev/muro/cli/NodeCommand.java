@@ -3,6 +3,7 @@ package dev.muro.cli;
 import dev.muro.cli.cluster.JvmOptions;
 import dev.muro.common.MemoryPages;
 import dev.muro.common.PriorityGovernor;
+import dev.muro.server.AsyncLogStream;
 import dev.muro.server.MuroNode;
 import dev.muro.server.ProcessRestarter;
 import java.io.IOException;
@@ -36,7 +37,15 @@ final class NodeCommand implements Callable<Integer> {
           .info(
               "background threads keep their niceness: idle priority needs Linux and an RLIMIT_NICE of 20");
     }
-    Runtime.getRuntime().addShutdownHook(new Thread(node::close, "node-shutdown"));
+    AsyncLogStream.installAsStandardError();
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(
+                () -> {
+                  node.close();
+                  AsyncLogStream.drainStandardError();
+                },
+                "node-shutdown"));
     node.waitUntilJoined();
     joinMarker.createFile();
     Thread.currentThread().join();

@@ -69,6 +69,12 @@ class SeparateHostsTest {
     assertThat(directory.resolve("hosts")).doesNotExist();
   }
 
+  @Test
+  void directoryOfAnIpv6HostCanBeOnAClassPath() throws IOException {
+    assertThat(configureHosts(List.of("127.0.0.2", "127.0.0.3", "::1"))).isZero();
+    assertThat(directory.resolve("hosts/__1/nodes/r02-1/config.json")).exists();
+  }
+
   private int configureHosts(List<String> hosts) throws IOException {
     Path topologyFile =
         Files.writeString(

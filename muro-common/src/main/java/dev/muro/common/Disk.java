@@ -23,4 +23,9 @@ public interface Disk {
 
   /** Measures the space that is left on the file system. */
   DiskSpace measureSpace() throws IOException;
+
+  /** Returns whether so much is free that optional data may stay without the space becoming low. */
+  default boolean hasSpareSpace() throws IOException {
+    return measureSpace() == DiskSpace.AVAILABLE;
+  }
 }

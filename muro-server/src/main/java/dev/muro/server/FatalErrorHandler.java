@@ -44,11 +44,16 @@ final class FatalErrorHandler {
     } else {
       return false;
     }
+    AsyncLogStream.drainStandardError();
     restartProcess.run();
     return true;
   }
 
   static void haltProcess() {
-    Runtime.getRuntime().halt(FATAL_ERROR_EXIT_CODE);
+    try {
+      AsyncLogStream.drainStandardError();
+    } finally {
+      Runtime.getRuntime().halt(FATAL_ERROR_EXIT_CODE);
+    }
   }
 }

@@ -47,6 +47,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
@@ -79,6 +80,7 @@ public final class MuroNode implements AutoCloseable {
   private final CompletableFuture<Void> joined = new CompletableFuture<>();
 
   private @Nullable GroupAdmin admin;
+  private @Nullable Executor nodeLoop;
   private @Nullable CatalogCache catalogCache;
   private boolean stopsCleanly = true;
 
@@ -123,6 +125,11 @@ public final class MuroNode implements AutoCloseable {
     return Objects.requireNonNull(admin);
   }
 
+  /** For tests that stall it. */
+  Executor getLoop() {
+    return Objects.requireNonNull(nodeLoop);
+  }
+
   Catalog getCatalog() {
     return Objects.requireNonNull(catalogCache).getCatalog();
   }
@@ -145,7 +152,13 @@ public final class MuroNode implements AutoCloseable {
     ColumnStore columns =
         new ColumnStore(
             store, directory.getColumnDirectory(), BlockLimits.createDefault(directory.root()));
-    CatalogCache catalog = new CatalogCache(new FileDisk(directory.getCatalogDirectory()));
+    // A virtual thread that waits for a hung disk would keep its carrier.
+    ExecutorService catalogWriter =
+        register(
+            Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().name("catalog-writer").daemon().factory()));
+    CatalogCache catalog =
+        new CatalogCache(new FileDisk(directory.getCatalogDirectory()), catalogWriter);
     NettyEventLoop loop =
         register(new NettyEventLoop(config.name(), fatalErrors::handleFatalError));
     TlsFiles tls =
@@ -195,6 +208,7 @@ public final class MuroNode implements AutoCloseable {
     resources.push(background::shutdownNow);
     admin = data.replicas().getAdmin();
     catalogCache = catalog;
+    nodeLoop = loop;
     SqlEngine engine = createEngine(environment, transport, data, columns);
     sockets.start(listPeers(nodeId));
     loop.detach(data.replicas().getLayoutFetch().thenAccept(joined::complete));

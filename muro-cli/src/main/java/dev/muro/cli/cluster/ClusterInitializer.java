@@ -82,7 +82,9 @@ public final class ClusterInitializer {
     try (FileChannel _ = createLockedDirectory(root)) {
       generateCertificates(root, hosts);
       for (String host : hosts.listHosts()) {
-        ClusterDirectory directory = new ClusterDirectory(root.root().resolve(host));
+        // The colons of an IPv6 address would split the nodes' class path.
+        ClusterDirectory directory =
+            new ClusterDirectory(root.root().resolve(host.replace(':', '_')));
         try (FileChannel _ = createLockedDirectory(directory)) {
           ClusterInitializer initializer =
               new ClusterInitializer(directory, topology, ports, hosts, host, password);

@@ -20,8 +20,8 @@ final class SqlProbe {
     properties.setProperty("password", cluster.password());
     properties.setProperty("connectTimeout", TIMEOUT_SECONDS);
     properties.setProperty("socketTimeout", TIMEOUT_SECONDS);
-    String url =
-        "jdbc:postgresql://" + node.host() + ":" + node.sqlPort() + "/" + cluster.database();
+    String host = node.host().contains(":") ? "[" + node.host() + "]" : node.host();
+    String url = "jdbc:postgresql://" + host + ":" + node.sqlPort() + "/" + cluster.database();
     try (Connection connection = DriverManager.getConnection(url, properties);
         Statement statement = connection.createStatement()) {
       // This view is stored in the system group, so the query needs a majority of its replicas.

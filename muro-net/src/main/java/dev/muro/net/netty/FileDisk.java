@@ -92,6 +92,12 @@ public final class FileDisk implements Disk {
     return DiskSpace.classify(fileSystem.getUsableSpace(), fileSystem.getTotalSpace());
   }
 
+  @Override
+  public boolean hasSpareSpace() throws IOException {
+    return DiskSpace.classify(fileSystem.getUsableSpace() / 2, fileSystem.getTotalSpace())
+        == DiskSpace.AVAILABLE;
+  }
+
   private record ChannelFile(FileChannel channel) implements DiskFile {
     @Override
     public long size() throws IOException {

@@ -7,6 +7,9 @@ import java.util.List;
 /** Decides which entries to truncate, and which state machines must flush to allow it. */
 final class LogRetention {
 
+  /** The segments that one truncation gives up for space: more than are written meanwhile. */
+  private static final int RELEASED_SEGMENT_COUNT = 8;
+
   private final SharedLog sharedLog;
   private final RaftOptions options;
 
@@ -28,6 +31,18 @@ final class LogRetention {
     sharedLog.deleteUnusedSegments();
   }
 
+  /** Returns the oldest segment that is kept for followers, which must not fill this disk. */
+  private int findFirstRetainedSegment(int nextSegmentNumber) {
+    int first = nextSegmentNumber - options.maxSegmentCount();
+    return sharedLog.getDiskMonitor().hasSpareSpace()
+        ? first
+        : Math.max(
+            first,
+            Math.min(
+                sharedLog.getFirstLiveSegmentNumber() + RELEASED_SEGMENT_COUNT,
+                nextSegmentNumber - options.flushSegmentCount()));
+  }
+
   private void truncateLog(HostedGroup group, long totalEntryCount, int groupCount) {
     GroupLog log = group.getLog();
     int nextSegmentNumber = sharedLog.getCurrentSegmentNumber() + 1;
@@ -38,7 +53,7 @@ final class LogRetention {
     long expendableIndex =
         Math.max(
             group.getReplica().getRetainIndex(),
-            log.findLastIndexBefore(nextSegmentNumber - options.maxSegmentCount()));
+            log.findLastIndexBefore(findFirstRetainedSegment(nextSegmentNumber)));
     if (totalEntryCount > options.maxEntryCount()) {
       expendableIndex = Math.max(expendableIndex, excessIndex);
     }

@@ -18,7 +18,10 @@ public final class DiskMonitor {
   /** Far above a healthy sync, and short enough for a failover within 2 s. */
   private static final long HANG_TIMEOUT_NANOS = MILLISECONDS.toNanos(1000);
 
+  private record Measurement(DiskSpace space, boolean hasSpareSpace) {}
+
   private final Environment environment;
+  private boolean hasSpareSpace = true;
 
   private DiskSpace measuredSpace;
   private long nanosSinceMeasurement;
@@ -43,6 +46,15 @@ public final class DiskMonitor {
   /** Returns whether queued records will not become durable soon: the disk hangs or is full. */
   public boolean isBlocked() {
     return writeDurationNanos >= HANG_TIMEOUT_NANOS || getSpace() == DiskSpace.EXHAUSTED;
+  }
+
+  /** See {@link dev.muro.common.Disk#hasSpareSpace}. */
+  public boolean hasSpareSpace() {
+    return hasSpareSpace;
+  }
+
+  private Measurement measureDisk() throws IOException {
+    return new Measurement(environment.disk().measureSpace(), environment.disk().hasSpareSpace());
   }
 
   boolean allowsWrite() {
@@ -80,12 +92,16 @@ public final class DiskMonitor {
       environment
           .loop()
           .onComplete(
-              environment.loop().offload(WorkClass.READ, environment.disk()::measureSpace),
-              (space, failure) -> {
+              environment.loop().offload(WorkClass.READ, this::measureDisk),
+              (measurement, failure) -> {
                 measuring = false;
-                if (failure == null && space != measuredSpace) {
-                  LOG.warn("the disk space of {} is {}", environment.nodeId(), space);
-                  measuredSpace = space;
+                if (failure != null) {
+                  return;
+                }
+                hasSpareSpace = measurement.hasSpareSpace();
+                if (measurement.space() != measuredSpace) {
+                  measuredSpace = measurement.space();
+                  LOG.warn("the disk space of {} is {}", environment.nodeId(), measuredSpace);
                 }
               });
     }

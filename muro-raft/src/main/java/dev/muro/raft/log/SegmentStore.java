@@ -262,7 +262,7 @@ final class SegmentStore {
           spareNames.size() < MAX_SPARE_COUNT && segment.file().size() <= 2L * segmentBytes;
       segment.file().close();
       String name = formatName(SEGMENT_PREFIX, segment.number());
-      if (reusable) {
+      if (reusable && disk.list().contains(name)) {
         String spareName = formatName(SPARE_PREFIX, segment.number());
         disk.rename(name, spareName);
         spareNames.add(spareName);

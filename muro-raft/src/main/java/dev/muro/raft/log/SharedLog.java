@@ -151,6 +151,10 @@ public final class SharedLog implements AutoCloseable {
     return diskMonitor;
   }
 
+  public int getFirstLiveSegmentNumber() {
+    return firstLiveSegmentNumber;
+  }
+
   public int getCurrentSegmentNumber() {
     return currentSegmentNumber;
   }

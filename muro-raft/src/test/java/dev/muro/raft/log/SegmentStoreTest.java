@@ -75,6 +75,15 @@ final class SegmentStoreTest {
     assertThat(durableRecords).hasSize(10);
   }
 
+  @Test
+  void deletedSegmentIsNotRecycled() throws IOException {
+    SegmentStore store = openStore();
+    appendRecords(store, 10);
+    disk.delete(disk.list().getFirst());
+    store.deleteSegmentsBelow(3);
+    assertThat(store.getFirstSegmentNumber()).isEqualTo(3);
+  }
+
   private SegmentStore openStore() throws IOException {
     durableRecords.clear();
     SegmentStore store = new SegmentStore(disk, SEGMENT_BYTES, ++openCount);

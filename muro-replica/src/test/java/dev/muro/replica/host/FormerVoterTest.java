@@ -8,8 +8,11 @@ import dev.muro.common.NodeId;
 import dev.muro.replica.BlockedGroup;
 import dev.muro.simenv.SimulatedDisk;
 import dev.muro.simenv.Simulation;
+import dev.muro.testing.ExpectedFailure;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -17,13 +20,23 @@ import org.junit.jupiter.params.provider.ValueSource;
  * A group moves away from the nodes 1, 2 and 3. Node 3 misses that, and the others are rolled back.
  */
 final class FormerVoterTest {
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void formerVotersDoNotReviveTheirGroup(boolean reachWitnesses) {
+  @Test
+  @ExpectedFailure(bug = "moved-group-revived", message = "lease holders of key")
+  void formerVotersDoNotReviveTheirGroupIfTheWitnessesMissedTheMove() {
     SimulatedCluster cluster = new SimulatedCluster(1, 9);
+    moveGroupAndRollBack(cluster, toNodeIds(3, 4, 5, 6));
+    cluster.getSimulation().getNetwork().partition(toNodeIds(7, 8, 9));
+    cluster.startStoppedNodes();
+    cluster.runForSeconds(30);
+
+    assertThat(cluster.getAdmin(1).getLedGroups())
+        .noneMatch(group -> group.descriptor().groupId().equals(INITIAL_USER_GROUP));
+  }
+
+  private static void moveGroupAndRollBack(SimulatedCluster cluster, List<NodeId> absentNodes) {
     Simulation simulation = cluster.getSimulation();
     cluster.runForSeconds(3);
-    simulation.getNetwork().partition(toNodeIds(3));
+    simulation.getNetwork().partition(absentNodes);
     Map<NodeId, SimulatedDisk.Snapshot> oldDisks = new TreeMap<>();
     toNodeIds(1, 2)
         .forEach(node -> oldDisks.put(node, simulation.getNode(node).getDisk().takeSnapshot()));
@@ -36,6 +49,14 @@ final class FormerVoterTest {
           simulation.getNode(node).getDisk().restoreSnapshot(disk);
         });
     simulation.getNetwork().heal();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void formerVotersDoNotReviveTheirGroup(boolean reachWitnesses) {
+    SimulatedCluster cluster = new SimulatedCluster(1, 9);
+    Simulation simulation = cluster.getSimulation();
+    moveGroupAndRollBack(cluster, toNodeIds(3));
     simulation.getNetwork().partition(reachWitnesses ? toNodeIds(7, 8, 9) : toNodeIds(1, 2, 3));
     cluster.startStoppedNodes();
 

@@ -8,6 +8,7 @@ import dev.muro.common.Span;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,12 +24,23 @@ public final class CatalogCache {
   private static final String TEMPORARY_FILE_NAME = "catalog.new";
 
   private final Disk disk;
+  private final Executor writer;
+
+  /** Whether {@link #writer} has a task, which ends once it has written the current catalog. */
+  private boolean writing;
+
   private volatile StoredCatalog current = StoredCatalog.EMPTY;
   private volatile TableTimestamps tableTimestamps = TableTimestamps.NONE;
 
-  /** Loads the cache from {@code disk}, which it owns. */
+  /** Creates a cache whose callers write its file themselves. */
   public CatalogCache(Disk disk) throws IOException {
+    this(disk, Runnable::run);
+  }
+
+  /** Loads the cache from {@code disk}, which it owns. Only {@code writer} waits for that disk. */
+  public CatalogCache(Disk disk, Executor writer) throws IOException {
     this.disk = disk;
+    this.writer = writer;
     if (disk.list().contains(FILE_NAME)) {
       try (DiskFile file = disk.open(FILE_NAME)) {
         byte[] content = new byte[Math.toIntExact(file.size())];
@@ -64,7 +76,7 @@ public final class CatalogCache {
             .allMatch(table -> timestamp >= tableTimestamps.findTimestamp(schema, table));
   }
 
-  /** Adopts the committed {@code candidate} if it is newer. Blocks on the disk. */
+  /** Adopts the committed {@code candidate} if it is newer. */
   synchronized void offerCatalog(StoredCatalog candidate) {
     if (candidate.catalog().version() <= current.catalog().version()) {
       return;
@@ -72,6 +84,27 @@ public final class CatalogCache {
     StoredCatalog next = candidate.shareTablesWith(current.catalog());
     tableTimestamps = tableTimestamps.advanceTo(current.catalog(), next);
     current = next;
+
+    if (!writing) {
+      writing = true;
+      writer.execute(this::writeUntilCurrent);
+    }
+  }
+
+  private void writeUntilCurrent() {
+    StoredCatalog written;
+    do {
+      written = current;
+      writeFile(written);
+    } while (!tryFinishWriting(written));
+  }
+
+  private synchronized boolean tryFinishWriting(StoredCatalog written) {
+    writing = written.catalog().version() < current.catalog().version();
+    return !writing;
+  }
+
+  private void writeFile(StoredCatalog candidate) {
     try {
       try (DiskFile file = disk.open(TEMPORARY_FILE_NAME)) {
         file.truncate(0);

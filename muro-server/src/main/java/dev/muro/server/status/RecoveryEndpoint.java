@@ -16,6 +16,7 @@ import java.net.HttpURLConnection;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Serves {@code /recovery}: one line for each group whose recovery on this node is blocked. A POST
@@ -24,6 +25,8 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class RecoveryEndpoint implements HttpHandler {
   public static final String ACCEPT_DATA_LOSS = "accept-data-loss";
+
+  private static final long TIMEOUT_SECONDS = 5;
 
   private record Answer(int statusCode, String text) {}
 
@@ -52,7 +55,13 @@ public final class RecoveryEndpoint implements HttpHandler {
     boolean acceptsDataLoss = ACCEPT_DATA_LOSS.equals(exchange.getRequestURI().getQuery());
     Answer answer =
         Futures.await(
-            CompletableFuture.supplyAsync(() -> answerRequest(force, acceptsDataLoss), loop));
+            CompletableFuture.supplyAsync(() -> answerRequest(force, acceptsDataLoss), loop)
+                .completeOnTimeout(
+                    new Answer(
+                        HttpURLConnection.HTTP_UNAVAILABLE,
+                        "the node loop does not respond; the request runs when it does\n"),
+                    TIMEOUT_SECONDS,
+                    TimeUnit.SECONDS));
     HttpEndpoints.sendText(exchange, answer.statusCode(), answer.text());
   }
 

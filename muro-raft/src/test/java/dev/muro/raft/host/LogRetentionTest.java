@@ -1,0 +1,55 @@
+package dev.muro.raft.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.muro.common.CorruptDataException;
+import dev.muro.common.DiskSpace;
+import dev.muro.common.NodeId;
+import dev.muro.simenv.SimulatedDisk;
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+final class LogRetentionTest {
+  private static final NodeId LEADER = new NodeId(1);
+
+  @Test
+  void entriesForAnAbsentFollowerAreGivenUpWhenSpaceIsShort() throws IOException {
+    TestCluster cluster =
+        new TestCluster(1, 3, 3, new RaftOptions(4 << 10, 2, 1000, 100_000, 8 << 10));
+    Duration timeout = Duration.ofSeconds(10);
+    cluster.commitWrite(TestCluster.ROOT, timeout);
+    cluster.crashNode(new NodeId(3));
+    for (int count = 0; count < 60; count++) {
+      cluster.await(
+          cluster.proposeWrite(cluster.findGroup(LEADER, TestCluster.ROOT), 4 << 10), timeout);
+    }
+    SimulatedDisk disk = cluster.getSimulation().getNode(LEADER).getDisk();
+    assertThat(disk.list()).hasSizeGreaterThan(50);
+
+    disk.setReportedSpace(DiskSpace.LOW);
+    cluster.runFor(timeout);
+
+    assertThat(disk.list()).hasSizeLessThan(15);
+  }
+
+  @Test
+  void truncatedLogIsNotDiscardedForAnOlderStore() {
+    TestCluster cluster = new TestCluster(1, 3, 3, TestCluster.SMALL_LOG);
+    Duration timeout = Duration.ofSeconds(10);
+    cluster.commitWrite(TestCluster.ROOT, timeout);
+    TestCluster.DiskImage oldDisk = cluster.copyDisk(LEADER);
+    for (int count = 0; count < 20; count++) {
+      cluster.await(
+          cluster.proposeWrite(cluster.findGroup(LEADER, TestCluster.ROOT), 4 << 10), timeout);
+    }
+    cluster.runFor(timeout);
+    cluster.replaceDisk(
+        LEADER, new TestCluster.DiskImage(cluster.copyDisk(LEADER).files(), oldDisk.store()));
+
+    assertThatThrownBy(() -> cluster.startNode(LEADER))
+        .rootCause()
+        .isInstanceOf(CorruptDataException.class);
+  }
+}
