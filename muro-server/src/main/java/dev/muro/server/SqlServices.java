@@ -112,7 +112,7 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
             resources.storage(),
             limits);
     Map<String, Runnable> refreshTasks = new LinkedHashMap<>();
-    refreshTasks.put("catalog", catalogStore::refreshCache);
+    refreshTasks.put("catalog", data.rewrites().getCatalogLease()::refreshCache);
     refreshTasks.put("placement constraints", placements::migrateConstraints);
     refreshTasks.put("rewrites", data.rewrites()::resumeRewrites);
     refreshTasks.put("statistics", statistics::refreshStatistics);

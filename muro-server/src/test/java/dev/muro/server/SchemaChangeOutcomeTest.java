@@ -19,6 +19,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.postgresql.PGConnection;
 
 /** What remains of a schema change that is undone, cancelled or overlapped by a transaction. */
@@ -106,6 +108,20 @@ class SchemaChangeOutcomeTest {
     change.get();
     creation.get();
     assertThat(executeSql(first, "TABLE postings")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"deposits, code > 1, true", "bonds, code > 0, false"})
+  void writeThatViolatesAPendingConstraintAwaitsItsOutcome(
+      String table, String condition, boolean isAccepted) throws Exception {
+    Future<?> change = startUntilBackfilling(table, "ADD CHECK (" + condition + ")");
+    Future<?> write =
+        executor.submit(() -> executeSql(second, "INSERT INTO " + table + " VALUES (2, 0)"));
+    assertThatThrownBy(() -> write.get(300, TimeUnit.MILLISECONDS))
+        .isInstanceOf(TimeoutException.class);
+    executeSql(first, "ROLLBACK");
+    (isAccepted ? write : change).get();
+    assertThatThrownBy((isAccepted ? change : write)::get).hasMessageContaining("check constraint");
   }
 
   @Test

@@ -33,6 +33,9 @@ public interface Engine {
     return 0;
   }
 
+  /** Blocks until the schema has every acknowledged change, or fails with 57P03. */
+  default void awaitCurrentSchema() {}
+
   /** Begins a transaction. The session calls it just before the first statement executes. */
   EngineTransaction begin(TransactionOptions options);
 

@@ -15,6 +15,7 @@ import dev.muro.pgwire.protocol.MessageWriter.EmptyMessage;
 import dev.muro.pgwire.protocol.SessionMemory;
 import dev.muro.pgwire.settings.Settings;
 import dev.muro.sql.ast.Statement;
+import dev.muro.types.EvaluationContext;
 import dev.muro.types.SqlType;
 import java.util.List;
 import java.util.Objects;
@@ -350,9 +351,19 @@ public final class Session {
     ClientStatement statement = objects.getStatements().get(bind.statementName());
     admitStep(statement.getSyntax());
     List<SqlType> types = statement.getBindTypes(bind.parameterFormats());
-    @Nullable Object[] parameters =
-        ParameterCodec.decodeValues(
-            bind, types, executor.createContext(NO_PARAMETERS, transactions.getStartTime()));
+    EvaluationContext context = executor.createContext(NO_PARAMETERS, transactions.getStartTime());
+    @Nullable Object[] parameters;
+    try {
+      parameters = ParameterCodec.decodeValues(bind, types, context);
+    } catch (MuroException error) {
+      if (types.stream().allMatch(type -> type.enumType() == null)) {
+        throw error;
+      }
+      // Another node may have added the label.
+      engine.awaitCurrentSchema();
+      types = statement.getBindTypes(bind.parameterFormats());
+      parameters = ParameterCodec.decodeValues(bind, types, context);
+    }
     if (statement.getResultColumns().isPresent()) {
       bind.resultFormats().checkCount(statement.getResultColumns().get().size(), "result columns");
     }

@@ -1,7 +1,9 @@
 package dev.muro.server.engine;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.PendingRewriteException;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.exec.ResultCursor;
@@ -26,6 +28,7 @@ import dev.muro.types.SqlType;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +46,9 @@ abstract sealed class AbstractTransaction implements EngineTransaction, AttemptA
    * Makes rewrites wait for this transaction; null if a fence would only cause an unnoticed replay.
    */
   private OpenTransactions.@Nullable Registration registration;
+
+  /** What {@code CatalogLease.findRequiredVersion} returned when {@code schema} was chosen. */
+  private @Nullable CompletableFuture<Long> requiredVersion;
 
   /** The snapshot of all reads so far, if it is fresh for the catalog too. */
   private @Nullable KvSnapshot catalogSnapshot;
@@ -80,10 +86,62 @@ abstract sealed class AbstractTransaction implements EngineTransaction, AttemptA
   /** Returns {@code prepared}, bound to this transaction's catalog. */
   final CompiledStatement pinSchema(PreparedStatement prepared) {
     CompiledStatement statement = (CompiledStatement) prepared;
+    boolean canRepin = schema == null && !options.singleStatement();
     if (schema == null && options.singleStatement()) {
       schema = statement.getSchema();
     }
-    return statement.rebind(schema == null ? registerTransaction() : schema);
+    if (requiredVersion == null) {
+      requiredVersion = services.rewrites().getCatalogLease().findRequiredVersion();
+    }
+    CompiledStatement pinned = statement.rebind(schema == null ? registerTransaction() : schema);
+    if (options.maxStaleness().isPositive()) {
+      return pinned;
+    }
+    if (canRepin && pinned.hasUnfencedObjects() && isSchemaOutdated()) {
+      unpinSchema();
+      return pinSchema(statement);
+    }
+    return confirmObjects(pinned);
+  }
+
+  /**
+   * Returns {@code statement} with no routine or sequence that was replaced before this
+   * transaction. May block.
+   */
+  final CompiledStatement confirmObjects(CompiledStatement statement) {
+    if (!statement.hasUnfencedObjects() || !isSchemaOutdated()) {
+      return statement;
+    }
+    if (catalogSnapshot == null) {
+      throw createOutdatedSchemaError();
+    }
+    StoredCatalog exact = adoptSnapshotSchema();
+    recordExactSchema();
+    return statement.rebind(exact);
+  }
+
+  /** Declares that the catalog in use was read at this transaction's snapshot or under its lock. */
+  final void recordExactSchema() {
+    requiredVersion = CompletableFuture.completedFuture(0L);
+  }
+
+  /** Returns whether {@link #schema} lacks a change that preceded this transaction. May block. */
+  final boolean isSchemaOutdated() {
+    if (schema == null || requiredVersion == null) {
+      return false;
+    }
+    if (requiredVersion.isCompletedExceptionally()) {
+      requiredVersion = services.rewrites().getCatalogLease().findRequiredVersion();
+    }
+    try {
+      return Futures.await(requiredVersion) > schema.catalog().version();
+    } catch (GroupUnavailableException e) {
+      throw nameFragments(e);
+    }
+  }
+
+  static MuroException createOutdatedSchemaError() {
+    return new RetryTransactionException("the transaction began with an outdated schema");
   }
 
   /**
@@ -103,6 +161,7 @@ abstract sealed class AbstractTransaction implements EngineTransaction, AttemptA
     unregisterTransaction();
     registration = null;
     schema = null;
+    requiredVersion = null;
   }
 
   /**
@@ -290,6 +349,12 @@ abstract sealed class AbstractTransaction implements EngineTransaction, AttemptA
         rollback();
         services.catalogStore().awaitVersion(stale.getMinimumVersion());
         yield new RetryTransactionException(stale.getMessage());
+      }
+      case PendingRewriteException pending -> {
+        // The rewrite waits for this transaction, and may need its locks.
+        rollback();
+        services.rewrites().awaitConflictingJob(pending.getRewriteId());
+        yield new RetryTransactionException(String.valueOf(pending.getMessage()));
       }
       case GroupUnavailableException unavailable -> nameFragments(unavailable);
       default -> error;

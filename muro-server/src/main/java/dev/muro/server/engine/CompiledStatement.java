@@ -21,6 +21,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A statement that is bound to one catalog version, with its cached plans. Thread-safe. */
@@ -34,6 +35,7 @@ final class CompiledStatement implements PreparedStatement {
   private final Optional<List<ResultColumn>> resultColumns;
   private final List<ViewDescriptor> views;
   private final boolean needsAdmission;
+  private final boolean hasUnfencedObjects;
   private volatile @Nullable StatementPlan snapshotPlan;
   private volatile @Nullable StatementPlan lockingPlan;
   private volatile StatementRegistry.@Nullable Entry statistics;
@@ -58,6 +60,14 @@ final class CompiledStatement implements PreparedStatement {
             .toList();
     this.resultColumns = bound.returnsRows() ? Optional.of(columns) : Optional.empty();
     this.views = Views.listViews(schema.catalog(), bound.relationNames());
+    this.hasUnfencedObjects =
+        bound.effects().readsCatalog()
+            || Stream.concat(
+                    bound.relationNames().stream(),
+                    views.stream().flatMap(view -> view.dependencies().stream()))
+                .anyMatch(name -> schema.catalog().findSequence(name).isPresent())
+            || (bound.relationNames().isEmpty()
+                && columns.stream().anyMatch(column -> column.type().enumType() != null));
     // Connection checks, system views and an operator's remedies must work during an overload.
     this.needsAdmission =
         switch (bound.action()) {
@@ -167,6 +177,14 @@ final class CompiledStatement implements PreparedStatement {
       }
     }
     return plan;
+  }
+
+  /**
+   * Returns whether no fence reports the change of a routine, sequence or other definition that it
+   * uses.
+   */
+  boolean hasUnfencedObjects() {
+    return hasUnfencedObjects;
   }
 
   /** Returns whether {@code plan} reads no table of a view, whose change no fence then reports. */

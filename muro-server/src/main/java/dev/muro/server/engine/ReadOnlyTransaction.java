@@ -12,6 +12,7 @@ import dev.muro.pgwire.engine.StatementContext;
 import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.pgwire.engine.TransactionOptions;
 import dev.muro.planner.StatementPlan;
+import dev.muro.server.schema.CatalogLease;
 import dev.muro.server.schema.OpenTransactions;
 import dev.muro.server.schema.StoredCatalog;
 import dev.muro.sql.parser.SourceStatement;
@@ -21,6 +22,8 @@ import dev.muro.types.SqlType;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction that reads one snapshot and takes no locks. */
@@ -71,6 +74,9 @@ final class ReadOnlyTransaction extends AbstractTransaction {
     if (!hasUnfencedViews
         && (plan.getReadSpans().isEmpty()
             || (options.singleStatement() && options.maxStaleness().isZero()))) {
+      if (options.maxStaleness().isPositive() && statement.hasUnfencedObjects()) {
+        confirmOrReportCatalog(statement, context);
+      }
       ResultCursor cursor =
           services.queries().executeAlone(plan, createEvaluation(context), cancellationCheck);
       if (options.singleStatement()) {
@@ -101,6 +107,24 @@ final class ReadOnlyTransaction extends AbstractTransaction {
     return services
         .queries()
         .executeOnSnapshot(plan, snapshot, createEvaluation(context), cancellationCheck);
+  }
+
+  /**
+   * Marks a result that only the cached catalog provides as stale, unless that is known to be
+   * current.
+   */
+  private void confirmOrReportCatalog(CompiledStatement statement, StatementContext context) {
+    CatalogLease lease = services.rewrites().getCatalogLease();
+    OptionalLong timestamp = lease.findCacheTimestamp(options.maxStaleness());
+    if (snapshot != null && snapshot.isStale()) {
+      context.reportStaleRead(Instant.EPOCH.plusNanos(snapshot.getTimestamp()));
+    } else if (timestamp.isPresent()
+        && statement.isCurrent()
+        && lease.findRequiredVersion().state() != Future.State.SUCCESS) {
+      context.reportStaleRead(Instant.EPOCH.plusNanos(timestamp.getAsLong()));
+    } else {
+      confirmObjects(statement);
+    }
   }
 
   private KvSnapshot openSnapshot(StoredCatalog schema, List<Span> readSpans) {

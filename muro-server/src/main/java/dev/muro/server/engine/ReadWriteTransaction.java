@@ -38,6 +38,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction that locks what it reads and buffers what it writes. */
@@ -204,6 +205,7 @@ final class ReadWriteTransaction extends AbstractTransaction {
       services.statistics().analyzeTables(tableNames);
       return commandTag;
     }
+    recordExactSchema();
     try {
       if (options.singleStatement() && SchemaChanger.canRunOnline(change)) {
         services
@@ -218,7 +220,7 @@ final class ReadWriteTransaction extends AbstractTransaction {
     } catch (RewriteInProgressException e) {
       // The rewrite needs the catalog's lock to go on.
       rollback();
-      services.rewrites().awaitConflictingJob(e.getRewriteId(), context.getCancellation());
+      services.rewrites().awaitConflictingJob(e.getRewriteId());
       throw new RetryTransactionException(String.valueOf(e.getMessage()));
     }
     return change.getCommandTag();
@@ -458,6 +460,12 @@ final class ReadWriteTransaction extends AbstractTransaction {
       return copyWriter == null
           ? new RetryTransactionException("a deferred check failed")
           : copyWriter.createUniqueViolation(failed.getKey());
+    }
+    // A value can be rejected by an old type or constraint before any request has met a fence.
+    if (isLocking
+        && Stream.of("22", "23").anyMatch(error.getSqlState().getCode()::startsWith)
+        && isSchemaOutdated()) {
+      return createOutdatedSchemaError();
     }
     return super.translateError(error);
   }

@@ -1,7 +1,7 @@
 package dev.muro.server.engine;
 
 import dev.muro.catalog.Catalog;
-import dev.muro.catalog.EnumDescriptor;
+import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.pgwire.engine.Cancellation;
@@ -15,6 +15,7 @@ import dev.muro.sql.parser.SourceStatement;
 import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.types.SqlType;
 import java.util.List;
+import java.util.Objects;
 
 /** Binds the statements of sessions and begins their transactions. */
 public final class SqlEngine implements Engine {
@@ -34,11 +35,7 @@ public final class SqlEngine implements Engine {
     try {
       return new CompiledStatement(services, statement, declaredParameterTypes, cached);
     } catch (MuroException e) {
-      boolean mayBeNewLabel =
-          e.getSqlState() == SqlState.INVALID_TEXT_REPRESENTATION
-              && !cached.catalog().listObjects(EnumDescriptor.class).isEmpty();
-      if (!(mayBeNewLabel || e.getSqlState().getCode().startsWith(SEMANTIC_ERROR_CLASS))
-          || e.getSqlState() == SqlState.SYNTAX_ERROR) {
+      if (!dependsOnCatalog(e, statement, declaredParameterTypes)) {
         throw e;
       }
       // Another node may have just created what the statement names.
@@ -46,16 +43,13 @@ public final class SqlEngine implements Engine {
         services.catalogStore().refreshCache();
       } catch (GroupUnavailableException unavailable) {
         // The cache may be old, or empty after the loss of the disk, so it proves no name absent.
-        if (e.getSqlState() == SqlState.UNDEFINED_TABLE
-            || e.getSqlState() == SqlState.UNDEFINED_COLUMN) {
-          throw new MuroException(
-              unavailable.getSqlState(),
-              unavailable.getMessage()
-                  + ", which belong to the catalog; in the cached catalog, "
-                  + e.getMessage(),
-              unavailable);
-        }
-        throw e;
+
+        throw new MuroException(
+            unavailable.getSqlState(),
+            unavailable.getMessage()
+                + ", which belong to the catalog; in the cached catalog, "
+                + e.getMessage(),
+            unavailable);
       }
       StoredCatalog refreshed = services.catalogStore().getCache().getCurrent();
       Catalog catalog = refreshed.catalog();
@@ -64,6 +58,29 @@ public final class SqlEngine implements Engine {
       }
       return new CompiledStatement(services, statement, declaredParameterTypes, refreshed);
     }
+  }
+
+  /** Returns whether another catalog may bind {@code statement} without {@code error}. */
+  private boolean dependsOnCatalog(
+      MuroException error, SourceStatement statement, List<SqlType> declaredTypes) {
+    String code = error.getSqlState().getCode();
+    if (code.startsWith("53") || code.startsWith("57")) {
+      return false;
+    }
+    if (code.startsWith(SEMANTIC_ERROR_CLASS) && error.getSqlState() != SqlState.SYNTAX_ERROR) {
+      return true;
+    }
+    try {
+      var _ = new CompiledStatement(services, statement, declaredTypes, StoredCatalog.EMPTY);
+      return true;
+    } catch (MuroException withoutCatalog) {
+      return !Objects.equals(withoutCatalog.getMessage(), error.getMessage());
+    }
+  }
+
+  @Override
+  public void awaitCurrentSchema() {
+    Futures.await(services.rewrites().getCatalogLease().findRequiredVersion());
   }
 
   @Override

@@ -68,14 +68,18 @@ public final class CatalogStore {
     return cache;
   }
 
-  /** Brings the cache up to the newest committed version. */
-  public void refreshCache() {
-    Bytes version = readFresh(SystemKeys.CATALOG_VERSION).value().orElse(null);
+  /**
+   * Brings the cache up to the newest committed version, and returns the timestamp of that read.
+   */
+  public long refreshCache() {
+    Transactions.Committed<Optional<Bytes>> versionRead = readFresh(SystemKeys.CATALOG_VERSION);
+    Bytes version = versionRead.value().orElse(null);
     if (version != null && new BytesReader(version).readLong() > cache.getCatalog().version()) {
       Transactions.Committed<Optional<Bytes>> read = readFresh(SystemKeys.CATALOG);
       adoptCatalog(
           decodeCatalog(read.value().orElse(null)).raiseMinimumTimestamp(read.timestamp()));
     }
+    return versionRead.timestamp();
   }
 
   /** Brings the cache up to {@code fencedVersion}, which a group's fence demands. */
@@ -180,6 +184,10 @@ public final class CatalogStore {
 
   ClusterTopology getTopology() {
     return topology;
+  }
+
+  int getNodeCount() {
+    return topology.getNodeIds().size();
   }
 
   KvClient getClient() {

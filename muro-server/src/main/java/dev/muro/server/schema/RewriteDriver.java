@@ -69,9 +69,7 @@ final class RewriteDriver {
       StoredCatalog stored = store.getCache().getCurrent();
       RewriteJob job = stored.findRewrite(rewriteId);
       if (job == null || job.isFinished()) {
-        // So that no reachable node enforces a dropped constraint once the statement has returned.
-        context.countTransactions(
-            new CountTransactions(0, stored.catalog().version(), List.of(), List.of()));
+
         return;
       }
       try {

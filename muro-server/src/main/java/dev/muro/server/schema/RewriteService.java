@@ -9,6 +9,7 @@ import dev.muro.catalog.RewriteJob;
 import dev.muro.catalog.RewriteTarget;
 import dev.muro.catalog.Rewrites;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.CancellationScope;
 import dev.muro.common.Codec;
 import dev.muro.common.Environment;
 import dev.muro.common.Futures;
@@ -60,6 +61,7 @@ public final class RewriteService implements LayoutRewriter {
   private final Executor executor;
   private final PassWorker worker;
   private final OpenTransactions openTransactions;
+  private final CatalogLease lease;
   private final Map<Long, RewriteDriver> drivers = new ConcurrentHashMap<>();
 
   /** Starts to answer other nodes. Drivers and batches block threads of {@code executor}. */
@@ -89,9 +91,14 @@ public final class RewriteService implements LayoutRewriter {
             rpc);
     this.store = store;
     this.executor = executor;
+    this.lease = new CatalogLease(environment.clock(), store, executor);
     this.worker = new PassWorker(context, executor, batchRows);
     this.openTransactions = new OpenTransactions(store.getCache(), environment.clock());
     rpc.serve((_, request) -> handleRequest(request));
+  }
+
+  public CatalogLease getCatalogLease() {
+    return lease;
   }
 
   public OpenTransactions getOpenTransactions() {
@@ -156,6 +163,24 @@ public final class RewriteService implements LayoutRewriter {
 
   AllowedSitePlacer createPlacer(Catalog catalog) {
     return new AllowedSitePlacer(context, catalog);
+  }
+
+  /** Blocks until no node's {@link CatalogLease} covers an older catalog than this node's. */
+  void awaitPropagation() {
+    CancellationScope.runUncancellable(
+        () -> {
+          long startNanos = context.getNowNanos();
+          CountTransactions request =
+              new CountTransactions(
+                  0, store.getCache().getCatalog().version(), List.of(), List.of());
+          if (context.countTransactions(request).size() < store.getNodeCount()) {
+            context.sleepFor(
+                Duration.ofNanos(
+                    Math.max(
+                        0,
+                        startNanos + CatalogLease.EXPIRY_DELAY.toNanos() - context.getNowNanos())));
+          }
+        });
   }
 
   /** Starts to clear {@code dropped}, whose record is committed. */
@@ -263,10 +288,10 @@ public final class RewriteService implements LayoutRewriter {
   }
 
   /**
-   * Blocks until a job that is in the way of a client's schema change has ended. An automatic one
-   * is cancelled. Fails with 57P03 if a lost majority stalls the job.
+   * Blocks until a job that is in the way of a client's statement has ended. An automatic one is
+   * cancelled. Fails with 57P03 if a lost majority stalls the job.
    */
-  public void awaitConflictingJob(long rewriteId, Cancellation cancellation) {
+  public void awaitConflictingJob(long rewriteId) {
     for (int poll = 0; ; poll++) {
       if (poll % POLLS_PER_REFRESH == 0) {
         store.refreshCache();
@@ -282,7 +307,7 @@ public final class RewriteService implements LayoutRewriter {
       if (poll == 0 && job.isAutomatic()) {
         cancelJob(rewriteId, "a schema change needed its table");
       }
-      cancellation.throwIfCancelled();
+      CancellationScope.checkCancellation();
       context.sleepFor(POLL_INTERVAL);
     }
   }

@@ -78,5 +78,6 @@ public final class SchemaChanger {
     CancellationScope undoScope = new CancellationScope(() -> {}, () -> UNDO_LOCK_TIMEOUT);
     rewriteId.ifPresent(
         id -> undoScope.runCancellable(() -> rewrites.awaitOwnJob(id, context.getCancellation())));
+    rewrites.awaitPropagation();
   }
 }

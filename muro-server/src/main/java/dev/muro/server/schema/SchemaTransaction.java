@@ -220,6 +220,7 @@ public final class SchemaTransaction {
       discardLoadedRows();
       store.requireMajority(transaction, original);
       store.announceCatalog(original, Futures.await(transaction.commit()));
+      rewrites.awaitPropagation();
       return;
     }
     long version = before.version() + 1;
@@ -245,6 +246,7 @@ public final class SchemaTransaction {
     if (!usedSpans.isEmpty()) {
       rewrites.startClearing(dropped);
     }
+    rewrites.awaitPropagation();
   }
 
   /** Returns the keys of changed tables, and of the tables whose writers must check them. */

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  *     first
  */
 public record StoredCatalog(Catalog catalog, long minimumTimestamp, List<RewriteJob> rewrites) {
-  static final StoredCatalog EMPTY = new StoredCatalog(Catalog.EMPTY, 0, List.of());
+  public static final StoredCatalog EMPTY = new StoredCatalog(Catalog.EMPTY, 0, List.of());
 
   private static final int MAX_FINISHED_REWRITES = 32;
 

@@ -30,6 +30,7 @@ final class RoutineUsage {
   private final Set<Span> readSpans = new LinkedHashSet<>();
   private final Set<Span> stableReadSpans = new LinkedHashSet<>();
   private boolean callsRoutines;
+  private boolean readsCatalog;
   private boolean hasSideEffects;
   private boolean needsGateway;
   private boolean writesRows;
@@ -46,6 +47,10 @@ final class RoutineUsage {
 
   void recordGatewayCall() {
     needsGateway = true;
+  }
+
+  void recordCatalogRead() {
+    readsCatalog = true;
   }
 
   void recordShareLock() {
@@ -101,10 +106,11 @@ final class RoutineUsage {
   }
 
   FunctionEffects getEffects() {
-    return needsGateway || sharesLocks
+    return needsGateway || sharesLocks || readsCatalog
         ? new FunctionEffects(
             needsGateway,
             callsRoutines,
+            readsCatalog || callsRoutines,
             hasSideEffects,
             writesRows,
             sharesLocks,

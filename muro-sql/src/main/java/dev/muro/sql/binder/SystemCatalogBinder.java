@@ -29,6 +29,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -195,6 +196,10 @@ record SystemCatalogBinder(BindContext context) {
   }
 
   private QueryBlock bindBaseTable(BaseTable table) {
+    // Drivers read these when they connect, which must need no other site.
+    if (!EnumSet.of(BaseTable.TYPES, BaseTable.SETTINGS, BaseTable.KEYWORDS).contains(table)) {
+      context.getRoutineUsage().recordCatalogRead();
+    }
     context.getRoutineUsage().recordGatewayCall();
     int firstColumnId = context.getNextColumnId();
     List<ColumnDescriptor> columns = table.listColumns();

@@ -10,6 +10,8 @@ import java.util.List;
  * @param callsRoutines whether one is a routine
  * @param hasSideEffects whether one, or a routine that it names, is a volatile routine or uses a
  *     sequence or the session
+ * @param readsCatalog whether one uses a definition whose change need not fence a key that the
+ *     statement reads
  * @param writesRows whether a routine may write or lock rows
  * @param sharesLocks whether the statement or a routine may have FOR SHARE
  * @param readSpans the keys that routines may read
@@ -19,6 +21,7 @@ import java.util.List;
 public record FunctionEffects(
     boolean needsGateway,
     boolean callsRoutines,
+    boolean readsCatalog,
     boolean hasSideEffects,
     boolean writesRows,
     boolean sharesLocks,
@@ -26,7 +29,8 @@ public record FunctionEffects(
     List<Span> stableReadSpans,
     List<SystemView> systemViews) {
   public static final FunctionEffects NONE =
-      new FunctionEffects(false, false, false, false, false, List.of(), List.of(), List.of());
+      new FunctionEffects(
+          false, false, false, false, false, false, List.of(), List.of(), List.of());
 
   /** Returns whether a volatile routine may read the rows that the statement has written so far. */
   public boolean mayReadOwnWrites() {
