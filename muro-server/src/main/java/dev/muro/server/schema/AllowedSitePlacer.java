@@ -5,6 +5,7 @@ import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TablePlacement;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
+import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
@@ -12,6 +13,7 @@ import dev.muro.common.SqlState;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupRoute;
 import dev.muro.replica.Layout;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -31,7 +33,10 @@ final class AllowedSitePlacer {
     this.catalog = catalog;
   }
 
-  /** Blocks, and fails with 55006 if a key space for which {@code isNew} holds cannot be moved. */
+  /**
+   * Moves the key spaces for which {@code isNew} holds. Blocks. Fails with 55000 if that needs an
+   * unreachable node, and with 55006 if the moves keep failing.
+   */
   void placeKeySpaces(TableDescriptor table, Predicate<Span> isNew) {
     List<Span> newSpans = SpanSets.normalize(table.listSpans().stream().filter(isNew).toList());
     List<SiteId> allowedSites =
@@ -63,26 +68,43 @@ final class AllowedSitePlacer {
     }
     for (GroupRoute owner : layout.getRoutes()) {
       List<Span> owned = SpanSets.intersect(owner.descriptor().spans(), spans);
-      if (!owned.isEmpty()
-          && !isAllowed(owner, allowedSites)
-          && !Futures.await(
-              KeySpacePlacer.moveSpans(context.admin(), owner.getGroupId(), owned, target.get()))) {
+      if (owned.isEmpty() || isAllowed(owner, allowedSites)) {
+        continue;
+      }
+      checkReachable(target.get(), table);
+      if (!Futures.await(
+          KeySpacePlacer.moveSpans(context.admin(), owner.getGroupId(), owned, target.get()))) {
         return false;
       }
     }
     return true;
   }
 
-  /** Prefers a group of the table, and then one of an ancestor. */
+  private void checkReachable(GroupRoute target, TableDescriptor table) {
+    List<NodeId> reachableNodes = context.listReachableNodes();
+    for (NodeId voter : target.descriptor().voters()) {
+      if (!reachableNodes.contains(voter)) {
+        throw new MuroException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "table \"%s\" needs new copies at its allowed sites, but node %s is unreachable"
+                .formatted(table.name(), context.store().getTopology().getNode(voter).name()));
+      }
+    }
+  }
+
+  /** Prefers a group whose voters are all reachable, then one of the table, then of an ancestor. */
   private Optional<GroupRoute> findTarget(
       Layout layout, TableDescriptor table, List<SiteId> allowedSites) {
     Stream<GroupRoute> familyGroups =
         Stream.iterate(table, Objects::nonNull, catalog::findParent)
             .flatMap(member -> member.listSpans().stream())
             .map(span -> layout.locateKey(span.start()));
+    List<NodeId> reachableNodes = context.listReachableNodes();
     return Stream.concat(familyGroups, layout.getRoutes().stream())
         .filter(group -> !group.getGroupId().equals(GroupDescriptor.SYSTEM_GROUP))
         .filter(group -> isAllowed(group, allowedSites))
+        .sorted(
+            Comparator.comparing(group -> !reachableNodes.containsAll(group.descriptor().voters())))
         .findFirst();
   }
 

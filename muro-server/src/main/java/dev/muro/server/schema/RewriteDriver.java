@@ -83,11 +83,16 @@ final class RewriteDriver {
     }
   }
 
-  private void placeAtAllowedSites(Catalog catalog) {
-    for (TableDescriptor table : Rewrites.listTables(catalog, rewriteId)) {
-      List<Span> oldSpans = table.listKeySpaces().stream().map(StorageKeys::createSpan).toList();
-      new AllowedSitePlacer(context, catalog)
-          .placeKeySpaces(table, span -> !oldSpans.contains(span));
+  private PassCoordinator.Result placeAtAllowedSites(Catalog catalog) {
+    try {
+      for (TableDescriptor table : Rewrites.listTables(catalog, rewriteId)) {
+        List<Span> oldSpans = table.listKeySpaces().stream().map(StorageKeys::createSpan).toList();
+        new AllowedSitePlacer(context, catalog)
+            .placeKeySpaces(table, span -> !oldSpans.contains(span));
+      }
+      return PassCoordinator.Result.EMPTY;
+    } catch (MuroException e) {
+      return new PassCoordinator.Result(0, 0, RewriteJob.Failure.of(e));
     }
   }
 
@@ -107,10 +112,9 @@ final class RewriteDriver {
         switch (job.phase()) {
           case PLACING -> {
             new KeySpacePlacer(context, catalog, job).placeKeySpaces();
-            if (job.failure() == null) {
-              placeAtAllowedSites(catalog);
-            }
-            yield PassCoordinator.Result.EMPTY;
+            yield job.failure() == null
+                ? placeAtAllowedSites(catalog)
+                : PassCoordinator.Result.EMPTY;
           }
           case BACKFILLING -> backfillShadows(catalog, job);
           case RETIRED ->
