@@ -9,7 +9,7 @@ DO $$ BEGIN IF (SELECT count(*) FROM (SELECT (SELECT count(*) FILTER (WHERE g > 
 SELECT quote_literal('web'::char(4)), quote_nullable('web'::char(4)), format('%L', 'web'::char(4))
 CREATE TABLE wide_numbers (n int PRIMARY KEY)
 INSERT INTO wide_numbers VALUES (1), (2), (16777217), (2147483647)
-DELETE FROM wide_numbers WHERE n IN ({{16777216}}::real, {{5}}::int)
+DELETE FROM wide_numbers WHERE n IN ({{5}}::real, {{16777217}}::int)
 SELECT {{2}} IN (1, 2), n IN ({{1}}, {{2}}), n IN (1, 2.5, n - 1) FROM wide_numbers
 SELECT round(100000 * power(1 + 0.05 / 365, 365 * 20), 2), power(1.0000000001, 2000000001), power(-1.0000000001, 3000000001)
 SELECT sum(x), avg(x) FROM unnest('{16777216,1,1,0.1}'::real[]) x

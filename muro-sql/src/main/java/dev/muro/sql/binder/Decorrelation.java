@@ -166,11 +166,12 @@ record Decorrelation(
                     !context.hasDeferredValue(conjunct)
                         && EvaluationGuard.mayFailForSomeRows(context, conjunct))
             .toList();
-    // With several tables, such a conjunct can be the condition of their join.
-    if (!delaysConjuncts
-        || partial.isEmpty()
-        || keys.isEmpty()
-        || !(from.plan() instanceof LogicalPlan.Scan)) {
+    // Such a conjunct stays a filter if it can be the condition of a join or of an index.
+    boolean isPlainTable =
+        from.plan() instanceof LogicalPlan.Scan scan
+            && scan.table().indexes().stream()
+                .allMatch(index -> index.expressions().isEmpty() && index.predicate() == null);
+    if (!delaysConjuncts || partial.isEmpty() || keys.isEmpty() || !isPlainTable) {
       return new Decorrelation(rows, where, keys, keyColumns, conditions);
     }
     // The planner would move a filter below the semijoin, but leaves a computed column above it.
