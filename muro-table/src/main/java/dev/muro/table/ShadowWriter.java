@@ -153,13 +153,16 @@ final class ShadowWriter {
     for (TableDescriptor form : paths.getSwitchedCatalog().listChildren(parentForm)) {
       TableDescriptor table = paths.getReadForm(form);
       if (paths.hasOtherPath(table)) {
-        List<@Nullable Object[]> rows =
-            new TableReader(paths.getSwitchedCatalog(), transaction, KeyHints.NONE)
-                .scanSuffixes(TableScan.ofWholeRows(form, true), oldSpans)
-                .readAllRows();
         boolean isWritten = requireNonNull(table.shadow()).isWritten();
-        replaceEntries(
-            table, rows, isWritten ? toCompleteShadowRows(table, rows) : List.of(), List.of());
+        new TableReader(paths.getSwitchedCatalog(), transaction, KeyHints.NONE)
+            .scanSuffixes(TableScan.ofWholeRows(form, true), oldSpans)
+            .forEachPage(
+                rows ->
+                    replaceEntries(
+                        table,
+                        rows,
+                        isWritten ? toCompleteShadowRows(table, rows) : List.of(),
+                        List.of()));
       }
       moveDescendants(form, oldSpans);
     }

@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -156,12 +157,17 @@ public final class TableCursor {
     return pending.isEmpty() && readyMatches.isEmpty();
   }
 
+  /** Passes the remaining rows to {@code consumer}, one round's at a time. */
+  void forEachPage(Consumer<List<@Nullable Object[]>> consumer) {
+    for (var page = readNext(PAGE_ROWS); page != null; page = readNext(PAGE_ROWS)) {
+      consumer.accept(page.stream().map(Match::getRow).toList());
+    }
+  }
+
   /** Reads the cursor to its end. */
   List<@Nullable Object[]> readAllRows() {
     List<@Nullable Object[]> rows = new ArrayList<>();
-    for (var page = readNext(PAGE_ROWS); page != null; page = readNext(PAGE_ROWS)) {
-      page.forEach(match -> rows.add(match.getRow()));
-    }
+    forEachPage(rows::addAll);
     return rows;
   }
 

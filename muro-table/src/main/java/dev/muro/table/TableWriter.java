@@ -1,5 +1,7 @@
 package dev.muro.table;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ConstraintViolationException;
 import dev.muro.catalog.ForeignKey;
@@ -235,14 +237,14 @@ public final class TableWriter {
   /** Adapts the descendants and the shadows to an insertion, an update or a deletion. */
   private void replaceDependentRows(
       TableDescriptor table, List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows) {
-    Map<TableDescriptor, List<@Nullable Object[]>> movedRows = new LinkedHashMap<>(0);
+    Map<TableDescriptor, Set<Span>> newSpans = new LinkedHashMap<>(0);
     boolean changesKeys = oldRows.isEmpty() || !selectMoved(oldRows, newRows).isEmpty();
     if (changesKeys) {
-      moveChildren(table, oldRows, newRows, movedRows);
+      moveChildren(table, oldRows, newRows, newSpans);
     }
     replaceShadowRows(table, oldRows, newRows);
     if (table.shadow() != null || changesKeys) {
-      moveShadowRows(table, oldRows, newRows, movedRows);
+      moveShadowRows(table, oldRows, newRows, newSpans);
     }
   }
 
@@ -269,7 +271,7 @@ public final class TableWriter {
       TableDescriptor table,
       List<@Nullable Object[]> oldRows,
       List<@Nullable Object[]> newRows,
-      Map<TableDescriptor, List<@Nullable Object[]>> movedDescendants) {
+      Map<TableDescriptor, Set<Span>> movedDescendants) {
     Set<ShadowWriter> writers = new LinkedHashSet<>(0);
     for (TableDescriptor other : catalog.tables().values()) {
       Shadow shadow = other.shadow();
@@ -278,17 +280,29 @@ public final class TableWriter {
       }
     }
     writers.forEach(writer -> writer.moveDescendants(table, oldRows, newRows));
-    if (!oldRows.isEmpty()) {
-      movedDescendants.put(table, selectMoved(newRows, oldRows));
+    if (!oldRows.isEmpty() && writesOtherPath(table)) {
+      copyToShadow(table, selectMoved(newRows, oldRows));
     }
-    // A row may have moved from ahead of the backfill to behind it.
-    movedDescendants.forEach(
-        (moved, rows) -> {
-          Shadow shadow = moved.shadow();
-          if (shadow != null && shadow.changesPath() && shadow.isWritten()) {
-            getShadowWriter(shadow).copyRows(moved, rows);
-          }
-        });
+    movedDescendants.forEach((child, spans) -> copyDescendantsToShadows(child, List.copyOf(spans)));
+  }
+
+  private void copyDescendantsToShadows(TableDescriptor table, List<Span> spans) {
+    if (writesOtherPath(table)) {
+      reader
+          .scanSuffixes(TableScan.ofWholeRows(table, true), spans)
+          .forEachPage(rows -> copyToShadow(table, rows));
+    }
+    catalog.listChildren(table).forEach(child -> copyDescendantsToShadows(child, spans));
+  }
+
+  /** A row may have moved from ahead of the backfill to behind it. */
+  private void copyToShadow(TableDescriptor table, List<@Nullable Object[]> rows) {
+    getShadowWriter(requireNonNull(table.shadow())).copyRows(table, rows);
+  }
+
+  private static boolean writesOtherPath(TableDescriptor table) {
+    Shadow shadow = table.shadow();
+    return shadow != null && shadow.changesPath() && shadow.isWritten();
   }
 
   /**
@@ -478,14 +492,15 @@ public final class TableWriter {
   }
 
   /**
-   * Moves the children whose parent row has moved, appeared or vanished, and adds them to {@code
-   * movedRows}.
+   * Moves the children whose parent row has moved, appeared or vanished, and adds the suffixes of
+   * their new parents to {@code newSpans}. A page can repeat a moved row, which then stays where it
+   * is.
    */
   private void moveChildren(
       TableDescriptor table,
       List<@Nullable Object[]> oldRows,
       List<@Nullable Object[]> newRows,
-      Map<TableDescriptor, List<@Nullable Object[]>> movedRows) {
+      Map<TableDescriptor, Set<Span>> newSpans) {
     boolean isUpdate = !oldRows.isEmpty() && !newRows.isEmpty();
     if (!isUpdate && !catalog.movesOrphans(table)) {
       return;
@@ -500,17 +515,27 @@ public final class TableWriter {
       if (!isUpdate && !child.hasInferredParent()) {
         continue;
       }
-      List<@Nullable Object[]> children =
-          reader.scanSuffixes(TableScan.ofWholeRows(child, true), oldSpans).readAllRows();
-      List<@Nullable Object[]> moved = children.stream().map(Object[]::clone).toList();
-      moved.forEach(TableBackfill.createColumnFiller(child, evaluation));
-      assignStorageKeys(child, moved);
-      replaceEntries(child, children, moved);
-      if (child.shadow() != null && !child.shadow().changesPath()) {
-        replaceShadowRows(child, children, moved);
-      }
-      movedRows.put(child, moved);
-      moveChildren(child, children, moved, movedRows);
+      reader
+          .scanSuffixes(TableScan.ofWholeRows(child, true), oldSpans)
+          .forEachPage(
+              children -> {
+                List<@Nullable Object[]> moved = children.stream().map(Object[]::clone).toList();
+                moved.forEach(TableBackfill.createColumnFiller(child, evaluation));
+                assignStorageKeys(child, moved);
+                replaceEntries(child, children, moved);
+                if (child.shadow() != null && !child.shadow().changesPath()) {
+                  replaceShadowRows(child, children, moved);
+                }
+                Set<Span> spans = newSpans.computeIfAbsent(child, _ -> new LinkedHashSet<>());
+                moved.forEach(
+                    row ->
+                        spans.add(
+                            Span.ofPrefix(
+                                StorageKeys.truncateSuffix(
+                                    IndexKeys.getSuffix(row), child.getParentDepth()))));
+                // Those spans contain the further descendants.
+                moveChildren(child, children, moved, new HashMap<>());
+              });
     }
   }
 

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 class KeyPredictorTest {
   /** Shops have a global key; the key of an order contains that of its shop. */
-  private static final Catalog CATALOG =
+  static final Catalog CATALOG =
       Catalog.EMPTY
           .createTable(defineTable("cities", List.of(0), null), _ -> 0)
           .createTable(defineTable("shops", List.of(0), "cities"), _ -> 0)

@@ -101,7 +101,10 @@ final class BlockLoader implements AutoCloseable {
     return block;
   }
 
-  /** Returns {@code block} with {@code changedKeys} applied, or null if its file is unreadable. */
+  /**
+   * Returns {@code block} with {@code changedKeys} applied, or null if its file is unreadable or
+   * their rows are too large.
+   */
   @Nullable ColumnBlock openBlock(ColumnBlock block, List<Bytes> changedKeys, SourceView view) {
     reader.openBase(block.base, block.columns.length + 1);
     boolean isPatchTooNew = block.patch.timestamp() > view.timestamp();
@@ -111,6 +114,10 @@ final class BlockLoader implements AutoCloseable {
     }
     try {
       BlockPatch patch = buildPatch(block, changedKeys, view, isPatchTooNew);
+      if (patch == null) {
+        store.index.dropBlock(block);
+        return null;
+      }
       reader.setPatch(patch);
       ColumnBlock patched =
           new ColumnBlock(
@@ -218,8 +225,11 @@ final class BlockLoader implements AutoCloseable {
     rows.setRowCount(rows.getRowCount() + 1);
   }
 
-  /** Merges the old patch with the changed keys; {@code rereadsAll} also reads its keys again. */
-  private BlockPatch buildPatch(
+  /**
+   * Merges the old patch with the changed keys; {@code rereadsAll} also reads its keys again.
+   * Returns null once the rows exceed {@link #MAX_BLOCK_BYTES}.
+   */
+  private @Nullable BlockPatch buildPatch(
       ColumnBlock block, List<Bytes> changedKeys, SourceView view, boolean rereadsAll) {
     List<BlockPatch.Entry> oldEntries = block.patch.entries();
     List<BlockPatch.Entry> entries = new ArrayList<>(oldEntries.size() + changedKeys.size());
@@ -248,6 +258,9 @@ final class BlockLoader implements AutoCloseable {
       }
       Bytes row = Objects.requireNonNullElse(version.value(), EMPTY_ROW);
       appendRow(rows, block.columns, new BytesReader(key), new BytesReader(row));
+      if (rowBytes > MAX_BLOCK_BYTES) {
+        return null;
+      }
       int position = old != null ? old.basePosition() : reader.findBaseRow(key);
       boolean replacesBaseRow =
           old != null ? old.replacesBaseRow() : reader.hasBaseKey(position, key);

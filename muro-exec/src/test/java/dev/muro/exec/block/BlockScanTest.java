@@ -179,6 +179,24 @@ class BlockScanTest {
   }
 
   @Test
+  void wideRowsAreRebuiltInBoundedBlocksAndNotPatched() throws IOException {
+    openStore(new BlockLimits(8 << 20, 64 << 20, 128, 3));
+    List<Span> spans = List.of(StorageKeys.ALL_SUFFIXES);
+    scanBlocks(spans, 0, List.of(2), lastTimestamp, ALL_KEYS.end());
+    long builtRowCount = columns.getBuiltRowCount();
+    WriteBatch batch = store.createBatch();
+    Bytes wideRow = RowCodec.encode(new Object[] {0L, null, "x".repeat(1 << 20)});
+    for (int number = 0; number < 8; number++) {
+      Mvcc.put(
+          batch, StorageKeys.createKey(KEY_SPACE, createSuffix(number)), ++lastTimestamp, wideRow);
+    }
+    store.write(batch);
+    scanBlocks(spans, 0, List.of(2), lastTimestamp, ALL_KEYS.end());
+    assertThat(columns.getBuiltRowCount()).isGreaterThan(builtRowCount);
+    checkScan(new Random(1), lastTimestamp);
+  }
+
+  @Test
   void writesAreIgnoredOnceScansHaveEnded() throws IOException {
     openStore(new BlockLimits(8 << 20, 8 << 20, 128, 1));
     Random random = new Random(1);

@@ -5,8 +5,9 @@ import dev.muro.storage.StoreReader;
 import dev.muro.storage.StoreView;
 import dev.muro.storage.mvcc.Mvcc;
 import dev.muro.txn.protocol.PackedWrites;
-import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,14 +23,17 @@ record InsertCheck(PackedWrites writes, @Nullable Bytes presentKey) {
   /** A seek costs about as much as this many lookups that Bloom filters answer. */
   private static final int LOOKUPS_PER_SEEK = 8;
 
+  /** The values of a batch are all loaded at once, and each can have 4 MiB. */
+  private static final int MAX_BATCH_KEY_COUNT = 8;
+
   static InsertCheck checkInserts(GroupContext group, LeaderLog log, PackedWrites writes) {
     BitSet absent = new BitSet(writes.size());
     // A view bypasses the row cache, in which these keys would only displace others.
     try (StoreView view = group.replica().getStore().openView()) {
       int startIndex = 0;
       for (PackedWrites run : writes.splitByKeySpace()) {
-        BitSet found = findAbsentKeys(view, run);
         BitSet overwritten = log.findOverwrittenIndexes(run);
+        BitSet found = findAbsentKeys(view, run, overwritten);
         for (int index = 0; index < run.size(); index++) {
           boolean isAbsent =
               overwritten.get(index)
@@ -46,8 +50,11 @@ record InsertCheck(PackedWrites writes, @Nullable Bytes presentKey) {
     return new InsertCheck(writes.markInserts(absent), null);
   }
 
-  /** Returns the indexes of the inserts that the store lacks, and of some other such writes. */
-  private static BitSet findAbsentKeys(StoreReader store, PackedWrites run) {
+  /**
+   * Returns the indexes of the inserts that the store lacks, and of some other such writes. It
+   * stops at the first insert that is stored and not {@code overwritten}.
+   */
+  static BitSet findAbsentKeys(StoreReader store, PackedWrites run, BitSet overwritten) {
     BitSet absent = new BitSet(run.size());
     int lookupCount = 1;
     int index = 0;
@@ -58,10 +65,18 @@ record InsertCheck(PackedWrites writes, @Nullable Bytes presentKey) {
       // Scattered keys have short gaps, so seeks become rarer while they do not pay.
       lookupCount = gapEnd - index >= LOOKUPS_PER_SEEK ? 1 : Math.min(run.size(), 4 * lookupCount);
       index = Math.min(run.size(), gapEnd + lookupCount);
-      int[] insertIndexes = IntStream.range(gapEnd, index).filter(run::isInsert).toArray();
-      Mvcc.findAbsentIndexes(store, Arrays.stream(insertIndexes).mapToObj(run::getKey).toList())
-          .stream()
-          .forEach(found -> absent.set(insertIndexes[found]));
+      for (List<Integer> batch :
+          IntStream.range(gapEnd, index)
+              .filter(position -> run.isInsert(position) && !overwritten.get(position))
+              .boxed()
+              .gather(Gatherers.windowFixed(MAX_BATCH_KEY_COUNT))
+              .toList()) {
+        BitSet found = Mvcc.findAbsentIndexes(store, batch.stream().map(run::getKey).toList());
+        found.stream().forEach(position -> absent.set(batch.get(position)));
+        if (found.cardinality() < batch.size()) {
+          return absent;
+        }
+      }
     }
     return absent;
   }
