@@ -10,6 +10,9 @@ and not enforced.
 **Fix.** The statement collects the nodes' unused blocks, moves the counter back over those that no issued value follows, and fails
 with 22023 if it is then out of bounds. The blocks of a node that has restarted or does not answer count as issued.
 
+A later tester found that `nextval` after a rolled-back `INCREMENT -1` made values repeat. The counter now also keeps the last value
+of the committed definition, which continues from the further of the two (`teller-assumptions.sql`).
+
 **Cost.** A round to the nodes that have used the sequence, and one commit.
 
 **Test.** `SequenceChangeTest.newBoundsApplyToTheLastIssuedValue`.

@@ -11,7 +11,8 @@ never fetched, and a handler kept its block's `set_config`.
 **Fix.** A `StatementSnapshot` keeps the earlier write of each key that changes after its opening. The statement and its stable
 routines read through it. Before a volatile routine's statement that depends on the modified table, the caller's pending rows are
 written. They are also written before a block with handlers, which would otherwise undo them. A query with side effects computes
-rows when they are fetched, or before a schema change of its transaction. Numbering every buffered write was rejected: all
+rows when they are fetched, and its volatile routines use the transaction's catalog of that time. Computing all rows before a schema change
+was tried first; a tester showed that `ROLLBACK TO` then undid the writes of rows that were fetched later. Numbering every buffered write was rejected: all
 transactions and the spill format would pay for it.
 
 **Cost.** None without volatile routines. A statement whose function reads its target checks each row in a round of its own. The

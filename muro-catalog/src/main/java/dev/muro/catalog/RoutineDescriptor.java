@@ -1,6 +1,8 @@
 package dev.muro.catalog;
 
 import dev.muro.common.AddedField;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
 import dev.muro.types.Identifiers;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
@@ -74,7 +76,12 @@ public record RoutineDescriptor(
   public static RoutineDescriptor resolveKey(Catalog catalog, String key) {
     return key.startsWith(BLOCK_PREFIX)
         ? ofBlock(key.substring(BLOCK_PREFIX.length()))
-        : catalog.findRoutine(key).orElseThrow();
+        : catalog
+            .findRoutine(key)
+            .orElseThrow(
+                () ->
+                    new MuroException(
+                        SqlState.UNDEFINED_FUNCTION, "function " + key + " does not exist"));
   }
 
   public static String formatSignature(String name, List<Parameter> parameters) {

@@ -1,21 +1,18 @@
 package dev.muro.exec;
 
-import dev.muro.common.MuroException;
-import dev.muro.exec.operator.MemoryAccount;
 import dev.muro.exec.operator.Operator;
 import dev.muro.exec.operator.RowIterator;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of one execution of a statement. One thread at a time may use it. */
 public final class ResultCursor implements AutoCloseable {
-  private RowIterator rows;
+  private final RowIterator rows;
   private final long affectedRowCount;
   private final Runnable release;
   private boolean isClosed;
-  private @Nullable MemoryAccount pendingMemory;
+
   private @Nullable CompletableFuture<Long> wideAreaBytes;
 
   /** Creates a cursor over {@code rows} that runs {@code release} once when it is closed. */
@@ -33,41 +30,6 @@ public final class ResultCursor implements AutoCloseable {
   public static ResultCursor ofRows(
       List<@Nullable Object[]> rows, long affectedRowCount, Runnable release) {
     return new ResultCursor(RowIterator.ofRows(rows), affectedRowCount, release);
-  }
-
-  /** Returns a cursor that computes {@code rows} in a transaction when they are fetched. */
-  public static ResultCursor ofPendingRows(Operator rows, MemoryAccount memory, Runnable release) {
-    ResultCursor cursor = new ResultCursor(rows, 0, release);
-    cursor.pendingMemory = memory;
-    return cursor;
-  }
-
-  /** Returns whether fetching can still read or write in the transaction. */
-  public boolean hasPendingRows() {
-    return pendingMemory != null && !isClosed;
-  }
-
-  /** Computes the pending rows now, and keeps them in memory. */
-  public void computePendingRows() {
-    if (pendingMemory != null && !isClosed) {
-      List<@Nullable Object[]> computed = new ArrayList<>();
-      try {
-        while (rows.hasRow()) {
-          computed.add(rows.takeRow());
-          pendingMemory.allocate(MemoryAccount.estimateRowBytes(computed.getLast()));
-        }
-        rows = RowIterator.ofRows(computed);
-      } catch (MuroException failure) {
-        rows =
-            new RowIterator(
-                () -> {
-                  throw failure;
-                });
-        throw failure;
-      } finally {
-        pendingMemory = null;
-      }
-    }
   }
 
   /** Blocks for the next row, or returns null. The end of the rows and a failure close it. */

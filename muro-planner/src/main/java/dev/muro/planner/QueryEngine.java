@@ -75,7 +75,7 @@ public final class QueryEngine implements AutoCloseable {
   private final TaskService tasks;
   private final ReadShipper shipper;
   private final DeltaColumns deltaColumns = new DeltaColumns();
-  private final Function<Catalog, SequenceAccess> sequences;
+  private final Function<Supplier<Catalog>, SequenceAccess> sequences;
   private volatile RoutineCache routineCache = new RoutineCache(Catalog.EMPTY);
 
   /**
@@ -89,7 +89,7 @@ public final class QueryEngine implements AutoCloseable {
       Supplier<Layout> layouts,
       Supplier<CostModel> costModels,
       StatisticsSource statistics,
-      Function<Catalog, SequenceAccess> sequences,
+      Function<Supplier<Catalog>, SequenceAccess> sequences,
       SpanSampler sampler,
       ExecutionLimits limits) {
     this.node = node;
@@ -117,7 +117,7 @@ public final class QueryEngine implements AutoCloseable {
       Supplier<Layout> layouts,
       Supplier<CostModel> costModels,
       StatisticsSource statistics,
-      Function<Catalog, SequenceAccess> sequences,
+      Function<Supplier<Catalog>, SequenceAccess> sequences,
       SpanSampler sampler,
       SystemViewSource systemViews,
       LocalStorage storage,
@@ -260,7 +260,8 @@ public final class QueryEngine implements AutoCloseable {
   }
 
   /** Returns {@code evaluation} with access to the sequences of {@code catalog}. */
-  public EvaluationContext attachSequences(EvaluationContext evaluation, Catalog catalog) {
+  public EvaluationContext attachSequences(
+      EvaluationContext evaluation, Supplier<Catalog> catalog) {
     return evaluation.attach(sequences.apply(catalog));
   }
 

@@ -1,5 +1,6 @@
 package dev.muro.planner;
 
+import dev.muro.catalog.Catalog;
 import dev.muro.catalog.postgres.PostgresCatalog;
 import dev.muro.common.CancellationScope;
 import dev.muro.common.MuroException;
@@ -21,6 +22,7 @@ import dev.muro.types.RoutineAccess;
 import dev.muro.types.SessionAccess;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +45,9 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
   private final boolean deferChecks;
   private final MemoryAccount memory;
   private final Runnable cancellationCheck;
-  private final RoutineCache cache;
+
+  /** For the catalog of the running routine. */
+  private RoutineCache cache;
 
   /** The execution whose routine contains the calling statement. */
   private final @Nullable RoutineExecution parent;
@@ -83,7 +87,9 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
     this.evaluation =
         (parent == null
                 ? engine
-                    .attachSequences(callerEvaluation, caller.getCatalog())
+                    .attachSequences(
+                        callerEvaluation,
+                        () -> Objects.requireNonNullElse(findOwnCatalog(), caller.getCatalog()))
                     .attach(
                         new PostgresCatalog(caller.getCatalog(), callerEvaluation.getSettings()))
                 : callerEvaluation)
@@ -98,12 +104,22 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
   @Override
   public @Nullable Object callRoutine(String routineKey, @Nullable Object[] arguments) {
     boolean wasVolatile = isVolatile;
+    RoutineCache callerCache = cache;
     try {
       if (++callDepth > MAX_CALL_DEPTH) {
         throw SqlErrors.createTooComplex(
             "calls are nested more than " + MAX_CALL_DEPTH + " levels deep");
       }
       CompiledRoutine routine = cache.getRoutine(routineKey, caller.getEffects().systemViews());
+      Catalog latest = findOwnCatalog();
+      if (routine.isVolatile() && latest != null && !cache.belongsTo(latest)) {
+        // Its writes must maintain the indexes and constraints that are newer than its cursor.
+        cache = engine.getRoutineCache(latest);
+        CompiledRoutine replacement =
+            cache.getRoutine(routineKey, caller.getEffects().systemViews());
+        routine.checkReplacement(replacement);
+        routine = replacement;
+      }
       isVolatile = routine.isVolatile();
       return routine.call(arguments, this);
     } catch (StackOverflowError _) {
@@ -112,6 +128,7 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
     } finally {
       callDepth--;
       isVolatile = wasVolatile;
+      cache = callerCache;
     }
   }
 
@@ -162,6 +179,11 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
     }
     return engine.executeInTransaction(
         plan, transaction, deferChecks, arguments, cancellationCheck);
+  }
+
+  private @Nullable Catalog findOwnCatalog() {
+    OwnCatalogSource access = evaluation.findAttachment(OwnCatalogSource.class);
+    return access == null ? null : access.findOwnCatalog();
   }
 
   private void verifyAssumptions() {

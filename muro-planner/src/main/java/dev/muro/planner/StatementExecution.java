@@ -180,7 +180,7 @@ final class StatementExecution {
     RowModifier modifier = plan.getModifier();
     if (modifier == null) {
       return runsOnDemand
-          ? ResultCursor.ofPendingRows(source, memory, this::releaseResources)
+          ? new ResultCursor(source, 0, this::releaseResources)
           : ResultCursor.ofRows(Rows.readAll(source, memory), 0, memory::close);
     }
     TableWriter writer = createWriter(modifier, transaction, deferChecks);

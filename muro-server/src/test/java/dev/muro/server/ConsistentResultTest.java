@@ -90,6 +90,28 @@ class ConsistentResultTest extends ClusterTestBase {
   }
 
   @Test
+  void cursorWritesAtEachFetchWithTheSchemaOfThatTime() throws SQLException {
+    executeSql(
+        "CREATE FUNCTION open_account(n int) RETURNS int LANGUAGE sql AS 'INSERT INTO accounts VALUES (n, n) RETURNING id'");
+    connection.setAutoCommit(false);
+    try (Statement statement = connection.createStatement()) {
+      statement.setFetchSize(1);
+      ResultSet rows =
+          statement.executeQuery("SELECT open_account(n) FROM generate_series(11, 15) n");
+      executeSql(
+          "SAVEPOINT s",
+          "CREATE TABLE drafts (id int)",
+          "ROLLBACK TO s",
+          "CREATE UNIQUE INDEX ON accounts (balance) WHERE id > 10");
+      assertThat(rows.next() && rows.next() && rows.next()).isTrue();
+    }
+    connection.commit();
+    assertThat(executeSql("SELECT id FROM accounts WHERE id > 10 ORDER BY id"))
+        .containsExactly("11", "12", "13");
+    assertSqlState("23505", "INSERT INTO accounts VALUES (20, 13)");
+  }
+
+  @Test
   void smallUndoSucceedsAfterItsOuterSavepointHasSpilled() throws SQLException {
     executeSql(
         "CREATE TABLE documents (id int PRIMARY KEY, body text)",

@@ -13,6 +13,9 @@ SELECT nextval('receipt_numbers')
 # setval keeps a block that the node has reserved just after it.
 DO $$ BEGIN FOR n IN 1..20 LOOP PERFORM nextval('receipt_numbers') FROM generate_series(1, 50);
   PERFORM setval('receipt_numbers', nextval('receipt_numbers')); END LOOP; END $$; SELECT nextval('receipt_numbers')
+# An alteration that is rolled back makes no value repeat.
+BEGIN; ALTER SEQUENCE receipt_numbers INCREMENT -1; SELECT nextval('receipt_numbers'); ROLLBACK
+SELECT nextval('receipt_numbers')
 # Loops that only a deferred check can end.
 SET statement_timeout = '30s'
 DO $$ DECLARE n int := 0; BEGIN LOOP n := n + 1; INSERT INTO days VALUES (n) ON CONFLICT DO NOTHING; EXIT WHEN NOT FOUND; END LOOP; END $$

@@ -2,6 +2,8 @@ package dev.muro.exec.routine;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.RoutineDescriptor;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.RoutineBody;
@@ -77,6 +79,22 @@ public final class CompiledRoutine {
 
   public boolean isVolatile() {
     return descriptor.volatility() == Volatility.VOLATILE;
+  }
+
+  /**
+   * Fails with 55006 unless a running statement can call {@code replacement} in place of this
+   * routine.
+   */
+  public void checkReplacement(CompiledRoutine replacement) {
+    if (!replacement.isVolatile()
+        || descriptor.returnsSet() != replacement.descriptor.returnsSet()
+        || !descriptor.resultColumns().equals(replacement.descriptor.resultColumns())) {
+      throw new MuroException(
+          SqlState.OBJECT_IN_USE,
+          "the result type or volatility of function "
+              + descriptor.name()
+              + " changed while a cursor was using it");
+    }
   }
 
   /** Runs the routine, and returns its result as {@code RoutineAccess.callRoutine} does. */

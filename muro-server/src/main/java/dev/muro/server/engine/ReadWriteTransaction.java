@@ -16,6 +16,7 @@ import dev.muro.pgwire.engine.RetryTransactionException;
 import dev.muro.pgwire.engine.StatementContext;
 import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.pgwire.engine.TransactionOptions;
+import dev.muro.planner.OwnCatalogSource;
 import dev.muro.planner.StatementPlan;
 import dev.muro.server.schema.BulkLoad;
 import dev.muro.server.schema.SchemaChanger;
@@ -32,7 +33,6 @@ import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadPolicy;
 import dev.muro.types.SqlType;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -42,7 +42,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction that locks what it reads and buffers what it writes. */
-final class ReadWriteTransaction extends AbstractTransaction {
+final class ReadWriteTransaction extends AbstractTransaction implements OwnCatalogSource {
   /** Later replays lock what they read, so that writers of leased rows cannot starve them. */
   private static final int MAX_LEASED_ATTEMPT_COUNT = 2;
 
@@ -72,9 +72,6 @@ final class ReadWriteTransaction extends AbstractTransaction {
 
   /** The replay actions that precede {@link #deferredWrites}. */
   private int verifiedActionCount;
-
-  /** The queries that compute their rows on demand, with the catalog of their start. */
-  private final List<ResultCursor> pendingCursors = new ArrayList<>(0);
 
   /**
    * Whether a savepoint precedes the first statement, which then creates {@link #initialSavepoint}.
@@ -160,8 +157,7 @@ final class ReadWriteTransaction extends AbstractTransaction {
                       createEvaluation(context),
                       context.getCancellation()::throwIfCancelled);
       current.setChecksOnly(false);
-      pendingCursors.add(cursor);
-      pendingCursors.removeIf(open -> !open.hasPendingRows());
+
       return createResult(statement, startedAtNanos, cursor);
     } catch (MuroException e) {
       throw translateError(e);
@@ -227,7 +223,7 @@ final class ReadWriteTransaction extends AbstractTransaction {
   }
 
   private void changeOwnSchema(CompiledStatement statement, StatementContext context) {
-    pendingCursors.forEach(ResultCursor::computePendingRows);
+
     boolean isFirstStatement = transaction == null;
     KvTransaction current = beginStatement(statement, context, ReadPolicy.LOCK);
     SchemaTransaction changes = schemaChanges;
@@ -281,7 +277,7 @@ final class ReadWriteTransaction extends AbstractTransaction {
     return new CopyLoader(
         (BoundStatement.CopyFrom) statement.getAction(),
         writer,
-        services.queries().attachSequences(context.getEvaluationContext(), catalog),
+        services.queries().attachSequences(context.getEvaluationContext(), () -> catalog),
         copyMemory,
         this::beginBulkLoad,
         this::translateError);
@@ -395,6 +391,11 @@ final class ReadWriteTransaction extends AbstractTransaction {
       replayActions.runActions(verifiedActionCount);
     }
     return isUndone;
+  }
+
+  @Override
+  public @Nullable Catalog findOwnCatalog() {
+    return schemaChanges == null ? null : schemaChanges.getSchema().catalog();
   }
 
   @Override

@@ -129,7 +129,7 @@ public final class SchemaTransaction {
       rewriteTables(target, context);
     } else {
       Rewrites.checkNoConflict(current.catalog(), target.catalog());
-      sequences.applyAlterations(current.catalog(), target.catalog());
+      sequences.applyAlterations(original.catalog(), current.catalog(), target.catalog());
       setCatalog(SchemaObjects.removeOrphans(target.catalog()));
     }
   }
@@ -318,9 +318,7 @@ public final class SchemaTransaction {
             backfill
                 .processBatch(
                     transaction,
-                    context
-                        .getEvaluationContext()
-                        .attach(sequences.createAccess(current.catalog())),
+                    context.getEvaluationContext().attach(sequences.createAccess(current::catalog)),
                     suffixes,
                     FILL_BATCH_ROWS)
                 .remainder();

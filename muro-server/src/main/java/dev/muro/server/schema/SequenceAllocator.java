@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,9 +47,17 @@ public final class SequenceAllocator {
    *
    * @param epoch the number of calls of {@code setval}, each of which voids the earlier blocks
    * @param holders the nodes that have reserved a block
+   * @param fallback for the definition before the last alteration, which a rollback restores
    */
   record Counter(
-      long value, boolean isCalled, @AddedField long epoch, @AddedField List<NodeId> holders) {}
+      long value,
+      boolean isCalled,
+      @AddedField long epoch,
+      @AddedField List<NodeId> holders,
+      @AddedField @Nullable Fallback fallback) {}
+
+  /** The last {@code value} of {@code definition}. Another definition can move the counter back. */
+  record Fallback(SequenceDescriptor definition, long value) {}
 
   /** Asks a node to discard its blocks from before {@code epoch}, or all if that is null. */
   record Invalidation(long counterId, @Nullable Long epoch) {}
@@ -92,11 +101,12 @@ public final class SequenceAllocator {
         });
   }
 
-  /** Returns the sequences of {@code catalog}. */
-  public SequenceAccess createAccess(Catalog catalog) {
+  /** Returns the sequences of the catalog that {@code catalogs} supplies at each call. */
+  public SequenceAccess createAccess(Supplier<Catalog> catalogs) {
     return new SequenceAccess() {
       @Override
       public long getNextValue(String sequenceName, @Nullable AttemptAccess attempt) {
+        Catalog catalog = catalogs.get();
         SequenceDescriptor sequence = catalog.getSequence(sequenceName);
         SequenceBlockCache cache = caches.get(sequence.counterId());
         if (cache == null || !cache.getSequence().hasSameValuesAs(sequence)) {
@@ -119,11 +129,12 @@ public final class SequenceAllocator {
 
       @Override
       public void setValue(String sequenceName, long value, boolean isCalled) {
-        setCounter(catalog.getSequence(sequenceName), value, isCalled);
+        setCounter(catalogs.get().getSequence(sequenceName), value, isCalled);
       }
 
       @Override
       public @Nullable String findOwnedSequence(String tableName, String columnName) {
+        Catalog catalog = catalogs.get();
         return catalog
             .findOwnedSequence(tableName, catalog.getTable(tableName).getColumnIndex(columnName))
             .map(SequenceDescriptor::name)
@@ -136,13 +147,18 @@ public final class SequenceAllocator {
    * Makes each sequence that {@code target} alters continue after its last issued value. Fails with
    * 22023 if that is out of its new bounds.
    */
-  void applyAlterations(Catalog current, Catalog target) {
+  void applyAlterations(Catalog committed, Catalog current, Catalog target) {
     for (SequenceDescriptor altered : target.listObjects(SequenceDescriptor.class)) {
       if (current
           .findSequence(altered.name())
           .filter(old -> old.counterId() == altered.counterId() && !old.hasSameValuesAs(altered))
           .isPresent()) {
-        continueFromLastValue(altered);
+        continueFromLastValue(
+            altered,
+            committed
+                .findSequence(altered.name())
+                .filter(old -> old.hasSameValuesAs(current.getSequence(altered.name())))
+                .orElse(null));
       }
     }
   }
@@ -173,7 +189,8 @@ public final class SequenceAllocator {
     }
   }
 
-  private void continueFromLastValue(SequenceDescriptor sequence) {
+  private void continueFromLastValue(
+      SequenceDescriptor sequence, @Nullable SequenceDescriptor committed) {
     List<Block> unusedBlocks =
         Futures.await(
                 discardBlocks(
@@ -184,7 +201,7 @@ public final class SequenceAllocator {
             .toList();
     checkBounds(
         sequence,
-        counters.releaseBlocks(sequence, unusedBlocks).value(),
+        counters.releaseBlocks(sequence, unusedBlocks, committed).value(),
         SqlState.INVALID_PARAMETER_VALUE,
         "current value");
   }

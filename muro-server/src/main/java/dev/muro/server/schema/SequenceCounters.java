@@ -8,6 +8,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
 import dev.muro.common.SqlState;
 import dev.muro.server.schema.SequenceAllocator.Counter;
+import dev.muro.server.schema.SequenceAllocator.Fallback;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvReader;
 import dev.muro.txn.api.KvSnapshot;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The counters of sequences in the system group. Thread-safe; every method blocks. */
 record SequenceCounters(KvClient client, NodeId self) {
@@ -42,7 +44,21 @@ record SequenceCounters(KvClient client, NodeId self) {
       return changeCounter(
           sequence,
           (counter, writer) -> {
-            long firstValue = computeNextValue(sequence, counter);
+            Fallback fallback = counter.fallback();
+            Fallback own =
+                fallback != null && fallback.definition().hasSameValuesAs(sequence)
+                    ? fallback
+                    : null;
+            boolean wasMovedBack =
+                own != null
+                    && Long.compare(own.value(), counter.value())
+                        == Long.signum(sequence.increment());
+            long firstValue =
+                computeNextValue(
+                    sequence,
+                    own != null && wasMovedBack
+                        ? new Counter(own.value(), true, 0, List.of(), null)
+                        : counter);
             long size = 1 + Math.clamp(countSteps(sequence, firstValue), 0, maxSize - 1);
             Block block =
                 new Block(
@@ -56,9 +72,10 @@ record SequenceCounters(KvClient client, NodeId self) {
                     block.getValue(size - 1),
                     true,
                     counter.epoch(),
-                    Stream.concat(counter.holders().stream(), Stream.of(self))
-                        .distinct()
-                        .toList()));
+                    Stream.concat(counter.holders().stream(), Stream.of(self)).distinct().toList(),
+                    own == null
+                        ? fallback
+                        : new Fallback(own.definition(), block.getValue(size - 1))));
             return block;
           });
     } catch (MuroException e) {
@@ -72,14 +89,22 @@ record SequenceCounters(KvClient client, NodeId self) {
     return changeCounter(
         sequence,
         (counter, writer) -> {
-          Counter changed = new Counter(value, isCalled, counter.epoch() + 1, counter.holders());
+          Counter changed =
+              new Counter(value, isCalled, counter.epoch() + 1, counter.holders(), null);
           writer.accept(changed);
           return changed;
         });
   }
 
-  /** Moves the counter back over those of {@code unusedBlocks} that no issued value follows. */
-  Counter releaseBlocks(SequenceDescriptor sequence, List<Block> unusedBlocks) {
+  /**
+   * Moves the counter back over those of {@code unusedBlocks} that no issued value follows.
+   *
+   * @param committed the definition that {@code sequence} replaces, or null if that is uncommitted
+   */
+  Counter releaseBlocks(
+      SequenceDescriptor sequence,
+      List<Block> unusedBlocks,
+      @Nullable SequenceDescriptor committed) {
     try {
       return changeCounter(
           sequence,
@@ -94,7 +119,15 @@ record SequenceCounters(KvClient client, NodeId self) {
               isCalled = block.hasPredecessor();
               value = block.getValue(isCalled ? -1 : 0);
             }
-            Counter changed = new Counter(value, isCalled, counter.epoch(), counter.holders());
+            Counter changed =
+                new Counter(
+                    value,
+                    isCalled,
+                    counter.epoch(),
+                    counter.holders(),
+                    committed == null
+                        ? counter.fallback()
+                        : isCalled ? new Fallback(committed, value) : null);
             if (!changed.equals(counter)) {
               writer.accept(changed);
             }
@@ -116,7 +149,7 @@ record SequenceCounters(KvClient client, NodeId self) {
     Bytes stored =
         Futures.await(reader.read(List.of(new ReadRequest.Get(key)))).getFirst().getValue();
     return stored == null
-        ? new Counter(sequence.firstValue(), false, 0, List.of())
+        ? new Counter(sequence.firstValue(), false, 0, List.of(), null)
         : COUNTER_CODEC.decode(stored);
   }
 
