@@ -23,6 +23,27 @@ class PortalTest extends WireTestBase {
   }
 
   @Test
+  void boundQueryWithWritingFunctionDoesNotSeeLaterWrites() throws Exception {
+    runBatch(
+        "CREATE FUNCTION remove_wallet(int) RETURNS int LANGUAGE sql AS 'DELETE FROM wallets WHERE id = $1 RETURNING id'");
+    openCursor("SELECT balance, remove_wallet(id) FROM wallets");
+    assertThat(runBatch("UPDATE wallets SET balance = 0")).isEqualTo("tag(UPDATE 3) ready(T)");
+    assertThat(fetchRows(1)).isEqualTo("row(100,1) suspended ready(T)");
+    runBatch("COMMIT");
+    assertThat(readBalances()).containsExactly("0", "0");
+  }
+
+  @Test
+  void cursorWritesNothingInReadOnlyMode() throws Exception {
+    runBatch(
+        "CREATE FUNCTION clear_wallet(int) RETURNS int LANGUAGE sql AS 'UPDATE wallets SET balance = 0 WHERE id = $1 RETURNING id'");
+    openCursor("SELECT clear_wallet(id) FROM wallets");
+    fetchRows(1);
+    runBatch("SET TRANSACTION READ ONLY");
+    assertThat(fetchRows(1)).isEqualTo("error(25006) ready(E)");
+  }
+
+  @Test
   void failedPortalCannotRunAgain() throws Exception {
     openCursor("SELECT 1 / (balance - 100) FROM wallets");
     runBatch("SAVEPOINT before_fetch");

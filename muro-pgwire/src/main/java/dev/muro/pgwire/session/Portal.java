@@ -21,6 +21,9 @@ final class Portal {
   /** Null before the first execution. */
   private @Nullable StatementResult result;
 
+  /** Whether fetching a row may write, through a function. */
+  private boolean mayWrite;
+
   Portal(
       long number,
       ClientStatement statement,
@@ -48,6 +51,14 @@ final class Portal {
 
   @Nullable Object[] getParameters() {
     return parameters;
+  }
+
+  void setMayWrite(boolean newMayWrite) {
+    mayWrite = newMayWrite;
+  }
+
+  boolean mayWrite() {
+    return mayWrite;
   }
 
   FormatCodes getResultFormats() {

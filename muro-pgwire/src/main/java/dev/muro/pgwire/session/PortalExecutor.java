@@ -17,6 +17,7 @@ import dev.muro.pgwire.protocol.MessageReader;
 import dev.muro.pgwire.protocol.MessageWriter;
 import dev.muro.pgwire.settings.Settings;
 import dev.muro.sql.ast.CopyOptions;
+import dev.muro.sql.ast.Query;
 import dev.muro.sql.ast.Statement;
 import dev.muro.types.EvaluationContext;
 import java.nio.ByteBuffer;
@@ -172,6 +173,9 @@ final class PortalExecutor {
       portal.replaceResult(result);
     } else if (columns == null) {
       throw FailedResult.createRerunError();
+    } else if (portal.mayWrite() && syntax instanceof Statement.Select) {
+      transactions.checkWritable();
+      startBoundQueries(portal, statementTime);
     }
     long rowCount = 0;
     if (columns != null) {
@@ -190,6 +194,7 @@ final class PortalExecutor {
     }
     String commandTag = result.getCommandTag();
     portal.replaceResult(StatementResult.ofTag(commandTag));
+    portal.setMayWrite(false);
     if (commandTag.startsWith("SELECT")) {
       return "SELECT " + rowCount;
     }
@@ -230,10 +235,9 @@ final class PortalExecutor {
     transactions.awaitAdmission(prepared);
     EngineTransaction transaction =
         transactions.getOrBeginTransaction(portal.getStatement(), prepared);
-    if (!prepared.isReadOnly()
-        && objects.getPortalCount() > 1
-        && !transactions.isSingleStatement()) {
-      startBoundQueries(transaction, portal, statementTime);
+    if (!prepared.isReadOnly()) {
+      portal.setMayWrite(true);
+      startBoundQueries(portal, statementTime);
     }
     StatementContext context = createStatementContext(portal, prepared, statementTime);
     if (syntax instanceof Statement.CopyFrom copy) {
@@ -262,20 +266,29 @@ final class PortalExecutor {
    * Starts the queries that are bound but have not run, which must not see the writes of {@code
    * writingPortal}. A query's own error is kept for its execution.
    */
-  private void startBoundQueries(
-      EngineTransaction transaction, Portal writingPortal, Instant statementTime) {
+  private void startBoundQueries(Portal writingPortal, Instant statementTime) {
+    if (objects.getPortalCount() == 1 || transactions.isSingleStatement()) {
+      return;
+    }
+    boolean changesSchema =
+        writingPortal.getStatement().getSyntax() instanceof Statement.SchemaStatement;
     for (Portal portal : objects.listPortals()) {
       if (portal.equals(writingPortal)
           || portal.getResult() != null
-          || !(portal.getStatement().getSyntax() instanceof Statement.Select)) {
+          || !(portal.getStatement().getSyntax() instanceof Statement.Select(Query query))) {
         continue;
       }
       try {
         PreparedStatement prepared = portal.getStatement().getCurrentPrepared();
-        if (prepared.isReadOnly()) {
+        // A schema change would make a started query run its functions for all rows.
+        if (prepared.isReadOnly() || (!changesSchema && writesOnlyWhenFetched(query))) {
+          if (!prepared.isReadOnly()) {
+            portal.setMayWrite(true);
+          }
           portal.replaceResult(
-              transaction.execute(
-                  prepared, createStatementContext(portal, prepared, statementTime)));
+              transactions
+                  .getEngineTransaction()
+                  .execute(prepared, createStatementContext(portal, prepared, statementTime)));
         }
       } catch (MuroException error) {
         if (FailureKind.of(error) != FailureKind.DATA
@@ -285,6 +298,11 @@ final class PortalExecutor {
         portal.replaceResult(new FailedResult(() -> error));
       }
     }
+  }
+
+  private static boolean writesOnlyWhenFetched(Query query) {
+    return query.body() instanceof Query.SelectBlock
+        && query.with().stream().allMatch(item -> item.statement() instanceof Statement.Select);
   }
 
   private long sendCopy(CopyOptions options, List<ResultColumn> columns, StatementResult rows) {

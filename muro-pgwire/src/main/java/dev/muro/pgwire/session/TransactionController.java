@@ -13,6 +13,7 @@ import dev.muro.sql.ast.Statement;
 import dev.muro.types.SqlType;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -132,6 +133,10 @@ final class TransactionController {
     return transaction != null;
   }
 
+  EngineTransaction getEngineTransaction() {
+    return Objects.requireNonNull(transaction);
+  }
+
   boolean isSingleStatement() {
     return options != null && options.singleStatement();
   }
@@ -192,9 +197,8 @@ final class TransactionController {
 
   /** Returns the transaction for {@code statement}. Call it before the step writes any output. */
   EngineTransaction getOrBeginTransaction(ClientStatement statement, PreparedStatement prepared) {
-    if (!prepared.isReadOnly() && (state.readOnly() || (options != null && options.readOnly()))) {
-      throw new MuroException(
-          SqlState.READ_ONLY_SQL_TRANSACTION, "cannot execute a write in a read-only transaction");
+    if (!prepared.isReadOnly()) {
+      checkWritable();
     }
     if (options != null
         && options.maxStaleness().compareTo(state.settings().getMaxStaleness()) > 0) {
@@ -221,6 +225,13 @@ final class TransactionController {
       current.beginDeferredWrites();
     }
     return current;
+  }
+
+  void checkWritable() {
+    if (state.readOnly() || (options != null && options.readOnly())) {
+      throw new MuroException(
+          SqlState.READ_ONLY_SQL_TRANSACTION, "cannot execute a write in a read-only transaction");
+    }
   }
 
   /** A rewind would restart other portals. */

@@ -16,6 +16,8 @@ public final class ProtocolGenerator {
   public static final String SCHEMA =
       """
       CREATE TABLE entries (id int PRIMARY KEY, amount int CHECK (amount >= 0), code int UNIQUE);
+      CREATE FUNCTION credit_entry(int) RETURNS int LANGUAGE sql
+        AS 'UPDATE entries SET amount = amount + 1 WHERE id = $1 RETURNING amount';
       CREATE FUNCTION announce(value int) RETURNS int LANGUAGE plpgsql
         AS $$ BEGIN RAISE NOTICE 'value %', value; RETURN value; END $$""";
 
@@ -79,6 +81,7 @@ public final class ProtocolGenerator {
         chooseText(
             "SELECT id, amount FROM entries WHERE id >= $1 ORDER BY id",
             "SELECT sum(amount) FROM entries WHERE id <> $1",
+            "SELECT amount, credit_entry(id + 1) FROM entries WHERE id >= $1 ORDER BY id",
             "UPDATE entries SET amount = amount + 1 WHERE id = $1",
             "DELETE FROM entries WHERE id = $1 RETURNING amount",
             "INSERT INTO entries VALUES ($1, 5)");
