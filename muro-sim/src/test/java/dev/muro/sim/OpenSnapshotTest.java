@@ -21,6 +21,8 @@ import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.StaleSchemaException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -174,6 +176,54 @@ class OpenSnapshotTest {
     assertThat(cluster.readValue(HOME_LEADER, KEY))
         .as("value after the suspension")
         .isEqualTo(Bytes.of(2));
+  }
+
+  @Test
+  void staleSnapshotThatBeginsDuringASplitIsReadable() {
+    cluster.commitValue(HOME_LEADER, KEY, 2);
+    KvSnapshot snapshot = beginStaleSnapshot(getNode(3, 0));
+    cluster.await(
+        cluster
+            .getAdmin(HOME_LEADER)
+            .split(fixture.homeGroup, GroupAdmin.ANY_GENERATION, List.of(UPPER_HALF)));
+
+    assertReadsFirstValue(snapshot);
+  }
+
+  /** A poll must reach a new leader before its first ceiling is replicated. */
+  @Test
+  void reportedTimeIsWithinTheBoundAfterAllNodesRestarted() {
+    Duration bound = Duration.ofSeconds(5);
+    List<Duration> ages = new ArrayList<>();
+    for (int restartCount = 0; restartCount < 5; restartCount++) {
+      cluster.getNodeIds().forEach(cluster::crashNode);
+      cluster.runFor(Duration.ofSeconds(12));
+      for (NodeId node : cluster.getNodeIds()) {
+        cluster.startNode(node);
+        cluster.runFor(Duration.ofMillis(20 + 7L * restartCount));
+      }
+      for (int round = 0; round < 100; round++) {
+        cluster.runFor(Duration.ofMillis(40));
+        cluster.getNodeIds().forEach(node -> collectReportedAge(node, bound, ages));
+      }
+    }
+
+    assertThat(Collections.max(ages)).isLessThanOrEqualTo(bound);
+  }
+
+  private void collectReportedAge(NodeId node, Duration bound, List<Duration> ages) {
+    long startNanos = cluster.getSimulation().getNode(node).getClock().getWallNanos();
+    var _ =
+        cluster
+            .getClient(node)
+            .beginStaleSnapshot(1, ALL_ACCOUNTS, bound)
+            .thenAccept(
+                snapshot -> {
+                  if (snapshot.isStale()) {
+                    ages.add(Duration.ofNanos(startNanos - snapshot.getEpochNanos()));
+                  }
+                  snapshot.close();
+                });
   }
 
   private void splitHomeGroup() {

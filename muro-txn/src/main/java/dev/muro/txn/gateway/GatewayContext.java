@@ -137,7 +137,9 @@ record GatewayContext(
       case Response.StaleSchema stale -> new StaleSchemaException(stale.minimumVersion());
       case Response.Unavailable unavailable -> {
         GroupId cause = Objects.requireNonNullElse(unavailable.blockingGroup(), group);
-        yield new GroupUnavailableException(cause, describeGroup(cause));
+        GroupRoute successor = node.getLayout().findGroupOrSuccessor(cause);
+        GroupId current = successor == null ? cause : successor.getGroupId();
+        yield new GroupUnavailableException(current, describeGroup(current));
       }
       default ->
           new MuroException(

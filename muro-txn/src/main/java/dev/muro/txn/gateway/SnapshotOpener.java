@@ -133,6 +133,7 @@ final class SnapshotOpener {
   CompletableFuture<FixedSnapshot> openStale(
       long schemaVersion, List<Span> spans, long maxStalenessNanos) {
     long beganNanos = node.getMonotonicNanos();
+    long beganEpochNanos = node.getClock().getPhysicalTime();
     return CopyBounds.probeCopies(node, spans, maxStalenessNanos, true)
         .thenCompose(
             answers -> {
@@ -157,13 +158,19 @@ final class SnapshotOpener {
                       : CompletableFuture.completedFuture(new SnapshotTime(timestamp, List.of()));
               return pendingTime.thenCompose(
                   time -> {
+                    // After an outage, a copy can be proven young before its closed timestamp
+                    // advances.
+                    long epochNanos =
+                        Math.max(time.epochNanos(), beganEpochNanos - maxStalenessNanos);
+                    long lagNanos =
+                        (beganEpochNanos == 0 ? node.getWallNanos() : beganEpochNanos) - timestamp;
                     Staleness staleness =
                         new Staleness(
                             node,
                             spans,
                             timestamp,
                             beganNanos - maxStalenessNanos,
-                            time.epochNanos(),
+                            epochNanos,
                             answers);
                     FixedSnapshot stale =
                         new FixedSnapshot(
@@ -173,7 +180,7 @@ final class SnapshotOpener {
                             fencedVersion,
                             staleness,
                             time.unconfirmed());
-                    if (ageNanos + STALENESS_SLACK_NANOS <= maxStalenessNanos
+                    if (Math.max(ageNanos, lagNanos) <= maxStalenessNanos - STALENESS_SLACK_NANOS
                         && stale.isComplete()
                         && !gateway.registry().hasRecentUnprovenAge()) {
                       return CompletableFuture.completedFuture(stale);

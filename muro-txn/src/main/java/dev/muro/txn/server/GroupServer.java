@@ -12,7 +12,9 @@ import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.SnapshotMode;
 import dev.muro.txn.state.UnresolvedPrepare;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,10 @@ final class GroupServer implements ReplicaStateMachine {
   private final Consumer<GroupServer> closeListener;
   private @Nullable Leader leader;
   private boolean wakeScheduled;
+
+  /** The freshness samples for the groups that were split off, until their replicas are open. */
+  private final Map<GroupDescriptor, List<LocalCopy.FreshnessSample>> childSamples =
+      new HashMap<>();
 
   GroupServer(GroupContext group, Consumer<GroupServer> closeListener) {
     this.group = group;
@@ -43,6 +49,15 @@ final class GroupServer implements ReplicaStateMachine {
 
   @Nullable Leader getLeader() {
     return leader;
+  }
+
+  /** Passes the proofs of this copy's age to {@code created}, if it is being split off. */
+  void passSamplesTo(GroupServer created) {
+    List<LocalCopy.FreshnessSample> samples =
+        childSamples.remove(created.group.replica().getDescriptor());
+    if (samples != null) {
+      created.copy.inheritSamples(samples);
+    }
   }
 
   /** Serves a request to a group that was merged into this one. */
@@ -194,6 +209,7 @@ final class GroupServer implements ReplicaStateMachine {
   @Override
   public void applySplit(GroupDescriptor newGroup, WriteBatch batch) {
     group.state().seedSplit(newGroup.groupId(), batch);
+    childSamples.put(newGroup, copy.listSamples());
     if (leader != null) {
       // This leader drained the moved spans, so its clock covers every read of them.
       group.handoffs().recordHandoff(newGroup.groupId(), SnapshotMetadata.INITIAL_TERM);
@@ -231,6 +247,7 @@ final class GroupServer implements ReplicaStateMachine {
 
   private void wakeWaiters() {
     wakeScheduled = false;
+
     if (copy.isDiscarded()) {
       return;
     }

@@ -122,6 +122,15 @@ final class LocalCopy {
     }
   }
 
+  List<FreshnessSample> listSamples() {
+    return List.copyOf(samples);
+  }
+
+  /** Adopts the samples that the parent of this new group had at their split. */
+  void inheritSamples(List<FreshnessSample> parentSamples) {
+    samples.addAll(parentSamples);
+  }
+
   /** Makes the samples cover a merged group, whose last commit was at {@code timestamp}. */
   void raiseSamples(long timestamp) {
     samples.replaceAll(sample -> sample.raiseTimestamp(timestamp));
