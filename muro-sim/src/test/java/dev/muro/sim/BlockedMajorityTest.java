@@ -57,23 +57,37 @@ class BlockedMajorityTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "restart-during-layout-change", message = BLOCKED)
   void voterRestartsDuringASplit() {
     crashThirdVoter(Duration.ofSeconds(35));
     cluster.stopNodeCleanly(SECOND_VOTER);
-    var _ =
-        cluster
-            .getAdmin(LEADER)
-            .split(group, GroupAdmin.ANY_GENERATION, List.of(getAccountSpan(4, 8)));
+    startSplit();
     cluster.runFor(Duration.ofSeconds(3));
     cluster.startNode(SECOND_VOTER);
 
     assertGroupCommits();
   }
 
-  /** The voters change at an unknown time, so each delay has a cluster of its own. */
+  /** The leader may have applied the split, and its new group has no token yet. */
   @Test
   @ExpectedFailure(bug = "restart-during-layout-change", message = BLOCKED)
+  void leaderRestartsDuringASplit() {
+    crashThirdVoter(Duration.ofSeconds(35));
+    startSplit();
+    cluster.runFor(Duration.ofMillis(15));
+    restartNode(LEADER);
+
+    assertGroupCommits();
+  }
+
+  private void startSplit() {
+    var _ =
+        cluster
+            .getAdmin(LEADER)
+            .split(group, GroupAdmin.ANY_GENERATION, List.of(getAccountSpan(4, 8)));
+  }
+
+  /** The voters change at an unknown time, so each delay has a cluster of its own. */
+  @Test
   void voterRestartsWhileALostOneIsReplaced() {
     for (int delayMillis = 0; delayMillis < 600; delayMillis += 20) {
       new BlockedMajorityTest().restartDuringReplacement(Duration.ofMillis(delayMillis));

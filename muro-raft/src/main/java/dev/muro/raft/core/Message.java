@@ -100,6 +100,8 @@ public sealed interface Message {
    * @param diskLost whether the sender started with an empty disk, and is not intact yet
    * @param leaseholder whether the sender leads with a valid lease, so that no later leader exists
    * @param token what the receiver's previous process left with the sender
+   * @param commitBound if the sender has led {@code term}, the highest index that may be committed
+   *     in it or before; otherwise {@code Long.MAX_VALUE}
    */
   record RecoveryReply(
       long recoveryId,
@@ -109,8 +111,31 @@ public sealed interface Message {
       boolean intact,
       boolean diskLost,
       boolean leaseholder,
-      @Nullable RecoveryToken token)
-      implements Message {}
+      @Nullable RecoveryToken token,
+      long commitBound)
+      implements Message {
+    /** The reply of a node that has not led {@code term}. */
+    public RecoveryReply(
+        long recoveryId,
+        long term,
+        LogPosition lastPosition,
+        Configuration configuration,
+        boolean intact,
+        boolean diskLost,
+        boolean leaseholder,
+        @Nullable RecoveryToken token) {
+      this(
+          recoveryId,
+          term,
+          lastPosition,
+          configuration,
+          intact,
+          diskLost,
+          leaseholder,
+          token,
+          Long.MAX_VALUE);
+    }
+  }
 
   /** Asks for a receipt. If it echoes one, the receiver holds {@code token} or renews it. */
   record TokenOffer(RecoveryToken token, @Nullable TokenReceipt receipt) implements Message {}

@@ -63,6 +63,9 @@ final class Recovery {
   /** At or above every position that was committed before the first probe; null until known. */
   private @Nullable LogPosition floor;
 
+  /** No higher index was committed before the first probe. It can be below the floor. */
+  private long commitBound = Long.MAX_VALUE;
+
   Recovery(RaftReplica replica, long firstProbeNanos) {
     this.replica = replica;
     this.log = replica.getLog();
@@ -136,6 +139,11 @@ final class Recovery {
     return nowNanos - replyNanos.getOrDefault(node, probingSinceNanos) > SILENCE_TIMEOUT_NANOS;
   }
 
+  /** Returns whether the entry at {@code index} may have been committed before the first probe. */
+  boolean mayHaveCommittedBefore(long index) {
+    return floor == null || index <= Math.min(floor.index(), commitBound);
+  }
+
   @Nullable LogPosition getFloor() {
     return floor;
   }
@@ -190,6 +198,12 @@ final class Recovery {
     if (token != null) {
       term = Math.max(term, token.term());
       highest = highest.isAtLeast(token.position()) ? highest : token.position();
+      for (RecoveryReply reply : replies.values()) {
+        // A later leader would have needed the vote of a holder, or one that the token covers.
+        if (token.equals(reply.token()) && reply.term() == term) {
+          commitBound = Math.min(commitBound, reply.commitBound());
+        }
+      }
     }
     boolean overridden = forced && !covered;
     if (overridden) {
@@ -209,10 +223,10 @@ final class Recovery {
 
   /** Returns the token that all of its holders have passed to this process, or null. */
   private @Nullable RecoveryToken findToken(Configuration configuration) {
-    for (RecoveryReply reply : replies.values()) {
-      RecoveryToken token = reply.token();
+    for (Map.Entry<NodeId, RecoveryReply> entry : replies.entrySet()) {
+      RecoveryToken token = entry.getValue().token();
       if (token != null
-          && token.matchesConfiguration(configuration)
+          && token.isValidUnder(configuration, replica.getSelf(), entry.getKey())
           && replies.values().stream().filter(other -> token.equals(other.token())).count()
               == RecoveryToken.computeHolderCount(token.voters())) {
         return token;

@@ -24,6 +24,19 @@ public record RecoveryToken(
     return voters.size() / 2;
   }
 
+  /**
+   * Returns whether the token that {@code holder} has of {@code issuer} is valid under {@code
+   * configuration}. It outlasts the joint phase in which the third of three voters is replaced: the
+   * two are then a majority of both sets, and neither can recover without probing the other.
+   */
+  boolean isValidUnder(Configuration configuration, NodeId issuer, NodeId holder) {
+    return matchesConfiguration(configuration)
+        || (voters.size() == 3
+            && configuration.outgoingVoters().equals(voters)
+            && configuration.voters().size() == 3
+            && configuration.voters().containsAll(List.of(issuer, holder)));
+  }
+
   boolean matchesConfiguration(Configuration configuration) {
     return !configuration.isJoint() && configuration.voters().equals(voters);
   }

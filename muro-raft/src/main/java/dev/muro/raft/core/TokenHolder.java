@@ -1,6 +1,7 @@
 package dev.muro.raft.core;
 
 import dev.muro.common.NodeId;
+import dev.muro.raft.Configuration;
 import dev.muro.raft.core.Message.TokenOffer;
 import dev.muro.raft.core.Message.TokenReceipt;
 import dev.muro.raft.core.Message.TokenRevocation;
@@ -43,14 +44,17 @@ final class TokenHolder {
   }
 
   /**
-   * Forgets all tokens if the voters have changed, since an issuer could then recover without
+   * Forgets the tokens that a change of voters voids, since an issuer could then recover without
    * probing this replica. It must run before this replica helps to commit the change.
    */
   void checkConfiguration() {
-    if (lastOffered != null
-        && !lastOffered.matchesConfiguration(replica.getLog().getConfiguration())) {
-      lastOffered = null;
-      peers.clear();
+    RecoveryToken token = lastOffered;
+    Configuration configuration = replica.getLog().getConfiguration();
+    if (token != null && !token.matchesConfiguration(configuration)) {
+      peers
+          .keySet()
+          .removeIf(issuer -> !token.isValidUnder(configuration, issuer, replica.getSelf()));
+      lastOffered = peers.isEmpty() ? null : token;
     }
   }
 
@@ -61,7 +65,8 @@ final class TokenHolder {
 
   void handleOffer(NodeId issuer, TokenOffer offer) {
     RecoveryToken token = offer.token();
-    if (!replica.isIntact() || !token.matchesConfiguration(replica.getLog().getConfiguration())) {
+    if (!replica.isIntact()
+        || !token.isValidUnder(replica.getLog().getConfiguration(), issuer, replica.getSelf())) {
       return;
     }
     lastOffered = token;

@@ -59,7 +59,8 @@ final class TokenIssuer {
     // A learner's responses count in no quorum, but it may campaign under a newer configuration.
     if (!token.voters().contains(sender)
         && !(message instanceof Message.FromLeader || message instanceof Message.VoteRequest)) {
-      return true;
+      // An incoming voter's responses could commit an entry that no holder has.
+      return !log.getConfiguration().isVoter(sender);
     }
     nextIssueNanos = replica.getNowNanos() + context.getTokenTiming().outageNanos();
     startRevocation();
@@ -79,8 +80,7 @@ final class TokenIssuer {
   }
 
   private void reviewToken(RecoveryToken current, long nowNanos) {
-    if (!current.matchesConfiguration(log.getConfiguration())
-        || !holders.containsAll(listReachablePeers())) {
+    if (!isValid(current) || !holders.containsAll(listReachablePeers())) {
       startRevocation();
     }
     long bindingNanos = context.getTokenTiming().getBindingNanos();
@@ -89,6 +89,12 @@ final class TokenIssuer {
             .anyMatch(renewal -> nowNanos - renewal.receivedNanos() >= bindingNanos)) {
       discardToken();
     }
+  }
+
+  private boolean isValid(RecoveryToken current) {
+    Configuration configuration = log.getConfiguration();
+    return holders.stream()
+        .allMatch(holder -> current.isValidUnder(configuration, replica.getSelf(), holder));
   }
 
   private void issueDuringOutage() {
@@ -113,8 +119,12 @@ final class TokenIssuer {
     }
   }
 
+  private List<NodeId> getVoters() {
+    return token == null ? log.getConfiguration().voters() : token.voters();
+  }
+
   private List<NodeId> listReachablePeers() {
-    List<NodeId> peers = new ArrayList<>(log.getConfiguration().voters());
+    List<NodeId> peers = new ArrayList<>(getVoters());
     peers.removeIf(node -> node.equals(replica.getSelf()) || context.getOutageNanos(node) > 0);
     return peers;
   }
@@ -122,12 +132,14 @@ final class TokenIssuer {
   private @Nullable RecoveryToken createToken() {
     Configuration configuration = log.getConfiguration();
     LogPosition floor = replica.getRecoveryFloor();
-    if (floor == null || configuration.isJoint() || !configuration.isVoter(replica.getSelf())) {
+    if (floor == null
+        || (configuration.isJoint() && token == null)
+        || !configuration.isVoter(replica.getSelf())) {
       return null;
     }
     LogPosition position = floor.isAtLeast(log.getLastPosition()) ? floor : log.getLastPosition();
     return new RecoveryToken(
-        context.nextRandomLong(), configuration.voters(), log.getTerm(), position, stopped);
+        context.nextRandomLong(), getVoters(), log.getTerm(), position, stopped);
   }
 
   /**
@@ -142,10 +154,7 @@ final class TokenIssuer {
       renewals.clear();
       // Holders that were chosen among other voters need not form a bare majority with this
       // replica.
-      token =
-          token == null || token.matchesConfiguration(log.getConfiguration())
-              ? createToken()
-              : null;
+      token = token == null || isValid(token) ? createToken() : null;
       nextSendNanos = replica.getNowNanos();
     }
   }

@@ -36,6 +36,7 @@ final class FaultRun {
   private NodeId damagedNode;
 
   private long nextGroupId = 2;
+  private boolean changesGroupsDuringOutages;
 
   FaultRun(long seed) {
     this(seed, TestCluster.SMALL_LOG, FaultRun::injectFault);
@@ -46,6 +47,13 @@ final class FaultRun {
     TokenTiming timing = new TokenTiming(200_000_000, Duration.ofSeconds(2 + seed % 5).toNanos());
     return new FaultRun(
         seed, new RaftOptions(4 << 10, 2, 12, 400, 8 << 10, timing), FaultRun::injectOutageFaults);
+  }
+
+  /** As above, with splits and replacements of voters just before each restart. */
+  static FaultRun createWithChangesDuringOutages(long seed) {
+    FaultRun run = createWithOutages(seed);
+    run.changesGroupsDuringOutages = true;
+    return run;
   }
 
   private FaultRun(long seed, RaftOptions options, BiConsumer<FaultRun, NodeId> faultInjector) {
@@ -114,12 +122,7 @@ final class FaultRun {
         Collections.shuffle(members, random);
         leader.changeVoters(members.subList(0, random.nextInt(3, members.size() + 1)));
       }
-      default -> {
-        if (leader.getGroupId().equals(TestCluster.ROOT)
-            && cluster.getGroupIds().size() < MAX_GROUP_COUNT) {
-          cluster.proposeCommand(leader, ChainMachine.encodeSplit(new GroupId(nextGroupId++)));
-        }
-      }
+      default -> proposeSplit(leader);
     }
   }
 
@@ -203,8 +206,39 @@ final class FaultRun {
         cluster.runFor(STEP.multipliedBy(10));
         findRunningLeaders().forEach(leader -> cluster.proposeWrite(leader, 0));
       }
+      if (changesGroupsDuringOutages) {
+        changeGroups();
+      }
     }
     scheduleRepair(cluster.getNetwork()::heal);
+  }
+
+  private void proposeSplit(RaftGroup leader) {
+    if (leader.getGroupId().equals(TestCluster.ROOT)
+        && cluster.getGroupIds().size() < MAX_GROUP_COUNT) {
+      cluster.proposeCommand(leader, ChainMachine.encodeSplit(new GroupId(nextGroupId++)));
+    }
+  }
+
+  /** Starts to replace voters that lag by learners, and returns while that may be in progress. */
+  private void changeGroups() {
+    findRunningLeaders().forEach(leader -> cluster.getNodeIds().forEach(leader::addLearner));
+    cluster.runFor(Duration.ofSeconds(1));
+    for (RaftGroup leader : findRunningLeaders()) {
+      List<NodeId> members = new ArrayList<>(leader.getConfiguration().getMembers());
+      leader.getFollowers().stream()
+          .filter(follower -> !follower.caughtUp())
+          .forEach(follower -> members.remove(follower.node()));
+      if (random.nextInt(4) == 0) {
+        proposeSplit(leader);
+      } else if (members.size() >= 3) {
+        leader.changeVoters(members.subList(0, 3));
+      }
+    }
+    for (int stepCount = random.nextInt(8); stepCount > 0; stepCount--) {
+      findRunningLeaders().forEach(leader -> cluster.proposeWrite(leader, 0));
+      cluster.runFor(STEP);
+    }
   }
 
   private void damageDisk(NodeId node) {

@@ -15,6 +15,10 @@ final class RaftSimulationTest {
     return listSeeds().filter(seed -> seed % 4 == 1);
   }
 
+  static LongStream listChangeSeeds() {
+    return listSeeds().filter(seed -> seed % 16 == 1);
+  }
+
   static LongStream listSeeds() {
     long firstSeed = Long.getLong("muro.firstSeed", 1);
     return LongStream.range(firstSeed, firstSeed + Long.getLong("muro.seeds", 40));
@@ -30,6 +34,12 @@ final class RaftSimulationTest {
   @MethodSource("listOutageSeeds")
   void staysSafeUnderRestartsDuringOutages(long seed) {
     FaultRun.createWithOutages(seed).run();
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listChangeSeeds")
+  void staysSafeUnderChangesAndRestartsDuringOutages(long seed) {
+    FaultRun.createWithChangesDuringOutages(seed).run();
   }
 
   @Test
