@@ -14,10 +14,12 @@ import dev.muro.exec.distributed.TaskResponse;
 import dev.muro.exec.exchange.Inbox;
 import dev.muro.exec.schedule.JoinSide;
 import dev.muro.replica.GroupRoute;
+import dev.muro.testing.ExpectedFailure;
 import dev.muro.types.QuerySettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
@@ -30,6 +32,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -211,6 +214,30 @@ class DistributedJoinTest {
     }
     assertThat(ids.stream().sorted().toList())
         .isEqualTo(LongStream.range(0, JoinFixture.ROW_COUNT).boxed().toList());
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "query-loses-node-after-first-row",
+      message = "lost contact with node",
+      deterministic = false)
+  void joinSurvivesANodeThatDiesAfterTheFirstRow() {
+    var plan = cluster.plan("SELECT l.id, r.id FROM l JOIN r USING (k)");
+    long expectedCount;
+    try (ResultCursor cursor = cluster.open(plan, () -> {})) {
+      expectedCount = countRows(cursor);
+    }
+
+    try (ResultCursor cursor = cluster.open(plan, () -> {})) {
+      cursor.nextRow();
+      cluster.network.deadNodes.add(victim);
+
+      assertThat(1 + countRows(cursor)).isEqualTo(expectedCount);
+    }
+  }
+
+  private static long countRows(ResultCursor cursor) {
+    return Stream.generate(cursor::nextRow).takeWhile(Objects::nonNull).count();
   }
 
   @Test
