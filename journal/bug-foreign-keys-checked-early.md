@@ -9,8 +9,11 @@ and inserts it again.
 
 **Fix.** A failed check waits in `PostponedChecks`, and is repeated after each part and at the end. Checks that pass need no
 repetition, since a later write that breaks them fails its own check. If a deleted parent returns under another grandparent, its
-descendants move there. Two cases still fail at once, because a child's storage key needs its parent: a change of a clustering
-parent's primary key, and a deletion while a clustering path is being rewritten.
+descendants move there. Children of a changed key stay where they are until another part repoints or deletes them. Foreign keys now store
+`RESTRICT`, under which no other row can take over a key; older ones act as `NO ACTION`.
+
+**Open.** While a clustering path is being rewritten, the removal of a referenced key still fails at once, because the shadow's
+children cannot be found without their parent.
 
 **Cost.** A statement that fails with 23503 reads its keys once more.
 

@@ -11,13 +11,18 @@ import org.jspecify.annotations.Nullable;
  * @param referencedColumns the columns of the referenced unique index, in its order
  * @param isInferred whether it is no constraint and only derives a clustering path. Its values may
  *     be NULL or reference no row
+ * @param restrictsUpdate whether it has ON UPDATE RESTRICT, under which no other row can take over
+ *     a changed key
+ * @param restrictsDelete the same for a deleted key
  */
 public record ForeignKey(
     String name,
     List<Integer> columns,
     int referencedTableId,
     List<Integer> referencedColumns,
-    @AddedField boolean isInferred) {
+    @AddedField boolean isInferred,
+    @AddedField boolean restrictsUpdate,
+    @AddedField boolean restrictsDelete) {
   /** Returns whether {@code other} pairs the same columns with the same table. */
   public boolean hasSameReference(@Nullable ForeignKey other) {
     return other != null
@@ -27,6 +32,7 @@ public record ForeignKey(
   }
 
   ForeignKey withTarget(int tableId) {
-    return new ForeignKey(name, columns, tableId, referencedColumns, isInferred);
+    return new ForeignKey(
+        name, columns, tableId, referencedColumns, isInferred, restrictsUpdate, restrictsDelete);
   }
 }

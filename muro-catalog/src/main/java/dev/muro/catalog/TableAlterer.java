@@ -100,7 +100,9 @@ final class TableAlterer {
             List.copyOf(columns),
             parent.id(),
             parent.primaryKey(),
-            true);
+            true,
+            false,
+            false);
     ForeignKey present = table.parentKey();
     return present != null && present.isInferred() && key.hasSameReference(present) ? present : key;
   }

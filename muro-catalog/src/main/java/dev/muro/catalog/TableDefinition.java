@@ -16,5 +16,19 @@ public record TableDefinition(
 
   /** A foreign key. Empty {@code referencedColumns} mean the primary key. */
   public record ForeignKeyDefinition(
-      String name, List<Integer> columns, String referencedTable, List<String> referencedColumns) {}
+      String name,
+      List<Integer> columns,
+      String referencedTable,
+      List<String> referencedColumns,
+      boolean restrictsUpdate,
+      boolean restrictsDelete) {
+    /** Creates a key with NO ACTION. */
+    public ForeignKeyDefinition(
+        String name,
+        List<Integer> columns,
+        String referencedTable,
+        List<String> referencedColumns) {
+      this(name, columns, referencedTable, referencedColumns, false, false);
+    }
+  }
 }

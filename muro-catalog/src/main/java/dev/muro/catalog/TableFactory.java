@@ -351,7 +351,14 @@ final class TableFactory {
           tableColumns.get(columns.getLast()).type(),
           target.columns().get(referencedColumn).type());
     }
-    return new ForeignKey(key.name(), List.copyOf(columns), target.id(), referenced, false);
+    return new ForeignKey(
+        key.name(),
+        List.copyOf(columns),
+        target.id(),
+        referenced,
+        false,
+        key.restrictsUpdate(),
+        key.restrictsDelete());
   }
 
   private static void checkKeyTypes(String keyName, SqlType sourceType, SqlType targetType) {

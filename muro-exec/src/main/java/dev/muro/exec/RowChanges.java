@@ -78,7 +78,7 @@ public final class RowChanges {
       List<@Nullable Object[]> oldRows = new ArrayList<>(rows.size());
       rows.forEach(row -> oldRows.add(Arrays.copyOf(row, getRowWidth())));
       if (mayHaveMoved) {
-        writer.assignStorageKeys(table, oldRows);
+        writer.relocateRows(table, oldRows);
       }
       if (assignedColumns.length == 0) {
         writer.deleteRows(table, oldRows);

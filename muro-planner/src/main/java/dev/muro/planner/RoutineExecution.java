@@ -157,6 +157,13 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
       }
       memory.free(heapBytes);
       return new Result(rows, Math.max(rows.size(), cursor.getAffectedRowCount()));
+    } catch (MuroException error) {
+      if (error.getSqlState() == SqlState.LOCK_NOT_AVAILABLE
+          || error.getSqlState() == SqlState.OUT_OF_MEMORY) {
+        // The session does not replay after these, although the branch may be a wrong one.
+        verifyAssumptions();
+      }
+      throw error;
     }
   }
 

@@ -152,9 +152,12 @@ public final class StatementPlan {
     return plannedEvaluation;
   }
 
-  /** Returns whether it only reads tables, and is not short. */
+  /** Returns whether it only reads tables, all as of its start, and is not short. */
   public boolean isAnalyticQuery() {
-    return output == Output.ROWS && needsFixedSnapshot() && !needsTransaction();
+    return output == Output.ROWS
+        && needsFixedSnapshot()
+        && !needsTransaction()
+        && !effects.mayReadOwnWrites();
   }
 
   /** Returns the columns that the operators read, by table identifier. */

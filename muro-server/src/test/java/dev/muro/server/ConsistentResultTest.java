@@ -57,6 +57,37 @@ class ConsistentResultTest extends ClusterTestBase {
   }
 
   @Test
+  void lockTimeoutOnAnAssumedBranchIsNotReported() throws SQLException {
+    TestCluster.executeSql(other, "BEGIN", "SELECT FROM accounts WHERE id = 3 FOR UPDATE");
+    executeSql(
+        "SET lock_timeout = 100",
+        "DO $$ BEGIN UPDATE accounts SET balance = 1 WHERE id = 9;"
+            + " IF FOUND THEN DELETE FROM accounts WHERE id = 3; ELSE DELETE FROM accounts WHERE id = 2; END IF; END $$");
+    assertThat(executeSql("SELECT id FROM accounts ORDER BY id")).containsExactly("1", "3");
+  }
+
+  @Test
+  void transactionCommitsAfterUndoingAReadThatExceededItsLimit() throws SQLException {
+    executeSql(
+        "CREATE TABLE tokens (id text PRIMARY KEY)",
+        "BEGIN",
+        "INSERT INTO accounts VALUES (4)",
+        "SAVEPOINT s");
+    assertSqlState(
+        "54000",
+        "DO $$ BEGIN FOR n IN 1..750 LOOP PERFORM FROM tokens WHERE id = repeat('x', 10000) || n; END LOOP; END $$");
+    executeSql("ROLLBACK TO s", "INSERT INTO tokens VALUES ('a')", "COMMIT");
+    assertThat(executeSql("SELECT * FROM tokens")).containsExactly("a");
+  }
+
+  @Test
+  void cascadeToAColumnIsUnsupported() throws SQLException {
+    executeSql("CREATE TYPE grade AS ENUM ('a')", "CREATE TABLE ratings (grade grade)");
+    assertSqlState("2BP01", "DROP TYPE grade");
+    assertSqlState("0A000", "DROP TYPE grade CASCADE");
+  }
+
+  @Test
   void noticesThatFillTheOutputLeaveNoAssumption() throws SQLException {
     executeSql(
         "CREATE FUNCTION review_account() RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN RAISE NOTICE '%', repeat('x', 300000);"

@@ -18,6 +18,19 @@ WITH removed AS (DELETE FROM customers RETURNING id), paid AS (UPDATE wallets SE
 SELECT * FROM wallets WHERE customer_id = 1
 SELECT * FROM entries WHERE wallet_id = 1
 SELECT * FROM customers c JOIN wallets w ON w.customer_id = c.id LEFT JOIN entries e ON e.wallet_id = w.id
+WITH renumbered AS (UPDATE customers SET id = 5 WHERE id = 1) UPDATE wallets SET customer_id = 5 WHERE customer_id = 1
+WITH repointed AS (UPDATE entries SET wallet_id = 7) UPDATE wallets SET id = 7 WHERE id = 1
+WITH closed AS (DELETE FROM wallets WHERE id = 2) UPDATE customers SET id = 6 WHERE id = 2
+WITH renumbered AS (UPDATE customers SET id = 8 WHERE id = 5 RETURNING id) INSERT INTO customers SELECT 5, 1 FROM renumbered
+WITH c AS (UPDATE customers SET id = 1 WHERE id = 5), w AS (UPDATE wallets SET id = 1, customer_id = 1) UPDATE entries SET wallet_id = 1
+UPDATE customers SET id = 9 WHERE id = 1
+SELECT * FROM wallets WHERE customer_id = 1; SELECT * FROM entries WHERE wallet_id = 1; SELECT * FROM customers, wallets, entries
 DELETE FROM customers WHERE id = 1
 INSERT INTO wallets VALUES (3, 9, 0)
-DROP TABLE employees, entries, wallets, customers, regions
+# Under RESTRICT, no other row can take over a referenced key.
+CREATE TABLE rates (id int PRIMARY KEY); INSERT INTO rates VALUES (1), (2)
+CREATE TABLE fees (rate_id int REFERENCES rates ON UPDATE RESTRICT ON DELETE RESTRICT); INSERT INTO fees VALUES (1)
+WITH removed AS (DELETE FROM rates RETURNING id) INSERT INTO rates SELECT id FROM removed
+UPDATE rates SET id = id - 1
+UPDATE rates SET id = id * id
+DROP TABLE fees, rates, employees, entries, wallets, customers, regions

@@ -21,7 +21,7 @@ INSERT INTO tickets (seat) SELECT generate_series(3, 5) ON CONFLICT DO NOTHING R
 SELECT n, currval('tickets_id_seq') FROM (SELECT nextval('tickets_id_seq') n FROM generate_series(1, 9)) q LIMIT 2
 SELECT n FROM generate_series(1, 9) n WHERE nextval('tickets_id_seq') > 0 LIMIT 2
 SELECT nextval('tickets_id_seq')
-SELECT set_config('app.tenant', 'own', true), current_setting('app.tenant')
+SELECT set_config('app.tenant', n::text, true), current_setting('app.tenant') FROM generate_series(1, 2) n
 # A stable function sees the state before its statement, and runs only for rows that match.
 CREATE TABLE accounts (id int PRIMARY KEY, balance numeric NOT NULL)
 INSERT INTO accounts VALUES (1, 100), (2, 200), (3, 300)

@@ -21,6 +21,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -76,6 +77,24 @@ final class ConstraintChecker {
     }
   }
 
+  /** Returns those of {@code rows} whose clustering parent exists or need not. */
+  List<@Nullable Object[]> selectRowsWithParent(
+      TableDescriptor table, List<@Nullable Object[]> rows) {
+    ForeignKey key = table.parentKey();
+    if (key == null || key.isInferred()) {
+      return rows;
+    }
+    List<@Nullable Bytes> suffixes =
+        reader.findSuffixes(
+            catalog.getTable(key.referencedTableId()),
+            key.referencedColumns(),
+            selectKeys(rows, key.columns()));
+    return IntStream.range(0, rows.size())
+        .filter(index -> suffixes.get(index) != null)
+        .mapToObj(rows::get)
+        .toList();
+  }
+
   /** Returns the suffix that each of {@code rows} without a NULL in {@code key} references. */
   List<Bytes> resolveReferences(
       TableDescriptor table, ForeignKey key, List<@Nullable Object[]> rows) {
@@ -117,9 +136,15 @@ final class ConstraintChecker {
         || target.findUniqueIndex(key.referencedColumns()).isPresent();
   }
 
-  /** Checks that no row references a key of {@code oldRows} that {@code newRows} do not have. */
+  /**
+   * Checks that no row references a key that {@code oldRows} lose by becoming {@code newRows}, or
+   * by a deletion. Without RESTRICT, any of {@code presentRows} can take over such a key.
+   */
   void checkUnreferenced(
-      TableDescriptor table, List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows) {
+      TableDescriptor table,
+      List<@Nullable Object[]> oldRows,
+      List<@Nullable Object[]> newRows,
+      List<@Nullable Object[]> presentRows) {
     for (TableDescriptor source : catalog.tables().values()) {
       List<ForeignKey> keys =
           source.shadow() == null
@@ -129,9 +154,16 @@ final class ConstraintChecker {
       for (ForeignKey key : keys) {
         if (key.referencedTableId() == table.id()) {
           Map<Bytes, @Nullable Object[]> removedRows = new LinkedHashMap<>();
-          selectRowsWithKey(oldRows, key.referencedColumns())
+          selectRowsWithKey(
+                  newRows.isEmpty()
+                      ? oldRows
+                      : TableWriter.selectChanged(
+                          /* oldRows= */ newRows, /* newRows= */ oldRows, key.referencedColumns()),
+                  key.referencedColumns())
               .forEach(row -> removedRows.put(encodeKey(row, key.referencedColumns()), row));
-          newRows.forEach(row -> removedRows.remove(encodeKey(row, key.referencedColumns())));
+          if (!(newRows.isEmpty() ? key.restrictsDelete() : key.restrictsUpdate())) {
+            presentRows.forEach(row -> removedRows.remove(encodeKey(row, key.referencedColumns())));
+          }
           if (!removedRows.isEmpty()) {
             checkUnreferenced(source, key, removedRows);
           }

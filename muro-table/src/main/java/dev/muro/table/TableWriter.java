@@ -13,6 +13,7 @@ import dev.muro.common.Bytes;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
+import dev.muro.common.SqlState;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.types.EvaluationContext;
@@ -180,36 +181,32 @@ public final class TableWriter {
   private void checkUnreferenced(
       TableDescriptor table, List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows) {
     try {
-      checker.checkUnreferenced(table, oldRows, newRows);
+      checker.checkUnreferenced(table, oldRows, newRows, newRows);
     } catch (ConstraintViolationException violation) {
-      // An update moves the children at once, and a shadow's children have no parent to wait for.
-      if ((!selectChanged(oldRows, newRows, table.primaryKey()).isEmpty()
-              && !catalog.listChildren(table).isEmpty())
-          || catalog.tables().values().stream()
-              .anyMatch(other -> other.shadow() != null && other.shadow().changesPath())) {
+      // A shadow's children cannot wait for a new parent.
+      if (catalog.tables().values().stream()
+          .anyMatch(other -> other.shadow() != null && other.shadow().changesPath())) {
         throw violation;
       }
       postponed.postponeCheck(
-          violation, oldRows, () -> recheckUnreferenced(table, oldRows, newRows.isEmpty()));
+          violation, oldRows, () -> recheckUnreferenced(table, oldRows, newRows));
     }
   }
 
   /** Repeats the check for the keys of {@code oldRows} that no row of {@code table} has now. */
   private void recheckUnreferenced(
-      TableDescriptor table, List<@Nullable Object[]> oldRows, boolean areDeleted) {
+      TableDescriptor table, List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows) {
     BitSet allColumns = TableScan.ofWholeRows(table, false).projection();
-    if (areDeleted) {
-      Iterator<@Nullable Object[]> deleted = oldRows.iterator();
-      for (@Nullable Object[] successor :
-          reader.findRows(
-              table,
-              table.primaryKey(),
-              ConstraintChecker.selectKeys(oldRows, table.primaryKey()),
-              allColumns)) {
-        List<@Nullable Object[]> predecessor = Collections.singletonList(deleted.next());
-        if (successor != null) {
-          moveChildren(table, predecessor, Collections.singletonList(successor), new HashMap<>());
-        }
+    Iterator<@Nullable Object[]> predecessors = oldRows.iterator();
+    for (@Nullable Object[] successor :
+        reader.findRows(
+            table,
+            table.primaryKey(),
+            ConstraintChecker.selectKeys(oldRows, table.primaryKey()),
+            allColumns)) {
+      List<@Nullable Object[]> predecessor = Collections.singletonList(predecessors.next());
+      if (successor != null) {
+        moveChildren(table, predecessor, Collections.singletonList(successor), new HashMap<>());
       }
     }
     List<@Nullable Object[]> presentRows = new ArrayList<>();
@@ -227,10 +224,10 @@ public final class TableWriter {
       }
     }
     try {
-      checker.checkUnreferenced(table, oldRows, presentRows);
+      checker.checkUnreferenced(table, oldRows, newRows, presentRows);
     } catch (ConstraintViolationException violation) {
       postponed.postponeCheck(
-          violation, List.of(), () -> recheckUnreferenced(table, oldRows, areDeleted));
+          violation, List.of(), () -> recheckUnreferenced(table, oldRows, newRows));
     }
   }
 
@@ -372,8 +369,30 @@ public final class TableWriter {
         .predictKeys(target, ConstraintChecker.selectKeys(rows, key.columns()));
   }
 
+  /**
+   * Gives {@code rows} their present storage keys, after the statement has written their ancestors.
+   */
+  public void relocateRows(TableDescriptor table, List<@Nullable Object[]> rows) {
+    assignStorageKeys(table, selectMovableRows(table, rows));
+    if (postponed.mayHaveMovedRows()
+        && reader.lockEntries(rows.stream().map(IndexKeys::getStorageKey).toList()).size()
+            < rows.size()) {
+      throw new MuroException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "changing rows of table "
+              + table.name()
+              + " and the keys of several of their ancestors in one statement is not supported");
+    }
+  }
+
+  /** A row whose parent is missing stays where it is, until the statement repoints it or fails. */
+  private List<@Nullable Object[]> selectMovableRows(
+      TableDescriptor table, List<@Nullable Object[]> rows) {
+    return postponed.mayHaveMovedRows() ? checker.selectRowsWithParent(table, rows) : rows;
+  }
+
   /** Sets the storage key of each of {@code rows} from the present suffix of its parent row. */
-  public void assignStorageKeys(TableDescriptor table, List<@Nullable Object[]> rows) {
+  private void assignStorageKeys(TableDescriptor table, List<@Nullable Object[]> rows) {
     List<Bytes> parentSuffixes =
         table.parentKey() == null || rows.isEmpty()
             ? Collections.nCopies(rows.size(), Bytes.EMPTY)
@@ -518,7 +537,8 @@ public final class TableWriter {
       reader
           .scanSuffixes(TableScan.ofWholeRows(child, true), oldSpans)
           .forEachPage(
-              children -> {
+              page -> {
+                List<@Nullable Object[]> children = selectMovableRows(child, page);
                 List<@Nullable Object[]> moved = children.stream().map(Object[]::clone).toList();
                 moved.forEach(TableBackfill.createColumnFiller(child, evaluation));
                 assignStorageKeys(child, moved);
@@ -558,7 +578,7 @@ public final class TableWriter {
     return moved;
   }
 
-  private static List<@Nullable Object[]> selectChanged(
+  static List<@Nullable Object[]> selectChanged(
       List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows, List<Integer> columns) {
     List<@Nullable Object[]> changed = new ArrayList<>();
     for (int position = 0; position < newRows.size(); position++) {

@@ -160,11 +160,13 @@ final class CatalogRows {
           key.name(),
           "f",
           key.columns(),
-          "FOREIGN KEY %s REFERENCES %s%s"
+          "FOREIGN KEY %s REFERENCES %s%s%s%s"
               .formatted(
                   Definitions.formatColumns(table, key.columns()),
                   Identifiers.quoteIfNeeded(target.name()),
-                  Definitions.formatColumns(target, key.referencedColumns())),
+                  Definitions.formatColumns(target, key.referencedColumns()),
+                  key.restrictsUpdate() ? " ON UPDATE RESTRICT" : "",
+                  key.restrictsDelete() ? " ON DELETE RESTRICT" : ""),
           getRelationOid(target.findUniqueIndex(key.referencedColumns()).orElseThrow().name()),
           key);
     }

@@ -26,6 +26,8 @@ public sealed interface TableConstraint {
       @Nullable String name,
       List<String> columns,
       QualifiedName referencedTable,
-      List<String> referencedColumns)
+      List<String> referencedColumns,
+      boolean restrictsUpdate,
+      boolean restrictsDelete)
       implements TableConstraint {}
 }

@@ -153,7 +153,17 @@ record ObjectBinder(BindContext context) {
         "DROP " + drop.kind(),
         drop.names().stream()
             .<CatalogEdit>map(
-                name -> (catalog, notices) -> dropObject(catalog, drop, name, notices))
+                name ->
+                    (catalog, notices) -> {
+                      try {
+                        return dropObject(catalog, drop, name, notices);
+                      } catch (MuroException e) {
+                        throw drop.cascade()
+                                && e.getSqlState() == SqlState.DEPENDENT_OBJECTS_STILL_EXIST
+                            ? SqlErrors.createUnsupported(e.getMessage() + ", and CASCADE to that")
+                            : e;
+                      }
+                    })
             .toList());
   }
 

@@ -191,7 +191,9 @@ final class SchemaBinder {
                     chooseName(key, table, key.columns(), "fkey"),
                     resolveKeyColumns(key.columns()),
                     RelationResolver.getUserObjectName(key.referencedTable()),
-                    key.referencedColumns()));
+                    key.referencedColumns(),
+                    key.restrictsUpdate(),
+                    key.restrictsDelete()));
         case TableConstraint.Check check -> checks.add(bindCheck(check, table, columns));
       }
     }

@@ -82,9 +82,16 @@ final class StepScheduler {
     if (first.table().id() == second.table().id()) {
       return firstIndex < secondIndex;
     }
-    return first instanceof BoundStatement.Insert
-        ? !(second instanceof BoundStatement.Delete) && hasForeignKey(second.table(), first.table())
-        : second instanceof BoundStatement.Delete && hasForeignKey(first.table(), second.table());
+    boolean createsKeys =
+        first instanceof BoundStatement.Insert
+            || first.assignments().stream()
+                .anyMatch(entry -> first.table().primaryKey().contains(entry.columnIndex()));
+    return (createsKeys
+            && !(second instanceof BoundStatement.Delete)
+            && hasForeignKey(second.table(), first.table()))
+        || (!(first instanceof BoundStatement.Insert)
+            && second instanceof BoundStatement.Delete
+            && hasForeignKey(first.table(), second.table()));
   }
 
   private static boolean hasForeignKey(TableDescriptor source, TableDescriptor target) {

@@ -9,8 +9,10 @@ import dev.muro.sql.ast.Statement;
 import dev.muro.sql.ast.TableConstraint;
 import dev.muro.sql.ast.TypeName;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -195,17 +197,26 @@ final class SchemaParser {
     tokens.rejectUnsupported("match", "full");
     tokens.rejectUnsupported("match", "partial");
     tokens.accept("match", "simple");
+    Set<String> restrictedEvents = new HashSet<>();
     while (tokens.isAt("on", "delete") || tokens.isAt("on", "update")) {
       String event = tokens.peek(1).text();
       tokens.rejectUnsupported("on", event, "cascade");
       tokens.rejectUnsupported("on", event, "set", "null");
       tokens.rejectUnsupported("on", event, "set", "default");
       tokens.expect("on", event);
-      if (!tokens.accept("restrict")) {
+      if (tokens.accept("restrict")) {
+        restrictedEvents.add(event);
+      } else {
         tokens.expect("no", "action");
       }
     }
-    return new TableConstraint.ForeignKey(name, columns, table, referencedColumns);
+    return new TableConstraint.ForeignKey(
+        name,
+        columns,
+        table,
+        referencedColumns,
+        restrictedEvents.contains("update"),
+        restrictedEvents.contains("delete"));
   }
 
   private Statement parseCreateIndex(boolean unique) {

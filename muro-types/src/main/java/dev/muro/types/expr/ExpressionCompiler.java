@@ -35,7 +35,12 @@ public final class ExpressionCompiler {
   public static Evaluator compile(Expression expression) {
     Evaluator evaluator = compileNode(expression);
     boolean isCostly = expression instanceof Call || expression instanceof Cast;
-    return isCostly && Expressions.isRowIndependent(expression)
+    // set_config can change a setting between the rows of one statement.
+    return isCostly
+            && Expressions.isRowIndependent(expression)
+            && !Expressions.containsNode(
+                expression,
+                node -> node instanceof Call call && call.getName().equals("current_setting"))
         ? new CachingEvaluator(evaluator)
         : evaluator;
   }

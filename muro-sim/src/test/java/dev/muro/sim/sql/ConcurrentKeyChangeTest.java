@@ -1,0 +1,60 @@
+package dev.muro.sim.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.muro.testing.ExpectedFailure;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ConcurrentKeyChangeTest {
+  private final SqlCluster cluster = new SqlCluster(1);
+
+  @Test
+  void upsertIsReplayedIfItsRowLeavesAPartialIndex() {
+    executeSql(
+        "CREATE TABLE baskets (id int PRIMARY KEY, customer_id int, status text)",
+        "CREATE UNIQUE INDEX ON baskets (customer_id) WHERE status = 'open'",
+        "CALL muro.split_rows('baskets', NULL, NULL)");
+    for (int id = 1; id <= 40; id++) {
+      executeSql("INSERT INTO baskets VALUES (%1$d, %1$d, 'open')".formatted(id));
+      CompletableFuture<?> closing =
+          submitSql(4, "UPDATE baskets SET status = 'closed' WHERE id = " + id);
+      cluster.getSimulation().runFor(Duration.ofMillis(3L * id));
+      cluster.await(
+          submitSql(
+              0,
+              "INSERT INTO baskets VALUES (-%1$d, %1$d, 'open') ON CONFLICT (customer_id) WHERE status = 'open' DO UPDATE SET status = 'open'"
+                  .formatted(id)));
+      cluster.await(closing);
+    }
+    assertThat(cluster.runStatement(0, "SELECT id FROM baskets WHERE status = 'open'").rows())
+        .isNotEmpty()
+        .allMatch(row -> (Long) row[0] < 0);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "foreign-keys-checked-early", message = "violates foreign key constraint")
+  void referencedRowCanBeReplacedWhileAPathIsRewritten() {
+    executeSql(
+        "CREATE TABLE regions (id int PRIMARY KEY)",
+        "CREATE TABLE accounts (id int PRIMARY KEY, region_id int NOT NULL REFERENCES regions)",
+        "INSERT INTO regions VALUES (1)",
+        "INSERT INTO accounts SELECT n, 1 FROM generate_series(1, 100) n");
+    CompletableFuture<?> rewrite = submitSql(0, "ALTER TABLE accounts SET (clustering_path = '')");
+    while (!rewrite.isDone()) {
+      executeSql(
+          "WITH removed AS (DELETE FROM regions RETURNING id) INSERT INTO regions SELECT id FROM removed");
+    }
+    assertThat(cluster.runStatement(0, "SELECT id FROM accounts").rows()).hasSize(100);
+  }
+
+  private void executeSql(String... statements) {
+    List.of(statements).forEach(sql -> cluster.runStatement(0, sql));
+  }
+
+  private CompletableFuture<?> submitSql(int site, String sql) {
+    return cluster.submitTask(site, node -> SqlSession.runTransaction(node, false, sql));
+  }
+}
