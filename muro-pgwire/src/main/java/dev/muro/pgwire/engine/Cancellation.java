@@ -16,18 +16,39 @@ public final class Cancellation implements BooleanSupplier {
     static final Signal CLEAR = new Signal(null, false);
   }
 
+  private record Owner(Supplier<Duration> lockTimeout, Runnable connectionCheck) {}
+
   private final AtomicReference<Signal> signal = new AtomicReference<>(Signal.CLEAR);
 
   /** The thread that runs the session's batch; null while the session is idle. */
   private volatile @Nullable Thread batchThread;
 
   private volatile boolean isIdle;
-  private volatile @Nullable Runnable requestedCheck;
-  private final CancellationScope scope;
+  private volatile boolean isCheckRequested;
 
-  /** Creates the signal of a session whose current {@code lock_timeout} is {@code lockTimeout}. */
-  public Cancellation(Supplier<Duration> lockTimeout) {
-    scope = new CancellationScope(this::throwIfCancelled, lockTimeout);
+  /**
+   * Null after the session, since threads keep their last signal and must not retain the session.
+   */
+  private volatile @Nullable Owner owner;
+
+  private final CancellationScope scope =
+      new CancellationScope(this::throwIfCancelled, this::getLockTimeout);
+
+  /**
+   * Connects this signal to a session until {@link #detachSession}. {@code connectionCheck} may set
+   * the signal.
+   */
+  public void attachSession(Supplier<Duration> lockTimeout, Runnable connectionCheck) {
+    owner = new Owner(lockTimeout, connectionCheck);
+  }
+
+  public void detachSession() {
+    owner = null;
+  }
+
+  private Duration getLockTimeout() {
+    Owner current = owner;
+    return current == null ? Duration.ZERO : current.lockTimeout().get();
   }
 
   /** Returns the scope whose waits this signal ends. */
@@ -51,10 +72,10 @@ public final class Cancellation implements BooleanSupplier {
 
   /** Throws the error that the client should get (57014 or 57P01) if the signal is set. */
   public void throwIfCancelled() {
-    Runnable check = requestedCheck;
-    if (check != null && batchThread == Thread.currentThread()) {
-      requestedCheck = null;
-      check.run();
+    Owner current = isCheckRequested ? owner : null;
+    if (current != null && Thread.currentThread().equals(batchThread)) {
+      isCheckRequested = false;
+      current.connectionCheck().run();
     }
     MuroException error = getCause();
     if (error != null) {
@@ -76,11 +97,9 @@ public final class Cancellation implements BooleanSupplier {
     reset();
   }
 
-  /**
-   * Makes the batch's thread run {@code check}, which may set the signal, when it next tests it.
-   */
-  public void requestCheck(Runnable check) {
-    requestedCheck = check;
+  /** Makes the batch's thread run the connection check when it next tests it. */
+  public void requestCheck() {
+    isCheckRequested = true;
     scope.wakeThread();
   }
 

@@ -42,7 +42,7 @@ final class PortalExecutor {
   private final ClientNotifier notifier;
   private final SessionCommands commands;
   private final SessionFunctions functions;
-  private final Cancellation cancellation;
+  private final Cancellation cancellation = new Cancellation();
   private final StatementTimer timer;
   private final ActivityTracker tracker;
 
@@ -54,7 +54,6 @@ final class PortalExecutor {
       SessionObjects objects,
       TransactionController transactions) {
     this.services = services;
-    this.cancellation = new Cancellation(() -> transactions.getState().settings().getLockTimeout());
     this.tracker = new ActivityTracker(transactions.getState(), services.readClock());
     this.timer = new StatementTimer(services.timer(), cancellation);
     this.reader = reader;

@@ -91,7 +91,7 @@ public final class Session {
 
   /** Makes a running statement find out whether its client is still connected. Thread-safe. */
   public void requestConnectionCheck() {
-    executor.getCancellation().requestCheck(this::checkConnection);
+    executor.getCancellation().requestCheck();
   }
 
   private void checkConnection() {
@@ -113,6 +113,10 @@ public final class Session {
    * Runs until it throws {@link ConnectionClosedException}, and rolls back any open transaction.
    */
   public void run() {
+    executor
+        .getCancellation()
+        .attachSession(
+            () -> transactions.getState().settings().getLockTimeout(), this::checkConnection);
     try {
       writeReadyForQuery();
       writer.flush();
@@ -126,6 +130,7 @@ public final class Session {
       }
       throw closed;
     } finally {
+      executor.getCancellation().detachSession();
       executor.endStatement();
       transactions.abort();
     }

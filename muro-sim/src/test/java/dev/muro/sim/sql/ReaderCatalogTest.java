@@ -34,7 +34,7 @@ class ReaderCatalogTest {
   private final class Reader implements StatementContext {
     private final SqlNode node = cluster.getFirstNode();
     private final Engine engine = node.createEngine();
-    private final Cancellation cancellation = new Cancellation(() -> Duration.ZERO);
+    private final Cancellation cancellation = new Cancellation();
     private final EngineTransaction transaction;
 
     Reader(boolean readOnly, boolean singleStatement, Duration maxStaleness) {

@@ -34,7 +34,7 @@ final class SqlSession implements StatementContext {
 
   private final SqlNode node;
   private final Engine engine;
-  private final Cancellation cancellation = new Cancellation(() -> Duration.ZERO);
+  private final Cancellation cancellation = new Cancellation();
 
   private SqlSession(SqlNode node) {
     this.node = node;
