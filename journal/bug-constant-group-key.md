@@ -7,3 +7,5 @@
   select item once it had the type text.
 - **Fix:** A constant key is only the select item that `GROUP BY` names, and keys get their type after they are matched.
 - **Test:** `LivePostgresTest`, with `live-edge-cases.sql` and `ReportGenerator.generateEdgeCase`.
+- **First attempt:** Two spellings of one volatile key became two keys, as the tester of this change found. Only
+  select items are told apart now.

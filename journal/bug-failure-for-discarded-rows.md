@@ -11,3 +11,6 @@
 - **Test:** `LivePostgresTest`, with `live-edge-cases.sql` and `ReportGenerator.generateEdgeCase`.
 - **Cost:** More subqueries read their outer rows twice.
 - **Still open:** `PostgresDifferenceTest` shows the remaining difference as an expected failure.
+- **First attempt:** Each restriction copied the earlier ones, so the tester of this change got 54001 for ten
+  subqueries. Those against overflow now copy only the plain input, and at most 100 operators per statement
+  (`PlanGrowthTest`).

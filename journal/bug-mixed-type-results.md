@@ -9,3 +9,5 @@
 - **Fix:** `IN` follows those steps, and becomes an `OR` of lists if the comparisons differ in type. `nullif` keeps the
   type of a date or time, and an inner `USING` takes the side that needs no cast.
 - **Test:** `RandomScalarTest` (`MIXED_TYPES`) and `LivePostgresTest`, with `live-edge-cases.sql`.
+- **First attempt:** Constants beside a `varchar` got that type, so `ON CONFLICT` no longer matched a stored partial
+  index, as the tester of this change found (`StoredInListTest`).

@@ -10,3 +10,5 @@
   select list.
 - **Test:** `LivePostgresTest`, with `live-side-effects.sql`.
 - **Cost:** These statements evaluate their volatile subqueries at the gateway, row by row.
+- **First attempt:** Volatile row fields became columns, which `RETURNING` refuses, and nested rows were lost, as the
+  tester of this change found. `PlanFunctions.compareRows` needs no column.

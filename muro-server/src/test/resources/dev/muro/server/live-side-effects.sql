@@ -51,3 +51,9 @@ UPDATE orders SET amount = amount - CASE WHEN amount < 500 THEN (SELECT order_id
 UPDATE orders SET amount = amount - 200 WHERE id = 3 AND (amount >= 200 OR (SELECT order_id FROM paid WHERE order_id = 1) > 0)
 UPDATE orders SET rate = (SELECT order_id FROM paid) WHERE id = 4 AND amount < 0
 TABLE orders
+# Volatile calls in group keys and row comparisons.
+CREATE FUNCTION echo(x int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN x; END'
+SELECT echo(id) + 1, amount FROM orders GROUP BY GROUPING SETS ((echo(id)), (echo(orders.id), amount))
+UPDATE orders SET amount = amount RETURNING id, (echo(id), rate) < (2, 2), (echo(amount), id) >= (100, 4)
+SELECT (echo(id), id) <= (2, 2) FROM orders GROUP BY (echo(id), id) <= (2, 2)
+SELECT id FROM orders WHERE ((id, amount), 1) = ((1, 100), 1)

@@ -37,6 +37,9 @@ final class BindContext {
   /** Views that each read another twice grow a statement exponentially. */
   private static final int MAX_VIEW_REFERENCE_COUNT = 1000;
 
+  /** Copies of relations that contain earlier copies grow a plan exponentially. */
+  private static final int MAX_OPTIONAL_OPERATOR_COUNT = 100;
+
   /**
    * What GROUP BY needs to know about a column of a FROM item.
    *
@@ -52,6 +55,7 @@ final class BindContext {
   private final Map<ColumnReference, ColumnOrigin> origins = new HashMap<>();
   private final Set<String> namedRelations = new LinkedHashSet<>();
   private int viewReferenceCount;
+  private int optionalOperatorCount;
 
   /** The innermost view whose text is being bound. */
   private @Nullable ViewDescriptor view;
@@ -289,6 +293,13 @@ final class BindContext {
       throw SqlErrors.createTooComplex(
           "statement has more than " + MAX_EXPRESSION_NODE_COUNT + " expression nodes");
     }
+  }
+
+  /** Returns whether the statement has room for operators that it can do without. */
+  boolean tryAddOptionalOperators(int operatorCount) {
+    boolean hasRoom = optionalOperatorCount + operatorCount <= MAX_OPTIONAL_OPERATOR_COUNT;
+    optionalOperatorCount += hasRoom ? operatorCount : 0;
+    return hasRoom;
   }
 
   void countViewReference() {

@@ -118,6 +118,33 @@ record EvaluationGuard(List<Expression> skipConditions) {
                     || mayFail(context, Expressions.getChildren(expression)));
   }
 
+  /** Returns the leading conditions, as far as they read only {@code columns}. */
+  EvaluationGuard limitToColumns(List<ColumnReference> columns) {
+    return new EvaluationGuard(
+        skipConditions.stream()
+            .takeWhile(
+                condition -> columns.containsAll(BindContext.collectColumns(List.of(condition))))
+            .toList());
+  }
+
+  /** Like {@link #mayFail}, but only for the failures that queries commonly guard against. */
+  static boolean hasPartialDomain(BindContext context, List<Expression> expressions) {
+    return expressions.stream()
+        .anyMatch(
+            expression ->
+                Expressions.containsNode(
+                    expression,
+                    node ->
+                        isPartial(context, node)
+                            && switch (node) {
+                              case Expression.Call call ->
+                                  PARTIAL_FUNCTIONS.contains(call.getName());
+                              case Expression.Cast cast ->
+                                  cast.operand().type().kind().isCharacter();
+                              default -> true;
+                            }));
+  }
+
   /** Like {@link #mayFail}, but ignores the parts that are the same for all rows. */
   static boolean mayFailForSomeRows(BindContext context, Expression expression) {
     return Expressions.containsNode(

@@ -2,8 +2,11 @@ package dev.muro.sql.binder;
 
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Expr;
+import dev.muro.types.expr.ComparisonOperator;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.ExpressionBuilder;
+import dev.muro.types.expr.Expressions;
+import dev.muro.types.function.PlanFunctions;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -12,15 +15,13 @@ record RowComparisons(ExpressionBuilder builder, ExpressionBinder binder) {
   private static final int MAX_FIELD_COUNT = 100;
 
   Expression bindComparison(String symbol, Expr.Row leftRow, Expr.Row rightRow) {
-    int fieldCount = leftRow.fields().size();
-    if (fieldCount != rightRow.fields().size()) {
-      throw SqlErrors.createSyntaxError("unequal number of entries in row expressions");
-    }
+    List<Expression> left = new ArrayList<>();
+    List<Expression> right = new ArrayList<>();
+    bindFields(leftRow, rightRow, left, right);
+    int fieldCount = left.size();
     if (fieldCount > MAX_FIELD_COUNT) {
       throw SqlErrors.createTooComplex("row value has more than " + MAX_FIELD_COUNT + " fields");
     }
-    List<Expression> left = bindFields(symbol, leftRow);
-    List<Expression> right = bindFields(symbol, rightRow);
     List<Expression> equalities = new ArrayList<>();
     for (int i = 0; i < fieldCount; i++) {
       equalities.add(compareFields("=", left, right, i));
@@ -29,6 +30,11 @@ record RowComparisons(ExpressionBuilder builder, ExpressionBinder binder) {
       case "=" -> new Expression.And(equalities);
       case "<>" -> new Expression.Not(new Expression.And(equalities));
       case "<", "<=", ">", ">=" -> {
+        if (equalities.stream().anyMatch(Expressions::isVolatile)) {
+          yield PlanFunctions.compareRows(
+              ComparisonOperator.findBySymbol(symbol).orElseThrow(),
+              equalities.stream().map(Expressions::getChildren).toList());
+        }
         // The first pair of fields that is not equal decides.
         List<Expression> alternatives = new ArrayList<>();
         for (int i = 0; i < fieldCount; i++) {
@@ -46,11 +52,24 @@ record RowComparisons(ExpressionBuilder builder, ExpressionBinder binder) {
     };
   }
 
-  /** An ordering comparison repeats its fields. */
-  private List<Expression> bindFields(String symbol, Expr.Row row) {
-    return (symbol.equals("=") || symbol.equals("<>"))
-        ? binder.bindAll(row.fields())
-        : row.fields().stream().map(binder::bindOnce).toList();
+  /**
+   * Appends the fields of both rows, with those of nested rows, to {@code left} and {@code right}.
+   */
+  private void bindFields(
+      Expr.Row leftRow, Expr.Row rightRow, List<Expression> left, List<Expression> right) {
+    if (leftRow.fields().size() != rightRow.fields().size()) {
+      throw SqlErrors.createSyntaxError("unequal number of entries in row expressions");
+    }
+    for (int i = 0; i < leftRow.fields().size(); i++) {
+      Expr leftField = leftRow.fields().get(i);
+      Expr rightField = rightRow.fields().get(i);
+      if (leftField instanceof Expr.Row nestedLeft && rightField instanceof Expr.Row nestedRight) {
+        bindFields(nestedLeft, nestedRight, left, right);
+      } else {
+        left.add(binder.bind(leftField));
+        right.add(binder.bind(rightField));
+      }
+    }
   }
 
   private Expression compareFields(

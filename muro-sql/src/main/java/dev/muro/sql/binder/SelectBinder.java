@@ -81,11 +81,15 @@ final class SelectBinder {
   private List<List<Expression>> bindGroupingSets(
       List<List<Expr>> sets, List<NamedValue> outputs, Scope scope) {
     Map<Expr, Expression> keys = new HashMap<>();
+    List<NamedValue> namedValues = new ArrayList<>(outputs);
     return sets.stream()
         .map(
             set ->
                 set.stream()
-                    .map(key -> keys.computeIfAbsent(key, _ -> bindGroupKey(key, outputs, scope)))
+                    .map(
+                        key ->
+                            keys.computeIfAbsent(
+                                key, _ -> bindGroupKey(key, outputs, namedValues, scope)))
                     .toList())
         .toList();
   }
@@ -173,15 +177,22 @@ final class SelectBinder {
     return context.getBuilder().coerceForAssignment(value, SqlType.INT8, clauseName);
   }
 
-  /** A name in GROUP BY means an input column first, and an output column otherwise. */
-  private Expression bindGroupKey(Expr key, List<NamedValue> outputs, Scope scope) {
+  /**
+   * A name in GROUP BY means an input column first, and an output column otherwise. Another key is
+   * the first equal one of {@code namedValues}, to which it is added.
+   */
+  private Expression bindGroupKey(
+      Expr key, List<NamedValue> outputs, List<NamedValue> namedValues, Scope scope) {
     boolean isInputColumn =
         key instanceof Expr.Column column
             && scope.columns().stream().anyMatch(input -> input.name().equals(column.name()));
     Expression output = isInputColumn ? null : findOutput(key, outputs, "GROUP BY");
-    return output != null
-        ? output
-        : matchOutput(new ExpressionBinder(context, scope, "GROUP BY").bind(key), outputs);
+    if (output != null) {
+      return output;
+    }
+    Expression value = new ExpressionBinder(context, scope, "GROUP BY").bind(key);
+    namedValues.add(new NamedValue("", value));
+    return matchOutput(value, namedValues);
   }
 
   /** Returns the output that {@code key} selects by position or by name, if it does. */

@@ -25,6 +25,9 @@ final class SubqueryPlanner {
   private static final Constant ZERO = Constant.of(0L, SqlType.INT8);
   private static final Constant ONE = Constant.of(1L, SqlType.INT8);
 
+  /** The filter of the guard and the semijoin. */
+  private static final int RESTRICTION_OPERATOR_COUNT = 2;
+
   private final BindContext context;
   private final ExpressionBuilder builder;
   private final BlockPlanner planner;
@@ -370,12 +373,22 @@ final class SubqueryPlanner {
         isCorrelatedGlobalAggregate(query)
             ? Objects.requireNonNull(query.grouping()).getInputs()
             : query.getExpressionsAfterWhere());
+    List<ColumnReference> outerColumns = context.collectOuterColumns(query);
+    boolean isRequired = EvaluationGuard.hasPartialDomain(context, expressions);
+    List<Expression> guardConjuncts =
+        (isRequired ? guard : guard.limitToColumns(input.columns())).getConjuncts();
     // No predicate is inferred through a limit, so its rows must restrict an aggregation instead.
-    boolean isRestricted =
+    boolean isUseful =
         EvaluationGuard.mayFail(context, expressions)
             || (hasLimitedInput && (groupsByKeys || !query.isPlainSelection(context)));
-    List<Expression> conjuncts = isRestricted ? guard.getConjuncts() : List.of();
-    List<ColumnReference> outerColumns = context.collectOuterColumns(query);
+    boolean isRestricted =
+        !(guardConjuncts.isEmpty() && outerColumns.isEmpty())
+            && (isRequired
+                || (isUseful
+                    && input.columns().containsAll(outerColumns)
+                    && context.tryAddOptionalOperators(
+                        input.operatorCount() + RESTRICTION_OPERATOR_COUNT)));
+    List<Expression> conjuncts = isRestricted ? guardConjuncts : List.of();
     boolean inputSuffices =
         input.columns().containsAll(outerColumns)
             && input.columns().containsAll(BindContext.collectColumns(conjuncts));
@@ -383,9 +396,7 @@ final class SubqueryPlanner {
     Decorrelation decorrelation =
         Decorrelation.create(context, query, outer, groupsByKeys)
             .mapOuterOperands(this::protectIfPartial);
-    return isRestricted && !(conjuncts.isEmpty() && outerColumns.isEmpty())
-        ? decorrelation.restrictTo(context, outer.get(), isScalar)
-        : decorrelation;
+    return isRestricted ? decorrelation.restrictTo(context, outer.get(), isScalar) : decorrelation;
   }
 
   /** Returns a second occurrence of the outer rows, which has all the rows of the first. */

@@ -159,9 +159,15 @@ public final class ExpressionBuilder {
    */
   public Expression buildInList(Expression operand, List<Expression> elements) {
     boolean isUntyped = operand instanceof Parameter && operand.type().kind() == TypeKind.UNKNOWN;
+    // Exact numbers compare alike in any common type, so they stay one list.
+    boolean isExact =
+        Stream.concat(Stream.of(operand), elements.stream())
+            .map(value -> value.type().kind())
+            .allMatch(kind -> kind.isNumber() && !kind.isFloat());
     Predicate<Expression> isUnified =
         element ->
             isUntyped
+                || isExact
                 || !Expressions.containsNode(element, Expression.ColumnReference.class::isInstance);
     List<SqlType> unifiedTypes = getTypes(elements.stream().filter(isUnified).toList());
     SqlType commonType =
@@ -199,7 +205,7 @@ public final class ExpressionBuilder {
       }
       common = fits ? common : type;
     }
-    return common.kind() == TypeKind.UNKNOWN ? SqlType.TEXT : common.withoutModifiers();
+    return findComparisonType(ComparisonOperator.EQUAL, common, common);
   }
 
   /** Builds {@code ARRAY[elements]}. An enclosing cast supplies {@code elementType}. */

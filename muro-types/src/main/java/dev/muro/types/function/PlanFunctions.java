@@ -13,11 +13,13 @@ import dev.muro.types.Values;
 import dev.muro.types.expr.ComparisonOperator;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expression.Constant;
+import dev.muro.types.expr.ExpressionBuilder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +36,34 @@ public final class PlanFunctions {
 
   private PlanFunctions() {}
 
+  /** Compares two rows by an inequality, and evaluates each pair of fields at most once. */
+  public static Expression compareRows(ComparisonOperator operator, List<List<Expression>> pairs) {
+    List<Expression> ranks =
+        Stream.concat(
+                pairs.stream().map(pair -> call("order", pair, SqlType.INT4)),
+                Stream.of(Constant.of(2L, SqlType.INT4)))
+            .toList();
+    SqlArray resultsByRank = SqlArray.of(Stream.of(-1, 0, 1).map(operator::acceptsOrder).toList());
+    return new ExpressionBuilder((_, _) -> {})
+        .buildFunction(
+            "array_subscript",
+            List.of(
+                Constant.of(resultsByRank, SqlType.BOOLEAN.getArrayType()),
+                new Expression.Coalesce(ranks, SqlType.INT4)));
+  }
+
+  /** Returns 1 for less, 3 for greater, 0 if either value is NULL, and null if they are equal. */
+  private static @Nullable Long rankPair(@Nullable Object left, @Nullable Object right) {
+    if (left == null || right == null) {
+      return 0L;
+    }
+    int order = Integer.signum(Values.compare(left, right));
+    return order == 0 ? null : Long.valueOf(2L + order);
+  }
+
   static void register(FunctionList functions) {
+    functions.addNullAware(
+        "$order", List.of(ANY, ANY), INT4, (values, _) -> rankPair(values[0], values[1]));
     functions.addVariadic(
         "$array", List.of(ANY), RECORD, (values, _) -> SqlArray.of(Arrays.asList(values)));
     functions.addImmutable(
