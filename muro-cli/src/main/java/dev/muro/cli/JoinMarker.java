@@ -15,17 +15,16 @@ import org.slf4j.LoggerFactory;
 record JoinMarker(Path configFile) {
   private static final Logger LOG = LoggerFactory.getLogger(JoinMarker.class);
 
-  /** Reads the configuration, with {@code bootstrap} false if the marker exists. */
-  NodeConfig readConfig() throws IOException {
-    NodeConfig config = NodeConfig.read(configFile);
-    if (!config.bootstrap() || !Files.exists(getFile())) {
-      return config;
+  /** Returns whether the marker exists, and warns if it overrides {@code config}. */
+  boolean checkPresence(NodeConfig config) {
+    boolean present = Files.exists(getFile());
+    if (present && config.bootstrap()) {
+      LOG.warn(
+          "bootstrap is ignored, since {} has been part of a cluster; to create a new, empty one, delete {} and that file of every other node",
+          config.name(),
+          getFile());
     }
-    LOG.warn(
-        "bootstrap is ignored, since {} has been part of a cluster; to create a new, empty one, delete {}",
-        config.name(),
-        getFile());
-    return config.withoutBootstrap();
+    return present;
   }
 
   void createFile() {

@@ -5,6 +5,7 @@ import dev.muro.common.MemoryPages;
 import dev.muro.common.PriorityGovernor;
 import dev.muro.server.AsyncLogStream;
 import dev.muro.server.MuroNode;
+import dev.muro.server.NodeConfig;
 import dev.muro.server.ProcessRestarter;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -31,7 +32,9 @@ final class NodeCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     MemoryPages.populateHeap();
     JoinMarker joinMarker = new JoinMarker(configFile);
-    MuroNode node = MuroNode.start(joinMarker.readConfig(), ProcessRestarter.prepareRestart());
+    NodeConfig config = NodeConfig.read(configFile);
+    MuroNode node =
+        MuroNode.start(config, ProcessRestarter.prepareRestart(), joinMarker.checkPresence(config));
     if (!Boolean.getBoolean(JvmOptions.SHARED_CORES_PROPERTY) && !PriorityGovernor.start()) {
       LoggerFactory.getLogger(NodeCommand.class)
           .info(

@@ -41,12 +41,6 @@ class LostDataCommandTest {
     assertThat(
             runClusterCommand("start --sites=3 --base-port=" + ClusterCommandTest.findBasePort()))
         .isZero();
-    for (String node : NODES) {
-      // A second copy of the configuration sets the flag again.
-      editConfig(node, "\"bootstrap\" *: *false", "\"bootstrap\": true");
-      assertThat(NodeConfig.read(getConfigFile(node)).bootstrap()).isTrue();
-      waitUntil(() -> !new JoinMarker(getConfigFile(node)).readConfig().bootstrap());
-    }
 
     assertThat(runClusterCommand("fault kill r02")).isZero();
     editConfig("r02-1", "\"data_directory\" *: *\"[^\"]*", "\"data_directory\": \"" + volume);
@@ -74,6 +68,36 @@ class LostDataCommandTest {
     assertThat(runCommand("recover --force --accept-data-loss", config)).isZero();
     waitUntil(() -> fetchPage("r02-1", "/ready").equals("ready\n"));
     assertThat(restart.get()).isZero();
+  }
+
+  @Test
+  void nodesThatHaveJoinedAClusterBootstrapNoOther() throws Exception {
+    assertThat(
+            runClusterCommand("start --sites=3 --base-port=" + ClusterCommandTest.findBasePort()))
+        .isZero();
+    waitUntil(() -> NODES.stream().map(this::getMarkerFile).allMatch(Files::exists));
+    assertThat(runClusterCommand("fault wipe hq r01 r02")).isZero();
+    // A second copy of the configuration sets the flag again, and one host is new.
+    for (String node : NODES) {
+      editConfig(node, "\"bootstrap\" *: *false", "\"bootstrap\": true");
+    }
+    Files.delete(getMarkerFile("r02-1"));
+
+    CompletableFuture<Integer> restart =
+        CompletableFuture.supplyAsync(() -> runClusterCommand("fault restart hq r01 r02"));
+    for (String node : NODES) {
+      waitUntil(() -> fetchPage(node, "/health").equals("ok\n"));
+    }
+    // A bootstrap creates its replicas within a second.
+    Thread.sleep(5000);
+
+    waitUntil(() -> fetchPage("hq-1", "/metrics").contains("muro_replicas 0.0"));
+    assertThat(runClusterCommand("stop")).isZero();
+    restart.join();
+  }
+
+  private Path getMarkerFile(String node) {
+    return getConfigFile(node).resolveSibling("config.json.joined");
   }
 
   private Path getConfigFile(String node) {

@@ -103,9 +103,15 @@ public final class MuroNode implements AutoCloseable {
    *     start repairs
    */
   public static MuroNode start(NodeConfig config, Runnable restartProcess) throws IOException {
+    return start(config, restartProcess, /* hasJoinedBefore= */ false);
+  }
+
+  /** As above. With {@code hasJoinedBefore}, the node takes part in no bootstrap. */
+  public static MuroNode start(NodeConfig config, Runnable restartProcess, boolean hasJoinedBefore)
+      throws IOException {
     MuroNode node = new MuroNode(config, restartProcess);
     try {
-      node.startServices();
+      node.startServices(hasJoinedBefore);
     } catch (IOException | RuntimeException e) {
       node.close();
       node.fatalErrors.restartIfRepairable(e);
@@ -134,7 +140,7 @@ public final class MuroNode implements AutoCloseable {
     return Objects.requireNonNull(catalogCache).getCatalog();
   }
 
-  private void startServices() throws IOException {
+  private void startServices(boolean hasJoinedBefore) throws IOException {
     NodeId nodeId = config.resolveNodeId();
     directory.restrictToOwner();
     directory.waitForSpace();
@@ -210,9 +216,14 @@ public final class MuroNode implements AutoCloseable {
     catalogCache = catalog;
     nodeLoop = loop;
     SqlEngine engine = createEngine(environment, transport, data, columns);
+    boolean mayBootstrap = !hasJoinedBefore && !directory.hasQuarantine();
+    if (hasJoinedBefore) {
+      data.replicas().forbidBootstrap();
+    }
     sockets.start(listPeers(nodeId));
+    loop.detach(joined.thenRun(sockets::recordClusterStart));
     loop.detach(data.replicas().getLayoutFetch().thenAccept(joined::complete));
-    if (config.bootstrap() && !directory.hasQuarantine()) {
+    if (config.bootstrap() && mayBootstrap) {
       loop.detach(data.replicas().bootstrap());
     }
     resources.push(

@@ -12,8 +12,9 @@ import java.util.function.LongConsumer;
  * The identifier of the cluster that a node's data belongs to. Nodes with different ones do not
  * connect. It is not part of the configuration, so it outlasts a replacement of the credentials.
  *
- * <p>The first node draws it once all its neighbors have reported that they have none. Every other
- * node, and one that has lost its disk, adopts it from a peer. Confined to the node loop.
+ * <p>The first node draws it once the cluster is running and all its neighbors have reported that
+ * they have none. Every other node, and one that has lost its disk, adopts it from a peer. Confined
+ * to the node loop.
  */
 public final class ClusterIdentity {
   /** Of a node that started without data, and has yet to learn the identifier. */
@@ -28,6 +29,7 @@ public final class ClusterIdentity {
   private final LongConsumer writer;
   private final Map<NodeId, Long> peersWithoutId = new HashMap<>();
   private long clusterId;
+  private boolean clusterStarted;
 
   /** {@code writer} must store a new identifier so that no later write is durable without it. */
   public ClusterIdentity(long storedClusterId, LongConsumer writer) {
@@ -54,16 +56,32 @@ public final class ClusterIdentity {
     }
     if (isAssigned(peerClusterId)) {
       clusterId = peerClusterId;
-    } else {
-      peersWithoutId.put(peer, peerClusterId);
-      if (!grid.getSelf().equals(Collections.min(grid.getTopology().getNodeIds()))
-          || !peersWithoutId.keySet().containsAll(grid.getNeighbors())) {
-        return false;
-      }
-      boolean upgraded =
-          clusterId == NONE_AFTER_UPGRADE || peersWithoutId.containsValue(NONE_AFTER_UPGRADE);
-      clusterId = new SecureRandom().nextLong(2, Long.MAX_VALUE) * (upgraded ? -1 : 1);
+      writer.accept(clusterId);
+      return true;
     }
+    peersWithoutId.put(peer, peerClusterId);
+    return tryDrawId(grid);
+  }
+
+  /**
+   * Records that the cluster is running, which nodes without their volumes are not. Returns whether
+   * the identifier changed.
+   */
+  boolean recordClusterStart(PeerGrid grid) {
+    clusterStarted = true;
+    return tryDrawId(grid);
+  }
+
+  private boolean tryDrawId(PeerGrid grid) {
+    if (isAssigned(clusterId)
+        || !clusterStarted
+        || !grid.getSelf().equals(Collections.min(grid.getTopology().getNodeIds()))
+        || !peersWithoutId.keySet().containsAll(grid.getNeighbors())) {
+      return false;
+    }
+    boolean upgraded =
+        clusterId == NONE_AFTER_UPGRADE || peersWithoutId.containsValue(NONE_AFTER_UPGRADE);
+    clusterId = new SecureRandom().nextLong(2, Long.MAX_VALUE) * (upgraded ? -1 : 1);
     writer.accept(clusterId);
     return true;
   }

@@ -28,7 +28,8 @@ final class PeerAdmission {
   private final PeerGrid grid;
   private final ClusterIdentity identity;
   private final Collection<PeerConnection> connections;
-  private final ProcessRegistry processes = new ProcessRegistry();
+  private final ProcessRegistry processes =
+      new ProcessRegistry(BootClock::readNanos, () -> System.currentTimeMillis() * 1_000_000);
   private final long topologyDigest;
 
   /** {@code connections} is a view of the open connections. */
@@ -109,13 +110,23 @@ final class PeerAdmission {
   @Nullable String admitClusterId(NodeId peer, long clusterId) {
     String conflict = findClusterConflict(peer, clusterId);
     if (conflict == null && identity.recordPeer(grid, peer, clusterId)) {
-      Frame update =
-          new Frame(
-              Frame.CLUSTER_ID,
-              Codec.of(ClusterIdUpdate.class).encode(new ClusterIdUpdate(identity.getClusterId())));
-      connections.forEach(connection -> connection.sendIfAttached(update));
+      announceClusterId();
     }
     return conflict;
+  }
+
+  void recordClusterStart() {
+    if (identity.recordClusterStart(grid)) {
+      announceClusterId();
+    }
+  }
+
+  private void announceClusterId() {
+    Frame update =
+        new Frame(
+            Frame.CLUSTER_ID,
+            Codec.of(ClusterIdUpdate.class).encode(new ClusterIdUpdate(identity.getClusterId())));
+    connections.forEach(connection -> connection.sendIfAttached(update));
   }
 
   private @Nullable String findClusterConflict(NodeId peer, long clusterId) {

@@ -1,6 +1,7 @@
 package dev.muro.net.netty;
 
 import dev.muro.common.NodeId;
+import dev.muro.common.SuspensionDetector;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -8,6 +9,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
 /**
  * Detects two processes that act as one node, as when a replaced host returns. Each could form a
@@ -38,16 +40,24 @@ final class ProcessRegistry {
   }
 
   private final long localProcessId = new SecureRandom().nextLong();
-  private final long startNanos = BootClock.readNanos();
+  private final LongSupplier bootNanos;
+  private final SuspensionDetector suspensions;
+  private final long startNanos;
   private final Map<NodeId, Map<Long, Lifetime>> processes = new HashMap<>();
   private long version;
+
+  ProcessRegistry(LongSupplier bootNanos, LongSupplier wallNanos) {
+    this.bootNanos = bootNanos;
+    suspensions = new SuspensionDetector(bootNanos, wallNanos);
+    startNanos = bootNanos.getAsLong();
+  }
 
   long getLocalProcessId() {
     return localProcessId;
   }
 
   long getUptimeNanos() {
-    return BootClock.readNanos() - startNanos;
+    return bootNanos.getAsLong() - startNanos;
   }
 
   /** Returns a number that grows whenever a further process is known to have been admitted. */
@@ -60,7 +70,7 @@ final class ProcessRegistry {
     lifetime.startedBeforeNanos =
         Math.min(
             lifetime.startedBeforeNanos,
-            BootClock.readNanos() - (long) (uptimeNanos / MAX_RATE_RATIO));
+            bootNanos.getAsLong() - (long) (uptimeNanos / MAX_RATE_RATIO));
   }
 
   /** Records that an admitted process ran at or after {@code nanos}. */
@@ -84,14 +94,14 @@ final class ProcessRegistry {
   List<Observation> listObservations(long knownVersion) {
     List<Observation> observations = new ArrayList<>();
     if (knownVersion < version) {
-      long nowNanos = BootClock.readNanos();
+
       processes.forEach(
           (node, lifetimes) ->
               lifetimes.forEach(
                   (processId, lifetime) -> {
                     if (lifetime.admittedVersion > knownVersion) {
                       observations.add(
-                          new Observation(node, processId, nowNanos - lifetime.aliveAfterNanos));
+                          new Observation(node, processId, computeMaxAgeNanos(lifetime)));
                     }
                   }));
     }
@@ -107,11 +117,19 @@ final class ProcessRegistry {
               .anyMatch(
                   other ->
                       !other.equals(lifetime)
-                          && other.aliveAfterNanos > lifetime.startedBeforeNanos)) {
+                          && other.aliveAfterNanos > lifetime.startedBeforeNanos
+                          && bootNanos.getAsLong() - computeMaxAgeNanos(other)
+                              > lifetime.startedBeforeNanos)) {
             fenced.add(processId);
           }
         });
     return fenced;
+  }
+
+  /** Includes a suspension of this machine that only its wall clock shows. */
+  private long computeMaxAgeNanos(Lifetime admitted) {
+    return suspensions.getMonotonicUpperBoundNanos(admitted.aliveAfterNanos)
+        - admitted.aliveAfterNanos;
   }
 
   private Lifetime getLifetime(NodeId node, long processId) {

@@ -110,6 +110,10 @@ final class PeerAdmissionTest {
     TestProcess third = createProcess(3, storedId).start();
     TestProcess second = createProcess(2, storedId).start(third);
     TestProcess first = createProcess(1, ClusterIdentity.NONE).start(second, third);
+    waitUntil(() -> second.tryDeliverTo(first) && third.tryDeliverTo(first));
+    assertThat(first.adoptedClusterId).as("before the cluster has data").isNotDone();
+
+    first.transport.recordClusterStart();
 
     assertThat(List.of(second.adoptedClusterId.get(), third.adoptedClusterId.get()))
         .containsOnly(first.adoptedClusterId.get());
@@ -120,6 +124,7 @@ final class PeerAdmissionTest {
     TestProcess third = createProcess(3, CLUSTER_ID);
     TestProcess second = createProcess(2, ClusterIdentity.NONE).start(third);
     TestProcess first = createProcess(1, ClusterIdentity.NONE).start(second);
+    first.transport.recordClusterStart();
     waitUntil(() -> second.tryDeliverTo(first));
 
     third.start();

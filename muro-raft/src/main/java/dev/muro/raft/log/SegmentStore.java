@@ -30,6 +30,10 @@ final class SegmentStore {
 
   private static final Codec<LogRecord> CODEC = Codec.ofStored(LogRecord.class);
   private static final String SEGMENT_PREFIX = "raft-segment-";
+
+  /** An empty file that names the newest segment whose header is durable. */
+  private static final String LAST_NUMBER_PREFIX = "raft-last-";
+
   private static final String SPARE_PREFIX = "raft-spare-";
   private static final String NEW_SPARE_NAME = SPARE_PREFIX + "new";
   private static final int MAX_SPARE_COUNT = 8;
@@ -60,6 +64,9 @@ final class SegmentStore {
 
   private int syncedLengthBytes;
 
+  /** The number in the file of {@link #LAST_NUMBER_PREFIX}, or 0 without one. */
+  private int recordedLastNumber;
+
   SegmentStore(Disk disk, int segmentBytes, long seed) {
     this.disk = disk;
     this.segmentBytes = segmentBytes;
@@ -75,6 +82,10 @@ final class SegmentStore {
         numbers.add(Integer.parseInt(name.substring(SEGMENT_PREFIX.length())));
       } else if (name.startsWith(SPARE_PREFIX)) {
         spareNames.add(name);
+      } else if (name.startsWith(LAST_NUMBER_PREFIX)) {
+        recordedLastNumber =
+            Math.max(
+                recordedLastNumber, Integer.parseInt(name.substring(LAST_NUMBER_PREFIX.length())));
       }
     }
     int nextNumber = 1;
@@ -106,6 +117,11 @@ final class SegmentStore {
             "the Raft log is damaged at offset " + lengthBytes + " of segment " + number);
       }
       nextNumber = number + 1;
+    }
+    if (nextNumber <= recordedLastNumber) {
+      close();
+      throw new CorruptDataException(
+          "segment " + recordedLastNumber + " of the Raft log is missing or empty");
     }
     startSegment(nextNumber);
   }
@@ -154,6 +170,7 @@ final class SegmentStore {
     try {
       segment.writeHeader();
       segment.file().sync();
+      recordLastNumber(number);
     } catch (IOException e) {
       segment.file().close();
       throw e;
@@ -161,6 +178,17 @@ final class SegmentStore {
     segments.put(number, segment);
     lengthBytes = Segment.HEADER_BYTES;
     syncedLengthBytes = lengthBytes;
+  }
+
+  private void recordLastNumber(int number) throws IOException {
+    String name = formatName(LAST_NUMBER_PREFIX, number);
+    String previousName = formatName(LAST_NUMBER_PREFIX, recordedLastNumber);
+    if (disk.list().contains(previousName)) {
+      disk.rename(previousName, name);
+    } else {
+      disk.open(name).close();
+    }
+    recordedLastNumber = number;
   }
 
   /**

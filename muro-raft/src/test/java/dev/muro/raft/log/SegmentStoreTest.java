@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class SegmentStoreTest {
   private static final int SEGMENT_BYTES = 1024;
@@ -79,9 +80,21 @@ final class SegmentStoreTest {
   void deletedSegmentIsNotRecycled() throws IOException {
     SegmentStore store = openStore();
     appendRecords(store, 10);
-    disk.delete(disk.list().getFirst());
+    disk.delete("raft-segment-0000000001");
     store.deleteSegmentsBelow(3);
     assertThat(store.getFirstSegmentNumber()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lossOfTheNewestSegmentIsReported(boolean leavesEmptyFile) throws IOException {
+    appendRecords(openStore(), 5);
+    String name = disk.list().getLast();
+    disk.delete(name);
+    if (leavesEmptyFile) {
+      disk.open(name).close();
+    }
+    assertThatThrownBy(this::openStore).isInstanceOf(CorruptDataException.class);
   }
 
   private SegmentStore openStore() throws IOException {
