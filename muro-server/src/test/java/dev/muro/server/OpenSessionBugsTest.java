@@ -1,0 +1,51 @@
+package dev.muro.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.muro.testing.ExpectedFailure;
+import org.junit.jupiter.api.Test;
+
+/** Where a session still answers otherwise than PostgreSQL. */
+class OpenSessionBugsTest extends WireTestBase {
+  private static final String LOCK_LAST_ROW =
+      "BEGIN; SELECT * FROM wallets WHERE id = 3 FOR UPDATE";
+
+  @Test
+  @ExpectedFailure(bug = "handler-misses-cancellation", message = "but was: .error.57014. ready.I.")
+  void handlerCatchesStatementTimeout() throws Exception {
+    runBatch("SET statement_timeout = 200");
+    assertThat(
+            runBatch("DO $$ BEGIN LOOP END LOOP; EXCEPTION WHEN query_canceled THEN NULL; END $$"))
+        .isEqualTo("tag(DO) ready(I)");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "savepoint-keeps-locks", message = "due to lock timeout")
+  void cancelledStatementReleasesItsLocks() throws Exception {
+    runBatch("BEGIN", "SAVEPOINT optional", "DELETE FROM wallets WHERE id = 3");
+    assertThat(runBatch("SET statement_timeout = 100", "DO $$ BEGIN LOOP END LOOP; END $$"))
+        .endsWith("error(57014) ready(E)");
+    executeSql("SET lock_timeout = '1s'");
+    assertThat(readBalances()).containsExactly("100", "100", "100");
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "commit-error-at-earlier-write",
+      message = "but was: .error.55P03. ready.I.")
+  void timeoutOfDeferredWriteArrivesAtThatWrite() throws Exception {
+    executeSql(LOCK_LAST_ROW);
+    runBatch("SET lock_timeout = 100");
+    String credit = "UPDATE wallets SET balance = balance + 1 WHERE id = ";
+    assertThat(runBatch(credit + 1, credit + 3)).isEqualTo("tag(UPDATE 1) error(55P03) ready(I)");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "read-only-refuses-unexecuted-write", message = "error.25006.")
+  void readOnlyTransactionAcceptsUnexecutedWrite() throws Exception {
+    assertThat(
+            runBatch(
+                "BEGIN READ ONLY", "DO $$ BEGIN IF false THEN DELETE FROM wallets; END IF; END $$"))
+        .isEqualTo("tag(BEGIN) tag(DO) ready(T)");
+  }
+}
