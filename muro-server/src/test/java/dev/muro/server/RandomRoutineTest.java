@@ -16,9 +16,15 @@ import org.junit.jupiter.api.Test;
  * Compares the rows, tags, notices, errors and sequences of random transactions with PostgreSQL's.
  */
 class RandomRoutineTest extends ClusterTestBase {
-  private static final long FIRST_SEED = Long.getLong("muro.seed", 1);
+  private static final long FIRST_SEED = Long.getLong("muro.seed", 21);
   private static final int SEED_COUNT = Integer.getInteger("muro.seedCount", 8);
   private static final int TRANSACTION_COUNT = 40;
+  private static final List<String> LAYOUTS =
+      List.of(
+          "SELECT 1",
+          "ALTER TABLE accounts SET (column_groups = 'status')",
+          "ALTER TABLE entries SET (slice_column = 'amount', slice_bounds = '5')",
+          "ALTER TABLE entries SET (clustering_path = '')");
 
   @Test
   void agreesWithAndWithoutDeferralAndReplays() throws Exception {
@@ -28,7 +34,12 @@ class RandomRoutineTest extends ClusterTestBase {
         SqlClient muro = cluster.connectClient(3)) {
       for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
         List<String> script = new RoutineScriptGenerator(seed).generateScript(TRANSACTION_COUNT);
-        List<String> found = SqlScript.compareServers(script, postgres, muro);
+        int schemaSize = RoutineScriptGenerator.SCHEMA.size();
+        assertThat(SqlScript.compareServers(script.subList(0, schemaSize), postgres, muro))
+            .isEmpty();
+        executeSql(LAYOUTS.get(Math.floorMod(seed, LAYOUTS.size())));
+        List<String> found =
+            SqlScript.compareServers(script.subList(schemaSize, script.size()), postgres, muro);
         if (!found.isEmpty()) {
           Path file = Files.write(Path.of("target", "routine-script-" + seed + ".sql"), script);
           differences.add(file + ", " + found.getFirst());

@@ -3,6 +3,7 @@ package dev.muro.table;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.CheckConstraint;
 import dev.muro.catalog.ColumnDescriptor;
+import dev.muro.catalog.ConstraintViolationException;
 import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.Rewrites;
@@ -10,6 +11,7 @@ import dev.muro.catalog.Shadow;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
+import dev.muro.common.Span;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.KeyCodec;
 import dev.muro.types.expr.Evaluator;
@@ -17,6 +19,7 @@ import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.ExpressionCompiler;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -74,6 +77,33 @@ final class ConstraintChecker {
           throw violations.createCheckViolation(table, check, row);
         }
       }
+    }
+  }
+
+  /**
+   * As {@link #checkValues}, for updated rows. An error also shows their columns outside {@code
+   * loadedColumns}.
+   */
+  void checkUpdatedValues(
+      TableDescriptor table, List<@Nullable Object[]> rows, @Nullable BitSet loadedColumns) {
+    try {
+      checkValues(table, rows, loadedColumns);
+    } catch (ConstraintViolationException violation) {
+      if (loadedColumns != null && rows.size() > 1) {
+        rows.forEach(
+            row -> checkUpdatedValues(table, Collections.singletonList(row), loadedColumns));
+      } else if (loadedColumns != null) {
+        @Nullable Object[] row = rows.getFirst();
+        List<@Nullable Object[]> wholeRows =
+            reader
+                .scanSuffixes(
+                    TableScan.ofWholeRows(table, false), Span.ofKey(IndexKeys.getSuffix(row)))
+                .readAllRows();
+        wholeRows.forEach(
+            whole -> loadedColumns.stream().forEach(column -> whole[column] = row[column]));
+        checkValues(table, wholeRows, loadedColumns);
+      }
+      throw violation;
     }
   }
 

@@ -138,7 +138,7 @@ public final class TableWriter {
       List<@Nullable Object[]> newRows,
       @Nullable BitSet loadedColumns) {
     newRows.forEach(TableBackfill.createColumnFiller(table, evaluation));
-    checker.checkValues(table, newRows, loadedColumns);
+    checker.checkUpdatedValues(table, newRows, loadedColumns);
     assignStorageKeys(table, selectChanged(oldRows, newRows, table.getClusteredIndex().columns()));
     replaceEntries(table, oldRows, newRows);
     for (ForeignKey key : table.foreignKeys()) {

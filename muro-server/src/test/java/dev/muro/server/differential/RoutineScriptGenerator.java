@@ -20,7 +20,8 @@ public final class RoutineScriptGenerator {
       "SELECT * FROM accounts; SELECT * FROM entries; SELECT * FROM notes; SELECT id FROM accounts WHERE status = 's1';"
           + " SELECT currval('numbers'), nextval('numbers'), current_setting('app.mode')";
 
-  private static final List<String> SCHEMA =
+  /** The first requests of each script. */
+  public static final List<String> SCHEMA =
       List.of(
           "CREATE TABLE accounts (id int PRIMARY KEY, balance int NOT NULL CHECK (balance >= 0), status text)",
           "CREATE TABLE entries (account_id int REFERENCES accounts, number int, amount int, PRIMARY KEY (account_id, number))",
@@ -156,7 +157,7 @@ public final class RoutineScriptGenerator {
             "DELETE FROM notes WHERE account_id <> %1$s",
             "WITH e AS (INSERT INTO entries VALUES (%1$s, %3$s, 1) ON CONFLICT DO NOTHING RETURNING account_id) UPDATE accounts SET balance = balance + %2$s FROM e WHERE id = account_id",
             "WITH moved AS (UPDATE accounts SET id = %3$s WHERE id = %1$s RETURNING id) UPDATE accounts a SET balance = balance + 1 FROM moved WHERE a.id = moved.id",
-            "WITH moved AS (UPDATE accounts SET id = %3$s WHERE id = %1$s), d AS (DELETE FROM notes WHERE account_id = %1$s) UPDATE entries SET account_id = %3$s, number = number + 1000 * %1$s WHERE account_id = %1$s",
+            "WITH moved AS (UPDATE accounts SET id = %3$s WHERE id = %1$s), d AS (DELETE FROM notes WHERE account_id = %1$s) UPDATE entries SET account_id = %3$s WHERE account_id = %1$s AND NOT EXISTS (SELECT FROM entries WHERE account_id = %3$s)",
             "WITH moved AS (UPDATE accounts SET id = %3$s WHERE id = %1$s RETURNING id) INSERT INTO accounts SELECT %1$s, 1 FROM moved",
             "WITH removed AS (DELETE FROM accounts WHERE id = %1$s RETURNING id) INSERT INTO accounts SELECT id, %2$s FROM removed",
             "WITH e AS (DELETE FROM entries WHERE account_id = %1$s), d AS (DELETE FROM notes WHERE account_id = %1$s) DELETE FROM accounts WHERE id = %1$s",
