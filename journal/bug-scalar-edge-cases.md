@@ -10,3 +10,7 @@
 - **Fix:** Each follows it. A slice with further subscripts gets 0A000, like other uses of several dimensions.
 - **Test:** `LivePostgresTest`, with `live-edge-cases.sql`, and
   `PostgresDifferenceTest.refusesSlicesOfSeveralDimensions`.
+- **First attempt:** Changing the two casts made a stored unique index admit duplicates, as the tester of this change
+  found. They now bind to another tree, so stored ones keep their values. The change for a zone with a fraction of a
+  second was undone for that reason. An index on a numeric subscript must be created again before `ON CONFLICT` can
+  name it.

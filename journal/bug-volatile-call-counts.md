@@ -8,3 +8,5 @@
 - **Fix:** Volatile inputs are computed before the rows are repeated, only a sort key shares a volatile aggregate, and
   the offset is applied last.
 - **Test:** `LivePostgresTest`, with `live-edge-cases.sql`.
+- **First attempt:** A second `LIMIT` above the call made writing functions fail with 0A000, as the tester of this
+  change found.

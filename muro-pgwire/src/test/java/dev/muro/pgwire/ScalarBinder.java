@@ -61,7 +61,7 @@ final class ScalarBinder {
           builder.buildComparison(
               ComparisonOperator.IS_DISTINCT_FROM, bindExpression(left), bindExpression(right));
       case Expr.InList(Expr operand, List<Expr> values) ->
-          builder.buildInList(bindExpression(operand), bindAll(values));
+          builder.buildInList(bindExpression(operand), bindAll(values), _ -> true);
       case Expr.Case(_, List<Expr.When> branches, Expr otherwise) ->
           builder.buildCase(
               bindAll(branches.stream().map(Expr.When::condition).toList()),

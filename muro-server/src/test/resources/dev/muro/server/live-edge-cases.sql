@@ -15,6 +15,7 @@ SELECT round(100000 * power(1 + 0.05 / 365, 365 * 20), 2), power(1.0000000001, 2
 SELECT sum(x), avg(x) FROM unnest('{16777216,1,1,0.1}'::real[]) x
 SELECT sum(x) FROM unnest('{3e38,3e38,-3e38}'::real[]) x
 SELECT 1e-400::float8
+SELECT r IN ((SELECT 0.1), 0.2), r IN (n, 0.2), (SELECT r IN (n, 0.2)) FROM (SELECT 0.1::real, 0.1) t (r, n)
 # Times.
 SELECT interval '1-25'
 SELECT timestamptz '20270131T101112Z', timestamp '20270131 1011', timestamptz '2027-01-31T101112.5+0130', timestamptz 'Sun, 31 Jan 2027 10:11:12 GMT', date 'Friday, January 8, 2027'
@@ -65,7 +66,7 @@ ROLLBACK
 SELECT ('1'::jsonb)[0], ('[1]'::jsonb)['0'], ('{"0": 1}'::jsonb)[0], ('{"a": [2]}'::jsonb)['a'][-1], ('{"a": 3}'::jsonb)[{{a}}], ('[1]'::jsonb)[NULL::int], '1'::jsonb -> 0, '"a"'::jsonb ->> -1, '1'::json -> 0
 SELECT 'a.c' SIMILAR TO 'a[[:alpha:]_]c', 'a%' SIMILAR TO 'a[]%]', 'ab' SIMILAR TO 'a\"b', 'a\' SIMILAR TO 'a[\]' ESCAPE '#', 'a' SIMILAR TO 'a#' ESCAPE '#'
 SELECT 'a'::char(4) < ANY (SELECT x::varchar FROM (VALUES ('a '), (E'a\t'), ('a')) v (x)), '2' > ALL (SELECT 1), {{2}} > ALL (SELECT 1)
-SELECT 'a'::char(3)::bytea, true::name, timestamp '2027-01-01' AT TIME ZONE interval '1.5 s', ((ARRAY[1, 2, 3])[2:3])[1]
+SELECT 'a'::char(3)::bytea, true::name, ((ARRAY[1, 2, 3])[2:3])[1]
 # The clauses after a parenthesized query belong to it.
 (SELECT g FROM generate_series(1, 9) g LIMIT 1) ORDER BY -g
 WITH w AS (SELECT 2 n) (SELECT g FROM generate_series(1, 9) g ORDER BY g LIMIT 3) OFFSET (SELECT n FROM w)

@@ -57,3 +57,10 @@ SELECT echo(id) + 1, amount FROM orders GROUP BY GROUPING SETS ((echo(id)), (ech
 UPDATE orders SET amount = amount RETURNING id, (echo(id), rate) < (2, 2), (echo(amount), id) >= (100, 4)
 SELECT (echo(id), id) <= (2, 2) FROM orders GROUP BY (echo(id), id) <= (2, 2)
 SELECT id FROM orders WHERE ((id, amount), 1) = ((1, 100), 1)
+# A routine guards a later subquery, and writing calls work with OFFSET and below subqueries.
+SELECT id FROM orders WHERE echo(id) = 2 AND (SELECT order_id FROM paid WHERE order_id < id) > 0
+SELECT id FROM orders WHERE echo(id) <> 1 AND 10 / (id - 1) IN (SELECT order_id FROM paid)
+SELECT pay_order(id) FROM orders ORDER BY id LIMIT 1 OFFSET 1
+SELECT pay_order(id) FROM orders LIMIT -1 OFFSET 2
+WITH s AS (SELECT pay_order(id) x FROM orders) SELECT sum((SELECT id + 0 FROM orders WHERE id = s.x)) FROM s
+DELETE FROM call_log RETURNING *

@@ -130,7 +130,11 @@ final class BlockPlanner {
     }
     rows = project(rows, results);
     return supplyDeferredValues(
-        skipsLast ? limitRows(rows, ordering) : rows, ordering.listRowCounts());
+        skipsLast
+            ? limitRows(
+                rows, new QueryBlock.Ordering(List.of(), List.of(), null, ordering.offset()))
+            : rows,
+        ordering.listRowCounts());
   }
 
   private boolean hasSideEffects(List<Expression> values) {
@@ -141,7 +145,7 @@ final class BlockPlanner {
     return keys.isEmpty() ? input : input.wrap(new LogicalPlan.Sort(input.plan(), keys));
   }
 
-  /** Returns a limit of LIMIT plus OFFSET. The original still reports a negative count. */
+  /** Returns a limit of LIMIT plus OFFSET. A negative LIMIT stays, so that it is reported. */
   private QueryBlock.Ordering includeSkippedRows(QueryBlock.Ordering ordering) {
     if (ordering.limit() == null || ordering.offset() == null) {
       return QueryBlock.Ordering.NONE;
@@ -158,7 +162,15 @@ final class BlockPlanner {
                         "greatest", List.of(count, Constant.of(0L, SqlType.INT8))))
             .map(count -> builder.buildFunction("least", List.of(count, maxCount)))
             .toList();
-    return new QueryBlock.Ordering(List.of(), List.of(), builder.buildOperator("+", counts), null);
+    Expression isNegative =
+        builder.buildComparison(
+            ComparisonOperator.LESS, ordering.limit(), Constant.of(0L, SqlType.INT8));
+    return new QueryBlock.Ordering(
+        List.of(),
+        List.of(),
+        builder.buildCase(
+            List.of(isNegative), List.of(ordering.limit()), builder.buildOperator("+", counts)),
+        null);
   }
 
   /** Keeps the first row in the order of {@code sortKeys} for each value of the key columns. */

@@ -24,6 +24,7 @@ import dev.muro.types.window.WindowFunction;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the names in the expressions of one clause and builds typed expressions. */
@@ -324,8 +325,21 @@ final class ExpressionBinder {
               .toList();
       return equalities.size() == 1 ? equalities.getFirst() : new Expression.Or(equalities);
     }
-    Expression test = builder.buildInList(bind(in.operand()), bindAll(in.values()));
+    Expression test =
+        builder.buildInList(bind(in.operand()), bindAll(in.values()), this::isIndependentOfRow);
     return test instanceof Expression.Or ? countNodes(test) : test;
+  }
+
+  /** Returns whether {@code value} reads no column of this query level. */
+  private boolean isIndependentOfRow(Expression value) {
+    List<Expression.ColumnReference> inputs = context.collectInputColumns(List.of(value));
+    return inputs.isEmpty()
+        || Stream.concat(Stream.of(scope.columns()), scope.tables().values().stream())
+            .flatMap(List::stream)
+            .noneMatch(
+                column ->
+                    column.value() instanceof Expression.ColumnReference reference
+                        && inputs.contains(reference));
   }
 
   private QueryBlock bindSubquery(Query query) {

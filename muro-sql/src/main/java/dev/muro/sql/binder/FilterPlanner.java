@@ -13,7 +13,7 @@ import java.util.function.Predicate;
 
 /**
  * Orders the conjuncts of a condition. If the statement calls a routine, a sequence or the session,
- * no such call may run for a row that another conjunct can remove first.
+ * such a call must not run for a row that PostgreSQL removes first.
  */
 record FilterPlanner(BindContext context) {
   Relation applyConjuncts(Relation input, List<Expression> conjuncts) {
@@ -46,17 +46,25 @@ record FilterPlanner(BindContext context) {
     return subqueries.getRelation();
   }
 
-  /** Moves conjuncts below the joins that contain calls, and applies the volatile ones last. */
+  /** Moves conjuncts below the joins that contain calls, and applies the cheap ones first. */
   private Relation filterBeforeCalls(Relation input, List<Expression> conjuncts) {
     List<Expression> remaining = new ArrayList<>(conjuncts);
-    List<Expression> calls = extractConjuncts(remaining, this::isVolatile);
     // The planner moves the conjuncts without subqueries by itself.
     Relation rows =
         (remaining.stream().anyMatch(context::hasDeferredValue)
                 && LogicalPlans.isVolatile(input.plan()))
             ? input.wrap(filterInputs(input, remaining))
             : input;
-    return applySubqueriesLast(applySubqueriesLast(rows, remaining), calls);
+    List<Expression> cheapConjuncts = extractConjuncts(remaining, this::isCheap);
+    return applySubqueriesLast(applySubqueriesLast(rows, cheapConjuncts), remaining);
+  }
+
+  /** Returns whether PostgreSQL tests {@code conjunct} before one that calls a routine. */
+  private boolean isCheap(Expression conjunct) {
+    return !isVolatile(conjunct)
+        && BindContext.collectColumns(List.of(conjunct)).stream()
+            .filter(context::hasDeferredValue)
+            .allMatch(subquery -> context.collectInputColumns(List.of(subquery)).isEmpty());
   }
 
   /**

@@ -212,8 +212,7 @@ final class SubqueryPlanner {
       case DeferredValue.In in
           when in.operands().size() > 1
               || needsRunPerRow(in)
-              || (hasSideEffects(in.query())
-                  && (context.getRoutineUsage().writesRows() || !guard.getConjuncts().isEmpty())) ->
+              || (hasSideEffects(in.query()) && context.getRoutineUsage().writesRows()) ->
           applyMembershipValue(in);
       case DeferredValue.Scalar(QueryBlock query) when isCorrelatedGlobalAggregate(query) -> {
         Expression value = query.getOutputValues().getFirst();
@@ -386,6 +385,7 @@ final class SubqueryPlanner {
             && (isRequired
                 || (isUseful
                     && input.columns().containsAll(outerColumns)
+                    && !LogicalPlans.isVolatile(input.plan())
                     && context.tryAddOptionalOperators(
                         input.operatorCount() + RESTRICTION_OPERATOR_COUNT)));
     List<Expression> conjuncts = isRestricted ? guardConjuncts : List.of();

@@ -154,10 +154,12 @@ public final class ExpressionBuilder {
   }
 
   /**
-   * Builds {@code operand IN (elements)}. As in PostgreSQL, the elements without columns first get
-   * a common type. The result is an OR of several lists if the comparisons have several types.
+   * Builds {@code operand IN (elements)}. As in PostgreSQL, the elements that are {@code
+   * isIndependent} of the current row first get a common type. The result is an OR of several lists
+   * if the comparisons have several types.
    */
-  public Expression buildInList(Expression operand, List<Expression> elements) {
+  public Expression buildInList(
+      Expression operand, List<Expression> elements, Predicate<Expression> isIndependent) {
     boolean isUntyped = operand instanceof Parameter && operand.type().kind() == TypeKind.UNKNOWN;
     // Exact numbers compare alike in any common type, so they stay one list.
     boolean isExact =
@@ -165,10 +167,7 @@ public final class ExpressionBuilder {
             .map(value -> value.type().kind())
             .allMatch(kind -> kind.isNumber() && !kind.isFloat());
     Predicate<Expression> isUnified =
-        element ->
-            isUntyped
-                || isExact
-                || !Expressions.containsNode(element, Expression.ColumnReference.class::isInstance);
+        element -> isUntyped || isExact || isIndependent.test(element);
     List<SqlType> unifiedTypes = getTypes(elements.stream().filter(isUnified).toList());
     SqlType commonType =
         unifiedTypes.size() > 1 ? findListType(operand.type(), unifiedTypes) : null;
@@ -324,6 +323,11 @@ public final class ExpressionBuilder {
     if (source.kind() == TypeKind.UNKNOWN && expression instanceof Parameter parameter) {
       listener.onTypeInferred(parameter.index(), type.withoutModifiers());
       return coerce(new Parameter(parameter.index(), type.withoutModifiers()), type, context);
+    }
+    if ((source.kind() == TypeKind.CHAR && type.kind() == TypeKind.BYTEA)
+        || (source.kind() == TypeKind.BOOLEAN && type.kind() == TypeKind.NAME)) {
+      // These casts read the output format.
+      return coerce(formatAsText(expression), type, context);
     }
     Cast cast = new Cast(expression, type, context == CastContext.EXPLICIT);
     if (!(expression instanceof Constant constant)) {

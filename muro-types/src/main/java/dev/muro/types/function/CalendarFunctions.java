@@ -287,7 +287,7 @@ final class CalendarFunctions {
       throw new MuroException(
           SqlState.INVALID_PARAMETER_VALUE, "interval time zone must not include months or days");
     }
-    return DateTimeFields.truncate("second", interval);
+    return interval;
   }
 
   private static long toEpochMicros(Object value) {

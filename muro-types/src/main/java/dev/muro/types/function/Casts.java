@@ -125,7 +125,7 @@ public final class Casts {
       return TextFormat.parse(text, SqlType.of(target), context);
     }
     if (value instanceof PaddedString padded) {
-      return convert(target == TypeKind.BYTEA ? padded.toString() : padded.text(), target, context);
+      return convert(padded.text(), target, context);
     }
     if (value instanceof SqlArray array && target.isArray()) {
       return array.mapElements(element -> convert(element, target.getElementKind(), context));
@@ -145,7 +145,7 @@ public final class Casts {
       case TEXT, VARCHAR ->
           value instanceof Boolean flag ? flag.toString() : TextFormat.format(value, zone);
       case INT2, INT4, INT8 -> Values.checkIntegerRange(toLong(value, target), target);
-      case NAME, BYTE_CHAR -> convert(TextFormat.format(value, zone), target, context);
+      case NAME, BYTE_CHAR -> convert(convert(value, TypeKind.TEXT, context), target, context);
       case NUMERIC -> toNumeric((Number) value);
       case FLOAT8 -> toDouble((Number) value);
       case FLOAT4 -> toFloat((Number) value);

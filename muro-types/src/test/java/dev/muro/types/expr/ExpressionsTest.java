@@ -63,7 +63,8 @@ class ExpressionsTest {
   void evaluatesAndPrintsAfterEncoding() {
     Expression sum = builder.buildOperator("+", List.of(ID, new Parameter(0, SqlType.NUMERIC)));
     Expression original =
-        builder.buildCase(List.of(builder.buildInList(ID, List.of(ONE))), List.of(sum), null);
+        builder.buildCase(
+            List.of(builder.buildInList(ID, List.of(ONE), _ -> true)), List.of(sum), null);
     Codec<Expression> codec = Codec.of(Expression.class);
     Expression decoded =
         Expressions.remapColumns(codec.decode(codec.encode(original)), index -> index + 1);

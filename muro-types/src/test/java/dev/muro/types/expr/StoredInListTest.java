@@ -12,7 +12,8 @@ class StoredInListTest {
   void comparesVarcharWithTextConstants() {
     Expression column = new Expression.ColumnReference(0, SqlType.ofVarchar(10));
     assertThat(
-            new ExpressionBuilder((_, _) -> {}).buildInList(column, createLabels(SqlType.UNKNOWN)))
+            new ExpressionBuilder((_, _) -> {})
+                .buildInList(column, createLabels(SqlType.UNKNOWN), _ -> true))
         .isEqualTo(new Expression.InList(column, createLabels(SqlType.TEXT)));
   }
 
