@@ -13,6 +13,9 @@ of an earlier release.
 
 Storing orphans under an orphan suffix was rejected: only inferred paths adopt such rows when their parent appears.
 
+Inside a transaction, the comparison first reported XX001 after a lost lock, as the tester of writes found. It now confirms its
+reads, which gives 40001.
+
 **Cost.** A rewrite that copies rows scans them twice more, without locks.
 
 **Test.** `migration-foreign-keys.sql`, `DamagedSchemaTest.rewriteFailsUntilOrphansHaveAParent`,

@@ -11,6 +11,9 @@ with 2BP01 or cascades if a view, function or default uses it.
 
 Refusing more alterations was rejected: a rename below a view of such a function had worked.
 
-**Cost.** Views and routines each gain a stored field. `pg_views` shows the text as it was written.
+The first fix showed the written text in `pg_views`. The tester of writes recreated a view from it, which read another column.
+`ViewDefinition` now gives each altered table its original names through an alias or a subquery.
+
+**Cost.** Views and routines each gain a stored field. 
 
 **Test.** `migration-dependents.sql`, and `agreesOnRandomMigrations`, in `MigrationAgreementTest`.

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -154,10 +155,16 @@ public record Catalog(
 
   /** Returns all families. */
   public List<Family> listFamilies() {
+    Map<Integer, List<TableDescriptor>> childrenByParentId =
+        tables.values().stream()
+            .filter(table -> table.parentKey() != null)
+            .collect(
+                Collectors.groupingBy(
+                    table -> Objects.requireNonNull(table.parentKey()).referencedTableId()));
     List<Family> families = new ArrayList<>();
     for (TableDescriptor table : tables.values()) {
       if (table.parentKey() == null) {
-        families.add(new Family(table.name(), listFamilyKeySpaces(table)));
+        families.add(new Family(table.name(), listFamilyKeySpaces(table, childrenByParentId)));
       }
       table.indexes().stream()
           .filter(index -> index.kind() == IndexDescriptor.Kind.GLOBAL)
@@ -401,7 +408,8 @@ public record Catalog(
   }
 
   /** A shadow with the same suffixes is included, so that it is cut and moved with its rows. */
-  private List<Integer> listFamilyKeySpaces(TableDescriptor table) {
+  private static List<Integer> listFamilyKeySpaces(
+      TableDescriptor table, Map<Integer, List<TableDescriptor>> childrenByParentId) {
     Set<Integer> keySpaceIds = new LinkedHashSet<>(table.listKeySpaces());
     if (table.shadow() != null && !table.shadow().changesPath()) {
       keySpaceIds.addAll(table.shadow().table().listKeySpaces());
@@ -409,7 +417,9 @@ public record Catalog(
     table.listStoredIndexes().stream()
         .filter(index -> index.kind() == IndexDescriptor.Kind.GLOBAL)
         .forEach(index -> keySpaceIds.remove(index.keySpaceId()));
-    listChildren(table).forEach(child -> keySpaceIds.addAll(listFamilyKeySpaces(child)));
+    childrenByParentId
+        .getOrDefault(table.id(), List.of())
+        .forEach(child -> keySpaceIds.addAll(listFamilyKeySpaces(child, childrenByParentId)));
     return List.copyOf(keySpaceIds);
   }
 

@@ -3,6 +3,7 @@ package dev.muro.catalog;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the functions that return the rows of a table in step with that table. */
@@ -54,7 +55,8 @@ public final class RowTypes {
   }
 
   /**
-   * Release 0.3.0 stored only the columns, which identify the table unless another has them too.
+   * Release 0.3.0 stored only the columns. Of several tables that have them, the body must name
+   * one.
    */
   private static @Nullable String findResultTable(Catalog catalog, RoutineDescriptor routine) {
     if (routine.resultTableName() != null
@@ -66,6 +68,16 @@ public final class RowTypes {
         catalog.tables().values().stream()
             .filter(table -> listFields(table).equals(routine.resultColumns()))
             .toList();
+    if (matches.size() > 1) {
+      matches =
+          matches.stream()
+              .filter(
+                  table ->
+                      Pattern.compile("(?i)\\b" + Pattern.quote(table.name()) + "\\b")
+                          .matcher(routine.body())
+                          .find())
+              .toList();
+    }
     return matches.size() == 1 ? matches.getFirst().name() : null;
   }
 }

@@ -11,6 +11,7 @@ import dev.muro.exec.routine.CompiledRoutine;
 import dev.muro.exec.routine.EmbeddedStatement;
 import dev.muro.exec.routine.RoutineHost;
 import dev.muro.sql.SqlErrors;
+import dev.muro.sql.binder.ViewDefinition;
 import dev.muro.txn.api.KvReader;
 import dev.muro.txn.api.KvSavepoint;
 import dev.muro.txn.api.KvSnapshot;
@@ -91,7 +92,12 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
                         callerEvaluation,
                         () -> Objects.requireNonNullElse(findOwnCatalog(), caller.getCatalog()))
                     .attach(
-                        new PostgresCatalog(caller.getCatalog(), callerEvaluation.getSettings()))
+                        new PostgresCatalog(
+                            caller.getCatalog(),
+                            callerEvaluation.getSettings(),
+                            view ->
+                                ViewDefinition.formatQuery(
+                                    caller.getCatalog(), caller.getEffects().systemViews(), view)))
                 : callerEvaluation)
             .attach(this);
   }

@@ -56,7 +56,22 @@ class DamagedSchemaTest {
   }
 
   @Test
+  void storedFunctionFollowsItsResultTable() throws SQLException {
+    assertThat(
+            executeSql(
+                connection,
+                "ALTER TABLE accounts ADD tier int DEFAULT 5",
+                "SELECT * FROM list_accounts() WHERE id = 1"))
+        .containsExactly("1|5");
+  }
+
+  @Test
   void rewriteFailsUntilOrphansHaveAParent() throws SQLException {
+    assertThat(
+            executeSql(
+                connection,
+                "SELECT id FROM postings p WHERE account_id IS NOT NULL AND NOT EXISTS (SELECT FROM accounts a WHERE a.id = p.account_id)"))
+        .containsExactlyInAnyOrder("4", "14", "24");
     String rewrite = "ALTER TABLE postings SET (clustering_path = postings_account_id_fkey)";
     for (String sql : List.of(rewrite, rewrite + "; SELECT 1")) {
       assertThatThrownBy(() -> executeSql(connection, sql))

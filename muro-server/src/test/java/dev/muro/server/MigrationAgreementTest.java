@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.server.differential.SqlClient;
 import dev.muro.server.differential.SqlScript;
+import dev.muro.testing.ExpectedFailure;
 import dev.muro.testpg.PostgresServer;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,6 +17,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -43,6 +45,25 @@ class MigrationAgreementTest {
   void agreesOnScript(String name) throws Exception {
     assertAgreement(
         RecordedAnswersTest.readResource("migration-" + name + ".sql").lines().toList());
+    assertDefinitionsMatchViews();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "view-definition-lacks-casts", message = "the rows of the definition")
+  void definitionOfAViewCallsItsOwnOverload() throws SQLException {
+    try (Connection muro = cluster.connect(0)) {
+      List<String> definition =
+          TestCluster.executeSql(
+              muro,
+              "BEGIN",
+              "CREATE FUNCTION get_kind(numeric) RETURNS text LANGUAGE sql AS $$SELECT 'numeric'$$",
+              "CREATE VIEW kinds AS SELECT get_kind(1)",
+              "CREATE FUNCTION get_kind(int) RETURNS text LANGUAGE sql AS $$SELECT 'int'$$",
+              "SELECT definition FROM pg_views WHERE viewname = 'kinds'");
+      assertThat(TestCluster.executeSql(muro, definition.getFirst()))
+          .as("the rows of the definition")
+          .containsExactly("numeric");
+    }
   }
 
   static IntStream listSeeds() {
@@ -73,6 +94,7 @@ class MigrationAgreementTest {
         }
       }
     }
+    assertDefinitionsMatchViews();
   }
 
   /**
@@ -84,6 +106,19 @@ class MigrationAgreementTest {
     } catch (SQLException e) {
       assertThat(e.getSQLState()).as("%s: %s", sql, e).matches("(0A|2.|42)...");
       return Optional.empty();
+    }
+  }
+
+  private static void assertDefinitionsMatchViews() throws SQLException {
+    try (Connection muro = cluster.connect(0)) {
+      for (String row :
+          TestCluster.executeSql(
+              muro, "SELECT viewname, definition FROM pg_views WHERE schemaname = 'public'")) {
+        String[] fields = row.split("\\|", 2);
+        assertThat(runStatement(muro, fields[1]))
+            .as(row)
+            .isEqualTo(runStatement(muro, "TABLE " + fields[0]));
+      }
     }
   }
 

@@ -7,6 +7,7 @@ CREATE VIEW half_fees AS SELECT halve(amount), round(amount, 1) FROM fees
 CREATE FUNCTION halve(int) RETURNS int LANGUAGE sql AS 'SELECT $1 / 2'
 CREATE FUNCTION round(int, int) RETURNS int LANGUAGE sql AS 'SELECT 0'
 TABLE half_fees
+DROP FUNCTION halve(int), public.round(int, int)
 # It keeps its tables and columns too, whatever their names become.
 ALTER TABLE fees DROP amount, ADD amount int
 CREATE TABLE rates (id int PRIMARY KEY, rate int)
@@ -46,3 +47,12 @@ SELECT * FROM list_transfers()
 CREATE TYPE size AS ENUM ('small', 'large')
 CREATE VIEW is_ordered AS SELECT 'small'::size < 'large' AS result
 DROP TYPE size
+# The definitions of these views stay valid.
+CREATE TABLE "Loans" (id int PRIMARY KEY, note text, balance int)
+INSERT INTO "Loans" VALUES (1, 'a', 100)
+CREATE FUNCTION list_loans(int) RETURNS SETOF "Loans" LANGUAGE sql AS 'SELECT * FROM "Loans" LIMIT $1'
+CREATE VIEW loans AS TABLE "Loans"
+CREATE VIEW loan_pairs AS SELECT x.* FROM"Loans"l, LATERAL list_loans((SELECT l.id * min(id) FROM public."Loans")) WITH ORDINALITY AS x (a)
+ALTER TABLE "Loans" RENAME balance TO booked
+ALTER TABLE "Loans" ADD balance int DEFAULT 0, DROP note
+SELECT * FROM loans, loan_pairs

@@ -10,10 +10,12 @@ import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TableLayout;
 import dev.muro.common.BytesWriter;
+import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.txn.api.KvReader;
+import dev.muro.txn.api.KvTransaction;
 import dev.muro.types.RowCodec;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
@@ -56,7 +58,7 @@ public final class RowChecksums {
 
   /** Compares both forms of {@code table} within {@code source}, as {@link #checkEqual} does. */
   public static void verifyShadow(
-      Catalog catalog, TableDescriptor table, KvReader source, Runnable cancellationCheck) {
+      Catalog catalog, TableDescriptor table, KvTransaction source, Runnable cancellationCheck) {
     ToLongFunction<TableBackfill.Pass> summation =
         pass -> {
           RowChecksums checksums = new RowChecksums(new TableBackfill(catalog, table, pass));
@@ -67,6 +69,8 @@ public final class RowChecksums {
             cancellationCheck.run();
             suffixes = checksums.readBatch(source, suffixes, sum::add);
           }
+          // A transaction that has lost its locks can read the writes of another.
+          Futures.await(source.confirmReads());
           return sum.sum();
         };
     checkEqual(table.name(), summation);

@@ -23,6 +23,8 @@ final class MemoryTransaction implements KvTransaction {
   /** The keys of all point reads. */
   final List<Bytes> readKeys = new ArrayList<>();
 
+  CompletableFuture<Void> confirmation = CompletableFuture.completedFuture(null);
+
   List<KeyValue> listEntries(Span span) {
     return values.subMap(span.start(), span.end()).entrySet().stream()
         .map(entry -> new KeyValue(entry.getKey(), entry.getValue()))
@@ -116,7 +118,7 @@ final class MemoryTransaction implements KvTransaction {
 
   @Override
   public CompletableFuture<Void> confirmReads() {
-    return CompletableFuture.completedFuture(null);
+    return confirmation;
   }
 
   @Override

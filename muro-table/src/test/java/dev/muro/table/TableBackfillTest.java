@@ -14,8 +14,10 @@ import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableAlteration;
 import dev.muro.catalog.TableDefinition;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
+import dev.muro.testing.ExpectedFailure;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.KeyCodec;
@@ -25,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -88,6 +91,12 @@ class TableBackfillTest {
     }
     assertThatThrownBy(() -> RowChecksums.verifyShadow(catalog, table, store, () -> {}))
         .hasFieldOrPropertyWithValue("sqlState", SqlState.DATA_CORRUPTED);
+
+    store.confirmation =
+        CompletableFuture.failedFuture(
+            new MuroException(SqlState.SERIALIZATION_FAILURE, "the locks are lost"));
+    assertThatThrownBy(() -> RowChecksums.verifyShadow(catalog, table, store, () -> {}))
+        .hasFieldOrPropertyWithValue("sqlState", SqlState.SERIALIZATION_FAILURE);
   }
 
   @Test
@@ -108,14 +117,12 @@ class TableBackfillTest {
                     List.of(),
                     List.of()),
                 _ -> 0);
-    Catalog begun =
-        Rewrites.begin(
+    Catalog catalog =
+        beginBackfill(
             before,
             RewriteTarget.of(
                 before.applyLayoutChange(
-                    new LayoutChange.Recluster("postings", null, List.of(1), "items"))),
-            EvaluationContext.EMPTY);
-    Catalog catalog = Rewrites.setMode(begun, begun.version(), Shadow.Mode.FILLED);
+                    new LayoutChange.Recluster("postings", null, List.of(1), "items"))));
     TableDescriptor postings = catalog.getTable("postings");
 
     store.readKeys.clear();
@@ -145,14 +152,12 @@ class TableBackfillTest {
                     List.of()),
                 _ -> 0)
             .applyLayoutChange(new LayoutChange.Recluster("postings", null, List.of()));
-    Catalog begun =
-        Rewrites.begin(
+    Catalog catalog =
+        beginBackfill(
             before,
             RewriteTarget.of(
                 before.applyLayoutChange(
-                    new LayoutChange.Recluster("postings", key.name(), List.of()))),
-            EvaluationContext.EMPTY);
-    Catalog catalog = Rewrites.setMode(begun, begun.version(), Shadow.Mode.FILLED);
+                    new LayoutChange.Recluster("postings", key.name(), List.of()))));
     TableWriter writer =
         new TableWriter(
             catalog, store, KeyHints.NONE, EvaluationContext.EMPTY, DeferredChecks.NONE);
@@ -166,9 +171,39 @@ class TableBackfillTest {
         .isInstanceOf(PendingRewriteException.class);
   }
 
+  @Test
+  @ExpectedFailure(
+      bug = "dropped-column-stays-stored",
+      message = "the stored value of the dropped column")
+  void droppedColumnIsErased() {
+    List<ColumnDescriptor> columns =
+        List.of(COLUMNS.getFirst(), new ColumnDescriptor("code", SqlType.INT8, false, null, true));
+    Catalog copied =
+        copyFirstBatch(
+            RewriteTarget.of(
+                original.alterTable(
+                    new TableAlteration("items", defineTable(columns, null), List.of(), false),
+                    _ -> 0)));
+    long rewriteId = copied.getTable("items").shadow().rewriteId();
+    Catalog retired =
+        Rewrites.setMode(
+            Rewrites.switchForms(copied, rewriteId), rewriteId, Shadow.Mode.DELETE_ONLY);
+    new TableBackfill(retired, retired.getTable("items"), TableBackfill.Pass.TRIM)
+        .processBatch(store, EvaluationContext.EMPTY, StorageKeys.ALL_SUFFIXES, ROW_COUNT);
+
+    Object[] row =
+        TableScan.ofWholeRows(original.getTable("items"), false)
+            .decodeRow(store.listEntries(Span.USER).getLast());
+    assertThat(row[1]).as("the stored value of the dropped column").isNull();
+  }
+
+  private static Catalog beginBackfill(Catalog catalog, RewriteTarget target) {
+    Catalog begun = Rewrites.begin(catalog, target, EvaluationContext.EMPTY);
+    return Rewrites.setMode(begun, begun.version(), Shadow.Mode.FILLED);
+  }
+
   private Catalog copyFirstBatch(RewriteTarget target) {
-    Catalog begun = Rewrites.begin(original, target, EvaluationContext.EMPTY);
-    Catalog catalog = Rewrites.setMode(begun, begun.version(), Shadow.Mode.FILLED);
+    Catalog catalog = beginBackfill(original, target);
     new TableBackfill(catalog, catalog.getTable("items"), TableBackfill.Pass.COPY)
         .processBatch(store, EvaluationContext.EMPTY, StorageKeys.ALL_SUFFIXES, ROW_COUNT);
     return catalog;

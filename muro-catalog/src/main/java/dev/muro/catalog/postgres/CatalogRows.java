@@ -53,6 +53,7 @@ final class CatalogRows {
   private static final int FIRST_USER_OID = 16_384;
 
   private final Catalog catalog;
+  private final Function<ViewDescriptor, String> viewFormatter;
   private final Map<BaseTable, List<SqlArray>> rows = new EnumMap<>(BaseTable.class);
   private final Set<Long> usedOids = new HashSet<>();
   private final Map<String, Long> relationOids = new HashMap<>(SYSTEM_RELATION_OIDS);
@@ -61,7 +62,11 @@ final class CatalogRows {
   /** By table name and constraint name. */
   private final Map<List<String>, Long> constraintOids = new HashMap<>();
 
-  CatalogRows(Catalog catalog, Map<String, String> settings) {
+  CatalogRows(
+      Catalog catalog,
+      Map<String, String> settings,
+      Function<ViewDescriptor, String> viewFormatter) {
+    this.viewFormatter = viewFormatter;
     this.catalog = catalog;
     Set<Integer> referencedTableIds =
         catalog.tables().values().stream()
@@ -282,7 +287,7 @@ final class CatalogRows {
         0,
         false,
         false,
-        " " + view.sql() + ";");
+        " " + viewFormatter.apply(view) + ";");
     for (int index = 0; index < view.columnNames().size(); index++) {
       addPlainColumn(oid, index, view.columnNames().get(index), view.columnTypes().get(index));
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.EnumDescriptor;
 import dev.muro.catalog.RoutineDescriptor;
+import dev.muro.catalog.ViewDescriptor;
 import dev.muro.types.CatalogAccess;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.Identifiers;
@@ -20,6 +21,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,10 +41,15 @@ public final class PostgresCatalog implements CatalogAccess {
 
   private final Catalog catalog;
   private final Map<String, String> settings;
+  private final Function<ViewDescriptor, String> viewFormatter;
   private final Map<TypeKind, Map<String, NamedOid>> objects = new EnumMap<>(TypeKind.class);
   private @Nullable CatalogRows rows;
 
-  public PostgresCatalog(Catalog catalog, Map<String, String> settings) {
+  public PostgresCatalog(
+      Catalog catalog,
+      Map<String, String> settings,
+      Function<ViewDescriptor, String> viewFormatter) {
+    this.viewFormatter = viewFormatter;
     this.catalog = catalog;
     this.settings = settings;
   }
@@ -111,7 +118,7 @@ public final class PostgresCatalog implements CatalogAccess {
 
   private CatalogRows getRows() {
     if (rows == null) {
-      rows = new CatalogRows(catalog, settings);
+      rows = new CatalogRows(catalog, settings, viewFormatter);
     }
     return rows;
   }

@@ -1,6 +1,7 @@
 package dev.muro.server.schema;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
 import dev.muro.common.BytesWriter;
@@ -23,6 +24,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -194,8 +196,11 @@ public final class CatalogStore {
     return client;
   }
 
-  /** Returns the first of {@code count} consecutive key spaces that no other call returns. */
-  int reserveKeySpaces(int count) {
+  /**
+   * Returns the first of {@code count} consecutive key spaces that no other call returns. They are
+   * cleared unless the catalog of {@code version} uses them.
+   */
+  int reserveKeySpaces(int count, long version) {
     List<ReadRequest> request = List.of(new ReadRequest.Get(SystemKeys.RESERVED_KEY_SPACES));
     try {
       return Transactions.runWithRetries(
@@ -211,6 +216,14 @@ public final class CatalogStore {
                 transaction.put(
                     SystemKeys.RESERVED_KEY_SPACES,
                     new BytesWriter().writeInt(Math.addExact(firstId, count)).toBytes());
+                List<Span> spans =
+                    IntStream.range(firstId, firstId + count)
+                        .mapToObj(StorageKeys::createSpan)
+                        .toList();
+                transaction.put(
+                    SystemKeys.createReservationKey(version, firstId),
+                    DroppedSpanCollector.DroppedSpans.CODEC.encode(
+                        new DroppedSpanCollector.DroppedSpans(version, spans)));
                 return firstId;
               })
           .value();

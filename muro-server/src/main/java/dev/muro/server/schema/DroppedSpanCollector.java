@@ -4,6 +4,7 @@ import dev.muro.catalog.Catalog;
 import dev.muro.catalog.RewriteJob;
 import dev.muro.catalog.Rewrites;
 import dev.muro.catalog.StorageKeys;
+import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
@@ -74,21 +75,20 @@ final class DroppedSpanCollector {
         new ReadRequest.Scan(
             SystemKeys.DROPPED_SPANS, false, MAX_RECORDS_PER_ROUND, MAX_BYTES_PER_ROUND);
     for (KeyValue row : context.store().readFresh(scan).value().rows()) {
-      if (!tryClearRecord(DroppedSpans.CODEC.decode(row.value()))) {
+      DroppedSpans dropped = DroppedSpans.CODEC.decode(row.value());
+      // A bulk load can still commit a version that does not exist yet.
+      if (dropped.version() > context.store().getCache().getCatalog().version()
+          || !tryClearRecord(row.key(), dropped)) {
         return;
       }
     }
   }
 
-  /** Like {@link #tryClearSpans}, and deletes the record of {@code dropped} with its data. */
-  boolean tryClearRecord(DroppedSpans dropped) {
+  /** Like {@link #tryClearSpans}, and deletes the record at {@code key} with its data. */
+  boolean tryClearRecord(Bytes key, DroppedSpans dropped) {
     boolean isCleared = tryClearSpans(dropped);
     if (isCleared) {
-      context
-          .store()
-          .writeSystemKeys(
-              transaction ->
-                  transaction.delete(SystemKeys.createDroppedSpansKey(dropped.version())));
+      context.store().writeSystemKeys(transaction -> transaction.delete(key));
     }
     return isCleared;
   }
@@ -110,8 +110,9 @@ final class DroppedSpanCollector {
   }
 
   /**
-   * Returns the part of {@code dropped} that no table uses or will ever use. A record that an
-   * earlier release stored can name key spaces that were allocated again, or still can be.
+   * Returns the part of {@code dropped} that no table uses or will ever use. The reservation of a
+   * committed bulk load is in use. A record that an earlier release stored can name key spaces that
+   * were allocated again, or still can be.
    */
   private DroppedSpans selectUnusedSpans(DroppedSpans dropped) {
     CatalogStore store = context.store();
@@ -129,8 +130,10 @@ final class DroppedSpanCollector {
         .flatMap(job -> Rewrites.listShadowSpans(stored.catalog(), job.id()).stream())
         .forEach(used::remove);
     if (!used.isEmpty()) {
-      LOG.warn(
-          "version {} dropped {}, which tables use; they are not cleared", dropped.version(), used);
+      LOG.info(
+          "a record of version {} names {}, which tables use; they are not cleared",
+          dropped.version(),
+          used);
     }
     return new DroppedSpans(
         stored.catalog().version(),

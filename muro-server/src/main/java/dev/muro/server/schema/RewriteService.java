@@ -188,7 +188,8 @@ public final class RewriteService implements LayoutRewriter {
     executor.execute(
         () -> {
           try {
-            new DroppedSpanCollector(context).tryClearRecord(dropped);
+            new DroppedSpanCollector(context)
+                .tryClearRecord(SystemKeys.createDroppedSpansKey(dropped.version()), dropped);
           } catch (MuroException e) {
             LOG.info(
                 "the data dropped by version {} is cleared later: {}",

@@ -179,7 +179,10 @@ public final class SchemaTransaction {
     setCatalog(
         current
             .catalog()
-            .assignReservedKeySpaces(table, store.reserveKeySpaces(table.listKeySpaces().size())));
+            .assignReservedKeySpaces(
+                table,
+                store.reserveKeySpaces(
+                    table.listKeySpaces().size(), original.catalog().version() + 1)));
     TableDescriptor moved = current.catalog().getTable(table.name());
     loadedSpans = SpanSets.union(loadedSpans, moved.listSpans());
     return new BulkLoad(store.getClient(), current.catalog(), moved);

@@ -30,6 +30,13 @@ public final class SystemKeys {
     return StorageKeys.createKey(1, Bytes.ofUtf8("dropped " + HexFormat.of().toHexDigits(version)));
   }
 
+  /**
+   * Returns the key of the spans that a bulk load has reserved for the catalog of {@code version}.
+   */
+  static Bytes createReservationKey(long version, int firstKeySpaceId) {
+    return createDroppedSpansKey(version).concat(Bytes.ofUtf8(" " + firstKeySpaceId));
+  }
+
   /** Returns the key of the progress of a rewrite's pass. */
   static Bytes createCheckpointKey(long rewriteId) {
     return StorageKeys.createKey(1, Bytes.ofUtf8("checkpoint " + rewriteId));

@@ -23,6 +23,7 @@ CREATE TABLE cards (id int PRIMARY KEY, account_id int NOT NULL REFERENCES accou
 INSERT INTO cards VALUES (7, 1);
 CREATE TABLE holds (account_id int, card_id int, FOREIGN KEY (account_id, card_id) REFERENCES cards (account_id, id));
 ALTER TABLE cards SET (clustering_path = '');
+CREATE FUNCTION list_accounts() RETURNS SETOF accounts LANGUAGE sql AS 'TABLE accounts';
 CREATE TABLE first_draft (id int PRIMARY KEY);
 CREATE TABLE second_draft (id int PRIMARY KEY);
 

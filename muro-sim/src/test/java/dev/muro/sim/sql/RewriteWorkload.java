@@ -117,7 +117,7 @@ final class RewriteWorkload {
     return List.copyOf(jobs.values());
   }
 
-  private static List<KeyValue> readEntries(SqlNode node, List<Span> spans) {
+  static List<KeyValue> readEntries(SqlNode node, List<Span> spans) {
     List<KeyValue> entries = new ArrayList<>();
     try (KvSnapshot snapshot =
         Futures.await(

@@ -6,6 +6,7 @@ import dev.muro.catalog.Catalog;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.pgwire.engine.Cancellation;
+import dev.muro.pgwire.engine.CopySink;
 import dev.muro.pgwire.engine.Engine;
 import dev.muro.pgwire.engine.EngineTransaction;
 import dev.muro.pgwire.engine.PreparedStatement;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /** Runs whole transactions on a node's engine and replays them, as a PostgreSQL session does. */
 final class SqlSession implements StatementContext {
@@ -49,6 +51,27 @@ final class SqlSession implements StatementContext {
   /** As above. An interactive transaction defers nothing, since each statement is answered. */
   static Result runWrites(SqlNode node, boolean isInteractive, List<String> statements) {
     return new SqlSession(node).runWithReplays(false, !isInteractive, statements);
+  }
+
+  /**
+   * Runs {@code change} and then {@code copy} with {@code rowCount} wide rows, and leaves their
+   * transaction open.
+   */
+  static EngineTransaction beginLoad(SqlNode node, String change, String copy, int rowCount) {
+    SqlSession session = new SqlSession(node);
+    Engine engine = session.engine;
+    EngineTransaction transaction =
+        engine.begin(new TransactionOptions(false, false, false, false, Duration.ZERO, null));
+    transaction
+        .execute(engine.prepare(SqlParser.parseWithText(change).getFirst(), List.of()), session)
+        .close();
+    CopySink sink =
+        transaction.beginCopy(
+            engine.prepare(SqlParser.parseWithText(copy).getFirst(), List.of()), session);
+    LongStream.range(0, rowCount)
+        .forEach(id -> sink.addRow(new Object[] {id, "x".repeat(100_000)}));
+    sink.finish();
+    return transaction;
   }
 
   private Result runWithReplays(boolean readOnly, boolean mayDefer, List<String> statements) {

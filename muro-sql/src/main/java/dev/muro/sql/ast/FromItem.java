@@ -8,14 +8,28 @@ public sealed interface FromItem {
   /** {@code AS name (columns)}. */
   record Alias(String name, List<String> columns) {}
 
+  /**
+   * The offsets of an item in its text.
+   *
+   * @param aliasStart where its alias begins, or would begin
+   * @param isTableCommand whether it is the query {@code TABLE name}, which starts at that keyword
+   */
+  record Position(int start, int aliasStart, int end, boolean isTableCommand) {}
+
   /** A table, system view or common table expression. */
-  record Table(QualifiedName name, @Nullable Alias alias) implements FromItem {}
+  record Table(QualifiedName name, @Nullable Alias alias, @Nullable Position position)
+      implements FromItem {
+    /** Creates a table that is not part of a query's text. */
+    public Table(QualifiedName name, @Nullable Alias alias) {
+      this(name, alias, null);
+    }
+  }
 
   /** A parenthesized query. */
   record Subquery(Query query, boolean lateral, @Nullable Alias alias) implements FromItem {}
 
   /** A function call that produces rows. */
-  record Function(Expr.Call call, boolean withOrdinality, @Nullable Alias alias)
+  record Function(Expr.Call call, boolean withOrdinality, @Nullable Alias alias, Position position)
       implements FromItem {}
 
   /** A join. A cross join is an inner join without {@code on}, {@code using} or {@code natural}. */

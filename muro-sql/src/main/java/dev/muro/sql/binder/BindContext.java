@@ -10,6 +10,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Expr;
+import dev.muro.sql.ast.FromItem;
 import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.parser.SqlParser;
 import dev.muro.sql.plan.LogicalPlan;
@@ -61,6 +62,7 @@ final class BindContext {
   private @Nullable ViewDescriptor view;
 
   private @Nullable ViewColumnUsage columnUsage;
+  private @Nullable ViewDefinition viewDefinition;
   private int nextColumnId;
   private int nestingDepth;
   private int expressionNodeCount;
@@ -269,6 +271,17 @@ final class BindContext {
     return relations.catalog().listRoutines(name).stream()
         .filter(routine -> view == null || view.dependencies().contains(routine.getSignature()))
         .toList();
+  }
+
+  void setViewDefinition(ViewDefinition definition) {
+    viewDefinition = definition;
+  }
+
+  /** Declares that {@code item} has the rows of {@code table}. */
+  void recordFromItem(FromItem item, FromItem.Alias alias, TableDescriptor table) {
+    if (viewDefinition != null && view != null) {
+      viewDefinition.recordItem(view, item, alias, table);
+    }
   }
 
   void setColumnUsage(ViewColumnUsage usage) {

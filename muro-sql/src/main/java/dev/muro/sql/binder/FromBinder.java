@@ -129,6 +129,7 @@ final class FromBinder {
           new ViewBinder(context).bindReference(userView), alias, userView.columnNames());
     }
     TableDescriptor table = context.getRelations().resolveTable(name);
+    context.recordFromItem(item, alias, table);
     return bindTable(table, alias, lock != null && lock.exclusive());
   }
 
@@ -229,7 +230,9 @@ final class FromBinder {
           .resultColumns()
           .forEach(column -> names.add(column.name().isEmpty() ? alias.name() : column.name()));
     } else {
-      rows = selectKnownFields(rows, context.getRelations().catalog().getTable(tableName), names);
+      TableDescriptor table = context.getRelations().catalog().getTable(tableName);
+      context.recordFromItem(item, alias, table);
+      rows = selectKnownFields(rows, table, names);
     }
     if (item.withOrdinality()) {
       names.add("ordinality");

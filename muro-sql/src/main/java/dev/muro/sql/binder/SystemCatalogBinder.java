@@ -192,6 +192,9 @@ record SystemCatalogBinder(BindContext context) {
       return context.getBuilder().cast(value, type);
     }
     context.getRoutineUsage().recordGatewayCall();
+    if (type.kind() == TypeKind.REGCLASS) {
+      context.getRoutineUsage().recordCatalogRead();
+    }
     return CatalogFunctions.buildCast(context.getBuilder().cast(value, SqlType.TEXT), type);
   }
 

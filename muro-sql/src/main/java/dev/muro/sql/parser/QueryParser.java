@@ -11,6 +11,7 @@ import dev.muro.sql.ast.SelectItem;
 import dev.muro.sql.ast.Statement;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -178,8 +179,11 @@ final class QueryParser {
       return new Query.Values(
           tokens.parseList(() -> tokens.parseParenthesizedList(expressions::parseExpression)));
     }
+    int start = tokens.peek().start();
     if (tokens.accept("table")) {
-      FromItem table = new FromItem.Table(tokens.parseQualifiedName(), null);
+      QualifiedName name = tokens.parseQualifiedName();
+      int end = tokens.getEndOffset();
+      FromItem table = new FromItem.Table(name, null, new FromItem.Position(start, end, end, true));
       return new Query.SelectBlock(
           false,
           List.of(),
@@ -293,6 +297,7 @@ final class QueryParser {
   }
 
   private FromItem parseFromPrimary() {
+    int start = tokens.peek().start();
     boolean lateral = tokens.accept("lateral");
     if (tokens.isAtParenthesizedQuery()) {
       return new FromItem.Subquery(parseParenthesizedQuery(), lateral, parseAlias());
@@ -308,13 +313,24 @@ final class QueryParser {
     CallParser calls = new CallParser(tokens, expressions);
     if (calls.isAtCall()) {
       Expr.Call call = calls.parseCall();
-      return new FromItem.Function(call, tokens.accept("with", "ordinality"), parseAlias());
+      boolean withOrdinality = tokens.accept("with", "ordinality");
+      return parseAliasedItem(
+          start, (alias, position) -> new FromItem.Function(call, withOrdinality, alias, position));
     }
     tokens.accept("only");
     QualifiedName name = tokens.parseQualifiedName();
-    FromItem table = new FromItem.Table(name, parseAlias());
+    FromItem table =
+        parseAliasedItem(start, (alias, position) -> new FromItem.Table(name, alias, position));
     tokens.rejectUnsupported("tablesample");
     return table;
+  }
+
+  private FromItem parseAliasedItem(
+      int start, BiFunction<FromItem.@Nullable Alias, FromItem.Position, FromItem> factory) {
+    int aliasStart = tokens.getEndOffset();
+    FromItem.Alias alias = parseAlias();
+    return factory.apply(
+        alias, new FromItem.Position(start, aliasStart, tokens.getEndOffset(), false));
   }
 
   private FromItem.@Nullable Alias parseAlias() {

@@ -53,6 +53,11 @@ final class TokenStream {
     return tokens.get(Math.min(index + distance, tokens.size() - 1));
   }
 
+  /** Returns the offset after the last consumed token. */
+  int getEndOffset() {
+    return tokens.get(getPosition() - 1).end();
+  }
+
   int getPosition() {
     return index;
   }

@@ -1,0 +1,9 @@
+# 3,000 empty tables saturated the node loops
+
+**Found** by the tester of limits. With 40 groups, small updates took many seconds.
+
+**Cause.** A leader lists the families for each group's size estimate, and that scanned all tables once per table.
+
+**Fix.** The children of all tables are grouped in one scan.
+
+**Test.** `ManyTablesTest`.

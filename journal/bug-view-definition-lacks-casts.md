@@ -1,0 +1,12 @@
+# The shown definition of a view lacks implicit casts (open)
+
+**Found** by a test that runs each definition from `pg_views`. After a better overload of a function is created, the view
+keeps its own, but a view that is recreated from the shown text calls the new one. Likewise, the tester of writes saw that
+`'t'::regclass` in a view follows the name and not the table.
+
+**Cause.** A view is stored as its text. PostgreSQL prints its parse tree, with a cast for each converted argument.
+
+**Tried.** `ViewDefinition` edits the text at the offsets of `FROM` items. Expressions have no offsets, so casts need
+those or a printer of queries.
+
+**Test.** `MigrationAgreementTest.definitionOfAViewCallsItsOwnOverload` is expected to fail.
