@@ -1,0 +1,31 @@
+package dev.muro.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.muro.testing.ExpectedFailure;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+
+/** Uses of sequences whose results still differ from PostgreSQL's. */
+class SequenceDifferenceTest extends ClusterTestBase {
+  @Test
+  @ExpectedFailure(bug = "sequence-differences", message = "Expecting code to raise a throwable")
+  void currvalOfARecreatedSequenceIsUndefined() throws SQLException {
+    executeSql(
+        "CREATE SEQUENCE numbers",
+        "SELECT nextval('numbers')",
+        "DROP SEQUENCE numbers",
+        "CREATE SEQUENCE numbers");
+    assertSqlState("55000", "SELECT currval('numbers')");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "sequence-differences", message = "last value after the failure")
+  void failingInsertEvaluatesNoLaterRow() throws SQLException {
+    executeSql("CREATE TABLE tickets (id serial PRIMARY KEY, seat int UNIQUE)");
+    assertSqlState("23505", "INSERT INTO tickets (seat) VALUES (1), (1), (2)");
+    assertThat(executeSql("SELECT lastval()"))
+        .as("last value after the failure")
+        .containsExactly("2");
+  }
+}
