@@ -12,5 +12,4 @@
   `PostgresDifferenceTest.refusesSlicesOfSeveralDimensions`.
 - **First attempt:** Changing the two casts made a stored unique index admit duplicates, as the tester of this change
   found. They now bind to another tree, so stored ones keep their values. The change for a zone with a fraction of a
-  second was undone for that reason. An index on a numeric subscript must be created again before `ON CONFLICT` can
-  name it.
+  second was undone for that reason. `ON CONFLICT` matches both stored forms of a subscript.

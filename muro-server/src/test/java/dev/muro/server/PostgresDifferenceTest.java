@@ -19,6 +19,16 @@ class PostgresDifferenceTest extends ClusterTestBase {
   }
 
   @Test
+  void infersAnIndexWhoseSubscriptIsStoredAsAnOperator() throws SQLException {
+    assertThat(
+            executeSql(
+                "CREATE TABLE tagged (tags jsonb)",
+                "CREATE UNIQUE INDEX ON tagged ((tags -> 0))",
+                "INSERT INTO tagged VALUES ('[1]'), ('[1]') ON CONFLICT ((tags[0])) DO NOTHING RETURNING tags"))
+        .containsExactly("[1]");
+  }
+
+  @Test
   void refusesSlicesOfSeveralDimensions() {
     assertSqlState("0A000", "SELECT (ARRAY[1, 2, 3])[2:3][1]");
   }

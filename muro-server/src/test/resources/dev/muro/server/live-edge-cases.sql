@@ -70,3 +70,6 @@ SELECT 'a'::char(3)::bytea, true::name, ((ARRAY[1, 2, 3])[2:3])[1]
 # The clauses after a parenthesized query belong to it.
 (SELECT g FROM generate_series(1, 9) g LIMIT 1) ORDER BY -g
 WITH w AS (SELECT 2 n) (SELECT g FROM generate_series(1, 9) g ORDER BY g LIMIT 3) OFFSET (SELECT n FROM w)
+CREATE TABLE tagged (tags jsonb)
+CREATE UNIQUE INDEX ON tagged ((tags[0])) WHERE tags[1] IS NULL
+INSERT INTO tagged VALUES ('[1]'), ('{"0": 1}') ON CONFLICT ((tags[0])) WHERE tags[1] IS NULL DO NOTHING

@@ -5,8 +5,10 @@ import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.ast.Statement;
+import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
+import dev.muro.types.expr.Implications;
 import java.util.List;
 import java.util.Set;
 
@@ -50,17 +52,24 @@ record ConflictTargetBinder(BindContext context, TableDescriptor table, FromBind
                 .resolveAll(
                     clause.keys().stream()
                         .map(binder::bindWithoutSubquery)
-                        .map(Expressions::foldConstants)
+                        .map(this::normalizeExpression)
                         .toList()));
     List<Expression> conjuncts =
         target.relation().resolveAll(binder.bindConjuncts(clause.keyPredicate())).stream()
-            .map(Expressions::foldConstants)
+            .map(this::normalizeExpression)
             .toList();
     List<IndexDescriptor> arbiters =
         candidates.stream()
             .filter(
                 index ->
-                    keys.equals(Set.copyOf(index.listKeys(table))) && index.hasAllRowsOf(conjuncts))
+                    keys.equals(
+                            Set.copyOf(
+                                index.listKeys(table).stream()
+                                    .map(this::normalizeExpression)
+                                    .toList()))
+                        && (index.predicate() == null
+                            || Implications.isImplied(
+                                normalizeExpression(index.predicate()), conjuncts)))
             .toList();
     if (arbiters.isEmpty()) {
       throw new MuroException(
@@ -68,5 +77,21 @@ record ConflictTargetBinder(BindContext context, TableDescriptor table, FromBind
           "there is no unique or exclusion constraint matching the ON CONFLICT specification");
     }
     return arbiters;
+  }
+
+  /** An index of format 2 stores a subscript of jsonb as {@code ->}, so both forms match. */
+  private Expression normalizeExpression(Expression expression) {
+    return Expressions.foldConstants(
+        Expressions.rewrite(
+            expression,
+            node ->
+                (node instanceof Expression.Call call
+                        && call.getName().equals("->")
+                        && call.type().kind() == TypeKind.JSONB)
+                    ? ExpressionBinder.buildJsonSubscript(
+                        context.getBuilder(),
+                        call.arguments().getFirst(),
+                        call.arguments().getLast())
+                    : node));
   }
 }

@@ -241,18 +241,7 @@ final class ExpressionBinder {
     Expression container = bind(subscript.array());
     Expression index = bind(subscript.index());
     if (container.type().kind() == TypeKind.JSONB && subscript.lastIndex() == null) {
-      // As in a path, an integer is an index or a key, according to the container.
-      boolean isKey =
-          index instanceof Constant constant
-              && constant.getValue() instanceof String key
-              && !key.matches("[+-]?[0-9]+");
-      if (isKey
-          || !(index.type().kind().isInteger()
-              || builder.resolveUnknown(index).type().kind().isCharacter())) {
-        return builder.buildOperator("->", List.of(container, index));
-      }
-      return builder.buildOperator(
-          "#>", List.of(container, builder.buildArray(List.of(index), SqlType.TEXT)));
+      return buildJsonSubscript(builder, container, index);
     }
     if (!container.type().kind().isArray()) {
       throw new MuroException(
@@ -271,6 +260,22 @@ final class ExpressionBinder {
                 first,
                 builder.coerceForAssignment(
                     bind(subscript.lastIndex()), SqlType.INT4, "array subscript")));
+  }
+
+  /** As in a path, an integer is an index or a key, according to {@code container}. */
+  static Expression buildJsonSubscript(
+      ExpressionBuilder builder, Expression container, Expression index) {
+    boolean isKey =
+        index instanceof Constant constant
+            && constant.getValue() instanceof String key
+            && !key.matches("[+-]?[0-9]+");
+    if (isKey
+        || !(index.type().kind().isInteger()
+            || builder.resolveUnknown(index).type().kind().isCharacter())) {
+      return builder.buildOperator("->", List.of(container, index));
+    }
+    return builder.buildOperator(
+        "#>", List.of(container, builder.buildArray(List.of(index), SqlType.TEXT)));
   }
 
   private Expression bindQuantified(Expr.Quantified quantified) {
