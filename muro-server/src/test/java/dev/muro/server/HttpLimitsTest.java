@@ -44,6 +44,17 @@ class HttpLimitsTest extends ClusterTestBase {
     assertThat(sendRequest(2, REQUEST_START + "\r\n")).isEmpty();
   }
 
+  @Test
+  void resetConnectionsDoNotCountTowardsTheLimit() throws IOException {
+    for (int count = 0; count < 1000; count++) {
+      try (Socket socket = openSocket(3)) {
+        socket.getOutputStream().write((REQUEST_START + "\r\n").getBytes(UTF_8));
+        socket.setSoLinger(true, 0);
+      }
+      assertThat(sendRequest(3, REQUEST_START + "\r\n")).startsWith("HTTP/1.1");
+    }
+  }
+
   private Socket openSocket(int nodeIndex) throws IOException {
     Socket socket = new Socket("127.0.0.1", cluster.getHttpPort(nodeIndex));
     sockets.add(socket);

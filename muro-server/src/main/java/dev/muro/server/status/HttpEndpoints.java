@@ -146,6 +146,8 @@ public final class HttpEndpoints implements AutoCloseable {
       exchange.getResponseHeaders().set("Content-Type", "text/plain; version=0.0.4; charset=utf-8");
       exchange.sendResponseHeaders(statusCode, body.length);
       exchange.getResponseBody().write(body);
+      // Closing would swallow a reset, and the server would go on counting the connection.
+      exchange.getResponseBody().flush();
     }
   }
 
