@@ -8,5 +8,9 @@
 - **Fix:** The first failure after an ordinary wait restores the call's timeout. While no group is known to lack a leader, an
   overdue statement outlasts 0.6 s of failures, which covers a planned change. Asking for a whole failover there was rejected,
   since two outages in turn would then exceed 5 s.
-- **Cost:** If a second outage begins between 4.4 and 5 s into a statement, its 57P03 is up to 0.6 s late.
-- **Test:** `RefusalCauseTest.lockWaiterOutlastsAFailover` and `statementThatOutlastedAFailoverOutlastsAPlannedLeaderChange`.
+  The real cluster still refused waiters after that, because the 400 ms for which the old leader had held a request counted as
+  failure. They now count as waiting.
+- **Cost:** If a second outage begins between 4.4 and 5 s into a statement, its 57P03 is up to 0.6 s late. A lock waiter whose
+  leader is lost for good can wait 3.4 s for its refusal instead of 1.2 s.
+- **Test:** `RefusalCauseTest.lockWaiterOutlastsAFailover`, `lockWaitersOutlastTwoPlannedLeaderChanges` and
+  `statementThatOutlastedAFailoverOutlastsAPlannedLeaderChange`.

@@ -5,4 +5,6 @@
 - **Cause:** Only the node that received nothing looked for a relay. The other sent its answers into the failed direction until
   the connection closed.
 - **Fix:** A probe says whether its source already uses that relay. The receiver then sends through it too, until such probes end.
+  That was not enough on the real cluster: a call timed out while it asked the other voters after its third lost attempt. It now
+  has 0.4 s to return to the leader.
 - **Test:** `RefusalCauseTest.readOutlastsAOneWayLinkFailure`.

@@ -90,6 +90,30 @@ class RefusalCauseTest {
   }
 
   @Test
+  void lockWaitersOutlastTwoPlannedLeaderChanges() {
+    KvTransaction holder = cluster.getClient(HOME_NEIGHBOR).begin(1, null);
+    cluster.await(lockAccount(holder, FAR_ACCOUNT));
+    client.startStatement(() -> false);
+    List<CompletableFuture<?>> waiters = new ArrayList<>();
+    for (int count = 0; count < 20; count++) {
+      cluster.runFor(Duration.ofMillis(25));
+      waiters.add(lockAccount(client.begin(1, null), FAR_ACCOUNT));
+    }
+
+    for (NodeId leader : List.of(getNode(4, 1), FAR_LEADER)) {
+      cluster.runFor(Duration.ofMillis(1800));
+      cluster.await(cluster.getAdmin(leader).transferLeader(findGroup(FAR_ACCOUNT), leader));
+    }
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(waiters)
+        .noneMatch(
+            waiter ->
+                waiter.isCompletedExceptionally()
+                    && waiter.exceptionNow() instanceof GroupUnavailableException);
+  }
+
+  @Test
   void longLockQueueIsRefusedInTime() {
     crashFarMajority();
     cluster.runFor(Duration.ofSeconds(5));
@@ -146,13 +170,14 @@ class RefusalCauseTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void readOutlastsAOneWayLinkFailure(boolean losesRequests) {
-    NodeId sender = losesRequests ? GATEWAY : HOME_LEADER;
+    NodeId gateway = getNode(4, 1);
+    NodeId sender = losesRequests ? gateway : HOME_LEADER;
     cluster.setDetectionDelay(Duration.ofSeconds(2));
     cluster.setDetectionDelay(sender, Duration.ofSeconds(7));
-    cluster.getNetwork().blockDirection(sender, losesRequests ? HOME_LEADER : GATEWAY);
-    client.startStatement(() -> false);
+    cluster.getNetwork().blockDirection(sender, losesRequests ? HOME_LEADER : gateway);
+    cluster.getClient(gateway).startStatement(() -> false);
 
-    cluster.await(readAccount(HOME_ACCOUNT));
+    cluster.await(fixture.bank.readAccount(gateway, HOME_ACCOUNT));
   }
 
   /** The merge must fall between the group's last chunk and the prepare. */

@@ -52,6 +52,9 @@ public final class GroupCaller {
    */
   private static final long SILENT_NANOS = 2 * Timeouts.HOLD_NANOS;
 
+  /** After a lost attempt, a call asks the other voters and returns to the leader in this time. */
+  private static final long VOTER_ROUND_NANOS = 400 * Timeouts.MILLISECOND;
+
   private final NodeServices node;
   private final Set<GroupCall> callsInFlight = new LinkedHashSet<>();
 
@@ -209,6 +212,7 @@ public final class GroupCaller {
           && outages.wasJustRefused(request.group())
           && deadline.getState(progressNanos).ageNanos() >= RetryPolicy.MIN_TIMEOUT_NANOS
           && lacksReachableMajority(request.group())) {
+        outages.recordRefusal(request.group(), progressNanos);
         node.execute(() -> callback.accept(new Response.Unavailable()));
       } else {
         sendAttempt();
@@ -315,6 +319,11 @@ public final class GroupCaller {
       switch (response) {
         case null -> handleLostAttempt(peer);
         case Response.NotLeader rejection -> {
+          if (lastWait != null && !lastWait.stuck()) {
+            // The former leader held the request until now.
+            heldNanos = node.getMonotonicNanos();
+            recordOrdinaryWait();
+          }
           node.getDirectory().mergeRoutes(rejection.routes());
           retryAfterFailure();
         }
@@ -351,6 +360,12 @@ public final class GroupCaller {
       }
       if (preferredCopy == null && peer.equals(knownLeader)) {
         failureCount = Math.max(failureCount, LEADER_RETRY_COUNT);
+        long nowNanos = node.getMonotonicNanos();
+        if (nowNanos < deadlineNanos
+            && nowNanos - sentNanos > VOTER_ROUND_NANOS
+            && node.isReachable(peer)) {
+          deadlineNanos = Math.max(deadlineNanos, nowNanos + VOTER_ROUND_NANOS);
+        }
       }
       retryAfterFailure();
     }
