@@ -1,5 +1,7 @@
 package dev.muro.raft.log;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Where a group's history continued after a forced recovery. A replica that was absent, and has
  * entries beyond that point, may hold the only copy of acknowledged updates.
@@ -9,8 +11,9 @@ package dev.muro.raft.log;
  *
  * @param term the term of that leader
  * @param position the end of its log when it was elected
+ * @param previous the fork before this one, which an absent replica may have missed too
  */
-public record Fork(long term, LogPosition position) {
+public record Fork(long term, LogPosition position, @Nullable Fork previous) {
   private static final long TERM_STEP = 1_000_000_000L;
 
   /** The step when copies are known to be lost. */

@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.muro.common.CorruptDataException;
+import dev.muro.common.GroupId;
 import dev.muro.replica.BlockedGroup;
+import dev.muro.replica.GroupAdmin;
+import dev.muro.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -67,8 +70,48 @@ final class LostDiskTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void copyWithAbandonedUpdatesIsNeitherUsedNorDeleted(boolean groupMovesAway) {
+  @ValueSource(strings = {"none", "move", "force"})
+  void copyWithAbandonedUpdatesIsNeitherUsedNorDeleted(String laterChange) {
+    abandonUpdatesOfFirstNode();
+    if (laterChange.equals("force")) {
+      cluster.crashNode(2);
+      cluster.crashNode(3);
+      cluster.startStoppedNodes();
+      cluster.runForSeconds(5);
+      forceRecovery(2, 3);
+    } else if (!laterChange.equals("none")) {
+      cluster.await(cluster.getAdmin(2).changeReplicas(INITIAL_USER_GROUP, 0, toNodeIds(4, 5, 6)));
+      cluster.runForSeconds(10);
+    }
+
+    assertFirstNodeKeepsItsCopy();
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "forced-recovery-drops-only-copy",
+      message = "Expecting code to raise a throwable")
+  void copyWithAbandonedUpdatesIsKeptAfterAMerge() {
+    abandonUpdatesOfFirstNode();
+    GroupAdmin admin = cluster.getAdmin(2);
+    long generation =
+        cluster
+            .await(admin.changeReplicas(INITIAL_USER_GROUP, 0, toNodeIds(4, 5, 6)))
+            .descriptor()
+            .generation();
+    GroupId child =
+        cluster
+            .await(
+                admin.split(INITIAL_USER_GROUP, generation, List.of(SimulatedCluster.getRegion(0))))
+            .newGroup()
+            .groupId();
+    cluster.await(admin.merge(child, INITIAL_USER_GROUP));
+    cluster.runForSeconds(10);
+
+    assertFirstNodeKeepsItsCopy();
+  }
+
+  private void abandonUpdatesOfFirstNode() {
     cluster.crashNode(3);
     cluster.runForSeconds(3);
     cluster.getSimulation().getNetwork().partition(toNodeIds(1));
@@ -76,11 +119,9 @@ final class LostDiskTest {
     cluster.startStoppedNodes();
     cluster.runForSeconds(15);
     forceRecovery(2, 3);
-    if (groupMovesAway) {
-      cluster.await(cluster.getAdmin(2).changeReplicas(INITIAL_USER_GROUP, 0, toNodeIds(4, 5, 6)));
-      cluster.runForSeconds(10);
-    }
+  }
 
+  private void assertFirstNodeKeepsItsCopy() {
     cluster.getSimulation().getNetwork().heal();
 
     assertThatThrownBy(() -> cluster.runForSeconds(30))
