@@ -26,7 +26,7 @@ class PortalTest extends WireTestBase {
   void boundQueryWithWritingFunctionDoesNotSeeLaterWrites() throws Exception {
     runBatch(
         "CREATE FUNCTION remove_wallet(int) RETURNS int LANGUAGE sql AS 'DELETE FROM wallets WHERE id = $1 RETURNING id'");
-    openCursor("SELECT balance, remove_wallet(id) FROM wallets");
+    openCursor("SELECT balance, remove_wallet(id) FROM wallets UNION ALL SELECT 0, 0");
     assertThat(runBatch("UPDATE wallets SET balance = 0")).isEqualTo("tag(UPDATE 3) ready(T)");
     assertThat(fetchRows(1)).isEqualTo("row(100,1) suspended ready(T)");
     runBatch("COMMIT");
@@ -41,6 +41,14 @@ class PortalTest extends WireTestBase {
     fetchRows(1);
     runBatch("SET TRANSACTION READ ONLY");
     assertThat(fetchRows(1)).isEqualTo("error(25006) ready(E)");
+  }
+
+  @Test
+  void lockingCursorContinuesInReadOnlyMode() throws Exception {
+    openCursor("SELECT id FROM wallets ORDER BY id FOR UPDATE");
+    fetchRows(1);
+    runBatch("SET TRANSACTION READ ONLY");
+    assertThat(fetchRows(1)).isEqualTo("row(2) suspended ready(T)");
   }
 
   @Test

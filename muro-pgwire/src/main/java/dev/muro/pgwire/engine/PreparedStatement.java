@@ -21,6 +21,16 @@ public interface PreparedStatement {
    */
   boolean isCurrent();
 
+  /** Returns whether the statement is a query without a data-modifying WITH. */
+  default boolean isQuery() {
+    return isReadOnly();
+  }
+
+  /** Returns whether it is a query whose functions may write as its rows are fetched. */
+  default boolean writesWhenFetched() {
+    return false;
+  }
+
   /** Returns false for a statement that must also run on an overloaded node. */
   default boolean needsAdmission() {
     return true;

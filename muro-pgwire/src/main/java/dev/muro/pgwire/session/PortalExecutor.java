@@ -17,7 +17,6 @@ import dev.muro.pgwire.protocol.MessageReader;
 import dev.muro.pgwire.protocol.MessageWriter;
 import dev.muro.pgwire.settings.Settings;
 import dev.muro.sql.ast.CopyOptions;
-import dev.muro.sql.ast.Query;
 import dev.muro.sql.ast.Statement;
 import dev.muro.types.EvaluationContext;
 import java.nio.ByteBuffer;
@@ -235,7 +234,7 @@ final class PortalExecutor {
     EngineTransaction transaction =
         transactions.getOrBeginTransaction(portal.getStatement(), prepared);
     if (!prepared.isReadOnly()) {
-      portal.setMayWrite(true);
+      portal.setMayWrite(prepared.writesWhenFetched());
       startBoundQueries(portal, statementTime);
     }
     StatementContext context = createStatementContext(portal, prepared, statementTime);
@@ -274,16 +273,14 @@ final class PortalExecutor {
     for (Portal portal : objects.listPortals()) {
       if (portal.equals(writingPortal)
           || portal.getResult() != null
-          || !(portal.getStatement().getSyntax() instanceof Statement.Select(Query query))) {
+          || !(portal.getStatement().getSyntax() instanceof Statement.Select)) {
         continue;
       }
       try {
         PreparedStatement prepared = portal.getStatement().getCurrentPrepared();
         // A schema change would make a started query run its functions for all rows.
-        if (prepared.isReadOnly() || (!changesSchema && writesOnlyWhenFetched(query))) {
-          if (!prepared.isReadOnly()) {
-            portal.setMayWrite(true);
-          }
+        if (prepared.isReadOnly() || (!changesSchema && prepared.isQuery())) {
+          portal.setMayWrite(prepared.writesWhenFetched());
           portal.replaceResult(
               transactions
                   .getEngineTransaction()
@@ -297,11 +294,6 @@ final class PortalExecutor {
         portal.replaceResult(new FailedResult(() -> error));
       }
     }
-  }
-
-  private static boolean writesOnlyWhenFetched(Query query) {
-    return query.body() instanceof Query.SelectBlock
-        && query.with().stream().allMatch(item -> item.statement() instanceof Statement.Select);
   }
 
   private long sendCopy(CopyOptions options, List<ResultColumn> columns, StatementResult rows) {

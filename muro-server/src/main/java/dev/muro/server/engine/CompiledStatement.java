@@ -94,6 +94,16 @@ final class CompiledStatement implements PreparedStatement {
   }
 
   @Override
+  public boolean isQuery() {
+    return bound.action() instanceof BoundStatement.Query;
+  }
+
+  @Override
+  public boolean writesWhenFetched() {
+    return isQuery() && bound.effects().writesRows();
+  }
+
+  @Override
   public boolean isReadOnly() {
     return isReadOnly(bound.action());
   }
