@@ -73,3 +73,6 @@ WITH w AS (SELECT 2 n) (SELECT g FROM generate_series(1, 9) g ORDER BY g LIMIT 3
 CREATE TABLE tagged (tags jsonb)
 CREATE UNIQUE INDEX ON tagged ((tags[0])) WHERE tags[1] IS NULL
 INSERT INTO tagged VALUES ('[1]'), ('{"0": 1}') ON CONFLICT ((tags[0])) WHERE tags[1] IS NULL DO NOTHING
+# Nested rows compare as records.
+SELECT ((1, NULL::int), 2) = ((1, NULL::int), 2), ((1, NULL::int), 2) > ((1, 5), 2), ((1, 2), NULL) = ((1, 2), NULL), (((1, NULL::int), 3), 2) <> (((1, NULL::int), 3), 2)
+SELECT count(*), count(*) FILTER (WHERE ((e.owner, e.amount), 1) <= ((f.owner, f.amount), 1)) FROM entries e JOIN entries f ON ((e.qty, e.kind), 1) = ((f.qty, f.kind), 1)

@@ -2,6 +2,7 @@ package dev.muro.sql.binder;
 
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Expr;
+import dev.muro.types.SqlType;
 import dev.muro.types.expr.ComparisonOperator;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.ExpressionBuilder;
@@ -9,6 +10,7 @@ import dev.muro.types.expr.Expressions;
 import dev.muro.types.function.PlanFunctions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Rewrites a comparison of two row values into comparisons of their fields. */
 record RowComparisons(ExpressionBuilder builder, ExpressionBinder binder) {
@@ -53,7 +55,8 @@ record RowComparisons(ExpressionBuilder builder, ExpressionBinder binder) {
   }
 
   /**
-   * Appends the fields of both rows, with those of nested rows, to {@code left} and {@code right}.
+   * Appends the fields of both rows to {@code left} and {@code right}. Nested rows become records,
+   * in which NULL equals NULL and sorts last.
    */
   private void bindFields(
       Expr.Row leftRow, Expr.Row rightRow, List<Expression> left, List<Expression> right) {
@@ -64,7 +67,19 @@ record RowComparisons(ExpressionBuilder builder, ExpressionBinder binder) {
       Expr leftField = leftRow.fields().get(i);
       Expr rightField = rightRow.fields().get(i);
       if (leftField instanceof Expr.Row nestedLeft && rightField instanceof Expr.Row nestedRight) {
-        bindFields(nestedLeft, nestedRight, left, right);
+        List<Expression> leftFields = new ArrayList<>();
+        List<Expression> rightFields = new ArrayList<>();
+        bindFields(nestedLeft, nestedRight, leftFields, rightFields);
+        List<List<Expression>> pairs =
+            IntStream.range(0, leftFields.size())
+                .mapToObj(
+                    index ->
+                        Expressions.getChildren(compareFields("=", leftFields, rightFields, index)))
+                .toList();
+        left.add(
+            PlanFunctions.construct(pairs.stream().map(List::getFirst).toList(), SqlType.RECORD));
+        right.add(
+            PlanFunctions.construct(pairs.stream().map(List::getLast).toList(), SqlType.RECORD));
       } else {
         left.add(binder.bind(leftField));
         right.add(binder.bind(rightField));
@@ -74,6 +89,11 @@ record RowComparisons(ExpressionBuilder builder, ExpressionBinder binder) {
 
   private Expression compareFields(
       String symbol, List<Expression> left, List<Expression> right, int index) {
+    if (left.get(index).type().equals(SqlType.RECORD)
+        && right.get(index).type().equals(SqlType.RECORD)) {
+      return new Expression.Comparison(
+          ComparisonOperator.findBySymbol(symbol).orElseThrow(), left.get(index), right.get(index));
+    }
     return builder.buildOperator(symbol, List.of(left.get(index), right.get(index)));
   }
 }
