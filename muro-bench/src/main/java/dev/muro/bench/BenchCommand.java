@@ -2,7 +2,7 @@ package dev.muro.bench;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
-import dev.muro.bench.cluster.ClusterFile;
+import dev.muro.bench.cluster.ClusterOptions;
 import dev.muro.bench.report.BenchReport;
 import dev.muro.bench.report.LatencyPlot;
 import dev.muro.bench.report.MeasuredObjective;
@@ -32,14 +32,7 @@ import picocli.CommandLine.Option;
       "3:The run or its check was incomplete."
     })
 public final class BenchCommand implements Callable<Integer> {
-  @Option(names = "--dir", paramLabel = "D", description = "Directory of a local cluster.")
-  private @Nullable Path clusterDirectory;
-
-  @Option(
-      names = "--cluster",
-      paramLabel = "FILE",
-      description = "A cluster.json, instead of --dir.")
-  private @Nullable Path clusterPath;
+  @Mixin private final ClusterOptions clusterOptions = new ClusterOptions();
 
   @Option(names = "--json", paramLabel = "FILE", description = "Also write the report as JSON.")
   private @Nullable Path jsonPath;
@@ -92,6 +85,7 @@ public final class BenchCommand implements Callable<Integer> {
           != (recordDirectory == null ? 0 : 1)) {
         throw new IllegalArgumentException("pass --records with exactly one of --site and --merge");
       }
+      Path clusterDirectory = clusterOptions.getDirectory();
       LocalAccess access =
           clusterDirectory == null || mergesRecords
               ? LocalAccess.NONE
@@ -104,9 +98,9 @@ public final class BenchCommand implements Callable<Integer> {
               : MeasuredObjective.ofReport(mapper.readTree(baselinePath.toFile()));
       BenchReport report;
       if (recordDirectory == null) {
-        report = Benchmark.run(resolveClusterPath(), options, access, System.out);
+        report = Benchmark.run(clusterOptions.resolveClusterPath(), options, access, System.out);
       } else {
-        RunSetup setup = RunSetup.create(resolveClusterPath(), options, System.out);
+        RunSetup setup = RunSetup.create(clusterOptions.resolveClusterPath(), options, System.out);
         if (!mergesRecords) {
           if (jsonPath != null || plotPath != null || baseline != null) {
             throw new IllegalArgumentException(
@@ -139,15 +133,5 @@ public final class BenchCommand implements Callable<Integer> {
       System.err.println("muro bench: SQLSTATE " + e.getSQLState() + ": " + e.getMessage());
       return BenchReport.EXIT_INCOMPLETE;
     }
-  }
-
-  private Path resolveClusterPath() {
-    if (clusterDirectory != null && clusterPath == null) {
-      return clusterDirectory.resolve(ClusterFile.FILE_NAME);
-    }
-    if (clusterPath != null && clusterDirectory == null) {
-      return clusterPath;
-    }
-    throw new IllegalArgumentException("pass exactly one of --dir and --cluster");
   }
 }

@@ -2,8 +2,8 @@ package dev.muro.bench.plans;
 
 import dev.muro.bench.bank.Audit;
 import dev.muro.bench.cluster.ClusterFile;
+import dev.muro.bench.cluster.ClusterOptions;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -20,6 +20,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Runs each query with the chosen plan and with every forced one, from two sites. */
@@ -52,12 +53,7 @@ public final class PlansCommand implements Callable<Integer> {
   private static final Pattern PREDICTION =
       Pattern.compile("time=([0-9.]+)ms cpu=[0-9.]+ms wan_bytes=([0-9]+)");
 
-  @Option(
-      names = "--dir",
-      required = true,
-      paramLabel = "D",
-      description = "Directory of a local cluster.")
-  private Path clusterDirectory = Path.of("");
+  @Mixin private final ClusterOptions clusterOptions = new ClusterOptions();
 
   @Option(
       names = "--repeats",
@@ -87,7 +83,7 @@ public final class PlansCommand implements Callable<Integer> {
       System.err.println("muro plans: --repeats must be positive, but is " + repeatCount);
       return ExitCode.USAGE;
     }
-    ClusterFile cluster = ClusterFile.read(clusterDirectory.resolve(ClusterFile.FILE_NAME));
+    ClusterFile cluster = ClusterFile.read(clusterOptions.resolveClusterPath());
     System.out.println(
         "site  query        predicted ms  measured ms  predicted KB  measured KB  best forced ms");
     for (ClusterFile.Site site : List.of(cluster.sites().getFirst(), cluster.sites().getLast())) {

@@ -2,6 +2,7 @@ package dev.muro.bench.tpcc;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.muro.bench.cluster.ClusterFile;
+import dev.muro.bench.cluster.ClusterOptions;
 import dev.muro.bench.cluster.LayoutMode;
 import dev.muro.bench.report.BenchReport;
 import dev.muro.bench.report.LinkCounters;
@@ -24,6 +25,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code muro tpcc}. */
@@ -45,8 +47,7 @@ public final class TpccCommand implements Callable<Integer> {
           "SELECT i_id, sum(ol_amount), min(s_quantity) FROM order_line JOIN stock ON (s_w_id, s_i_id) = (ol_supply_w_id, ol_i_id)"
               + " JOIN item ON i_id = s_i_id WHERE i_price > 600 GROUP BY i_id ORDER BY 2 DESC LIMIT 10");
 
-  @Option(names = "--dir", required = true, paramLabel = "D", description = "A local cluster.")
-  private Path clusterDirectory = Path.of("");
+  @Mixin private final ClusterOptions clusterOptions = new ClusterOptions();
 
   @Option(names = "--seconds", description = "Measured time (${DEFAULT-VALUE}).")
   private int seconds = 60;
@@ -91,7 +92,7 @@ public final class TpccCommand implements Callable<Integer> {
           "--seconds=%d must be positive, and --warm-up-seconds=%d not negative"
               .formatted(seconds, warmUpSeconds));
     }
-    ClusterFile cluster = ClusterFile.read(clusterDirectory.resolve(ClusterFile.FILE_NAME));
+    ClusterFile cluster = ClusterFile.read(clusterOptions.resolveClusterPath());
     ObjectMapper mapper = new ObjectMapper();
     MeasuredObjective baseline =
         baselinePath == null
