@@ -16,13 +16,16 @@ import dev.muro.server.schema.CatalogLease;
 import dev.muro.server.schema.OpenTransactions;
 import dev.muro.server.schema.StoredCatalog;
 import dev.muro.sql.parser.SourceStatement;
+import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.UnprovenAgeException;
 import dev.muro.types.SqlType;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
@@ -87,14 +90,14 @@ final class ReadOnlyTransaction extends AbstractTransaction {
       return cursor;
     }
     if (snapshot == null) {
-      snapshot = openSnapshot(statement.getSchema(), plan.getReadSpans());
+      snapshot = openSnapshot(statement, plan.getReadSpans());
       if (!protectSnapshot(snapshot, this::discardSnapshot)) {
         return openCursor(pinSchema(statement), context);
       }
-    } else if (!describesSnapshot(statement.getSchema(), plan.getReadSpans(), snapshot)) {
+    } else if (!describesSnapshot(statement, plan.getReadSpans(), snapshot)) {
       throw new MuroException(
           SqlState.CANNOT_CONNECT_NOW,
-          "the stale snapshot is older than the definition of a table among "
+          "the stale snapshot is older than a definition that is needed for "
               + statement.getRelationNames());
     }
     if (hasUnfencedViews) {
@@ -127,7 +130,8 @@ final class ReadOnlyTransaction extends AbstractTransaction {
     }
   }
 
-  private KvSnapshot openSnapshot(StoredCatalog schema, List<Span> readSpans) {
+  private KvSnapshot openSnapshot(CompiledStatement statement, List<Span> readSpans) {
+    StoredCatalog schema = statement.getSchema();
     Span blockSpan = options.maxStaleness().isZero() ? Span.ALL : Span.USER;
     List<Span> spans = options.singleStatement() ? readSpans : List.of(blockSpan);
     long version = schema.catalog().version();
@@ -143,8 +147,12 @@ final class ReadOnlyTransaction extends AbstractTransaction {
           candidate = openStaleSnapshot(version, spans);
         }
       }
-      if (describesSnapshot(schema, readSpans, candidate)) {
+      if (!isBelowCatalog(candidate, schema)) {
         return candidate;
+      }
+      if (describesSnapshot(statement, readSpans, candidate)) {
+        return preferFreshSnapshot(
+            candidate, services.client().beginFixedSnapshot(version, spans), readSpans);
       }
       candidate.close();
     }
@@ -156,9 +164,41 @@ final class ReadOnlyTransaction extends AbstractTransaction {
         services.client().beginStaleSnapshot(version, spans, options.maxStaleness()));
   }
 
-  private boolean describesSnapshot(StoredCatalog schema, List<Span> spans, KvSnapshot candidate) {
-    return !candidate.isStale()
-        || services
+  /** A snapshot below the catalog serves only some statements, so it is the last resort. */
+  private KvSnapshot preferFreshSnapshot(
+      KvSnapshot stale, CompletableFuture<KvSnapshot> pendingFresh, List<Span> readSpans) {
+    KvSnapshot unused = stale;
+    try {
+      KvSnapshot fresh = Futures.await(pendingFresh);
+      try {
+        fresh.requireConfirmed(readSpans);
+        return fresh;
+      } catch (GroupUnavailableException _) {
+        unused = fresh;
+        return stale;
+      }
+    } finally {
+      unused.close();
+    }
+  }
+
+  private static boolean isBelowCatalog(KvSnapshot candidate, StoredCatalog schema) {
+    return candidate.isStale() && candidate.getTimestamp() < schema.minimumTimestamp();
+  }
+
+  /** Returns whether {@code candidate} has every definition that {@code statement} can show. */
+  private boolean describesSnapshot(
+      CompiledStatement statement, List<Span> readSpans, KvSnapshot candidate) {
+    StoredCatalog schema = statement.getSchema();
+    if (!isBelowCatalog(candidate, schema)) {
+      return true;
+    }
+    List<Span> spans = new ArrayList<>(readSpans);
+    for (String name : statement.getRelationNames()) {
+      schema.catalog().findTable(name).ifPresent(table -> spans.addAll(table.listSpans()));
+    }
+    return !statement.hasUnfencedObjects()
+        && services
             .catalogStore()
             .getCache()
             .describesSnapshot(schema, spans, candidate.getTimestamp());

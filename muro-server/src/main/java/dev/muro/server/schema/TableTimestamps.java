@@ -1,9 +1,10 @@
 package dev.muro.server.schema;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.TableDescriptor;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -19,8 +20,8 @@ record TableTimestamps(Map<Integer, Entry> entries) {
   TableTimestamps advanceTo(Catalog previous, StoredCatalog next) {
     // A query of any table can use a view, routine or type, whose change must be in its snapshot.
     boolean keepsOtherObjects =
-        next.catalog().views().entrySet().containsAll(previous.views().entrySet())
-            && new HashSet<>(next.catalog().objects()).containsAll(previous.objects());
+        next.catalog().views().equals(previous.views())
+            && listRoutinesAndTypes(next.catalog()).equals(listRoutinesAndTypes(previous));
     TableTimestamps valid = keepsOtherObjects ? this : NONE;
     Map<Integer, Entry> advanced = new HashMap<>();
     next.catalog()
@@ -28,6 +29,12 @@ record TableTimestamps(Map<Integer, Entry> entries) {
         .forEach(
             (id, table) -> advanced.put(id, new Entry(table, valid.findTimestamp(next, table))));
     return new TableTimestamps(advanced);
+  }
+
+  private static List<?> listRoutinesAndTypes(Catalog catalog) {
+    return catalog.objects().stream()
+        .filter(object -> !(object instanceof SequenceDescriptor))
+        .toList();
   }
 
   /** Returns the lowest timestamp at which {@code table} of {@code schema} can be read. */

@@ -22,6 +22,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Transactions that only read get neither 40001 nor a needless 57P03 from other tables. */
@@ -138,13 +139,7 @@ class ReaderCatalogTest {
   @ValueSource(booleans = {false, true})
   void copyWithoutAMajorityIsReadAfterAnotherTableWasCreated(boolean singleStatement) {
     crashMajorityOfAccounts(Duration.ofSeconds(3));
-    cluster.await(
-        cluster
-            .getFirstNode()
-            .submitTask(
-                node ->
-                    SqlSession.runTransaction(
-                        node, false, "CREATE TABLE loans (id int PRIMARY KEY)")));
+    commitAtFirstNode("CREATE TABLE loans (id int PRIMARY KEY)");
 
     assertThat(new Reader(true, singleStatement, MAX_STALENESS).runQuery(ACCOUNT_QUERY))
         .isEqualTo("[100]");
@@ -158,6 +153,37 @@ class ReaderCatalogTest {
     assertThat(reader.runQuery(ACCOUNT_QUERY)).isEqualTo("[100]");
     assertThat(reader.runQuery(BRANCH_QUERY)).isEqualTo("57P03");
     assertThat(new Reader(true, false, MAX_STALENESS).runQuery(BRANCH_QUERY)).isEqualTo("[1]");
+  }
+
+  @Test
+  void staleReaderSeesAllOfASchemaChangeThatHasJustReturned() {
+    commitAtFirstNode(
+        "CREATE TABLE loans (id int PRIMARY KEY)", "UPDATE accounts SET balance = 7 WHERE id = 1");
+    Reader reader = new Reader(true, false, MAX_STALENESS);
+
+    assertThat(reader.runQuery(ACCOUNT_QUERY)).isEqualTo("[7]");
+    assertThat(reader.runQuery("SELECT count(*) FROM loans WHERE id = 1")).isEqualTo("[0]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "CREATE VIEW balances AS SELECT * FROM accounts | SELECT * FROM balances WHERE id = 1",
+        "CREATE TABLE loans (id int) | SELECT (SELECT count(*) FROM pg_tables) FROM accounts WHERE id = 1"
+      })
+  void copyWithoutAMajorityIsNotCombinedWithANewerObject(String change, String query) {
+    crashMajorityOfAccounts(Duration.ofSeconds(3));
+    commitAtFirstNode(change);
+
+    assertThat(new Reader(true, true, MAX_STALENESS).runQuery(query)).isEqualTo("57P03");
+  }
+
+  private void commitAtFirstNode(String... statements) {
+    cluster.await(
+        cluster
+            .getFirstNode()
+            .submitTask(node -> SqlSession.runTransaction(node, false, statements)));
   }
 
   private void crashMajorityOfAccounts(Duration outage) {
