@@ -11,7 +11,7 @@ and not enforced.
 with 22023 if it is then out of bounds. The blocks of a node that has restarted or does not answer count as issued.
 
 A later tester found that `nextval` after a rolled-back `INCREMENT -1` made values repeat. The counter now also keeps the last value
-of the committed definition, which continues from the further of the two (`teller-assumptions.sql`).
+of each definition that a rollback can restore, which continues from the further of the two (`teller-assumptions.sql`).
 
 **Cost.** A round to the nodes that have used the sequence, and one commit.
 

@@ -16,6 +16,9 @@ DO $$ BEGIN FOR n IN 1..20 LOOP PERFORM nextval('receipt_numbers') FROM generate
 # An alteration that is rolled back makes no value repeat.
 BEGIN; ALTER SEQUENCE receipt_numbers INCREMENT -1; SELECT nextval('receipt_numbers'); ROLLBACK
 SELECT nextval('receipt_numbers')
+BEGIN; ALTER SEQUENCE receipt_numbers INCREMENT 2; SELECT setval('receipt_numbers', 3); ROLLBACK
+BEGIN; ALTER SEQUENCE receipt_numbers INCREMENT 3; SELECT nextval('receipt_numbers'); SAVEPOINT s;
+  ALTER SEQUENCE receipt_numbers INCREMENT -3; SELECT nextval('receipt_numbers'); ROLLBACK TO s; SELECT nextval('receipt_numbers'); COMMIT
 # Loops that only a deferred check can end.
 SET statement_timeout = '30s'
 DO $$ DECLARE n int := 0; BEGIN LOOP n := n + 1; INSERT INTO days VALUES (n) ON CONFLICT DO NOTHING; EXIT WHEN NOT FOUND; END LOOP; END $$

@@ -33,4 +33,7 @@ CREATE TABLE fees (rate_id int REFERENCES rates ON UPDATE RESTRICT ON DELETE RES
 WITH removed AS (DELETE FROM rates RETURNING id) INSERT INTO rates SELECT id FROM removed
 UPDATE rates SET id = id - 1
 UPDATE rates SET id = id * id
-DROP TABLE fees, rates, employees, entries, wallets, customers, regions
+CREATE TABLE cards (id int PRIMARY KEY, customer_id int NOT NULL REFERENCES customers ON DELETE RESTRICT); INSERT INTO cards VALUES (1, 1)
+WITH removed AS (DELETE FROM customers WHERE id = 1 RETURNING *) INSERT INTO customers SELECT id, 3 - region_id FROM removed
+SELECT conname, confupdtype, confdeltype FROM pg_constraint WHERE conname IN ('cards_customer_id_fkey', 'fees_rate_id_fkey')
+DROP TABLE cards, fees, rates, employees, entries, wallets, customers, regions

@@ -197,15 +197,22 @@ public final class TableWriter {
   private void recheckUnreferenced(
       TableDescriptor table, List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows) {
     BitSet allColumns = TableScan.ofWholeRows(table, false).projection();
-    Iterator<@Nullable Object[]> predecessors = oldRows.iterator();
+    int position = 0;
     for (@Nullable Object[] successor :
         reader.findRows(
             table,
             table.primaryKey(),
             ConstraintChecker.selectKeys(oldRows, table.primaryKey()),
             allColumns)) {
-      List<@Nullable Object[]> predecessor = Collections.singletonList(predecessors.next());
-      if (successor != null) {
+      List<@Nullable Object[]> predecessor = oldRows.subList(position, ++position);
+      if (successor != null
+          && !selectMoved(predecessor, Collections.singletonList(successor)).isEmpty()) {
+        // Only RESTRICT fails here. After the move, no check would find its rows.
+        checker.checkUnreferenced(
+            table,
+            predecessor,
+            newRows.isEmpty() ? newRows : newRows.subList(position - 1, position),
+            predecessor);
         moveChildren(table, predecessor, Collections.singletonList(successor), new HashMap<>());
       }
     }

@@ -47,14 +47,14 @@ public final class SequenceAllocator {
    *
    * @param epoch the number of calls of {@code setval}, each of which voids the earlier blocks
    * @param holders the nodes that have reserved a block
-   * @param fallback for the definition before the last alteration, which a rollback restores
+   * @param fallbacks for the definitions that a rollback of the last alterations can restore
    */
   record Counter(
       long value,
       boolean isCalled,
       @AddedField long epoch,
       @AddedField List<NodeId> holders,
-      @AddedField @Nullable Fallback fallback) {}
+      @AddedField List<Fallback> fallbacks) {}
 
   /** The last {@code value} of {@code definition}. Another definition can move the counter back. */
   record Fallback(SequenceDescriptor definition, long value) {}
@@ -153,12 +153,11 @@ public final class SequenceAllocator {
           .findSequence(altered.name())
           .filter(old -> old.counterId() == altered.counterId() && !old.hasSameValuesAs(altered))
           .isPresent()) {
+        SequenceDescriptor replaced = current.getSequence(altered.name());
         continueFromLastValue(
             altered,
-            committed
-                .findSequence(altered.name())
-                .filter(old -> old.hasSameValuesAs(current.getSequence(altered.name())))
-                .orElse(null));
+            replaced,
+            committed.findSequence(altered.name()).filter(replaced::hasSameValuesAs).isPresent());
       }
     }
   }
@@ -190,7 +189,7 @@ public final class SequenceAllocator {
   }
 
   private void continueFromLastValue(
-      SequenceDescriptor sequence, @Nullable SequenceDescriptor committed) {
+      SequenceDescriptor sequence, SequenceDescriptor replaced, boolean isCommitted) {
     List<Block> unusedBlocks =
         Futures.await(
                 discardBlocks(
@@ -201,7 +200,7 @@ public final class SequenceAllocator {
             .toList();
     checkBounds(
         sequence,
-        counters.releaseBlocks(sequence, unusedBlocks, committed).value(),
+        counters.releaseBlocks(replaced, unusedBlocks, isCommitted).value(),
         SqlState.INVALID_PARAMETER_VALUE,
         "current value");
   }

@@ -17,6 +17,7 @@ import java.math.BigInteger;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -44,21 +45,7 @@ record SequenceCounters(KvClient client, NodeId self) {
       return changeCounter(
           sequence,
           (counter, writer) -> {
-            Fallback fallback = counter.fallback();
-            Fallback own =
-                fallback != null && fallback.definition().hasSameValuesAs(sequence)
-                    ? fallback
-                    : null;
-            boolean wasMovedBack =
-                own != null
-                    && Long.compare(own.value(), counter.value())
-                        == Long.signum(sequence.increment());
-            long firstValue =
-                computeNextValue(
-                    sequence,
-                    own != null && wasMovedBack
-                        ? new Counter(own.value(), true, 0, List.of(), null)
-                        : counter);
+            long firstValue = computeNextValue(sequence, counter);
             long size = 1 + Math.clamp(countSteps(sequence, firstValue), 0, maxSize - 1);
             Block block =
                 new Block(
@@ -73,9 +60,10 @@ record SequenceCounters(KvClient client, NodeId self) {
                     true,
                     counter.epoch(),
                     Stream.concat(counter.holders().stream(), Stream.of(self)).distinct().toList(),
-                    own == null
-                        ? fallback
-                        : new Fallback(own.definition(), block.getValue(size - 1))));
+                    findFallback(counter, sequence).isEmpty()
+                        ? counter.fallbacks()
+                        : replaceFallback(
+                            counter.fallbacks(), sequence, block.getValue(size - 1))));
             return block;
           });
     } catch (MuroException e) {
@@ -90,7 +78,12 @@ record SequenceCounters(KvClient client, NodeId self) {
         sequence,
         (counter, writer) -> {
           Counter changed =
-              new Counter(value, isCalled, counter.epoch() + 1, counter.holders(), null);
+              new Counter(
+                  value,
+                  isCalled,
+                  counter.epoch() + 1,
+                  counter.holders(),
+                  replaceFallback(counter.fallbacks(), sequence, null));
           writer.accept(changed);
           return changed;
         });
@@ -99,12 +92,10 @@ record SequenceCounters(KvClient client, NodeId self) {
   /**
    * Moves the counter back over those of {@code unusedBlocks} that no issued value follows.
    *
-   * @param committed the definition that {@code sequence} replaces, or null if that is uncommitted
+   * @param isCommitted whether no rollback can restore a definition before {@code sequence}
    */
   Counter releaseBlocks(
-      SequenceDescriptor sequence,
-      List<Block> unusedBlocks,
-      @Nullable SequenceDescriptor committed) {
+      SequenceDescriptor sequence, List<Block> unusedBlocks, boolean isCommitted) {
     try {
       return changeCounter(
           sequence,
@@ -125,12 +116,11 @@ record SequenceCounters(KvClient client, NodeId self) {
                     isCalled,
                     counter.epoch(),
                     counter.holders(),
-                    committed == null
-                        ? counter.fallback()
-                        : isCalled ? new Fallback(committed, value) : null);
-            if (!changed.equals(counter)) {
-              writer.accept(changed);
-            }
+                    replaceFallback(
+                        isCommitted ? List.of() : counter.fallbacks(),
+                        sequence,
+                        isCalled ? value : null));
+            writer.accept(changed);
             return changed;
           });
     } catch (MuroException e) {
@@ -149,8 +139,37 @@ record SequenceCounters(KvClient client, NodeId self) {
     Bytes stored =
         Futures.await(reader.read(List.of(new ReadRequest.Get(key)))).getFirst().getValue();
     return stored == null
-        ? new Counter(sequence.firstValue(), false, 0, List.of(), null)
-        : COUNTER_CODEC.decode(stored);
+        ? new Counter(sequence.firstValue(), false, 0, List.of(), List.of())
+        : applyFallback(COUNTER_CODEC.decode(stored), sequence);
+  }
+
+  /**
+   * Returns {@code counter} at the last value of {@code sequence}, if it was moved back from that.
+   */
+  private static Counter applyFallback(Counter counter, SequenceDescriptor sequence) {
+    return findFallback(counter, sequence)
+        .filter(
+            own -> Long.compare(counter.value(), own.value()) != Long.signum(sequence.increment()))
+        .map(
+            own ->
+                new Counter(
+                    own.value(), true, counter.epoch(), counter.holders(), counter.fallbacks()))
+        .orElse(counter);
+  }
+
+  private static Optional<Fallback> findFallback(Counter counter, SequenceDescriptor sequence) {
+    return counter.fallbacks().stream()
+        .filter(entry -> entry.definition().hasSameValuesAs(sequence))
+        .findFirst();
+  }
+
+  /** A null {@code value} removes the fallback of {@code sequence}. */
+  private static List<Fallback> replaceFallback(
+      List<Fallback> fallbacks, SequenceDescriptor sequence, @Nullable Long value) {
+    return Stream.concat(
+            fallbacks.stream().filter(entry -> !entry.definition().hasSameValuesAs(sequence)),
+            Stream.ofNullable(value).map(last -> new Fallback(sequence, last)))
+        .toList();
   }
 
   private <T> T changeCounter(

@@ -32,8 +32,9 @@ CREATE VIEW pg_catalog.pg_index AS
 
 CREATE VIEW pg_catalog.pg_constraint AS
   SELECT oid, conname, 2200::oid connamespace, contype, false condeferrable, false condeferred, true convalidated, conrelid,
-    0::oid contypid, conindid, 0::oid conparentid, confrelid, CASE contype WHEN 'f' THEN 'a' ELSE ' ' END::"char" confupdtype,
-    CASE contype WHEN 'f' THEN 'a' ELSE ' ' END::"char" confdeltype,
+    0::oid contypid, conindid, 0::oid conparentid, confrelid,
+    CASE WHEN contype <> 'f' THEN ' ' WHEN definition ~ ' ON UPDATE RESTRICT[A-Z ]*$' THEN 'r' ELSE 'a' END::"char" confupdtype,
+    CASE WHEN contype <> 'f' THEN ' ' WHEN definition LIKE '% ON DELETE RESTRICT' THEN 'r' ELSE 'a' END::"char" confdeltype,
     CASE contype WHEN 'f' THEN 's' ELSE ' ' END::"char" confmatchtype, true conislocal, conkey, confkey
   FROM muro_catalog.constraints;
 
