@@ -10,3 +10,4 @@
 - **Test:** `LivePostgresTest`, with `live-edge-cases.sql`.
 - **First attempt:** A second `LIMIT` above the call made writing functions fail with 0A000, as the tester of this
   change found.
+  `LIMIT 0` with an offset also called them for the skipped rows, as the tester of statements found.

@@ -62,5 +62,6 @@ SELECT id FROM orders WHERE echo(id) = 2 AND (SELECT order_id FROM paid WHERE or
 SELECT id FROM orders WHERE echo(id) <> 1 AND 10 / (id - 1) IN (SELECT order_id FROM paid)
 SELECT pay_order(id) FROM orders ORDER BY id LIMIT 1 OFFSET 1
 SELECT pay_order(id) FROM orders LIMIT -1 OFFSET 2
+SELECT pay_order(id) FROM orders ORDER BY id LIMIT 0 OFFSET 2
 WITH s AS (SELECT pay_order(id) x FROM orders) SELECT sum((SELECT id + 0 FROM orders WHERE id = s.x)) FROM s
 DELETE FROM call_log RETURNING *

@@ -145,7 +145,7 @@ final class BlockPlanner {
     return keys.isEmpty() ? input : input.wrap(new LogicalPlan.Sort(input.plan(), keys));
   }
 
-  /** Returns a limit of LIMIT plus OFFSET. A negative LIMIT stays, so that it is reported. */
+  /** Returns a limit of LIMIT plus OFFSET. A LIMIT of 0 stays, and so does an invalid one. */
   private QueryBlock.Ordering includeSkippedRows(QueryBlock.Ordering ordering) {
     if (ordering.limit() == null || ordering.offset() == null) {
       return QueryBlock.Ordering.NONE;
@@ -162,14 +162,14 @@ final class BlockPlanner {
                         "greatest", List.of(count, Constant.of(0L, SqlType.INT8))))
             .map(count -> builder.buildFunction("least", List.of(count, maxCount)))
             .toList();
-    Expression isNegative =
+    Expression readsNoRow =
         builder.buildComparison(
-            ComparisonOperator.LESS, ordering.limit(), Constant.of(0L, SqlType.INT8));
+            ComparisonOperator.LESS_OR_EQUAL, ordering.limit(), Constant.of(0L, SqlType.INT8));
     return new QueryBlock.Ordering(
         List.of(),
         List.of(),
         builder.buildCase(
-            List.of(isNegative), List.of(ordering.limit()), builder.buildOperator("+", counts)),
+            List.of(readsNoRow), List.of(ordering.limit()), builder.buildOperator("+", counts)),
         null);
   }
 
