@@ -74,6 +74,24 @@ final class IndexKeys {
     return values;
   }
 
+  /**
+   * Returns those of {@code rows} without a counterpart in {@code others} that has their storage
+   * key.
+   */
+  static List<@Nullable Object[]> selectMoved(
+      List<@Nullable Object[]> rows, List<@Nullable Object[]> others) {
+    if (others.isEmpty()) {
+      return rows;
+    }
+    List<@Nullable Object[]> moved = new ArrayList<>(0);
+    for (int position = 0; position < rows.size(); position++) {
+      if (!getStorageKey(rows.get(position)).equals(getStorageKey(others.get(position)))) {
+        moved.add(rows.get(position));
+      }
+    }
+    return moved;
+  }
+
   static Bytes getStorageKey(@Nullable Object[] row) {
     return (Bytes) Objects.requireNonNull(row[row.length - 1], "storage key");
   }

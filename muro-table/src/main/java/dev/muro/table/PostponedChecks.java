@@ -1,6 +1,7 @@
 package dev.muro.table;
 
 import dev.muro.catalog.ConstraintViolationException;
+import dev.muro.catalog.PendingRewriteException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -37,6 +38,24 @@ public final class PostponedChecks {
   public void finishChecks() {
     isFinishing = true;
     retryChecks();
+  }
+
+  /**
+   * Throws {@code conflict} once all earlier checks have passed, since their violations need no
+   * wait.
+   */
+  void postponeConflict(PendingRewriteException conflict) {
+    if (checks.isEmpty()) {
+      throw conflict;
+    }
+    retainConflict(conflict);
+  }
+
+  private void retainConflict(PendingRewriteException conflict) {
+    if (isFinishing) {
+      throw conflict;
+    }
+    checks.add(() -> retainConflict(conflict));
   }
 
   /** Keeps {@code retry}, which holds {@code rows}, or throws {@code violation}. */

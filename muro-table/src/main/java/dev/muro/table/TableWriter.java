@@ -6,6 +6,7 @@ import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ConstraintViolationException;
 import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.IndexDescriptor;
+import dev.muro.catalog.PendingRewriteException;
 import dev.muro.catalog.Shadow;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
@@ -206,7 +207,7 @@ public final class TableWriter {
             allColumns)) {
       List<@Nullable Object[]> predecessor = oldRows.subList(position, ++position);
       if (successor != null
-          && !selectMoved(predecessor, Collections.singletonList(successor)).isEmpty()) {
+          && !IndexKeys.selectMoved(predecessor, Collections.singletonList(successor)).isEmpty()) {
         // Only RESTRICT fails here. After the move, no check would find its rows.
         checker.checkUnreferenced(
             table,
@@ -242,13 +243,17 @@ public final class TableWriter {
   private void replaceDependentRows(
       TableDescriptor table, List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows) {
     Map<TableDescriptor, Set<Span>> newSpans = new LinkedHashMap<>(0);
-    boolean changesKeys = oldRows.isEmpty() || !selectMoved(oldRows, newRows).isEmpty();
+    boolean changesKeys = oldRows.isEmpty() || !IndexKeys.selectMoved(oldRows, newRows).isEmpty();
     if (changesKeys) {
       moveChildren(table, oldRows, newRows, newSpans);
     }
-    replaceShadowRows(table, oldRows, newRows);
-    if (table.shadow() != null || changesKeys) {
-      moveShadowRows(table, oldRows, newRows, newSpans);
+    try {
+      replaceShadowRows(table, oldRows, newRows);
+      if (table.shadow() != null || changesKeys) {
+        moveShadowRows(table, oldRows, newRows, newSpans);
+      }
+    } catch (PendingRewriteException conflict) {
+      postponed.postponeConflict(conflict);
     }
   }
 
@@ -285,7 +290,7 @@ public final class TableWriter {
     }
     writers.forEach(writer -> writer.moveDescendants(table, oldRows, newRows));
     if (!oldRows.isEmpty() && writesOtherPath(table)) {
-      copyToShadow(table, selectMoved(newRows, oldRows));
+      copyToShadow(table, IndexKeys.selectMoved(newRows, oldRows));
     }
     movedDescendants.forEach((child, spans) -> copyDescendantsToShadows(child, List.copyOf(spans)));
   }
@@ -533,7 +538,8 @@ public final class TableWriter {
     }
     List<Span> oldSpans =
         Stream.concat(
-                selectMoved(oldRows, newRows).stream().map(IndexKeys::getDescendantSuffixes),
+                IndexKeys.selectMoved(oldRows, newRows).stream()
+                    .map(IndexKeys::getDescendantSuffixes),
                 OrphanPaths.listAdoptedSuffixes(catalog, table, oldRows, newRows).stream())
             .distinct()
             .toList();
@@ -564,25 +570,6 @@ public final class TableWriter {
                 moveChildren(child, children, moved, new HashMap<>());
               });
     }
-  }
-
-  /**
-   * Returns those of {@code rows} without a counterpart in {@code others} that has their storage
-   * key.
-   */
-  private static List<@Nullable Object[]> selectMoved(
-      List<@Nullable Object[]> rows, List<@Nullable Object[]> others) {
-    if (others.isEmpty()) {
-      return rows;
-    }
-    List<@Nullable Object[]> moved = new ArrayList<>(0);
-    for (int position = 0; position < rows.size(); position++) {
-      if (!IndexKeys.getStorageKey(rows.get(position))
-          .equals(IndexKeys.getStorageKey(others.get(position)))) {
-        moved.add(rows.get(position));
-      }
-    }
-    return moved;
   }
 
   static List<@Nullable Object[]> selectChanged(

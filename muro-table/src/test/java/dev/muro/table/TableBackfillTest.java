@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.LayoutChange;
-import dev.muro.catalog.PendingRewriteException;
 import dev.muro.catalog.RewriteTarget;
 import dev.muro.catalog.Rewrites;
 import dev.muro.catalog.Shadow;
@@ -32,6 +31,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The bounds of a backfill's batch, and the comparison of its result with the table. */
@@ -136,8 +136,9 @@ class TableBackfillTest {
         .containsExactly(KeyCodec.encode(3L, 10L, 1L));
   }
 
-  @Test
-  void writerDoesNotOmitARowWhoseParentItHasYetToWrite() {
+  @ParameterizedTest
+  @CsvSource({"-1, SERIALIZATION_FAILURE", "-2, FOREIGN_KEY_VIOLATION"})
+  void writerDoesNotOmitARowWhoseParentItHasYetToWrite(long insertedId, SqlState expectedState) {
     TableDefinition.ForeignKeyDefinition key =
         new TableDefinition.ForeignKeyDefinition("item_fkey", List.of(1), "items", List.of());
     Catalog before =
@@ -161,14 +162,21 @@ class TableBackfillTest {
     TableWriter writer =
         new TableWriter(
             catalog, store, KeyHints.NONE, EvaluationContext.EMPTY, DeferredChecks.NONE);
-    writer.setPostponedChecks(new PostponedChecks(_ -> true));
+    PostponedChecks checks = new PostponedChecks(_ -> true);
+    writer.setPostponedChecks(checks);
 
     assertThatThrownBy(
-            () ->
-                writer.insertRows(
-                    catalog.getTable("postings"),
-                    Collections.singletonList(new Object[] {1L, -1L, null})))
-        .isInstanceOf(PendingRewriteException.class);
+            () -> {
+              writer.insertRows(
+                  catalog.getTable("postings"),
+                  Collections.singletonList(new Object[] {1L, -1L, null}));
+              writer.insertRows(
+                  catalog.getTable("items"),
+                  Collections.singletonList(new Object[] {insertedId, 0L, null}));
+              checks.retryChecks();
+              checks.finishChecks();
+            })
+        .hasFieldOrPropertyWithValue("sqlState", expectedState);
   }
 
   @Test

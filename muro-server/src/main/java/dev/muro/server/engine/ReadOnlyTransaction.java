@@ -120,7 +120,7 @@ final class ReadOnlyTransaction extends AbstractTransaction {
     CatalogLease lease = services.rewrites().getCatalogLease();
     OptionalLong timestamp = lease.findCacheTimestamp(options.maxStaleness());
     if (snapshot != null && snapshot.isStale()) {
-      context.reportStaleRead(Instant.EPOCH.plusNanos(snapshot.getTimestamp()));
+      context.reportStaleRead(Instant.EPOCH.plusNanos(snapshot.getEpochNanos()));
     } else if (timestamp.isPresent()
         && statement.isCurrent()
         && lease.findRequiredVersion().state() != Future.State.SUCCESS) {

@@ -60,7 +60,9 @@ public final class CatalogLease {
   /** Brings the cache up to the newest version. Blocks. */
   public void refreshCache() {
     long startNanos = clock.getMonotonicNanos();
-    lastConfirmation = new Confirmation(startNanos, store.refreshCache());
+    // Wrong wall clocks can have left timestamps ahead of real time.
+    lastConfirmation =
+        new Confirmation(startNanos, Math.min(clock.getWallNanos(), store.refreshCache()));
   }
 
   /**
@@ -70,8 +72,7 @@ public final class CatalogLease {
     Confirmation last = lastConfirmation;
     return last == null || Duration.ofNanos(getAgeNanos(last.startNanos())).compareTo(maxAge) > 0
         ? OptionalLong.empty()
-        : OptionalLong.of(
-            Math.max(last.timestamp(), store.getCache().getCurrent().minimumTimestamp()));
+        : OptionalLong.of(last.timestamp());
   }
 
   /** Returns the refresh that follows {@code previous}, which another thread may have started. */

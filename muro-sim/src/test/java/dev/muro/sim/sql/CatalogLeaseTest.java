@@ -21,7 +21,9 @@ import org.junit.jupiter.params.provider.CsvSource;
  ALTER SEQUENCE tickets RESTART 2                                            | SELECT nextval('tickets')
  CREATE TABLE orders (id int)                                                | SELECT count(*) FROM pg_tables WHERE schemaname = 'public'
  ALTER TABLE items DROP CONSTRAINT items_id_check                            | INSERT INTO items VALUES (2) RETURNING id
- ALTER TABLE items ADD code int                                              | INSERT INTO items VALUES (1, 7) RETURNING id + 1
+ CREATE TABLE orders (id int)                                                | SELECT 1 + count(to_regclass('orders'))
+        ALTER TYPE size ADD VALUE 'large'                                           | SELECT length(label::size::text) - 3 FROM unnest(ARRAY['large']) label
+        ALTER TABLE items ADD code int                                              | INSERT INTO items VALUES (1, 7) RETURNING id + 1
  """)
 class CatalogLeaseTest {
   private static final int REMOTE_SITE = 4;
@@ -41,6 +43,7 @@ class CatalogLeaseTest {
   void changeSchemaDuringAPartition() {
     cluster.runStatement(0, "CREATE TABLE items (id int PRIMARY KEY CHECK (id < 2))");
     cluster.runStatement(0, "CREATE SEQUENCE tickets START 100");
+    cluster.runStatement(0, "CREATE TYPE size AS ENUM ('small')");
     cluster.runStatement(0, "CREATE FUNCTION get_fee() RETURNS int LANGUAGE sql AS 'SELECT 1'");
     cluster.runStatement(REMOTE_SITE, "SELECT get_fee(), nextval('tickets')");
     cluster

@@ -2,15 +2,21 @@ package dev.muro.sim.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
 import dev.muro.common.SqlState;
+import dev.muro.net.Service;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.replica.GroupDescriptor;
+import dev.muro.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CutOffCatalogTest {
   private final SqlCluster cluster = new SqlCluster(1);
@@ -25,6 +31,75 @@ class CutOffCatalogTest {
         .isInstanceOfSatisfying(
             MuroException.class,
             e -> assertThat(e.getSqlState()).isEqualTo(SqlState.CANNOT_CONNECT_NOW));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(*) FROM items WHERE false",
+        "SELECT count(*) FROM pg_type WHERE typname = 'size'"
+      })
+  @ExpectedFailure(
+      bug = "keyless-query-uses-old-catalog",
+      message = "the error at the cut-off site")
+  void cutOffSiteRefusesAQueryThatReadsNoKey(String query) {
+    cluster.runStatement(0, "CREATE TABLE items (id int PRIMARY KEY)");
+    cluster.getSimulation().getNetwork().partition(cluster.listSiteNodes(4));
+    cluster.runStatement(0, "DROP TABLE items");
+    cluster.runStatement(0, "CREATE TYPE size AS ENUM ('small')");
+    Throwable error =
+        catchThrowable(
+            () ->
+                cluster.await(
+                    cluster.submitTask(4, node -> SqlSession.runTransaction(node, true, query))));
+    assertThat(error)
+        .as("the error at the cut-off site")
+        .hasFieldOrPropertyWithValue("sqlState", SqlState.CANNOT_CONNECT_NOW);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "catalog-reads-ignore-snapshot",
+      message = "the tables that the transaction sees",
+      deterministic = false)
+  void catalogQueryAgreesWithTheRowsOfAChangeThatHasNotReturned() {
+    cluster.runStatement(0, "CREATE TABLE migrations (id int PRIMARY KEY)");
+    SqlNode reader = cluster.listRunningNodes().getLast();
+    Supplier<Object[]> query =
+        () ->
+            cluster
+                .await(
+                    reader.submitTask(
+                        node ->
+                            SqlSession.runTransaction(
+                                node,
+                                true,
+                                "SELECT count(*), (SELECT count(*) FROM pg_tables WHERE tablename = 'added') FROM migrations")))
+                .rows()
+                .getFirst();
+    Object[] counts = query.get();
+    cluster
+        .getSimulation()
+        .getNetwork()
+        .setMessageFilter(
+            (_, destination, service, _) ->
+                destination.equals(reader.getId())
+                    && (service == Service.CATALOG || service == Service.REWRITE));
+    var _ =
+        cluster.submitTask(
+            0,
+            node ->
+                SqlSession.runTransaction(
+                    node,
+                    false,
+                    "CREATE TABLE added (id int)",
+                    "INSERT INTO migrations VALUES (1)"));
+    for (int attempt = 0; attempt < 1000 && counts[0].equals(0L); attempt++) {
+      cluster.getSimulation().runFor(Duration.ofMillis(10));
+      counts = query.get();
+    }
+    assertThat(counts[0]).isEqualTo(1L);
+    assertThat(counts[1]).as("the tables that the transaction sees").isEqualTo(1L);
   }
 
   /** The system group's leader still has its lease, so it could answer from its own copy. */

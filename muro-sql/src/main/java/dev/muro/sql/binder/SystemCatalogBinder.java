@@ -101,6 +101,9 @@ record SystemCatalogBinder(BindContext context) {
    * of the system catalog.
    */
   @Nullable NamedValue bindCall(Expr.Call call, ExpressionBinder binder) {
+    if (call.name().equals("to_regclass") || call.name().equals("pg_get_serial_sequence")) {
+      context.getRoutineUsage().recordCatalogRead();
+    }
     if (call.name().equals(EXPAND_ARRAY) && call.arguments().size() == 1) {
       Expression array =
           context
@@ -181,6 +184,9 @@ record SystemCatalogBinder(BindContext context) {
 
   /** Returns the cast of {@code value} to {@code type}, which may need the names of objects. */
   Expression castValue(Expression value, SqlType type) {
+    if (type.kind() == TypeKind.REGCLASS || type.enumType() != null) {
+      context.getRoutineUsage().recordCatalogRead();
+    }
     TypeKind source = value.type().kind();
     boolean needsCatalog =
         type.kind().isNamedOid()
@@ -192,9 +198,7 @@ record SystemCatalogBinder(BindContext context) {
       return context.getBuilder().cast(value, type);
     }
     context.getRoutineUsage().recordGatewayCall();
-    if (type.kind() == TypeKind.REGCLASS) {
-      context.getRoutineUsage().recordCatalogRead();
-    }
+
     return CatalogFunctions.buildCast(context.getBuilder().cast(value, SqlType.TEXT), type);
   }
 
