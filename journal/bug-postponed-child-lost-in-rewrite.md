@@ -9,6 +9,6 @@ the shadow. The checksums cover only writes before their snapshot.
 **Fix.** No writer omits a row. Its transaction waits for the rewrite, or cancels one of the allocator, and is replayed.
 
 At first a row whose parent never came also waited for the whole rewrite, as the tester of readers found. The conflict is now
-reported after the statement's foreign key checks.
+reported after the statement's foreign key checks, and a transaction that has deferred those is replayed first.
 
 **Test.** `TableBackfillTest.writerDoesNotOmitARowWhoseParentItHasYetToWrite`.

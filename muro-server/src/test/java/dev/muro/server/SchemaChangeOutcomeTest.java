@@ -125,6 +125,28 @@ class SchemaChangeOutcomeTest {
   }
 
   @Test
+  void missingParentIsReportedBeforeARewriteEnds() throws Exception {
+    executeSql(
+        migration,
+        "CREATE TABLE orders (id int PRIMARY KEY, code int)",
+        "CREATE TABLE lines (order_id int PRIMARY KEY REFERENCES orders)");
+    beginLocking(first, "orders");
+    Future<?> change =
+        executor.submit(
+            () -> executeSql(migration, "ALTER TABLE orders SET (clustering_path = 'code')"));
+    awaitPhase("orders", "delete_only");
+    beginLocking(second, "orders");
+    executeSql(first, "ROLLBACK");
+    awaitPhase("orders", "backfilling");
+    assertThatThrownBy(() -> executeSql(first, "INSERT INTO lines VALUES (1)"))
+        .hasFieldOrPropertyWithValue("SQLState", "23503");
+    assertThat(executeSql(first, "SELECT phase FROM muro.rewrites WHERE table_name = 'orders'"))
+        .containsExactly("backfilling");
+    executeSql(second, "ROLLBACK");
+    change.get();
+  }
+
+  @Test
   void insertOmitsANotNullColumnAsSoonAsItIsDropped() throws Exception {
     Future<?> change = startUntilSwitched("members", "DROP code");
     executeSql(first, "INSERT INTO members VALUES (2)");

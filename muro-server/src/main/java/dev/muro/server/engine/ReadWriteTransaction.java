@@ -1,6 +1,7 @@
 package dev.muro.server.engine;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.PendingRewriteException;
 import dev.muro.catalog.RewriteInProgressException;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Futures;
@@ -461,6 +462,10 @@ final class ReadWriteTransaction extends AbstractTransaction implements OwnCatal
       return copyWriter == null
           ? new RetryTransactionException("a deferred check failed")
           : copyWriter.createUniqueViolation(failed.getKey());
+    }
+    // A deferred check may fail too, and that violation needs no wait.
+    if (error instanceof PendingRewriteException && hasDeferredChecks) {
+      return new RetryTransactionException("a write with deferred checks conflicts with a rewrite");
     }
     // A value can be rejected by an old type or constraint before any request has met a fence.
     if (isLocking
