@@ -15,6 +15,10 @@ rows when they are fetched, and its volatile routines use the transaction's cata
 was tried first; a tester showed that `ROLLBACK TO` then undid the writes of rows that were fetched later. Numbering every buffered write was rejected: all
 transactions and the spill format would pay for it.
 
+A tester then showed that writing a parent's deletion early hid its children from a function. A seek's use of an ancestor's key no
+longer causes that write. **Open:** a row has no storage key without its clustering parent, so a function that still meets such
+rows fails with 0A000 in place of missing them (`MissingParentTest`).
+
 **Cost.** None without volatile routines. A statement whose function reads its target checks each row in a round of its own. The
 snapshot needs about 150 bytes per hidden key; beyond the node's memory, a further read of it fails with 53200.
 

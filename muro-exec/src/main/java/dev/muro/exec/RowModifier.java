@@ -89,6 +89,10 @@ public final class RowModifier {
     return ignoresOldValues;
   }
 
+  public boolean changesPrimaryKey() {
+    return Arrays.stream(assignedColumns).anyMatch(table.primaryKey()::contains);
+  }
+
   public boolean resolvesConflicts() {
     return conflicts != null;
   }

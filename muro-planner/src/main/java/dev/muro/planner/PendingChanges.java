@@ -1,8 +1,12 @@
 package dev.muro.planner;
 
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.exec.RowModifier;
+import dev.muro.sql.SqlErrors;
+import dev.muro.table.PostponedChecks;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** The changes that a statement has computed, which its volatile routines must see. */
 final class PendingChanges {
@@ -11,8 +15,18 @@ final class PendingChanges {
   private final List<Entry> entries = new ArrayList<>(1);
   private final boolean isVisible;
 
-  PendingChanges(boolean isVisible) {
-    this.isVisible = isVisible;
+  private final PostponedChecks postponedChecks;
+
+  /** Otherwise a missing parent fails the statement anyway, with 23503. */
+  private final boolean canRestoreParents;
+
+  PendingChanges(StatementPlan caller, PostponedChecks postponedChecks) {
+    this.canRestoreParents =
+        caller.getSteps() != null
+            || caller.getEffects().writesRows()
+            || caller.listModifiers().stream().anyMatch(RowModifier::changesPrimaryKey);
+    this.postponedChecks = postponedChecks;
+    this.isVisible = caller.getEffects().mayReadOwnWrites();
   }
 
   /** Adds a modification of {@code table}, whose changes so far {@code writer} writes. */
@@ -31,6 +45,23 @@ final class PendingChanges {
         && entries.stream().anyMatch(entry -> plan.dependsOnTable(entry.table()))) {
       writeAll();
     }
+    if (canRestoreParents && findIncompleteTable(plan).isPresent()) {
+      postponedChecks.retryChecks();
+      findIncompleteTable(plan)
+          .ifPresent(
+              table -> {
+                throw SqlErrors.createUnsupported(
+                    "a volatile function that reads table "
+                        + table.name()
+                        + " while its statement has left rows without their parent");
+              });
+    }
+  }
+
+  private Optional<TableDescriptor> findIncompleteTable(StatementPlan plan) {
+    return postponedChecks.listIncompleteTables(plan.getCatalog()).stream()
+        .filter(plan::mayReadKeysOf)
+        .findFirst();
   }
 
   void writeAll() {

@@ -69,7 +69,7 @@ final class StatementExecution {
       EvaluationContext evaluation,
       Runnable cancellationCheck) {
     this.plan = plan;
-    this.pendingChanges = new PendingChanges(plan.getEffects().mayReadOwnWrites());
+    this.pendingChanges = new PendingChanges(plan, postponedChecks);
     this.node = node;
     this.engine = engine;
     this.tasks = engine.getTaskService();

@@ -204,7 +204,10 @@ public final class StatementPlan {
 
   /** Returns whether the statement or its constraints may read or write {@code table}. */
   boolean dependsOnTable(TableDescriptor table) {
-    return readSpans.contains(StorageKeys.createSpan(table.id(), StorageKeys.ALL_SUFFIXES))
+    // A seek reads the ancestors of its table only for their keys, which must still match its rows.
+    return ((effects.callsRoutines() || steps != null)
+            ? mayReadKeysOf(table)
+            : readColumns.containsKey(table.id()))
         || listModifiers().stream()
             .map(RowModifier::getTable)
             .anyMatch(
@@ -212,6 +215,10 @@ public final class StatementPlan {
                     own.id() == table.id()
                         || hasForeignKey(own, table)
                         || hasForeignKey(table, own));
+  }
+
+  boolean mayReadKeysOf(TableDescriptor table) {
+    return readSpans.contains(StorageKeys.createSpan(table.id(), StorageKeys.ALL_SUFFIXES));
   }
 
   private static boolean hasForeignKey(TableDescriptor source, TableDescriptor target) {
