@@ -6,4 +6,4 @@
 - **Cause:** An index stores results, and an upgrade rewrites no data.
 - **Fix:** None in the code, and none was tried: docs/upgrades.md lists the functions, and the indexes must be created
   again. A fix would rebuild them at the first start.
-- **Test:** None. It needs a data directory from 0.3.0 with such an index.
+- **Test:** `OutdatedIndexTest`, an expected failure on a data directory from 0.3.0.

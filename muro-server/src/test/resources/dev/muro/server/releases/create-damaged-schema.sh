@@ -1,14 +1,7 @@
 #!/usr/bin/env bash
 # Creates damaged-schema.zip in the current directory, with the muro command of release 0.3.0.
 # Usage: create-damaged-schema.sh MURO_COMMAND BASE_PORT
-set -euo pipefail
-muro=$1
-cluster=$(mktemp -d)/cluster
-
-"$muro" cluster start --dir "$cluster" --sites 1 --nodes-per-site 1 --base-port "$2"
-trap '"$muro" cluster stop --dir "$cluster"' EXIT
-read -r PGPASSWORD PGPORT data < <(jq -r '[.password, (.sites[0].nodes[0] | .sql_port, .data_directory)] | @tsv' "$cluster/cluster.json")
-export PGPASSWORD PGPORT PGHOST=127.0.0.1 PGUSER=muro PGDATABASE=muro
+source "$(dirname "$0")/single-node.sh"
 
 psql -Xq -v ON_ERROR_STOP=1 <<'SQL'
 CALL muro.pause_allocator();
@@ -45,9 +38,4 @@ ROLLBACK TO optional_step;
 COMMIT;
 SQL
 
-"$muro" cluster fault --dir "$cluster" kill hq
-archive=$(mktemp -d)
-mkdir "$archive/node0"
-cp -r "$data"/{log,store,catalog} "$archive/node0"
-rm "$archive"/node0/store/tables/LOG*
-jar --create --no-manifest --file damaged-schema.zip -C "$archive" .
+write_archive damaged-schema.zip

@@ -1,0 +1,75 @@
+package dev.muro.exec.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.common.Bytes;
+import dev.muro.common.resource.MemoryLedger;
+import dev.muro.sql.binder.Binder;
+import dev.muro.sql.parser.SqlParser;
+import dev.muro.sql.plan.BoundStatement;
+import dev.muro.table.IndexRange;
+import dev.muro.table.KeyHints;
+import dev.muro.table.TableCursor;
+import dev.muro.table.TableReader;
+import dev.muro.table.TableScan;
+import dev.muro.testing.ExpectedFailure;
+import dev.muro.txn.api.KvReader;
+import dev.muro.txn.api.ReadRequest;
+import dev.muro.txn.api.ReadResult;
+import dev.muro.types.EvaluationContext;
+import dev.muro.types.RowCodec;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class WideRowLookupTest {
+  private static final int ROW_COUNT = 100;
+
+  @Test
+  @ExpectedFailure(bug = "rows-exceed-reservation", message = "unreserved bytes of a round")
+  void firstRoundStaysWithinItsReservation(@TempDir Path directory) {
+    BoundStatement statement =
+        Binder.bind(
+            SqlParser.parse("CREATE TABLE scans (id int8 PRIMARY KEY, image text)").getFirst(),
+            Catalog.EMPTY,
+            List.of(),
+            List.of());
+    Catalog catalog =
+        Catalog.EMPTY.createTable(
+            ((BoundStatement.CreateTable) statement.action()).definition(), _ -> 0);
+    Bytes value = RowCodec.encode(new Object[] {0L, "x".repeat(64 << 10)});
+    MemoryPool pool = new MemoryPool(new MemoryLedger(64 << 20), directory);
+    AtomicLong maxUnreservedBytes = new AtomicLong();
+    KvReader store =
+        requests -> {
+          maxUnreservedBytes.accumulateAndGet(
+              (long) requests.size() * value.length() - pool.getReservedBytes(), Math::max);
+          return CompletableFuture.completedFuture(
+              requests.stream()
+                  .map(request -> ReadResult.ofValue(((ReadRequest.Get) request).key(), value))
+                  .toList());
+        };
+    TableReader reader = new TableReader(catalog, store, KeyHints.NONE);
+    TaskContext context =
+        new TaskContext(
+            EvaluationContext.EMPTY,
+            reader,
+            _ -> List.of(),
+            new MemoryAccount(pool),
+            () -> {},
+            null);
+    TableCursor cursor =
+        reader.seek(
+            TableScan.ofWholeRows(catalog.getTable("scans"), false),
+            LongStream.range(0, ROW_COUNT).mapToObj(id -> IndexRange.of(List.of(id))).toList());
+
+    assertThat(new FetchBudget(context).readNext(cursor, ROW_COUNT, ROW_COUNT)).isNotEmpty();
+
+    assertThat(maxUnreservedBytes.get()).as("unreserved bytes of a round").isZero();
+  }
+}

@@ -1,0 +1,78 @@
+package dev.muro.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.common.Codec;
+import dev.muro.testing.ExpectedFailure;
+import java.sql.SQLException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Open bugs of schema statements. */
+class OpenSchemaBugsTest extends ClusterTestBase {
+  @Test
+  @ExpectedFailure(bug = "enum-constants-fill-catalog", message = "catalog growth in bytes")
+  void checkOnAnEnumGrowsTheCatalogLinearly() throws SQLException {
+    int labelCount = 100;
+    String labels =
+        IntStream.range(0, labelCount)
+            .mapToObj(index -> "'code" + index + "'")
+            .collect(Collectors.joining(", "));
+    executeSql("CREATE TYPE merchant_code AS ENUM (" + labels + ")");
+    int initialBytes = measureCatalogBytes();
+
+    // The query makes the gateway load the new catalog.
+    executeSql(
+        "CREATE TABLE payments (code merchant_code CHECK (code IN (" + labels + ")))",
+        "TABLE payments");
+
+    assertThat(measureCatalogBytes() - initialBytes)
+        .as("catalog growth in bytes")
+        .isLessThan(200 * labelCount);
+  }
+
+  /** Each column is as PostgreSQL 15's pg_dump writes a definition that Muro accepts. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "accounts (iban text CHECK (iban ~ similar_to_escape('[A-Z]{2}[0-9]+'::text)))",
+        "cards (expires_at timestamp with time zone DEFAULT (now() + '3 years'::interval year))",
+        "events (detail jsonb DEFAULT jsonb_build_object('source', NULL::unknown))"
+      })
+  @ExpectedFailure(
+      bug = "dump-does-not-restore",
+      message = "ERROR: .*(similar_to_escape|interval|\"unknown\")")
+  void dumpedTableDefinitionIsAccepted(String definition) throws SQLException {
+    assertThat(
+            executeSql(
+                "CREATE TABLE " + definition,
+                "SELECT count(*) FROM " + definition.substring(0, definition.indexOf(' '))))
+        .containsExactly("0");
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "undone-alter-of-uncalled-sequence",
+      message = "nextval after the rollback")
+  void undoneAlterKeepsThePositionOfAnUncalledSequence() throws SQLException {
+    executeSql(
+        "CREATE SEQUENCE numbers",
+        "SELECT setval('numbers', 31, false)",
+        "BEGIN",
+        "ALTER SEQUENCE numbers INCREMENT -1",
+        "SELECT nextval('numbers')",
+        "ROLLBACK");
+
+    assertThat(Long.parseLong(executeSql("SELECT nextval('numbers')").getFirst()))
+        .as("nextval after the rollback")
+        .isGreaterThanOrEqualTo(31);
+  }
+
+  private static int measureCatalogBytes() {
+    return Codec.of(Catalog.class).encode(cluster.getNode(3).getCatalog()).length();
+  }
+}
