@@ -21,3 +21,7 @@ a cluster cannot tell another cluster's old directory from its own old backup. A
 again, where it used to continue from its store.
 
 **Tests.** `DirectoryIdentityTest`, `PeerAdmissionTest`.
+
+**Still open,** with no fix attempted: an upgraded cluster accepts another cluster's directory of an earlier release, and a cluster accepts
+a directory of its restored clone. `ClusterIdentityTest` has an expected failure for each. They show the admission decision, not the
+overwritten data. All directories of earlier releases present the same value, so a fix of the first case needs a further input, and so will its test.

@@ -25,3 +25,6 @@ partition outlasts the token's 135 s.
 **Cost.** If each of two processes is admitted by some peer, both exit, and the operator starts one again.
 
 **Test.** `PeerAdmissionTest`.
+
+**Still open,** with no fix attempted: the case under Limits. `PeerAdmissionTest.onlyOneProcessOfANodeIsAdmittedDuringAPartition`, an
+expected failure, shows that each process delivers Raft messages to a different peer. It does not go on to a lost write.

@@ -4,6 +4,7 @@ import static dev.muro.sim.BankFixture.FAR_ACCOUNT;
 import static dev.muro.sim.BankFixture.FAR_LEADER;
 import static dev.muro.sim.BankFixture.HOME_ACCOUNT;
 import static dev.muro.sim.BankFixture.HOME_LEADER;
+import static dev.muro.sim.BankFixture.NEAR_ACCOUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.Bytes;
@@ -16,11 +17,13 @@ import dev.muro.sim.bank.BankKeys;
 import dev.muro.storage.Direction;
 import dev.muro.storage.StoreIterator;
 import dev.muro.storage.StoreKeys;
+import dev.muro.testing.ExpectedFailure;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.routing.NodeServices;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -65,6 +68,24 @@ class OutcomeExpiryTest {
     fixture.bank.checkFinalState(HOME_LEADER);
   }
 
+  @Test
+  @ExpectedFailure(bug = "unavailable-partner-retains-outcomes", message = "outcome count")
+  void outcomesExpireWhileAnUninvolvedPartnerIsUnavailable() {
+    cluster.await(fixture.bank.runTransfer(HOME_LEADER, HOME_ACCOUNT, FAR_ACCOUNT));
+    cluster.runFor(Duration.ofSeconds(2));
+    List.of(FAR_LEADER, KvCluster.getNode(4, 1)).forEach(cluster::crashNode);
+    for (int count = 0; count < 20; count++) {
+      cluster.await(fixture.bank.runTransfer(HOME_LEADER, HOME_ACCOUNT, NEAR_ACCOUNT));
+    }
+
+    cluster.runFor(Duration.ofSeconds(300));
+
+    // Only the first transfer involves the unavailable group.
+    assertThat(countRecords(fixture.homeGroup, OUTCOME_SECTION))
+        .as("outcome count")
+        .isLessThanOrEqualTo(1);
+  }
+
   /** A request starts with a zero byte and the identifier of its call. */
   private static boolean asksForOldestPrepare(Bytes message) {
     return message.get(0) == 0
@@ -75,10 +96,18 @@ class OutcomeExpiryTest {
   }
 
   private boolean hasRecords(GroupId group, int section) {
+    return countRecords(group, section) > 0;
+  }
+
+  private int countRecords(GroupId group, int section) {
     Span range = StoreKeys.getGroupRange(group, Span.ofPrefix(Bytes.of(section)));
     try (StoreIterator records =
         cluster.getStore(HOME_LEADER).openIterator(range, Direction.FORWARD)) {
-      return records.next();
+      int recordCount = 0;
+      while (records.next()) {
+        recordCount++;
+      }
+      return recordCount;
     }
   }
 }

@@ -9,6 +9,7 @@ import dev.muro.common.NodeId;
 import dev.muro.net.PeerGrid;
 import dev.muro.net.Service;
 import dev.muro.net.TrafficClass;
+import dev.muro.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -166,6 +167,25 @@ final class PeerAdmissionTest {
     assertThat(peer.received).doesNotContain(replaced.message);
     assertThat(replaced.fatalError.get()).hasMessageContaining("another process");
     assertThat(replacement.fatalError).isNotDone();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "replaced-host-not-fenced", message = "both processes of node 1 deliver")
+  void onlyOneProcessOfANodeIsAdmittedDuringAPartition() throws Exception {
+    TestProcess replaced = createProcess(1, CLUSTER_ID);
+    // The overlap must exceed the allowance for clock drift, also on a loaded machine.
+    Thread.sleep(2000);
+    TestProcess third = createProcess(3, CLUSTER_ID).start();
+    TestProcess replacement = createProcess(1, CLUSTER_ID).start(third);
+    waitUntil(() -> replacement.tryDeliverTo(third) || replacement.fatalError.isDone());
+    TestProcess isolatedPeer = createProcess(2, CLUSTER_ID).start();
+
+    replaced.start(isolatedPeer);
+    waitUntil(() -> replaced.tryDeliverTo(isolatedPeer) || replaced.fatalError.isDone());
+
+    assertThat(replaced.tryDeliverTo(isolatedPeer) && replacement.tryDeliverTo(third))
+        .as("both processes of node 1 deliver Raft messages")
+        .isFalse();
   }
 
   @Test
