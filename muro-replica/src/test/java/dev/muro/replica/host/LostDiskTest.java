@@ -111,6 +111,29 @@ final class LostDiskTest {
     assertFirstNodeKeepsItsCopy();
   }
 
+  @Test
+  @ExpectedFailure(
+      bug = "forced-recoveries-share-a-term",
+      message = "Expecting code to raise a throwable")
+  void copyOfAnEarlierForcedRecoveryIsNeitherUsedNorDeleted() {
+    cluster.getSimulation().getNetwork().partition(toNodeIds(3));
+    cluster.wipeNode(2);
+    cluster.crashNode(1);
+    cluster.startStoppedNodes();
+    cluster.runForSeconds(15);
+    forceRecovery(1, 2);
+
+    cluster.getSimulation().getNetwork().heal();
+    cluster.getSimulation().getNetwork().partition(toNodeIds(1));
+    cluster.wipeNode(2);
+    cluster.crashNode(3);
+    cluster.startStoppedNodes();
+    cluster.runForSeconds(15);
+    forceRecovery(2, 3);
+
+    assertFirstNodeKeepsItsCopy();
+  }
+
   private void abandonUpdatesOfFirstNode() {
     cluster.crashNode(3);
     cluster.runForSeconds(3);
