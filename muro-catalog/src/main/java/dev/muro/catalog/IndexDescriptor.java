@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param expressions the keys that are computed from the table's row
  * @param predicate selects the rows of a partial index
  * @param undeclaredColumnCount how many of the last {@code columns} only come from the primary key
+ * @param isValid false if the entries hold results of an earlier release's functions, which may
+ *     differ from this one's. They are then neither read nor written, until the index is rebuilt
  */
 public record IndexDescriptor(
     int keySpaceId,
@@ -37,7 +39,8 @@ public record IndexDescriptor(
     boolean constraint,
     @AddedField List<Expression> expressions,
     @AddedField @Nullable Expression predicate,
-    @AddedField int undeclaredColumnCount) {
+    @AddedField int undeclaredColumnCount,
+    @AddedField boolean isValid) {
   /**
    * The entry of {@code columns} for the first expression; further ones descend. Elsewhere, -1
    * means no column.
@@ -48,6 +51,13 @@ public record IndexDescriptor(
   public IndexDescriptor {
     columns = List.copyOf(columns);
     descending = List.copyOf(descending);
+    isValid =
+        isValid
+            || Stream.concat(expressions.stream(), Stream.ofNullable(predicate))
+                .noneMatch(
+                    expression ->
+                        Expressions.containsNode(
+                            expression, IndexDescriptor::mayDifferFromEarlierRelease));
   }
 
   /** Where an index is stored. */
@@ -118,7 +128,7 @@ public record IndexDescriptor(
 
   /** Returns whether every row that satisfies {@code conjuncts} provably has an entry. */
   public boolean hasAllRowsOf(List<Expression> conjuncts) {
-    return predicate == null || Implications.isImplied(predicate, conjuncts);
+    return isValid && (predicate == null || Implications.isImplied(predicate, conjuncts));
   }
 
   /** Returns all keys of this index. */
@@ -138,7 +148,8 @@ public record IndexDescriptor(
         constraint,
         expressions,
         predicate,
-        undeclaredColumnCount);
+        undeclaredColumnCount,
+        /* isValid= */ true);
   }
 
   IndexDescriptor mapExpressions(UnaryOperator<Expression> mapper) {
@@ -153,6 +164,17 @@ public record IndexDescriptor(
         constraint,
         expressions.stream().map(mapper).toList(),
         predicate == null ? null : mapper.apply(predicate),
-        undeclaredColumnCount);
+        undeclaredColumnCount,
+        isValid);
+  }
+
+  private static boolean mayDifferFromEarlierRelease(Expression node) {
+    return switch (node) {
+      case Expression.Call call ->
+          !call.getName().equals("lower") && !call.getName().equals("upper");
+      case Expression.Cast cast ->
+          !cast.type().kind().hasSameRepresentation(cast.operand().type().kind());
+      default -> false;
+    };
   }
 }

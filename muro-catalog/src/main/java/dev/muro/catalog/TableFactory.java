@@ -190,7 +190,8 @@ final class TableFactory {
             true,
             List.of(),
             null,
-            0);
+            0,
+            /* isValid= */ true);
     TableDescriptor table =
         new TableDescriptor(
             clustered.keySpaceId(),
@@ -285,7 +286,8 @@ final class TableFactory {
             constraint,
             expressions,
             predicate,
-            columns.size() - leading.size()));
+            columns.size() - leading.size(),
+            /* isValid= */ true));
     return table.withIndexes(indexes);
   }
 

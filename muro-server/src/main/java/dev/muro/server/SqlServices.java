@@ -17,6 +17,7 @@ import dev.muro.server.admin.SystemProcedures;
 import dev.muro.server.engine.EngineServices;
 import dev.muro.server.schema.CatalogCache;
 import dev.muro.server.schema.CatalogStore;
+import dev.muro.server.schema.IndexRebuilder;
 import dev.muro.server.schema.PlacementStore;
 import dev.muro.server.schema.SchemaChanger;
 import dev.muro.server.schema.SequenceAllocator;
@@ -115,6 +116,7 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
     refreshTasks.put("catalog", data.rewrites().getCatalogLease()::refreshCache);
     refreshTasks.put("placement constraints", placements::migrateConstraints);
     refreshTasks.put("rewrites", data.rewrites()::resumeRewrites);
+    refreshTasks.put("indexes", new IndexRebuilder(catalog, data.rewrites())::startRebuilds);
     refreshTasks.put("statistics", statistics::refreshStatistics);
     refreshTasks.put(
         "hints",

@@ -19,13 +19,17 @@ final class IndexExpressions {
   private IndexExpressions() {}
 
   static boolean hasEntry(IndexDescriptor index, @Nullable Object[] row) {
+    return index.isValid() && satisfiesPredicate(index, row);
+  }
+
+  static boolean satisfiesPredicate(IndexDescriptor index, @Nullable Object[] row) {
     return index.predicate() == null
         || getEvaluator(index.predicate()).isTrue(row, EvaluationContext.EMPTY);
   }
 
   static List<@Nullable Object[]> selectIndexedRows(
       IndexDescriptor index, List<@Nullable Object[]> rows) {
-    return index.predicate() == null
+    return (index.predicate() == null && index.isValid())
         ? rows
         : rows.stream().filter(row -> hasEntry(index, row)).toList();
   }

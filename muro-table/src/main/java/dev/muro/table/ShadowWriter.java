@@ -291,6 +291,7 @@ final class ShadowWriter {
         .anyMatch(
             other ->
                 other.unique()
+                    && other.isValid()
                     && (other.isPlain()
                         || (other.expressions().equals(index.expressions())
                             && Objects.equals(other.predicate(), index.predicate())))

@@ -114,6 +114,7 @@ public final class TableWriter {
       return;
     }
     replaceEntries(table, List.of(), rows);
+    InvalidIndexScanner.checkWrite(reader, violations, table, List.of(), rows);
     for (ForeignKey key : table.foreignKeys()) {
       if (!key.equals(table.parentKey())) {
         checkReferences(table, key, rows);
@@ -142,6 +143,7 @@ public final class TableWriter {
     checker.checkUpdatedValues(table, newRows, loadedColumns);
     assignStorageKeys(table, selectChanged(oldRows, newRows, table.getClusteredIndex().columns()));
     replaceEntries(table, oldRows, newRows);
+    InvalidIndexScanner.checkWrite(reader, violations, table, oldRows, newRows);
     for (ForeignKey key : table.foreignKeys()) {
       if (!key.equals(table.parentKey())) {
         checkReferences(table, key, selectChanged(oldRows, newRows, key.columns()));

@@ -37,6 +37,9 @@ public final class UniqueKeys {
       TableDescriptor table,
       IndexDescriptor index,
       List<@Nullable Object[]> rows) {
+    if (!index.isValid()) {
+      return new InvalidIndexScanner(reader, table, index).lockRows(rows);
+    }
     List<IndexRange> ranges = new ArrayList<>();
     for (@Nullable Object[] row : rows) {
       List<Object> values = selectKey(index, row);
@@ -60,7 +63,7 @@ public final class UniqueKeys {
   }
 
   private static @Nullable List<Object> selectKey(IndexDescriptor index, @Nullable Object[] row) {
-    if (!IndexExpressions.hasEntry(index, row)) {
+    if (!IndexExpressions.satisfiesPredicate(index, row)) {
       return null;
     }
     List<Object> values = new ArrayList<>();

@@ -14,7 +14,7 @@ public enum BaseTable {
   COLUMNS(
       "attrelid oid, attnum int2, attname name, atttypid oid, atttypmod int4, attlen int2, attnotnull bool, attidentity char, default_text text"),
   INDEXES(
-      "indexrelid oid, indrelid oid, indisunique bool, indisprimary bool, keys int2[], options int2[], indexprs text, indpred text"),
+      "indexrelid oid, indrelid oid, indisunique bool, indisprimary bool, keys int2[], options int2[], indexprs text, indpred text, indisvalid bool"),
   CONSTRAINTS(
       "oid oid, conname name, contype char, conrelid oid, conkey int2[], definition text, conindid oid, confrelid oid, confkey int2[]"),
   SEQUENCES(

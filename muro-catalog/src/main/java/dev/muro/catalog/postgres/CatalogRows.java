@@ -241,7 +241,8 @@ final class CatalogRows {
             : index.expressions().stream()
                 .map(key -> Definitions.formatExpression(table, key))
                 .collect(Collectors.joining(", ")),
-        index.predicate() == null ? null : Definitions.formatExpression(table, index.predicate()));
+        index.predicate() == null ? null : Definitions.formatExpression(table, index.predicate()),
+        index.isValid());
     if (index.constraint()) {
       addConstraint(
           table,

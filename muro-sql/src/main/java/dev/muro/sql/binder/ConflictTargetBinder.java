@@ -79,19 +79,20 @@ record ConflictTargetBinder(BindContext context, TableDescriptor table, FromBind
     return arbiters;
   }
 
-  /** An index of format 2 stores a subscript of jsonb as {@code ->}, so both forms match. */
   private Expression normalizeExpression(Expression expression) {
-    return Expressions.foldConstants(
-        Expressions.rewrite(
-            expression,
-            node ->
-                (node instanceof Expression.Call call
-                        && call.getName().equals("->")
-                        && call.type().kind() == TypeKind.JSONB)
-                    ? ExpressionBinder.buildJsonSubscript(
-                        context.getBuilder(),
-                        call.arguments().getFirst(),
-                        call.arguments().getLast())
-                    : node));
+    return Expressions.foldConstants(Expressions.rewrite(expression, this::rebindNode));
+  }
+
+  /** Maps the forms in which an index of format 2 stores a cast or a jsonb subscript to today's. */
+  private Expression rebindNode(Expression node) {
+    return switch (node) {
+      case Expression.Call call
+          when call.getName().equals("->") && call.type().kind() == TypeKind.JSONB ->
+          ExpressionBinder.buildJsonSubscript(
+              context.getBuilder(), call.arguments().getFirst(), call.arguments().getLast());
+      case Expression.Cast cast when cast.type().kind() == TypeKind.BYTEA ->
+          context.getBuilder().cast(cast.operand(), cast.type());
+      default -> node;
+    };
   }
 }

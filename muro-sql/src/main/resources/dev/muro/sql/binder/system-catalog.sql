@@ -25,7 +25,7 @@ CREATE VIEW pg_catalog.pg_attrdef (adrelid, adnum, adbin) AS
 
 CREATE VIEW pg_catalog.pg_index AS
   SELECT indexrelid, indrelid, cardinality(keys)::int2 indnatts, cardinality(keys)::int2 indnkeyatts, indisunique,
-    false indnullsnotdistinct, indisprimary, false indisexclusion, true indimmediate, false indisclustered, true indisvalid,
+    false indnullsnotdistinct, indisprimary, false indisexclusion, true indimmediate, false indisclustered, indisvalid,
     true indisready, true indislive, false indisreplident, array_to_string(keys, ' ')::int2vector indkey,
     array_to_string(options, ' ')::int2vector indoption, indexprs, indpred
   FROM muro_catalog.indexes;
