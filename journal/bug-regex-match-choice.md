@@ -7,8 +7,10 @@
   of the whole pattern, and then divides it from left to right.
 - **Fix:** The package `regex` parses the pattern. The JDK still finds where a match starts. `PositionSearch` finds its
   end by advancing sets of positions, and also the start if the JDK overflows its stack. `GroupAssigner` divides the
-  match. Sets of positions cannot express a back reference, so there the JDK still assigns the groups.
+  match. Sets of positions cannot express a back reference, so there they use the group's pattern, and
+  `GroupAssigner` backtracks until the copies match.
 - **Test:** `RandomScalarTest` (`REGEX`; 40,000 expressions agreed) and `LivePostgresTest`, with `live-edge-cases.sql`.
 - **Cost:** A function that returns text reads each match again, and once more per group. Syntax that only the JDK has,
   such as `a++`, gets 2201B.
-- **Still open:** `PostgresDifferenceTest` shows the remaining difference as an expected failure.
+- **Not copied:** In 6 of 30,000 further expressions, such as `'ab' ~ '($)?(a{0})\1'`, PostgreSQL misses an empty match at the end
+  of the text, which Muro finds.

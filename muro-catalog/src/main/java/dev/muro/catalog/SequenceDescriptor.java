@@ -1,5 +1,6 @@
 package dev.muro.catalog;
 
+import dev.muro.common.AddedField;
 import dev.muro.types.SqlType;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param counterId a random identifier of the counter; a restart chooses a new one
  * @param startValue the value of a plain RESTART
  * @param firstValue the first value of the counter
+ * @param originalCounterId the first {@code counterId}, or 0 until a restart replaces that
  */
 public record SequenceDescriptor(
     String name,
@@ -21,7 +23,8 @@ public record SequenceDescriptor(
     long minValue,
     long maxValue,
     boolean cycles,
-    @Nullable Owner owner)
+    @Nullable Owner owner,
+    @AddedField long originalCounterId)
     implements SchemaObject {
   /** The column with which a sequence is dropped. */
   public record Owner(String tableName, int columnIndex, Identity identity) {}
@@ -44,7 +47,8 @@ public record SequenceDescriptor(
         minValue,
         maxValue,
         cycles,
-        newOwner);
+        newOwner,
+        originalCounterId);
   }
 
   /** Returns this sequence with an unused counter that begins at {@code value}. */
@@ -59,7 +63,13 @@ public record SequenceDescriptor(
         minValue,
         maxValue,
         cycles,
-        owner);
+        owner,
+        getId());
+  }
+
+  /** Returns an identifier that lasts from the creation of the sequence until it is dropped. */
+  public long getId() {
+    return originalCounterId == 0 ? counterId : originalCounterId;
   }
 
   /** Returns whether {@code other} derives the same values from the same counter. */

@@ -1,8 +1,8 @@
 package dev.muro.planner;
 
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.SequenceValues;
 import dev.muro.types.SessionAccess;
-import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +37,7 @@ record RestartableSession(SessionAccess session) implements SessionAccess {
   }
 
   @Override
-  public SequencedMap<String, Long> getSequenceValues() {
+  public SequenceValues getSequenceValues() {
     throw new EffectException();
   }
 

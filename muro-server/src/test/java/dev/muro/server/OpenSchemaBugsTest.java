@@ -55,9 +55,6 @@ class OpenSchemaBugsTest extends ClusterTestBase {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "undone-alter-of-uncalled-sequence",
-      message = "nextval after the rollback")
   void undoneAlterKeepsThePositionOfAnUncalledSequence() throws SQLException {
     executeSql(
         "CREATE SEQUENCE numbers",

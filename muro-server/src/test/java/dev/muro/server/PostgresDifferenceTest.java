@@ -42,26 +42,32 @@ class PostgresDifferenceTest extends ClusterTestBase {
   }
 
   @Test
-  @ExpectedFailure(bug = "zone-history", message = "1962-07-01 13:00:00")
   void knowsTheSummerTimeOfOsloBefore1970() throws SQLException {
     assertThat(executeSql("SELECT timestamptz '1962-07-01 12:00Z' AT TIME ZONE 'Europe/Oslo'"))
         .containsExactly("1962-07-01 14:00:00");
   }
 
   @Test
-  @ExpectedFailure(bug = "regex-match-choice", message = "\\{a,bcd,")
   void dividesTheMatchOfAPatternWithABackReference() throws SQLException {
     assertThat(executeSql("SELECT regexp_match('abcdxx', '(a|ab)(c|bcd)(d?)(x)\\4')"))
         .containsExactly("{ab,c,d,x}");
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "float-arithmetic",
-      message = "1\\.3572088082974534",
-      deterministic = false)
-  void roundsAsTheGnuCLibraryDoes() throws SQLException {
-    assertThat(executeSql("SELECT cbrt(2.5::float8)")).containsExactly("1.3572088082974532");
+  void roundsStatisticsAsPostgresDoes() throws SQLException {
+    assertThat(
+            executeSql(
+                "SELECT concat_ws(' ', variance(x), corr(y, x), regr_intercept(y, x), covar_pop(y, x)) FROM (SELECT 0.1::float8 * g, 1000 + 1 / g::float8 FROM generate_series(1, 7) g) t (x, y)"))
+        .containsExactly(
+            "0.04666666666666667 -0.8580425256143314 1000.8520408163267 -0.04816326530613619");
+  }
+
+  @Test
+  void addsFloatsInTheOrderOfTheAggregate() throws SQLException {
+    assertThat(
+            executeSql(
+                "SELECT concat_ws(' ', sum(x ORDER BY abs(x)), sum(x ORDER BY abs(x) DESC), avg(x::real ORDER BY x * x DESC)) FROM unnest('{1e20,1,-1e20}'::float8[]) x"))
+        .containsExactly("0 1 0.3333333333333333");
   }
 
   @Test
@@ -81,7 +87,6 @@ class PostgresDifferenceTest extends ClusterTestBase {
   }
 
   @Test
-  @ExpectedFailure(bug = "prepared-time-literal", message = "-32400")
   void readsATimeLiteralWhenItsStatementIsPrepared() throws SQLException {
     executeSql("SET TimeZone = 'UTC'");
     try (PreparedStatement statement =

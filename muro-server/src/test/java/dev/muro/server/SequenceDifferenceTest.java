@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 /** Uses of sequences whose results still differ from PostgreSQL's. */
 class SequenceDifferenceTest extends ClusterTestBase {
   @Test
-  @ExpectedFailure(bug = "sequence-differences", message = "Expecting code to raise a throwable")
   void currvalOfARecreatedSequenceIsUndefined() throws SQLException {
     executeSql(
         "CREATE SEQUENCE numbers",
@@ -17,6 +16,18 @@ class SequenceDifferenceTest extends ClusterTestBase {
         "DROP SEQUENCE numbers",
         "CREATE SEQUENCE numbers");
     assertSqlState("55000", "SELECT currval('numbers')");
+    assertSqlState("55000", "SELECT lastval()");
+  }
+
+  @Test
+  void lastvalIgnoresSetvalOfAnotherSequenceAndOutlastsRestart() throws SQLException {
+    assertThat(
+            executeSql(
+                "CREATE SEQUENCE taken; CREATE SEQUENCE assigned",
+                "SELECT nextval('taken'), setval('assigned', 7)",
+                "ALTER SEQUENCE taken RESTART 50",
+                "SELECT lastval() || ' ' || currval('assigned')"))
+        .containsExactly("1 7");
   }
 
   @Test

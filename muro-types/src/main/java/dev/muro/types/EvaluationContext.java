@@ -32,6 +32,9 @@ public final class EvaluationContext {
   private final ZoneId timeZone;
   private final Map<String, String> settings;
 
+  /** Null if this context also interprets the literals. */
+  private final @Nullable LiteralContext literalContext;
+
   /** The innermost value that an operator has bound for its subplan. It never leaves the node. */
   private final @Nullable Binding binding;
 
@@ -45,7 +48,7 @@ public final class EvaluationContext {
       Instant statementTime,
       ZoneId timeZone,
       Map<String, String> settings) {
-    this(parameters, transactionTime, statementTime, timeZone, settings, null);
+    this(parameters, transactionTime, statementTime, timeZone, settings, null, null);
   }
 
   private EvaluationContext(
@@ -54,7 +57,9 @@ public final class EvaluationContext {
       Instant statementTime,
       ZoneId timeZone,
       Map<String, String> settings,
+      @Nullable LiteralContext literalContext,
       @Nullable Binding binding) {
+    this.literalContext = literalContext;
     this.binding = binding;
     this.parameters = parameters;
     this.transactionTime = transactionTime;
@@ -70,8 +75,10 @@ public final class EvaluationContext {
         RowCodec.decode(encoded.parameters()),
         DateTimes.toInstant(encoded.transactionTimeMicros()),
         DateTimes.toInstant(encoded.statementTimeMicros()),
-        ZoneId.of(encoded.timeZone()),
-        encoded.settings());
+        ZoneHistories.getZone(encoded.timeZone()),
+        encoded.settings(),
+        encoded.literalContext(),
+        null);
   }
 
   /** Encodes the context for a task on another node. */
@@ -81,14 +88,26 @@ public final class EvaluationContext {
             RowCodec.encode(parameters),
             DateTimes.toEpochMicros(transactionTime),
             DateTimes.toEpochMicros(statementTime),
-            timeZone.getId(),
-            settings));
+            ZoneHistories.getName(timeZone),
+            settings,
+            literalContext));
   }
 
   /** Returns a copy whose parameter values are {@code newParameters}. */
   public EvaluationContext withParameters(@Nullable Object[] newParameters) {
     return new EvaluationContext(
-        newParameters, transactionTime, statementTime, timeZone, settings, binding);
+        newParameters, transactionTime, statementTime, timeZone, settings, literalContext, binding);
+  }
+
+  /** Returns a copy whose time literals are interpreted in {@code newLiteralContext}. */
+  public EvaluationContext withLiteralContext(LiteralContext newLiteralContext) {
+    return new EvaluationContext(
+        parameters, transactionTime, statementTime, timeZone, settings, newLiteralContext, binding);
+  }
+
+  /** Returns the context that interprets the time literals. */
+  public EvaluationContext getContextOfLiterals() {
+    return literalContext == null ? this : literalContext.toEvaluationContext();
   }
 
   /** Returns a copy whose {@link #checkCancellation} asks {@code newCancellation}. */
@@ -119,7 +138,9 @@ public final class EvaluationContext {
         transactionTime,
         statementTime,
         timeZone,
-        dateStyle == null ? Map.of() : Map.of(SessionValues.DATE_STYLE, dateStyle));
+        dateStyle == null ? Map.of() : Map.of(SessionValues.DATE_STYLE, dateStyle),
+        literalContext,
+        null);
   }
 
   /** Returns whether {@code other} has equal parameter values. */
@@ -136,6 +157,7 @@ public final class EvaluationContext {
             statementTime,
             timeZone,
             settings,
+            literalContext,
             new Binding(index, value, binding));
     copy.cancellation = cancellation;
     return copy;
@@ -172,13 +194,14 @@ public final class EvaluationContext {
 
   /** Returns a copy without attachments and bound parameters, which a cached plan may keep. */
   public EvaluationContext withoutBindings() {
-    return new EvaluationContext(parameters, transactionTime, statementTime, timeZone, settings);
+    return new EvaluationContext(
+        parameters, transactionTime, statementTime, timeZone, settings, literalContext, null);
   }
 
-  /** Returns a copy with other session settings. */
+  /** Returns a copy with other session settings, which also apply to its literals. */
   public EvaluationContext withSettings(ZoneId newTimeZone, Map<String, String> newSettings) {
     return new EvaluationContext(
-        parameters, transactionTime, statementTime, newTimeZone, newSettings, binding);
+        parameters, transactionTime, statementTime, newTimeZone, newSettings, null, binding);
   }
 
   /** Returns a statement's parameter by its zero-based {@code index}, or a bound one. */
@@ -224,5 +247,6 @@ public final class EvaluationContext {
       long transactionTimeMicros,
       long statementTimeMicros,
       String timeZone,
-      Map<String, String> settings) {}
+      Map<String, String> settings,
+      @Nullable LiteralContext literalContext) {}
 }

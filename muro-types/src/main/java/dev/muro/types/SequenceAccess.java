@@ -9,6 +9,14 @@ public interface SequenceAccess {
    */
   long getNextValue(String sequenceName, @Nullable AttemptAccess attempt);
 
+  /**
+   * Returns the identifier that no other sequence of this name has had, or fails with 42P01 or
+   * 42809.
+   */
+  long getSequenceId(String sequenceName);
+
+  boolean containsSequence(long sequenceId);
+
   /** Makes {@code value} the last value if {@code isCalled}, and otherwise the next one. */
   void setValue(String sequenceName, long value, boolean isCalled);
 

@@ -1,6 +1,5 @@
 package dev.muro.types;
 
-import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /** What functions can do to the session that calls them. Used only on the session's thread. */
@@ -19,11 +18,7 @@ public interface SessionAccess {
 
   boolean isReadOnly();
 
-  /**
-   * Returns the mutable values of {@code currval} by sequence name, with that of {@code lastval}
-   * last.
-   */
-  SequencedMap<String, Long> getSequenceValues();
+  SequenceValues getSequenceValues();
 
   /** Cancels or terminates the session {@code processId}. Returns false if there is none. */
   boolean signalSession(int processId, boolean terminates);

@@ -54,9 +54,10 @@ public final class TimeZones {
    */
   public static Optional<ZoneId> findByName(String name) {
     String lowerCaseName = name.toLowerCase(Locale.ROOT);
-    String id = IDS_BY_LOWER_CASE_NAME.get(lowerCaseName);
+    String id =
+        IDS_BY_LOWER_CASE_NAME.get(lowerCaseName.equals("roc") ? "asia/taipei" : lowerCaseName);
     if (id != null) {
-      return Optional.of(ZoneId.of(id));
+      return Optional.of(ZoneHistories.getZone(id));
     }
     if (List.of("est", "mst", "hst").contains(lowerCaseName)) {
       // The JDK omits these IANA names.

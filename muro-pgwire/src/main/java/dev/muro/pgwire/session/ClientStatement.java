@@ -6,11 +6,15 @@ import dev.muro.pgwire.engine.RetryTransactionException;
 import dev.muro.pgwire.protocol.FormatCodes;
 import dev.muro.pgwire.protocol.ResultTypeChangedException;
 import dev.muro.sql.ast.Statement;
+import dev.muro.types.EvaluationContext;
+import dev.muro.types.LiteralContext;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * once an execution has committed.
  */
 final class ClientStatement {
+  private static final Pattern STRING_START = Pattern.compile("'|\\$\\D");
+
   /** Null for an empty query. */
   private final @Nullable ParsedStatement parsed;
 
@@ -38,6 +44,9 @@ final class ClientStatement {
   private @Nullable PreparedStatement prepared;
 
   private boolean hasRun;
+
+  /** Null if the statement has no string literal, or runs directly after it is parsed. */
+  private @Nullable LiteralContext literalContext;
 
   /** Whether the client encodes its values for the inferred types. */
   private boolean areTypesExposed;
@@ -68,6 +77,17 @@ final class ClientStatement {
       parameterTypes = prepared.getParameterTypes();
       resultColumns = prepared.getResultColumns();
     }
+  }
+
+  /** Makes the time literals keep the values that they have in the supplied context. */
+  void captureLiteralContext(Supplier<EvaluationContext> contexts) {
+    if (STRING_START.matcher(getText()).find()) {
+      literalContext = LiteralContext.of(contexts.get());
+    }
+  }
+
+  EvaluationContext applyLiteralContext(EvaluationContext context) {
+    return literalContext == null ? context : context.withLiteralContext(literalContext);
   }
 
   /** Returns the syntax tree, or null for an empty query. */

@@ -344,11 +344,10 @@ public final class Session {
     }
     ParsedStatement parsed = statements.isEmpty() ? null : statements.getFirst();
     admitStep(parsed == null ? null : parsed.getSyntax());
-    objects
-        .getStatements()
-        .add(
-            parse.statementName(),
-            new ClientStatement(parsed, parse.parameterOids(), transactions));
+    ClientStatement statement = new ClientStatement(parsed, parse.parameterOids(), transactions);
+    statement.captureLiteralContext(
+        () -> executor.createContext(NO_PARAMETERS, transactions.getStartTime()));
+    objects.getStatements().add(parse.statementName(), statement);
     writer.writeEmptyMessage(EmptyMessage.PARSE_COMPLETE);
   }
 

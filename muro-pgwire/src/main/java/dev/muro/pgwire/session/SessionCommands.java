@@ -6,12 +6,12 @@ import dev.muro.pgwire.engine.ResultColumn;
 import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.pgwire.settings.Settings;
 import dev.muro.sql.ast.Statement;
+import dev.muro.types.SequenceValues;
 import dev.muro.types.SqlType;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -183,7 +183,7 @@ final class SessionCommands {
     return rows;
   }
 
-  SequencedMap<String, Long> getSequenceValues() {
+  SequenceValues getSequenceValues() {
     return objects.getSequenceValues();
   }
 

@@ -3,8 +3,8 @@ package dev.muro.pgwire.session;
 import dev.muro.pgwire.engine.SessionDirectory;
 import dev.muro.pgwire.settings.Settings;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.SequenceValues;
 import dev.muro.types.SessionAccess;
-import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /** The session's side of the functions that its statements call. */
@@ -60,7 +60,7 @@ final class SessionFunctions implements SessionAccess {
   }
 
   @Override
-  public SequencedMap<String, Long> getSequenceValues() {
+  public SequenceValues getSequenceValues() {
     return commands.getSequenceValues();
   }
 

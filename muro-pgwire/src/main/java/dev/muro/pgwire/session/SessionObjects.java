@@ -1,11 +1,10 @@
 package dev.muro.pgwire.session;
 
 import dev.muro.common.SqlState;
+import dev.muro.types.SequenceValues;
 import dev.muro.types.Values;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedMap;
 
 /**
  * A session's prepared statements, portals and sequence values. Removing a portal closes its
@@ -25,7 +24,7 @@ final class SessionObjects {
       new NameTable<>(
           "portal", MAX_PORTAL_COUNT, SqlState.INVALID_CURSOR_NAME, SqlState.DUPLICATE_CURSOR);
 
-  private SequencedMap<String, Long> sequenceValues = new LinkedHashMap<>();
+  private SequenceValues sequenceValues = new SequenceValues();
 
   /** Whether a {@link Version} has {@link #sequenceValues}, so that a change must copy them. */
   private boolean areSequenceValuesShared;
@@ -33,13 +32,12 @@ final class SessionObjects {
   private long boundPortalCount;
 
   /** A state of the objects, which {@link #restoreVersion} accepts until {@link #clearUndoLogs}. */
-  record Version(
-      int statementChangeCount, int portalChangeCount, SequencedMap<String, Long> sequenceValues) {}
+  record Version(int statementChangeCount, int portalChangeCount, SequenceValues sequenceValues) {}
 
-  /** Returns the mutable values of {@code currval}, with that of {@code lastval} last. */
-  SequencedMap<String, Long> getSequenceValues() {
+  /** Returns values that the caller may change. */
+  SequenceValues getSequenceValues() {
     if (areSequenceValuesShared) {
-      sequenceValues = new LinkedHashMap<>(sequenceValues);
+      sequenceValues = sequenceValues.createCopy();
       areSequenceValuesShared = false;
     }
     return sequenceValues;

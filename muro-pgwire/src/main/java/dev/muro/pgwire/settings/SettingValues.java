@@ -5,6 +5,7 @@ import dev.muro.common.SqlState;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.SqlType;
 import dev.muro.types.TimeZones;
+import dev.muro.types.ZoneHistories;
 import dev.muro.types.format.TextFormat;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -114,7 +115,9 @@ final class SettingValues {
   static String normalizeTimeZone(String name, String value) {
     if (!OFFSET_HOURS.matcher(value).matches()) {
       ZoneId zone = parseTimeZone(name, value);
-      return zone instanceof ZoneOffset ? value.toUpperCase(Locale.ROOT) : zone.getId();
+      return zone instanceof ZoneOffset
+          ? value.toUpperCase(Locale.ROOT)
+          : ZoneHistories.getName(zone);
     }
     long minutes = Math.round(Double.parseDouble(value) * 60);
     String magnitude =

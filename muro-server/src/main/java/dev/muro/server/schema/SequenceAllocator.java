@@ -56,8 +56,11 @@ public final class SequenceAllocator {
       @AddedField List<NodeId> holders,
       @AddedField List<Fallback> fallbacks) {}
 
-  /** The last {@code value} of {@code definition}. Another definition can move the counter back. */
-  record Fallback(SequenceDescriptor definition, long value) {}
+  /**
+   * The last {@code value} of {@code definition}, or its next one if {@code isUnused}. Another
+   * definition can move the counter back.
+   */
+  record Fallback(SequenceDescriptor definition, long value, @AddedField boolean isUnused) {}
 
   /** Asks a node to discard its blocks from before {@code epoch}, or all if that is null. */
   record Invalidation(long counterId, @Nullable Long epoch) {}
@@ -125,6 +128,17 @@ public final class SequenceAllocator {
                           : new SequenceBlockCache(sequence, catalog, counters, clock, executor));
         }
         return cache.takeValue(attempt);
+      }
+
+      @Override
+      public long getSequenceId(String sequenceName) {
+        return catalogs.get().getSequence(sequenceName).getId();
+      }
+
+      @Override
+      public boolean containsSequence(long sequenceId) {
+        return catalogs.get().listObjects(SequenceDescriptor.class).stream()
+            .anyMatch(sequence -> sequence.getId() == sequenceId);
       }
 
       @Override

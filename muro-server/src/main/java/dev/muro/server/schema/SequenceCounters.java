@@ -21,7 +21,6 @@ import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The counters of sequences in the system group. Thread-safe; every method blocks. */
 record SequenceCounters(KvClient client, NodeId self) {
@@ -63,7 +62,8 @@ record SequenceCounters(KvClient client, NodeId self) {
                     findFallback(counter, sequence).isEmpty()
                         ? counter.fallbacks()
                         : replaceFallback(
-                            counter.fallbacks(), sequence, block.getValue(size - 1))));
+                            counter.fallbacks(),
+                            new Fallback(sequence, block.getValue(size - 1), false))));
             return block;
           });
     } catch (MuroException e) {
@@ -83,7 +83,7 @@ record SequenceCounters(KvClient client, NodeId self) {
                   isCalled,
                   counter.epoch() + 1,
                   counter.holders(),
-                  replaceFallback(counter.fallbacks(), sequence, null));
+                  omitFallback(counter.fallbacks(), sequence).toList());
           writer.accept(changed);
           return changed;
         });
@@ -118,8 +118,7 @@ record SequenceCounters(KvClient client, NodeId self) {
                     counter.holders(),
                     replaceFallback(
                         isCommitted ? List.of() : counter.fallbacks(),
-                        sequence,
-                        isCalled ? value : null));
+                        new Fallback(sequence, value, !isCalled)));
             writer.accept(changed);
             return changed;
           });
@@ -153,7 +152,11 @@ record SequenceCounters(KvClient client, NodeId self) {
         .map(
             own ->
                 new Counter(
-                    own.value(), true, counter.epoch(), counter.holders(), counter.fallbacks()))
+                    own.value(),
+                    !own.isUnused() || (own.value() == counter.value() && counter.isCalled()),
+                    counter.epoch(),
+                    counter.holders(),
+                    counter.fallbacks()))
         .orElse(counter);
   }
 
@@ -163,13 +166,14 @@ record SequenceCounters(KvClient client, NodeId self) {
         .findFirst();
   }
 
-  /** A null {@code value} removes the fallback of {@code sequence}. */
-  private static List<Fallback> replaceFallback(
-      List<Fallback> fallbacks, SequenceDescriptor sequence, @Nullable Long value) {
-    return Stream.concat(
-            fallbacks.stream().filter(entry -> !entry.definition().hasSameValuesAs(sequence)),
-            Stream.ofNullable(value).map(last -> new Fallback(sequence, last)))
+  private static List<Fallback> replaceFallback(List<Fallback> fallbacks, Fallback replacement) {
+    return Stream.concat(omitFallback(fallbacks, replacement.definition()), Stream.of(replacement))
         .toList();
+  }
+
+  private static Stream<Fallback> omitFallback(
+      List<Fallback> fallbacks, SequenceDescriptor sequence) {
+    return fallbacks.stream().filter(entry -> !entry.definition().hasSameValuesAs(sequence));
   }
 
   private <T> T changeCounter(

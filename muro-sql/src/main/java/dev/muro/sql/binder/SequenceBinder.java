@@ -30,7 +30,7 @@ final class SequenceBinder {
         .forEach(option -> numbers.putIfAbsent(option, OptionalLong.empty()));
     return alterSequence(
         catalog,
-        new SequenceDescriptor(name, 0, defaultType, 1, 1, 1, 1, 1, false, null),
+        new SequenceDescriptor(name, 0, defaultType, 1, 1, 1, 1, 1, false, null, 0),
         new SequenceOptions(numbers, options.type(), options.cycles(), options.ownedBy(), null));
   }
 
@@ -83,7 +83,8 @@ final class SequenceBinder {
             minValue,
             maxValue,
             Objects.requireNonNullElse(options.cycles(), old.cycles()),
-            chooseOwner(catalog, old, options.ownedBy()));
+            chooseOwner(catalog, old, options.ownedBy()),
+            old.originalCounterId());
     return options.numbers().containsKey(Option.RESTART)
         ? altered.restartAt(restartValue)
         : altered;

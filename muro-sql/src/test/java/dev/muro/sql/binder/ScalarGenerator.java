@@ -178,7 +178,7 @@ final class ScalarGenerator {
 
   private String generateRegexCall() {
     String text = repeat(9, "", () -> pick("a", "a", "b", "b", "ab", "c", "A", " ", "\n", "😀"));
-    String pattern = generateRegex(2);
+    String pattern = random.nextInt(3) == 0 ? generateRegexWithBackReferences() : generateRegex(2);
     String options = pick("", "", "", "i", "n");
     return switch (random.nextInt(6)) {
       case 0 -> "regexp_replace('%s', '%s', '<\\&|\\1>', 'g%s')".formatted(text, pattern, options);
@@ -187,6 +187,17 @@ final class ScalarGenerator {
               .formatted(pickWord("regexp_like regexp_split_to_array"), text, pattern, options);
       default -> "regexp_match('%s', '%s', '%s')".formatted(text, pattern, options);
     };
+  }
+
+  private String generateRegexWithBackReferences() {
+    String references = generateRegex(2).replaceAll("[c.]|\\\\[wS]", pick("\\\\1", "\\\\2"));
+    return "(%s)%s(%s)%s%s"
+        .formatted(
+            generateRegex(1),
+            pick("", "", "?", "*", "+?"),
+            generateRegex(0),
+            pick("", references),
+            pick("", "\\1", "\\2", "\\1*", "(\\2|b){2}"));
   }
 
   private String generateRegex(int depth) {
@@ -208,6 +219,16 @@ final class ScalarGenerator {
         + (random.nextBoolean()
             ? ""
             : pickWord("* * + + ? {2} {0,2} {1,2} {1,1} {2,} {0}") + pick("", "", "?"));
+  }
+
+  private String generateFloatCall() {
+    String argument = pick(generateFloat(), "'" + random.nextGaussian(0.5, 2) + "'::float8");
+    return random.nextInt(4) == 0
+        ? "%s(%s, %s)".formatted(pickWord("power atan2"), argument, pick(argument, generateFloat()))
+        : "%s(%s)"
+            .formatted(
+                pickWord("exp ln log sqrt cbrt sin cos tan asin acos atan radians degrees"),
+                argument);
   }
 
   private String generateArithmetic() {
@@ -233,11 +254,7 @@ final class ScalarGenerator {
                 generateNumber(type),
                 pickWord("0 3 10 30 100"));
       }
-      case 3 ->
-          "sign(%s)"
-              .formatted(
-                  pick("exp(%s)", "power(%s, %s)", "sin(%s)", "radians(%s)", "ln(%s)", "sqrt(%s)")
-                      .formatted(generateFloat(), generateFloat()));
+      case 3 -> generateFloatCall();
       default -> generateFloat() + pick(" * ", " / ", " + ") + generateFloat();
     };
   }

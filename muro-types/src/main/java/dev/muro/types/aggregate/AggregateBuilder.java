@@ -92,29 +92,55 @@ public final class AggregateBuilder {
     }
     Optional<AggregateFunction> function = AggregateFunction.findByName(name);
     if (function.isPresent()) {
-      return new Aggregate(
-          builder.buildAggregate(function.get(), arguments, distinct, filter),
-          UnaryOperator.identity());
+      AggregateCall call = builder.buildAggregate(function.get(), arguments, distinct, filter);
+      Aggregate aggregate = new Aggregate(call, UnaryOperator.identity());
+      return call.type().kind().isFloat() && (name.equals("sum") || name.equals("avg"))
+          ? applyInputOrder(aggregate, arguments, order)
+          : aggregate;
     }
     if (LISTS.contains(name)) {
       return buildList(arguments, order);
     }
-    return isOrderedSet(name) ? buildOrderedSet(arguments, order) : buildStatistic(arguments);
+    return isOrderedSet(name)
+        ? buildOrderedSet(arguments, order)
+        : buildStatistic(arguments, order);
   }
 
-  private Aggregate buildStatistic(List<Expression> arguments) {
+  private Aggregate buildStatistic(List<Expression> arguments, List<InputOrder> order) {
     boolean isVariance = VARIANCES.contains(name);
     requireSignature(arguments.size() == (isVariance ? 1 : 2), arguments);
     TypeKind kind = arguments.getFirst().type().kind();
     boolean isExact = isVariance && kind.isNumber() && !kind.isFloat();
     SqlType type = isExact ? SqlType.NUMERIC : SqlType.FLOAT8;
-    return new Aggregate(
-        buildCall(AggregateFunction.MOMENTS, coerceArguments(arguments, type)),
-        moments ->
-            PlanFunctions.call(
-                (isExact ? "exact_" : "") + name,
-                List.of(moments),
-                name.equals("regr_count") ? SqlType.INT8 : type));
+    List<Expression> fields = coerceArguments(arguments, type);
+    Aggregate aggregate =
+        new Aggregate(
+            buildCall(AggregateFunction.MOMENTS, fields),
+            moments ->
+                PlanFunctions.call(
+                    (isExact ? "exact_" : "") + name,
+                    List.of(moments),
+                    name.equals("regr_count") ? SqlType.INT8 : type));
+    return isExact ? aggregate : applyInputOrder(aggregate, fields, order);
+  }
+
+  /** Makes {@code aggregate} of {@code arguments}, whose additions round, follow {@code order}. */
+  private Aggregate applyInputOrder(
+      Aggregate aggregate, List<Expression> arguments, List<InputOrder> order) {
+    if (order.isEmpty()) {
+      return aggregate;
+    }
+    Aggregate ordered =
+        buildCollection(
+            "accumulate",
+            arguments,
+            order,
+            List.of(
+                Constant.of(aggregate.call().function().name(), SqlType.TEXT),
+                Constant.of(arguments.getFirst().type().kind().name(), SqlType.TEXT),
+                Constant.of((long) arguments.size(), SqlType.INT8)),
+            aggregate.call().type());
+    return new Aggregate(ordered.call(), ordered.finisher().andThen(aggregate.finisher())::apply);
   }
 
   private Aggregate buildList(List<Expression> arguments, List<InputOrder> order) {
@@ -135,7 +161,7 @@ public final class AggregateBuilder {
     if (distinct) {
       fields.forEach(field -> keys.add(new InputOrder(field, false, false)));
     }
-    return buildCollection(fields, keys, List.of(), type);
+    return buildCollection(name, fields, keys, List.of(), type);
   }
 
   private Aggregate buildOrderedSet(List<Expression> arguments, List<InputOrder> order) {
@@ -149,6 +175,7 @@ public final class AggregateBuilder {
     boolean isArray = arguments.stream().anyMatch(argument -> argument.type().kind().isArray());
     SqlType type = value.type().withoutModifiers();
     return buildCollection(
+        name,
         List.of(value),
         List.of(new InputOrder(value, key.descending(), key.nullsFirst())),
         coerceArguments(arguments, isArray ? SqlType.FLOAT8.getArrayType() : SqlType.FLOAT8),
@@ -156,6 +183,7 @@ public final class AggregateBuilder {
   }
 
   private Aggregate buildCollection(
+      String functionName,
       List<Expression> arguments,
       List<InputOrder> order,
       List<Expression> directArguments,
@@ -181,7 +209,9 @@ public final class AggregateBuilder {
                       List.of(rows, Constant.of(SqlArray.of(keys), SqlType.RECORD)),
                       SqlType.RECORD);
           return PlanFunctions.call(
-              name, Stream.concat(Stream.of(sorted), directArguments.stream()).toList(), type);
+              functionName,
+              Stream.concat(Stream.of(sorted), directArguments.stream()).toList(),
+              type);
         });
   }
 

@@ -1,5 +1,6 @@
 package dev.muro.types.format;
 
+import dev.muro.types.ZoneHistories;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.zone.ZoneRules;
@@ -16,7 +17,7 @@ final class ZoneNames {
   private ZoneNames() {}
 
   static String getAbbreviation(ZonedDateTime time) {
-    String zoneId = time.getZone().getId();
+    String zoneId = ZoneHistories.getName(time.getZone());
     if (zoneId.equals("Z")) {
       return "UTC";
     }

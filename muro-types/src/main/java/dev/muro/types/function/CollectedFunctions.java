@@ -10,8 +10,11 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.Interval;
 import dev.muro.types.SqlArray;
+import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
 import dev.muro.types.Values;
+import dev.muro.types.aggregate.Accumulator;
+import dev.muro.types.aggregate.AggregateFunction;
 import dev.muro.types.json.Json;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -35,6 +38,11 @@ final class CollectedFunctions {
         (rows, keys) ->
             SqlArray.of(
                 listRows(rows).stream().sorted(createComparator((SqlArray) keys)).toList()));
+    functions.addImmutable(
+        "$accumulate",
+        List.of(RECORD, TEXT, TEXT, TypeKind.INT8),
+        ANY,
+        (values, _) -> accumulateRows(values));
     functions.addUnary("$array_agg", RECORD, RECORD, rows -> SqlArray.of(listFirstFields(rows)));
     functions.addImmutable(
         "$string_agg", List.of(RECORD), TEXT, (values, _) -> joinStrings(listRows(values[0])));
@@ -70,6 +78,22 @@ final class CollectedFunctions {
           (values, context) ->
               Json.parse(formatObject(listRows(values[0]), context.getTimeZone()), kind == JSONB));
     }
+  }
+
+  /**
+   * {@code values} has the rows, the names of an aggregate and of its input's kind, and its arity.
+   */
+  private static @Nullable Object accumulateRows(Object[] values) {
+    AggregateFunction function = AggregateFunction.valueOf((String) values[1]);
+    Accumulator accumulator =
+        function.createAccumulator(SqlType.of(TypeKind.valueOf((String) values[2])));
+    for (SqlArray row : listRows(values[0])) {
+      accumulator.add(
+          function == AggregateFunction.MOMENTS
+              ? SqlArray.of(row.getElements().subList(0, IntegerFunctions.toInt(values[3])))
+              : row.get(0));
+    }
+    return accumulator.getResult();
   }
 
   private static List<SqlArray> listRows(Object rows) {

@@ -2,6 +2,8 @@ package dev.muro.types.function;
 
 import static dev.muro.types.TypeKind.FLOAT4;
 import static dev.muro.types.TypeKind.FLOAT8;
+import static dev.muro.types.function.CMathLibrary.getBinaryFunction;
+import static dev.muro.types.function.CMathLibrary.getUnaryFunction;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
@@ -13,6 +15,8 @@ import java.util.function.DoubleUnaryOperator;
 
 /** Operators and functions of the types real and double precision. */
 final class FloatFunctions {
+  private static final DoubleBinaryOperator POWER = getBinaryFunction("pow");
+
   private FloatFunctions() {}
 
   static void register(FunctionList functions) {
@@ -36,18 +40,7 @@ final class FloatFunctions {
     registerUnary(functions, "round", Math::rint);
     registerUnary(functions, "trunc", value -> value < 0 ? Math.ceil(value) : Math.floor(value));
     registerUnary(functions, "sqrt", FloatFunctions::computeSquareRoot);
-    registerUnary(functions, "exp", value -> checkUnderflow(Math.exp(value), value, 1));
-    registerUnary(functions, "ln", value -> Math.log(checkLogarithmArgument(value)));
-    registerUnary(functions, "log", value -> Math.log10(checkLogarithmArgument(value)));
-    registerUnary(functions, "log10", value -> Math.log10(checkLogarithmArgument(value)));
-    registerUnary(functions, "sin", value -> Math.sin(checkAngle(value)));
-    registerUnary(functions, "cos", value -> Math.cos(checkAngle(value)));
-    registerUnary(functions, "tan", value -> Math.tan(checkAngle(value)));
-    registerUnary(functions, "asin", value -> Math.asin(checkUnitRange(value)));
-    registerUnary(functions, "acos", value -> Math.acos(checkUnitRange(value)));
-    registerUnary(functions, "atan", Math::atan);
-    registerBinary(functions, "atan2", Math::atan2);
-    registerUnary(functions, "cbrt", Math::cbrt);
+    registerLibraryFunctions(functions);
     registerUnary(functions, "degrees", value -> value / (Math.PI / 180));
     registerUnary(functions, "radians", value -> checkUnderflow(value * (Math.PI / 180), value, 1));
     functions.addImmutable("pi", List.of(), FLOAT8, (_, _) -> Math.PI);
@@ -57,6 +50,31 @@ final class FloatFunctions {
 
   static MuroException createPowerError(String message) {
     return new MuroException(SqlState.INVALID_ARGUMENT_FOR_POWER_FUNCTION, message);
+  }
+
+  private static void registerLibraryFunctions(FunctionList functions) {
+    DoubleUnaryOperator exponential = getUnaryFunction("exp");
+    registerUnary(
+        functions, "exp", value -> checkUnderflow(exponential.applyAsDouble(value), value, 1));
+    registerUnary(
+        functions, "ln", getUnaryFunction("log").compose(FloatFunctions::checkLogarithmArgument));
+    for (String name : List.of("log", "log10")) {
+      registerUnary(
+          functions,
+          name,
+          getUnaryFunction("log10").compose(FloatFunctions::checkLogarithmArgument));
+    }
+    for (String name : List.of("sin", "cos", "tan")) {
+      registerUnary(functions, name, getUnaryFunction(name).compose(FloatFunctions::checkAngle));
+    }
+    for (String name : List.of("asin", "acos")) {
+      registerUnary(
+          functions, name, getUnaryFunction(name).compose(FloatFunctions::checkUnitRange));
+    }
+    for (String name : List.of("atan", "cbrt")) {
+      registerUnary(functions, name, getUnaryFunction(name));
+    }
+    registerBinary(functions, "atan2", getBinaryFunction("atan2"));
   }
 
   private static void registerArithmetic(
@@ -143,11 +161,7 @@ final class FloatFunctions {
       throw createPowerError(
           "a negative number raised to a non-integer power yields a complex result");
     }
-    // These are NaN in Java.
-    if (base == 1 || (base == -1 && Double.isInfinite(exponent))) {
-      return 1;
-    }
-    return checkUnderflow(Math.pow(base, exponent), base, exponent);
+    return checkUnderflow(POWER.applyAsDouble(base, exponent), base, exponent);
   }
 
   static double checkLogarithmArgument(double value) {

@@ -13,17 +13,16 @@ import dev.muro.types.EvaluationContext;
 import dev.muro.types.Identifiers;
 import dev.muro.types.RoutineAccess;
 import dev.muro.types.SequenceAccess;
+import dev.muro.types.SequenceValues;
 import dev.muro.types.SessionAccess;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -64,20 +63,7 @@ public final class GatewayFunctions {
   private GatewayFunctions() {}
 
   static void register(FunctionList functions) {
-    functions.addVolatile(
-        "nextval",
-        List.of(TEXT),
-        INT8,
-        (values, context) -> {
-          String name = parseRelationName((String) values[0]);
-          SequencedMap<String, Long> sessionValues = getWritableValues(context);
-          long value =
-              context
-                  .getAttachment(SequenceAccess.class)
-                  .getNextValue(name, context.findAttachment(AttemptAccess.class));
-          sessionValues.putLast(name, value);
-          return value;
-        });
+    functions.addVolatile("nextval", List.of(TEXT), INT8, GatewayFunctions::takeNextValue);
     functions.addVolatile("setval", List.of(TEXT, INT8), INT8, GatewayFunctions::setSequenceValue);
     functions.addVolatile(
         "setval", List.of(TEXT, INT8, BOOLEAN), INT8, GatewayFunctions::setSequenceValue);
@@ -87,14 +73,21 @@ public final class GatewayFunctions {
         INT8,
         (values, context) ->
             requireDefined(
-                getSequenceValues(context).get(parseRelationName((String) values[0])),
+                getSequenceValues(context)
+                    .findCurrentValue(
+                        context
+                            .getAttachment(SequenceAccess.class)
+                            .getSequenceId(parseRelationName((String) values[0]))),
                 "currval of sequence " + values[0]));
     functions.addVolatile(
         "lastval",
         List.of(),
         INT8,
         (_, context) ->
-            requireDefined(getSequenceValues(context).lastEntry(), "lastval").getValue());
+            requireDefined(
+                getSequenceValues(context)
+                    .findLastValue(context.getAttachment(SequenceAccess.class)),
+                "lastval"));
     functions.addStable(
         "pg_get_serial_sequence",
         List.of(TEXT, TEXT),
@@ -219,14 +212,24 @@ public final class GatewayFunctions {
             node instanceof Expression.Call call && call.signature().startsWith(signaturePrefix));
   }
 
+  private static Object takeNextValue(Object[] values, EvaluationContext context) {
+    String name = parseRelationName((String) values[0]);
+    SequenceAccess sequences = context.getAttachment(SequenceAccess.class);
+    SequenceValues sessionValues = getWritableValues(context);
+    long value = sequences.getNextValue(name, context.findAttachment(AttemptAccess.class));
+    sessionValues.recordNextValue(sequences.getSequenceId(name), value);
+    return value;
+  }
+
   private static Object setSequenceValue(Object[] values, EvaluationContext context) {
     String name = parseRelationName((String) values[0]);
     boolean isCalled = values.length == 2 || (Boolean) values[2];
-    SequencedMap<String, Long> sessionValues = getWritableValues(context);
+    SequenceAccess sequences = context.getAttachment(SequenceAccess.class);
+    SequenceValues sessionValues = getWritableValues(context);
     prepareIrreversibleEffect(context);
-    context.getAttachment(SequenceAccess.class).setValue(name, (Long) values[1], isCalled);
+    sequences.setValue(name, (Long) values[1], isCalled);
     if (isCalled) {
-      sessionValues.put(name, (Long) values[1]);
+      sessionValues.setCurrentValue(sequences.getSequenceId(name), (Long) values[1]);
     }
     return values[1];
   }
@@ -249,14 +252,14 @@ public final class GatewayFunctions {
             name.toLowerCase(Locale.ROOT), (String) values[1], Objects.equals(values[2], true));
   }
 
-  private static SequencedMap<String, Long> getSequenceValues(EvaluationContext context) {
+  private static SequenceValues getSequenceValues(EvaluationContext context) {
     return context.getAttachment(SessionAccess.class).getSequenceValues();
   }
 
-  private static SequencedMap<String, Long> getWritableValues(EvaluationContext context) {
+  private static SequenceValues getWritableValues(EvaluationContext context) {
     SessionAccess session = context.findAttachment(SessionAccess.class);
     if (session == null) {
-      return new LinkedHashMap<>();
+      return new SequenceValues();
     }
     if (session.isReadOnly()) {
       throw new MuroException(

@@ -5,16 +5,18 @@ import static dev.muro.types.TypeKind.INT8;
 import static dev.muro.types.TypeKind.NUMERIC;
 import static dev.muro.types.TypeKind.RECORD;
 
+import dev.muro.types.FloatMoments;
 import dev.muro.types.Moments;
 import dev.muro.types.Numerics;
 import dev.muro.types.SqlArray;
 import java.math.BigDecimal;
-import java.math.MathContext;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Computes the statistical aggregates from the {@link Moments} of a group. */
+/**
+ * Computes the statistical aggregates from the {@link Moments} or {@link FloatMoments} of a group.
+ */
 final class StatisticsFunctions {
   private StatisticsFunctions() {}
 
@@ -27,7 +29,7 @@ final class StatisticsFunctions {
           functions,
           name,
           moments -> {
-            Double variance = divide(moments.computeSpreadX(), getDivisor(moments, isSample));
+            Double variance = divide(moments.spreadX(), moments.count() - (isSample ? 1 : 0));
             return (isRoot && variance != null) ? Double.valueOf(Math.sqrt(variance)) : variance;
           });
       functions.addImmutable(
@@ -37,75 +39,36 @@ final class StatisticsFunctions {
           (values, _) ->
               computeExactVariance(Moments.fromRecord((SqlArray) values[0]), isSample, isRoot));
     }
+    registerStatistic(functions, "covar_pop", moments -> moments.jointSpread() / moments.count());
     registerStatistic(
-        functions,
-        "covar_pop",
-        moments -> divide(moments.computeJointSpread(), getDivisor(moments, false)));
+        functions, "covar_samp", moments -> divide(moments.jointSpread(), moments.count() - 1));
+    registerStatistic(functions, "corr", StatisticsFunctions::computeCorrelation);
     registerStatistic(
-        functions,
-        "covar_samp",
-        moments -> divide(moments.computeJointSpread(), getDivisor(moments, true)));
-    registerStatistic(
-        functions,
-        "corr",
-        moments ->
-            divide(
-                moments.computeJointSpread(),
-                moments
-                    .computeSpreadX()
-                    .multiply(moments.computeSpreadY())
-                    .sqrt(MathContext.DECIMAL128)));
-    registerStatistic(
-        functions,
-        "regr_slope",
-        moments -> divide(moments.computeJointSpread(), moments.computeSpreadX()));
-    registerStatistic(
-        functions,
-        "regr_intercept",
-        moments ->
-            divide(
-                moments
-                    .sumY()
-                    .multiply(moments.sumXx())
-                    .subtract(moments.sumX().multiply(moments.sumXy())),
-                moments.computeSpreadX()));
-    registerStatistic(
-        functions,
-        "regr_r2",
-        moments ->
-            moments.computeSpreadY().signum() == 0
-                ? divide(moments.computeSpreadX(), moments.computeSpreadX())
-                : divide(
-                    moments.computeJointSpread().pow(2),
-                    moments.computeSpreadX().multiply(moments.computeSpreadY())));
-    registerStatistic(functions, "regr_avgx", moments -> divide(moments.sumX(), moments.count()));
-    registerStatistic(functions, "regr_avgy", moments -> divide(moments.sumY(), moments.count()));
-    registerStatistic(
-        functions, "regr_sxx", moments -> divide(moments.computeSpreadX(), moments.count()));
-    registerStatistic(
-        functions, "regr_syy", moments -> divide(moments.computeSpreadY(), moments.count()));
-    registerStatistic(
-        functions, "regr_sxy", moments -> divide(moments.computeJointSpread(), moments.count()));
+        functions, "regr_slope", moments -> divide(moments.jointSpread(), moments.spreadX()));
+    registerStatistic(functions, "regr_intercept", StatisticsFunctions::computeIntercept);
+    registerStatistic(functions, "regr_r2", StatisticsFunctions::computeDetermination);
+    registerStatistic(functions, "regr_avgx", moments -> moments.sumX() / moments.count());
+    registerStatistic(functions, "regr_avgy", moments -> moments.sumY() / moments.count());
+    registerStatistic(functions, "regr_sxx", FloatMoments::spreadX);
+    registerStatistic(functions, "regr_syy", FloatMoments::spreadY);
+    registerStatistic(functions, "regr_sxy", FloatMoments::jointSpread);
     functions.addNullAware(
         "$regr_count",
         List.of(RECORD),
         INT8,
         (values, _) ->
             values[0] instanceof SqlArray fields
-                ? Moments.fromRecord(fields).count().longValue()
+                ? (long) FloatMoments.fromRecord(fields).count()
                 : 0L);
   }
 
   private static void registerStatistic(
-      FunctionList functions, String name, Function<Moments, @Nullable Double> statistic) {
+      FunctionList functions, String name, Function<FloatMoments, @Nullable Double> statistic) {
     functions.addImmutable(
         PlanFunctions.PREFIX + name,
         List.of(RECORD),
         FLOAT8,
-        (values, _) -> {
-          Moments moments = Moments.fromRecord((SqlArray) values[0]);
-          return moments.isFinite() ? statistic.apply(moments) : Double.valueOf(Double.NaN);
-        });
+        (values, _) -> statistic.apply(FloatMoments.fromRecord((SqlArray) values[0])));
   }
 
   private static BigDecimal getDivisor(Moments moments, boolean isSample) {
@@ -114,10 +77,28 @@ final class StatisticsFunctions {
         .multiply(isSample ? moments.count().subtract(BigDecimal.ONE) : moments.count());
   }
 
-  private static @Nullable Double divide(BigDecimal dividend, BigDecimal divisor) {
-    return divisor.signum() == 0
+  private static @Nullable Double divide(double dividend, double divisor) {
+    return divisor == 0 ? null : dividend / divisor;
+  }
+
+  private static @Nullable Double computeCorrelation(FloatMoments moments) {
+    return moments.spreadX() == 0 || moments.spreadY() == 0
         ? null
-        : dividend.divide(divisor, MathContext.DECIMAL128).doubleValue();
+        : moments.jointSpread() / Math.sqrt(moments.spreadX() * moments.spreadY());
+  }
+
+  private static @Nullable Double computeIntercept(FloatMoments moments) {
+    Double explainedSum = divide(moments.sumX() * moments.jointSpread(), moments.spreadX());
+    return explainedSum == null ? null : (moments.sumY() - explainedSum) / moments.count();
+  }
+
+  private static @Nullable Double computeDetermination(FloatMoments moments) {
+    if (moments.spreadX() == 0) {
+      return null;
+    }
+    return moments.spreadY() == 0
+        ? 1
+        : moments.jointSpread() * moments.jointSpread() / (moments.spreadX() * moments.spreadY());
   }
 
   private static @Nullable BigDecimal computeExactVariance(

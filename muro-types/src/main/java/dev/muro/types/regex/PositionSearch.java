@@ -1,5 +1,6 @@
 package dev.muro.types.regex;
 
+import dev.muro.common.CancellationScope;
 import dev.muro.common.resource.HeapGuard;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -7,7 +8,7 @@ import java.util.BitSet;
 /**
  * Finds all positions that a node reaches in a text, forwards or backwards. It advances sets of
  * positions, so it neither backtracks nor recurses per repetition. A set is an ascending array of
- * distances from {@code origin}.
+ * distances from {@code origin}. For a node with back references it can have further positions.
  */
 final class PositionSearch {
   private static final int[] ORIGIN = {0};
@@ -16,6 +17,7 @@ final class PositionSearch {
   private final int origin;
   private final int maxDistance;
   private final boolean isBackward;
+  private int backReferenceDepth;
 
   /** Creates a search from {@code origin} towards {@code limit}, which may precede it. */
   PositionSearch(CharSequence text, int origin, int limit) {
@@ -36,7 +38,18 @@ final class PositionSearch {
       return distances;
     }
     return switch (node) {
-      case RegexNode.Atom atom -> advanceOverAtom(atom, distances);
+      case RegexNode.Atom atom ->
+          atom.isConstraint() && backReferenceDepth > 0
+              ? distances
+              : advanceOverAtom(atom, distances);
+      case RegexNode.BackReference reference -> {
+        // Nested references to constraints read no text, and so would not be cancelled.
+        CancellationScope.checkCancellation();
+        backReferenceDepth++;
+        int[] results = advanceRepeatedly(reference.copies(), distances);
+        backReferenceDepth--;
+        yield results;
+      }
       case RegexNode.Group group -> advance(group.body(), distances);
       case RegexNode.Repetition repetition -> advanceRepeatedly(repetition, distances);
       case RegexNode.Sequence(var items, _) -> {

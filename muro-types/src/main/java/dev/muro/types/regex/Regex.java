@@ -7,13 +7,13 @@ import java.util.regex.PatternSyntaxException;
 
 /** A compiled regular expression. Thread-safe. */
 public final class Regex {
-  /** Matches the same texts, but may choose another of several matches. */
+  /**
+   * Matches the same texts unless it has back references, but may choose another of several
+   * matches.
+   */
   final Pattern jdkPattern;
 
   final RegexNode root;
-
-  /** If so, {@code root} has only the traits, and cannot be matched. */
-  final boolean hasBackReference;
 
   /** Compiles {@code pattern} with PostgreSQL's {@code options}, or fails with 2201B. */
   public Regex(String pattern, String options) {
@@ -21,7 +21,6 @@ public final class Regex {
       RegexParser parser = new RegexParser(pattern, options);
       root = parser.parsePattern();
       jdkPattern = parser.compileTranslation();
-      hasBackReference = parser.hasBackReference();
     } catch (PatternSyntaxException e) {
       throw createError(e.getDescription());
     } catch (StackOverflowError _) {

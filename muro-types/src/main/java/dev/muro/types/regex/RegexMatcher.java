@@ -76,11 +76,9 @@ public final class RegexMatcher {
     if (start < 0) {
       return false;
     }
-    Arrays.fill(bounds, -1);
-    boolean prefersShortest = regex.root.traits().preference() == RegexNode.Preference.SHORTEST;
-    if (regex.hasBackReference) {
-      matchByBacktracking(start, prefersShortest);
-    } else {
+    if (!regex.root.traits().hasBackReferences()) {
+      Arrays.fill(bounds, -1);
+      boolean prefersShortest = regex.root.traits().preference() == RegexNode.Preference.SHORTEST;
       bounds[0] = start;
       bounds[1] = start + findLength(start, prefersShortest);
       new GroupAssigner(text, bounds).assignGroups(regex.root, start, getEnd());
@@ -91,22 +89,29 @@ public final class RegexMatcher {
 
   /** Returns the start of the first match from {@code searchStart} on, or -1. */
   private int findStart() {
+    if (regex.root.traits().hasBackReferences()) {
+      return matchByBacktracking();
+    }
     int[] distances = startDistances;
     if (distances == null) {
       try {
         return findStartByBacktracking();
-      } catch (StackOverflowError e) {
+      } catch (StackOverflowError _) {
         // The JDK's matcher recurses once per repetition of a group.
-        if (regex.hasBackReference) {
-          throw e;
-        }
         distances = listStartDistances();
         startDistances = distances;
       }
     }
-    int index = Arrays.binarySearch(distances, text.length() - searchStart);
-    index = index < 0 ? -index - 2 : index;
+    int index = findStartIndex(distances);
     return index < 0 ? -1 : text.length() - distances[index];
+  }
+
+  /**
+   * Returns the index in {@code distances} of the first start from {@code searchStart} on, or -1.
+   */
+  private int findStartIndex(int[] distances) {
+    int index = Arrays.binarySearch(distances, text.length() - searchStart);
+    return index < 0 ? -index - 2 : index;
   }
 
   private int findStartByBacktracking() {
@@ -146,29 +151,26 @@ public final class RegexMatcher {
     throw new IllegalStateException("the match at " + start + " has no end");
   }
 
-  /** Tries the other ends of the JDK's match. The JDK then divides the text among the groups. */
-  @SuppressWarnings("JdkObsolete") // Only hitEnd tells whether more input could match.
-  private void matchByBacktracking(int start, boolean prefersShortest) {
-    copyJdkGroups();
-    boolean mayContinue = true;
-    for (int end = prefersShortest ? start : getEnd() + 1;
-        end <= text.length() && mayContinue;
-        end++) {
-      if (!isCharacterBoundary(end)) {
-        continue;
-      }
-      if (jdkMatcher.region(start, end).matches()) {
-        copyJdkGroups();
-        mayContinue = !prefersShortest;
-      } else {
-        mayContinue = prefersShortest || jdkMatcher.hitEnd();
+  /**
+   * Tries each possible start and end until the back references match. Sets {@code bounds} and
+   * returns the start, or -1.
+   */
+  private int matchByBacktracking() {
+    GroupAssigner assigner = new GroupAssigner(text, bounds);
+    startDistances = startDistances == null ? listStartDistances() : startDistances;
+    int[] distances = startDistances;
+    for (int index = findStartIndex(distances); index >= 0; index--) {
+      int start = text.length() - distances[index];
+      for (int end : assigner.listEnds(regex.root, start, text.length())) {
+        Arrays.fill(bounds, -1);
+        if (assigner.assignGroups(regex.root, start, end)) {
+          bounds[0] = start;
+          bounds[1] = end;
+          return start;
+        }
       }
     }
-  }
-
-  private void copyJdkGroups() {
-    Arrays.setAll(
-        bounds, index -> index % 2 == 0 ? jdkMatcher.start(index / 2) : jdkMatcher.end(index / 2));
+    return -1;
   }
 
   /** Lets a statement be cancelled while the matcher backtracks. */

@@ -20,11 +20,17 @@ sealed interface RegexNode {
    *
    * @param isMixed whether the node has parts of both preferences
    */
-  record Traits(Preference preference, boolean isMixed, boolean hasGroups) {
+  record Traits(
+      Preference preference, boolean isMixed, boolean hasGroups, boolean hasBackReferences) {
     static final Traits PLAIN = of(Preference.NONE);
 
     static Traits of(Preference preference) {
-      return new Traits(preference, false, false);
+      return new Traits(preference, false, false, false);
+    }
+
+    /** Returns whether the parts of the node need bounds of their own. */
+    boolean needsDivision() {
+      return hasGroups || hasBackReferences;
     }
 
     /** Returns the traits of both, with the first preference. */
@@ -36,7 +42,8 @@ sealed interface RegexNode {
       return new Traits(
           preference == Preference.NONE ? next.preference : preference,
           isMixed || next.isMixed || conflicts,
-          hasGroups || next.hasGroups);
+          hasGroups || next.hasGroups,
+          hasBackReferences || next.hasBackReferences);
     }
 
     Traits combineAll(List<RegexNode> nodes) {
@@ -61,17 +68,30 @@ sealed interface RegexNode {
   /** A capturing group. */
   record Group(int number, RegexNode body, Traits traits) implements RegexNode {}
 
+  /**
+   * Copies of the text that group {@code number} has matched.
+   *
+   * @param copies repeats the group's pattern, which matches each copy if its constraints are
+   *     ignored
+   */
+  record BackReference(int number, Repetition copies, boolean ignoresCase) implements RegexNode {
+    @Override
+    public Traits traits() {
+      return copies.traits();
+    }
+  }
+
   /** A quantified node. */
   record Repetition(RegexNode body, int minCount, int maxCount, Traits traits)
       implements RegexNode {
     static final int UNBOUNDED = Integer.MAX_VALUE;
 
-    /** Returns the repetition that remains after one iteration. */
-    Repetition removeIteration() {
+    /** Returns the repetition that remains after {@code count} iterations. */
+    Repetition removeIterations(int count) {
       return new Repetition(
           body,
-          Math.max(0, minCount - 1),
-          maxCount == UNBOUNDED ? UNBOUNDED : maxCount - 1,
+          Math.max(0, minCount - count),
+          maxCount == UNBOUNDED ? UNBOUNDED : maxCount - count,
           traits);
     }
   }

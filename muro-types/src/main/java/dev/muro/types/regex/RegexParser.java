@@ -7,7 +7,6 @@ import dev.muro.types.regex.RegexNode.Repetition;
 import dev.muro.types.regex.RegexNode.Sequence;
 import dev.muro.types.regex.RegexNode.Traits;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,13 +30,12 @@ final class RegexParser {
   private final RegexLexer lexer;
   private final StringBuilder translation = new StringBuilder();
   private final Map<String, RegexNode> atoms = new HashMap<>();
-  private final BitSet closedGroups = new BitSet();
+  private final Map<Integer, RegexNode> closedGroups = new HashMap<>();
   private int flags = Pattern.DOTALL;
   private boolean isNewlineSensitive;
   private boolean isExpanded;
   private int groupCount;
   private int lookaroundDepth;
-  private boolean hasBackReference;
 
   RegexParser(String pattern, String options) {
     lexer = new RegexLexer(pattern);
@@ -64,10 +62,6 @@ final class RegexParser {
 
   Pattern compileTranslation() {
     return Pattern.compile(translation.toString(), flags);
-  }
-
-  boolean hasBackReference() {
-    return hasBackReference;
   }
 
   private void applyOptions(String options) {
@@ -113,6 +107,11 @@ final class RegexParser {
     if (constraint != null) {
       return addAtom(translateConstraint(constraint), true);
     }
+    Matcher reference = lexer.peekMatch(BACK_REFERENCE);
+    // Several digits are an octal escape unless the pattern has that many groups.
+    if (reference != null && Integer.parseInt(reference.group(1)) <= Math.max(9, groupCount)) {
+      return parseBackReference(Integer.parseInt(reference.group(1)));
+    }
     String opening = lexer.acceptMatch(LOOKAROUND);
     return opening == null ? parseQuantifier(parseAtom()) : parseLookaround(opening);
   }
@@ -156,15 +155,12 @@ final class RegexParser {
     if (lexer.accept("(")) {
       int number = ++groupCount;
       RegexNode body = parseParenthesized("(");
-      closedGroups.set(number);
+      closedGroups.put(number, body);
       return new RegexNode.Group(
-          number, body, new Traits(Preference.NONE, false, true).combine(body.traits()));
+          number, body, new Traits(Preference.NONE, false, true, false).combine(body.traits()));
     }
     if (lexer.accept(".")) {
       return addAtom(isNewlineSensitive ? "[^\\n]" : ".", false);
-    }
-    if (acceptBackReference()) {
-      return Sequence.of(List.of());
     }
     return addAtom(
         lexer.accept("[")
@@ -173,18 +169,18 @@ final class RegexParser {
         false);
   }
 
-  /** Several digits are an octal escape unless the pattern has that many groups. */
-  private boolean acceptBackReference() {
-    Matcher reference = lexer.peekMatch(BACK_REFERENCE);
-    if (reference == null || Integer.parseInt(reference.group(1)) > Math.max(9, groupCount)) {
-      return false;
-    }
-    if (lookaroundDepth > 0 || !closedGroups.get(Integer.parseInt(reference.group(1)))) {
+  private RegexNode parseBackReference(int number) {
+    RegexNode body = closedGroups.get(number);
+    if (lookaroundDepth > 0 || body == null) {
       throw Regex.createError("invalid backreference number");
     }
-    hasBackReference = true;
-    translation.append(reference.group());
-    return lexer.accept(reference.group());
+    translation.append('\\').append(lexer.acceptMatch(BACK_REFERENCE));
+    RegexNode copy = new Sequence(List.of(body), new Traits(Preference.NONE, false, false, true));
+    boolean ignoresCase = (flags & Pattern.CASE_INSENSITIVE) != 0;
+    // Only the quantifier {0} gives another node than a repetition.
+    return parseQuantifier(new Repetition(copy, 1, 1, copy.traits())) instanceof Repetition copies
+        ? new RegexNode.BackReference(number, copies, ignoresCase)
+        : Sequence.of(List.of());
   }
 
   private RegexNode parseParenthesized(String opening) {
