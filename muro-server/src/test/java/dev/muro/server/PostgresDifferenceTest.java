@@ -80,7 +80,6 @@ class PostgresDifferenceTest extends ClusterTestBase {
   }
 
   @Test
-  @ExpectedFailure(bug = "failure-for-discarded-rows", message = "division by zero")
   void testsNoRowBeyondTheLimit() throws SQLException {
     assertThat(executeSql("SELECT g FROM generate_series(1, 3) g WHERE 6 / (3 - g) > 0 LIMIT 1"))
         .containsExactly("1");

@@ -3,7 +3,7 @@ package dev.muro.exec.operator;
 import dev.muro.exec.column.ColumnBatch;
 import org.jspecify.annotations.Nullable;
 
-/** Outputs the rows of a large batch in batches of the usual size. */
+/** Outputs the rows of a large batch in smaller batches. */
 final class BatchSlicer implements ColumnOperator {
   private final ColumnBatch source;
   private final ColumnBatch output;
@@ -11,9 +11,13 @@ final class BatchSlicer implements ColumnOperator {
   private int position;
 
   BatchSlicer(ColumnBatch source) {
+    this(source, ColumnBatch.TARGET_ROW_COUNT);
+  }
+
+  BatchSlicer(ColumnBatch source, int maxRowCount) {
     this.source = source;
     this.output = new ColumnBatch(source.getWidth());
-    this.rows = new int[Math.min(source.getRowCount(), ColumnBatch.TARGET_ROW_COUNT)];
+    this.rows = new int[Math.min(source.getRowCount(), maxRowCount)];
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.muro.exec.operator;
 
+import dev.muro.common.MuroException;
 import dev.muro.exec.column.ColumnBatch;
 import dev.muro.exec.kernel.VectorFilter;
 import dev.muro.exec.kernel.VectorProjector;
@@ -15,6 +16,9 @@ final class ColumnMapper implements ColumnOperator {
 
   /** Returns null for a batch that leaves no rows. */
   private final Function<ColumnBatch, @Nullable ColumnBatch> mapper;
+
+  /** The single rows of a batch that has failed; see {@link RowFailures}. */
+  private @Nullable ColumnOperator retriedRows;
 
   ColumnMapper(ColumnOperator input, Function<ColumnBatch, @Nullable ColumnBatch> mapper) {
     this.input = input;
@@ -49,12 +53,23 @@ final class ColumnMapper implements ColumnOperator {
 
   @Override
   public @Nullable ColumnBatch nextColumns() {
-    for (ColumnBatch batch = input.nextColumns(); batch != null; batch = input.nextColumns()) {
-      ColumnBatch output = mapper.apply(batch);
-      if (output != null) {
-        return output;
+    ColumnBatch output = null;
+    while (output == null) {
+      ColumnBatch row = retriedRows == null ? null : retriedRows.nextColumns();
+      retriedRows = row == null ? null : retriedRows;
+      ColumnBatch batch = row == null ? input.nextColumns() : row;
+      if (batch == null) {
+        return null;
+      }
+      try {
+        output = mapper.apply(batch);
+      } catch (MuroException error) {
+        if (batch.getRowCount() == 1 || !RowFailures.isCausedByRow(error)) {
+          throw error;
+        }
+        retriedRows = new BatchSlicer(batch, 1);
       }
     }
-    return null;
+    return output;
   }
 }

@@ -3,6 +3,7 @@ package dev.muro.exec.operator;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.SliceRange;
 import dev.muro.catalog.TableLayout;
+import dev.muro.common.MuroException;
 import dev.muro.exec.plan.TableRead;
 import dev.muro.table.TableCursor;
 import dev.muro.table.TableScan;
@@ -54,14 +55,19 @@ final class CompiledRead {
     return outputsWholeRow ? tableRow : Rows.selectColumns(tableRow, outputColumns);
   }
 
-  RowBatch toOutputBatch(List<TableCursor.Match> matches, EvaluationContext context) {
-    RowBatch batch = new RowBatch();
-    for (TableCursor.Match match : matches) {
-      @Nullable Object[] row = toOutputRow(match.getRow(), context);
-      if (row != null) {
-        batch.add(row);
+  /** Fills {@code batch}, and returns the failure that must follow its rows, if any. */
+  @Nullable MuroException addOutputRows(
+      List<TableCursor.Match> matches, EvaluationContext context, RowBatch batch) {
+    try {
+      for (TableCursor.Match match : matches) {
+        @Nullable Object[] row = toOutputRow(match.getRow(), context);
+        if (row != null) {
+          batch.add(row);
+        }
       }
+      return null;
+    } catch (MuroException error) {
+      return RowFailures.postponeFailure(error, batch);
     }
-    return batch;
   }
 }

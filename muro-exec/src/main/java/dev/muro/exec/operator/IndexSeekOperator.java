@@ -1,5 +1,6 @@
 package dev.muro.exec.operator;
 
+import dev.muro.common.MuroException;
 import dev.muro.table.IndexRange;
 import dev.muro.table.TableCursor;
 import java.util.List;
@@ -24,6 +25,7 @@ final class IndexSeekOperator implements Operator {
   private @Nullable TableCursor cursor;
   private int cursorRangeCount;
   private @Nullable FetchBudget budget;
+  private @Nullable MuroException failure;
 
   IndexSeekOperator(
       TaskContext context,
@@ -40,6 +42,7 @@ final class IndexSeekOperator implements Operator {
 
   @Override
   public @Nullable RowBatch nextBatch() {
+    RowFailures.throwIfPresent(failure);
     while (cursor != null || nextRangeIndex < ranges.size()) {
       context.checkpoint();
       if (cursor == null) {
@@ -60,7 +63,9 @@ final class IndexSeekOperator implements Operator {
               : budget.readNext(cursor, cursorRangeCount, requestRowCount);
       if (matches != null) {
         requestRowCount = Math.min(MAX_REQUEST_ROWS, requestRowCount * GROWTH_FACTOR);
-        return read.toOutputBatch(matches, context.evaluation());
+        RowBatch output = new RowBatch();
+        failure = read.addOutputRows(matches, context.evaluation(), output);
+        return output;
       }
       cursor = null;
     }

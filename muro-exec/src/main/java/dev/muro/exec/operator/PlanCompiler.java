@@ -17,7 +17,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -160,21 +159,7 @@ public final class PlanCompiler {
             ? 1
             : RowBatch.TARGET_ROW_COUNT;
     List<RowProjector> rows = node.rows().stream().map(RowProjector::new).toList();
-    return context -> {
-      Iterator<RowProjector> remaining = rows.iterator();
-      return () -> {
-        RowBatch batch = new RowBatch();
-        long batchBytes = 0;
-        while (remaining.hasNext()
-            && batch.size() < maxRowCount
-            && batchBytes < RowBatch.TARGET_BYTES) {
-          @Nullable Object[] row = remaining.next().project(Rows.EMPTY, context.evaluation());
-          batchBytes += MemoryAccount.estimateRowBytes(row);
-          batch.add(row);
-        }
-        return batch.isEmpty() ? null : batch;
-      };
-    };
+    return context -> new ValuesOperator(rows.iterator(), maxRowCount, context.evaluation());
   }
 
   private OperatorFactory compileFilter(PlanNode.Filter node) {
@@ -187,17 +172,8 @@ public final class PlanCompiler {
       if (operator instanceof ColumnOperator columns) {
         return ColumnMapper.createFilter(columns, node.condition(), context.evaluation());
       }
-      return mapBatches(
-          operator,
-          batch -> {
-            RowBatch output = new RowBatch();
-            for (@Nullable Object[] row : batch) {
-              if (condition.isTrue(row, context.evaluation())) {
-                output.add(row);
-              }
-            }
-            return output;
-          });
+      return new RowMapper(
+          operator, row -> condition.isTrue(row, context.evaluation()) ? row : null);
     };
   }
 
@@ -220,15 +196,7 @@ public final class PlanCompiler {
       if (operator instanceof ColumnOperator columns) {
         return ColumnMapper.createProjection(columns, node.expressions(), context.evaluation());
       }
-      return mapBatches(
-          operator,
-          batch -> {
-            RowBatch output = new RowBatch(new ArrayList<>(batch.size()));
-            for (@Nullable Object[] row : batch) {
-              output.add(projector.project(row, context.evaluation()));
-            }
-            return output;
-          });
+      return new RowMapper(operator, row -> projector.project(row, context.evaluation()));
     };
   }
 
@@ -313,13 +281,6 @@ public final class PlanCompiler {
         }
         return null;
       };
-    };
-  }
-
-  private static Operator mapBatches(Operator input, UnaryOperator<RowBatch> mapper) {
-    return () -> {
-      RowBatch batch = input.nextBatch();
-      return batch == null ? null : mapper.apply(batch);
     };
   }
 }

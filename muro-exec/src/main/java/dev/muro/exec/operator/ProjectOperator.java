@@ -1,5 +1,6 @@
 package dev.muro.exec.operator;
 
+import dev.muro.common.MuroException;
 import java.util.Collections;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ final class ProjectOperator implements Operator {
   private final Operator input;
   private final RowProjector projector;
   private Iterator<@Nullable Object[]> inputRows = Collections.emptyIterator();
+  private @Nullable MuroException failure;
 
   ProjectOperator(TaskContext context, Operator input, RowProjector projector) {
     this.context = context;
@@ -22,6 +24,7 @@ final class ProjectOperator implements Operator {
 
   @Override
   public @Nullable RowBatch nextBatch() {
+    RowFailures.throwIfPresent(failure);
     if (inputRows.hasNext()) {
       context.checkpoint();
     } else {
@@ -33,10 +36,14 @@ final class ProjectOperator implements Operator {
     }
     RowBatch output = new RowBatch();
     long outputBytes = 0;
-    while (inputRows.hasNext() && outputBytes < RowBatch.TARGET_BYTES) {
-      @Nullable Object[] row = projector.project(inputRows.next(), context.evaluation());
-      outputBytes += MemoryAccount.estimateRowBytes(row);
-      output.add(row);
+    try {
+      while (inputRows.hasNext() && outputBytes < RowBatch.TARGET_BYTES) {
+        @Nullable Object[] row = projector.project(inputRows.next(), context.evaluation());
+        outputBytes += MemoryAccount.estimateRowBytes(row);
+        output.add(row);
+      }
+    } catch (MuroException error) {
+      failure = RowFailures.postponeFailure(error, output);
     }
     return output;
   }

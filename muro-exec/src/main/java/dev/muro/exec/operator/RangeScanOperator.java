@@ -4,6 +4,7 @@ import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TableLayout;
 import dev.muro.common.Bytes;
+import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.exec.block.BlockScan;
 import dev.muro.exec.block.BlockSource;
@@ -38,6 +39,7 @@ final class RangeScanOperator implements ColumnOperator, TaskResource {
   private @Nullable TableCursor cursor;
   private Bytes cursorEnd = Bytes.EMPTY;
   private int roundCount;
+  private @Nullable MuroException failure;
   private Bytes minSuffix = Bytes.EMPTY;
 
   /** The part of the current range that has one source, and what follows it in that range. */
@@ -131,6 +133,7 @@ final class RangeScanOperator implements ColumnOperator, TaskResource {
   }
 
   private @Nullable RowBatch readRows() {
+    RowFailures.throwIfPresent(failure);
     context.checkpoint();
     List<TableCursor.Match> matches = cursor == null ? null : cursor.readNext(REQUEST_ROWS);
     if (matches == null) {
@@ -150,6 +153,8 @@ final class RangeScanOperator implements ColumnOperator, TaskResource {
         cursor = null;
       }
     }
-    return read.toOutputBatch(matches, context.evaluation());
+    RowBatch output = new RowBatch();
+    failure = read.addOutputRows(matches, context.evaluation(), output);
+    return output;
   }
 }

@@ -153,8 +153,7 @@ public final class ScannedDateTime {
       return LocalDate.ofYearDay(date.getYear(), 4)
           .with(DayOfWeek.MONDAY)
           .plusWeeks(getField(Field.WEEK_OF_YEAR, 0) - 1)
-          .plusDays(
-              Math.min(7, getField(Field.WEEKDAY, values.containsKey(Field.WEEKDAY) ? 7 : 1)) - 1);
+          .plusDays(getIsoWeekday() - 1);
     }
     if (hasField(Field.WEEK_OF_YEAR)) {
       dayOfYear = getFirstDay(Field.WEEK_OF_YEAR);
@@ -179,5 +178,11 @@ public final class ScannedDateTime {
 
   private long getFirstDay(Field week) {
     return (getField(week, 0) - 1) * 7 + 1;
+  }
+
+  /** PostgreSQL takes -1 for Monday, and any other weekday outside 1 to 6 for Sunday. */
+  private long getIsoWeekday() {
+    long weekday = getField(Field.WEEKDAY, values.containsKey(Field.WEEKDAY) ? 7 : 1);
+    return weekday < -1 ? 7 : Math.min(7, Math.abs(weekday));
   }
 }
