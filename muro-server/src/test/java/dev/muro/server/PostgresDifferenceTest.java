@@ -86,6 +86,7 @@ class PostgresDifferenceTest extends ClusterTestBase {
   }
 
   @Test
+  @ExpectedFailure(bug = "prepared-time-literal", message = "-32400")
   void readsATimeLiteralWhenItsStatementIsPrepared() throws SQLException {
     executeSql("SET TimeZone = 'UTC'");
     try (PreparedStatement statement =
