@@ -1,8 +1,10 @@
-# Some statements hold more rows than they reserved memory for (open)
+# A lookup of wide rows fetched up to 32 MiB from each group
 
-- **Found by:** reading. No crash is recorded.
-- **Symptom:** A lookup of many rows far wider than 4 KiB exceeds its reservation. `RETURNING` and statements on
-  self-referencing tables keep all their rows in memory. Only the heap guard limits them.
-- **Cause:** `FetchBudget` reserves 4 KiB a row for the first round, and corrects that only after the rows have arrived.
-- **Fix:** None was attempted.
-- **Test:** `WideRowLookupTest`, an expected failure. The other two cases have none.
+- **Found by:** reading.
+- **Symptom:** A round of up to 4,096 point reads was accounted for only after its rows had arrived. Beyond 32 MiB from one group, the query got 54000.
+- **Cause:** Unlike a scan, a round of point reads had no limit in bytes at which it could stop and resume.
+- **Fix:** `TableReader` lets a group skip the point reads beyond its share of 2 MiB, and cursors request them again in their next round.
+  A refusal in place of a skip was rejected: the other groups' late answers could move the timestamp of an adaptive snapshot.
+  `RETURNING` and statements on self-referencing tables do reserve their rows, and [cannot spill](bug-statements-cannot-spill.md).
+- **Cost:** One more field in each point read, hence protocol 5. One round trip for each 2 MiB of rows.
+- **Test:** `WideRowLookupTest`, `WideRowQueryTest`.

@@ -1,18 +1,20 @@
-# One session can exhaust the heap of its node (open)
+# One session could exhaust the heap of its node
 
 - **Found by:** the tester of resource limits.
-- **Symptom:** A node with a small heap exits with `OutOfMemoryError` in each case below. With a large heap, the first two
-  still end it, the next two get 53200, and the last two were not run.
-- **Cause:** Each case allocates memory that the ledger does not count.
-- **Fix:** None was attempted.
-- **Test:** Expected failures at small scale: `ExpandingValueTest` for the first two cases, and `SavepointMemoryTest`. The
-  other three cases have none.
+- **Symptom:** A node with a heap of 400 MiB exited with `OutOfMemoryError` in each case below.
+- **Cause:** Each case allocated memory that neither the ledger nor the heap guard counted.
+- **Fix:** See the table. After a refusal, the guard also refused all other large allocations for 1 s, which hid later cases from the
+  reproduction. It now waits for a new collection before it refuses.
+- **Cost:** Padding counts toward the 48 MiB of a computed row. Savepoints whose replaced rows exceed a third of the heap get 53200.
+  A refusal can take 1 s longer.
+- **Test:** `ExpandingValueTest`, `SavepointMemoryTest`, `LargePlanCacheTest`.
 
-| Trigger | Cause |
+| Trigger | Fix |
 |---|---|
-| A row of 200 `char(10000000)` values | `Values.estimateHeapBytes` omits the padding that the output creates. |
-| A cast to text of an array with 2,000 references to a string of 1 MB | `ArrayText.format` checks no length. |
-| A cast to `jsonb` of an array of 8 million numbers | `Json.parse` checks the length of the text, but not the size of its tree. |
-| `split_part` of a text with 8 million fields | It creates every field. |
-| About 3,800 savepoints, each with an update of one row of 100 KB | `UndoLog` keeps each replaced write, whose size `WriteBuffer` releases. |
-| About 520 distinct queries of a view with 5,000 constants | `StatementCache` weighs an entry by its text, not by its plan. |
+| A row of 200 `char(10000000)` values | `Values.estimateHeapBytes` counts the padding. |
+| A result row that repeats one large value | A row beyond the session's reservation passes the heap guard. |
+| An array with 2,000 references to a string of 1 MB | Each encoding (text, binary, row, key, JSON) first checks the expanded size. |
+| `jsonb` with 8 million numbers, and functions that build arrays | The guard is checked while the tree or list grows. |
+| `split_part` of 8 million fields; `upper` or `translate` of a long text | They keep no object or integer for each field or character. |
+| Thousands of savepoints, each with an update of a wide row | The transaction reserves the writes that `UndoLog` retains. |
+| Hundreds of distinct queries of a large view | The binder estimates each plan, and the statement and routine caches bound the sum. |

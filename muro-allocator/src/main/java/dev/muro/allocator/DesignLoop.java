@@ -196,11 +196,10 @@ final class DesignLoop {
     return snapshot
         .read(List.of(new ReadRequest.Scan(Span.ofPrefix(keyPrefix), false, 1, Integer.MAX_VALUE)))
         .whenComplete((_, _) -> snapshot.close())
-        .handle(
+        .handleAsync(
             (results, failure) ->
-                failure == null
-                    ? results.getFirst().rows().stream().findFirst()
-                    : Optional.empty());
+                failure == null ? results.getFirst().rows().stream().findFirst() : Optional.empty(),
+            environment.loop());
   }
 
   private double getNowSeconds() {

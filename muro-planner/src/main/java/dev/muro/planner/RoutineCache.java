@@ -16,10 +16,14 @@ final class RoutineCache {
   /** Each DO statement adds a routine, so the cache is emptied at this size. */
   private static final int MAX_TEXT_LENGTH = 1 << 20;
 
+  /** The same for the plans, which views can make far larger than their text. */
+  private static final long MAX_PLAN_BYTES = 32 << 20;
+
   private final Catalog catalog;
   private final Map<String, CompiledRoutine> routines = new ConcurrentHashMap<>();
   private final Map<EmbeddedStatement, StatementPlan> plans = new ConcurrentHashMap<>();
   private final AtomicLong textLength = new AtomicLong();
+  private final AtomicLong planBytes = new AtomicLong();
 
   RoutineCache(Catalog catalog) {
     this.catalog = catalog;
@@ -35,7 +39,9 @@ final class RoutineCache {
     CompiledRoutine routine = routines.get(routineKey);
     if (routine == null) {
       RoutineDescriptor descriptor = RoutineDescriptor.resolveKey(catalog, routineKey);
-      if (textLength.addAndGet(descriptor.body().length()) > MAX_TEXT_LENGTH) {
+      if (textLength.addAndGet(descriptor.body().length()) > MAX_TEXT_LENGTH
+          || planBytes.get() > MAX_PLAN_BYTES) {
+        planBytes.set(0);
         textLength.set(descriptor.body().length());
         routines.clear();
         plans.clear();
@@ -50,6 +56,7 @@ final class RoutineCache {
       EmbeddedStatement statement, QueryEngine engine, EvaluationContext evaluation) {
     StatementPlan plan = plans.get(statement);
     if (plan == null || !engine.isCurrent(plan, evaluation)) {
+      planBytes.addAndGet(plan == null ? statement.getBound().planHeapBytes() : 0);
       plan = engine.plan(statement.getBound(), catalog, true, evaluation);
       plans.put(statement, plan);
     }

@@ -148,7 +148,7 @@ final class MemoryKvClient implements KvClient {
     for (ReadRequest request : requests) {
       results.add(
           switch (request) {
-            case ReadRequest.Get(var key) -> ReadResult.ofValue(key, entries.get(key));
+            case ReadRequest.Get(var key, _) -> ReadResult.ofValue(key, entries.get(key));
             case ReadRequest.Scan scan ->
                 readScan(scan.span(), scan.reverse(), Math.min(maxScanRows, scan.maxRows()));
           });

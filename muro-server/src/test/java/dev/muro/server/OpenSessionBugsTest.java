@@ -20,7 +20,6 @@ class OpenSessionBugsTest extends WireTestBase {
   }
 
   @Test
-  @ExpectedFailure(bug = "savepoint-keeps-locks", message = "due to lock timeout")
   void cancelledStatementReleasesItsLocks() throws Exception {
     runBatch("BEGIN", "SAVEPOINT optional", "DELETE FROM wallets WHERE id = 3");
     assertThat(runBatch("SET statement_timeout = 100", "DO $$ BEGIN LOOP END LOOP; END $$"))

@@ -46,7 +46,7 @@ public record GuardedReader(KvTransaction transaction, Map<Integer, BitSet> colu
 
   @Override
   public CompletableFuture<List<ReadResult>> read(List<ReadRequest> requests) {
-    if (requests.size() == 1 && requests.getFirst() instanceof ReadRequest.Get(Bytes key)) {
+    if (requests.size() == 1 && requests.getFirst() instanceof ReadRequest.Get(Bytes key, _)) {
       BitSet columns = columnsByTableId.get(StorageKeys.getKeySpaceId(key));
       Bytes value = columns == null ? null : Futures.await(transaction.peekValue(key)).getValue();
       if (columns != null && value != null && !value.isEmpty()) {

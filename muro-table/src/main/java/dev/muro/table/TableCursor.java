@@ -63,6 +63,11 @@ public final class TableCursor {
   private List<Match> readyMatches;
   private int maxRoundFactor = 1;
 
+  /** The index entries whose rows are not read yet, and the range of each. */
+  private final List<KeyValue> entries = new ArrayList<>();
+
+  private final List<Integer> entryRanges = new ArrayList<>();
+
   /** The parents that the first round must verify; null after that round. */
   private @Nullable HintedParents hintedParents;
 
@@ -83,33 +88,48 @@ public final class TableCursor {
   public @Nullable List<Match> readNext(int rowCount) {
     List<Match> matches = readyMatches;
     readyMatches = new ArrayList<>();
+    if (!entries.isEmpty()) {
+      addIndexedRows(matches);
+      return matches;
+    }
     if (pending.isEmpty()) {
       return matches.isEmpty() ? null : matches;
     }
 
     List<Pending> current = pending;
-    List<ReadRequest> requests = buildRequests(rowCount);
+    int[] requestEnds = new int[current.size()];
+    List<ReadRequest> requests = buildRequests(rowCount, requestEnds);
     int rangeRequestCount = requests.size();
     HintedParents unverified = hintedParents;
     hintedParents = null;
     if (unverified != null) {
       unverified.appendRequests(requests);
     }
-    List<ReadResult> results = reader.read(requests, scan.forUpdate());
+    List<ReadResult> results =
+        reader.readFirst(requests, scan.forUpdate(), Math.max(1, requestEnds[0]));
     SortedMap<Integer, IndexRange> wrongRanges =
         unverified == null
             ? Collections.emptySortedMap()
-            : unverified.findWrongRanges(results.subList(rangeRequestCount, results.size()));
+            : unverified.findWrongRanges(
+                results.size() == requests.size()
+                    ? results.subList(rangeRequestCount, results.size())
+                    : reader.read(
+                        requests.subList(rangeRequestCount, requests.size()), scan.forUpdate()));
     pending =
         wrongRanges.isEmpty()
             ? new ArrayList<>()
             : attachPartReaders(reader.resolveRanges(scan, wrongRanges));
-    List<Integer> entryRanges = new ArrayList<>();
-    List<KeyValue> entries = new ArrayList<>();
     Iterator<ReadResult> unread = results.iterator();
-    for (Pending range : current) {
+    for (int position = 0; position < current.size(); position++) {
+      Pending range = current.get(position);
       int rangeIndex = range.rangeIndex();
       boolean isWrong = wrongRanges.containsKey(rangeIndex);
+      if (requestEnds[position] > results.size()) {
+        if (!isWrong) {
+          pending.add(range);
+        }
+        continue;
+      }
       if (range.parts() != null) {
         range
             .parts()
@@ -139,7 +159,7 @@ public final class TableCursor {
         entries.add(entry);
       }
     }
-    addIndexedRows(entries, entryRanges, matches);
+    addIndexedRows(matches);
     return matches;
   }
 
@@ -154,7 +174,7 @@ public final class TableCursor {
 
   /** Returns whether {@link #readNext} would return null. */
   public boolean isFinished() {
-    return pending.isEmpty() && readyMatches.isEmpty();
+    return pending.isEmpty() && readyMatches.isEmpty() && entries.isEmpty();
   }
 
   /** Passes the remaining rows to {@code consumer}, one round's at a time. */
@@ -171,8 +191,7 @@ public final class TableCursor {
     return rows;
   }
 
-  private void addIndexedRows(
-      List<KeyValue> entries, List<Integer> entryRanges, List<Match> matches) {
+  private void addIndexedRows(List<Match> matches) {
     List<@Nullable Object @Nullable []> rows = reader.readRows(scan, entries, true);
     for (int position = 0; position < rows.size(); position++) {
       @Nullable Object[] row = rows.get(position);
@@ -184,6 +203,8 @@ public final class TableCursor {
       }
       matches.add(new Match(entryRanges.get(position), row));
     }
+    entries.subList(0, rows.size()).clear();
+    entryRanges.subList(0, rows.size()).clear();
   }
 
   private List<Pending> attachPartReaders(List<Pending> ranges) {
@@ -203,7 +224,8 @@ public final class TableCursor {
     return result;
   }
 
-  private List<ReadRequest> buildRequests(int rowCount) {
+  /** Sets {@code requestEnds} to the index after the last request of each pending range. */
+  private List<ReadRequest> buildRequests(int rowCount, int[] requestEnds) {
     int factor = Math.min(maxRoundFactor, pending.size());
     int maxRows = Math.max(Math.min(rowCount, MIN_SCAN_ROWS), factor * rowCount / pending.size());
     int maxBytes = Math.max(MIN_SCAN_BYTES, factor * ROUND_BYTES / pending.size());
@@ -214,16 +236,18 @@ public final class TableCursor {
             ? ReadRequest.Scan.NO_ROWS
             : scan.table().id();
     List<ReadRequest> requests = new ArrayList<>(pending.size());
-    for (Pending range : pending) {
+    for (int position = 0; position < pending.size(); position++) {
+      Pending range = pending.get(position);
       if (range.parts() != null) {
         range.parts().appendRequests(requests, maxRows, maxBytes);
-        continue;
+      } else {
+        requests.add(
+            range.isPoint()
+                ? new ReadRequest.Get(range.span().start())
+                : new ReadRequest.Scan(
+                    range.span(), scan.reverse(), maxRows, maxBytes, rowKeySpaceId));
       }
-      requests.add(
-          range.isPoint()
-              ? new ReadRequest.Get(range.span().start())
-              : new ReadRequest.Scan(
-                  range.span(), scan.reverse(), maxRows, maxBytes, rowKeySpaceId));
+      requestEnds[position] = requests.size();
     }
     return requests;
   }

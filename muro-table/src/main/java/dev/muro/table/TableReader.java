@@ -38,6 +38,9 @@ public final class TableReader {
 
   private static final int MAX_PARALLEL_SCANS = 64;
 
+  /** The point reads of a round return this much, and one more row from each group. */
+  private static final int ROUND_POINT_BYTES = 2 << 20;
+
   private final Catalog catalog;
   private final KvReader source;
   private final KeyHints hints;
@@ -46,6 +49,10 @@ public final class TableReader {
   private final @Nullable RecentRows recentRows;
 
   private long fetchedBytes;
+
+  /** Falls when reads are skipped, so that wide rows are not requested again and again. */
+  private long maxRequestCount = Integer.MAX_VALUE;
+
   private boolean acceptsEmptyRows;
 
   private LongConsumer roundListener = _ -> {};
@@ -201,7 +208,8 @@ public final class TableReader {
   }
 
   /**
-   * Returns the row, or null, that each of {@code entries} names. Their values are suffixes.
+   * Returns the row, or null, that each of the first {@code entries} names: at least one, and all
+   * unless the rows are wide. Their values are suffixes.
    *
    * @param hasIndexKeys whether their keys were read from the scan's index, and so tell the truth
    */
@@ -221,7 +229,7 @@ public final class TableReader {
           entry ->
               requests.add(
                   new ReadRequest.Get(StorageKeys.createKey(scan.table().id(), entry.value()))));
-      for (ReadResult result : read(requests, scan.forUpdate())) {
+      for (ReadResult result : readFirst(requests, scan.forUpdate(), 1)) {
         rows.add(result.rows().isEmpty() ? null : scan.decodeRow(result.rows().getFirst()));
       }
       return rows;
@@ -238,8 +246,23 @@ public final class TableReader {
     }
     while (!lookups.isEmpty()) {
       List<ReadRequest> requests = new ArrayList<>();
-      lookups.values().forEach(lookup -> lookup.appendRequests(requests, 1, 1));
-      Iterator<ReadResult> results = read(requests, scan.forUpdate()).iterator();
+      Map<Integer, Integer> endsByPosition = new LinkedHashMap<>();
+      lookups.forEach(
+          (position, lookup) -> {
+            lookup.appendRequests(requests, 1, 1);
+            endsByPosition.put(position, requests.size());
+          });
+      List<ReadResult> fetched =
+          readFirst(
+              requests, scan.forUpdate(), Math.max(1, endsByPosition.values().iterator().next()));
+      endsByPosition.forEach(
+          (position, end) -> {
+            if (end > fetched.size()) {
+              lookups.remove(position);
+              rows.subList(Math.min(position, rows.size()), rows.size()).clear();
+            }
+          });
+      Iterator<ReadResult> results = fetched.iterator();
       lookups.forEach(
           (position, lookup) -> lookup.consumeResults(results, row -> rows.set(position, row)));
       lookups.values().removeIf(PartLookup::isDone);
@@ -254,19 +277,54 @@ public final class TableReader {
   }
 
   List<ReadResult> read(List<ReadRequest> requests, boolean forUpdate) {
-    if (requests.isEmpty()) {
-      return List.of();
+    return readFirst(requests, forUpdate, requests.size());
+  }
+
+  /** Returns the results of the first {@code requests}, as many as one round has room for. */
+  private List<ReadResult> readRound(List<ReadRequest> requests, boolean forUpdate) {
+    List<ReadRequest> limited = requests;
+    if (requests.size() > 1) {
+      limited = new ArrayList<>(requests.subList(0, getRoundSize(requests.size())));
+      limited.replaceAll(request -> request.limitPointRead(ROUND_POINT_BYTES));
     }
     List<ReadResult> results =
         Futures.await(
-            forUpdate ? ((LockingReader) source).readForUpdate(requests) : source.read(requests));
+            forUpdate ? ((LockingReader) source).readForUpdate(limited) : source.read(limited));
+    for (int index = 0; index < results.size(); index++) {
+      if (results.get(index).resumeSpan() != null
+          && limited.get(index) instanceof ReadRequest.Get) {
+        maxRequestCount = index + 1L;
+        return results.subList(0, index);
+      }
+    }
+    maxRequestCount = Math.max(maxRequestCount, 4L * results.size());
+    return results;
+  }
+
+  private int getRoundSize(int requestCount) {
+    return (int) Math.min(requestCount, maxRequestCount);
+  }
+
+  /**
+   * Returns the results of the first {@code requests}: at least {@code minCount}, and all unless
+   * the rows are wide.
+   */
+  List<ReadResult> readFirst(List<ReadRequest> requests, boolean forUpdate, int minCount) {
+    List<ReadResult> results = new ArrayList<>(requests.size());
     long roundBytes = 0;
     boolean hasEmptyRow = false;
-    for (ReadResult result : results) {
-      for (KeyValue row : result.rows()) {
-        roundBytes += row.key().length() + row.value().length();
-        hasEmptyRow |= row.value().isEmpty();
+    while (results.size() < Math.min(minCount, requests.size())) {
+      for (ReadResult result :
+          readRound(
+              results.isEmpty() ? requests : requests.subList(results.size(), requests.size()),
+              forUpdate)) {
+        results.add(result);
+        for (KeyValue row : result.rows()) {
+          roundBytes += row.key().length() + row.value().length();
+          hasEmptyRow |= row.value().isEmpty();
+        }
       }
+      roundListener.accept(roundBytes);
     }
     if (hasEmptyRow) {
       results =
@@ -278,7 +336,6 @@ public final class TableReader {
                           result.resumeSpan()))
               .toList();
     }
-    roundListener.accept(roundBytes);
     if (requests.size() > MAX_UNCOUNTED_REQUESTS) {
       fetchedBytes += roundBytes;
     }
@@ -444,9 +501,9 @@ public final class TableReader {
       }
     }
     List<@Nullable Object @Nullable []> rows = readRows(scan.withKeyColumns(), entries, false);
-    for (int position = 0; position < rows.size(); position++) {
+    for (int position = 0; position < hinted.size(); position++) {
       TableCursor.Pending range = hinted.get(position);
-      @Nullable Object[] row = rows.get(position);
+      @Nullable Object[] row = position < rows.size() ? rows.get(position) : null;
       if (row != null && scan.hasGlobalKey(row, range.span().start())) {
         matches.add(new TableCursor.Match(range.rangeIndex(), row));
       } else {

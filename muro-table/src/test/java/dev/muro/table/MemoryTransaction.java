@@ -50,7 +50,7 @@ final class MemoryTransaction implements KvTransaction {
 
   private ReadResult readOne(ReadRequest request) {
     return switch (request) {
-      case ReadRequest.Get(Bytes key) -> {
+      case ReadRequest.Get(Bytes key, _) -> {
         readKeys.add(key);
         yield ReadResult.ofValue(key, values.get(key));
       }

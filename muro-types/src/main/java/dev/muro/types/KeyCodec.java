@@ -127,6 +127,7 @@ public final class KeyCodec {
       case NamedOid named -> writeInteger(writer.writeByte(NAMED_OID ^ mask), named.oid(), mask);
       case Json json -> writeString(writer, JSON, json.toSortKey().toByteArray(), mask);
       case SqlArray array -> {
+        array.checkRoomToEncode();
         writer.writeByte(ARRAY ^ mask);
         for (Object element : array.getElements()) {
           writeValue(writer, element, descending);

@@ -147,11 +147,13 @@ public final class RowCodec {
           writer.writeByte(NAMED_OID).writeString(name).writeSignedVarLong(oid);
       case Json(String text, boolean isJsonb) ->
           writer.writeByte(isJsonb ? JSONB : JSON).writeString(text);
-      case SqlArray array ->
-          writeRow(
-              writer.writeByte(array.isVector() ? VECTOR : ARRAY),
-              array.getElements().toArray(),
-              array.size());
+      case SqlArray array -> {
+        array.checkRoomToEncode();
+        writeRow(
+            writer.writeByte(array.isVector() ? VECTOR : ARRAY),
+            array.getElements().toArray(),
+            array.size());
+      }
       default -> throw Values.createUnsupportedClassError(value);
     }
   }

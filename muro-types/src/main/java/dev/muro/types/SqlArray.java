@@ -20,6 +20,10 @@ public final class SqlArray implements Comparable<SqlArray> {
   public static final int MAX_LENGTH = 4 * 1024 * 1024;
 
   private static final long ELEMENT_HEAP_BYTES = 32;
+
+  /** The encoded elements, a buffer that doubles, and the result. */
+  private static final int ENCODING_COPY_COUNT = 4;
+
   private static final int MAX_LINEAR_SEARCH_LENGTH = 8;
 
   private final List<@Nullable Object> elements;
@@ -52,6 +56,26 @@ public final class SqlArray implements Comparable<SqlArray> {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "array size exceeds the maximum allowed (" + MAX_LENGTH + ")");
     }
+  }
+
+  /** Appends to the {@code elements} of a future array, or fails with 54000 or 53200. */
+  public static <T extends @Nullable Object> void addElement(List<T> elements, T element) {
+    elements.add(element);
+    checkLength(elements.size());
+    HeapGuard.PROCESS.checkGrowth(elements.size());
+    HeapGuard.PROCESS.checkRoomFor(Values.estimateHeapBytes(element));
+  }
+
+  /**
+   * Fails with 53200 unless the heap has room to encode this array. Its elements can share one
+   * value, which an encoding repeats.
+   */
+  public void checkRoomToEncode() {
+    long contentBytes = 0;
+    for (Object element : elements) {
+      contentBytes += Math.max(Long.BYTES, Values.estimateHeapBytes(element) - ELEMENT_HEAP_BYTES);
+    }
+    HeapGuard.PROCESS.checkRoomFor(ENCODING_COPY_COUNT * contentBytes);
   }
 
   /** Creates the error 0A000 for an array of arrays. */
@@ -87,7 +111,7 @@ public final class SqlArray implements Comparable<SqlArray> {
   public SqlArray mapElements(Function<Object, @Nullable Object> mapper) {
     List<@Nullable Object> mapped = new ArrayList<>(size());
     for (Object element : elements) {
-      mapped.add(element == null ? null : mapper.apply(element));
+      SqlArray.<@Nullable Object>addElement(mapped, element == null ? null : mapper.apply(element));
     }
     return of(mapped);
   }

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Values {
   /** Bounds the heap that one computed string can take. */
-  private static final int MAX_TEXT_LENGTH = 16 * 1024 * 1024;
+  public static final int MAX_TEXT_LENGTH = 16 * 1024 * 1024;
 
   private Values() {}
 
@@ -113,7 +113,7 @@ public final class Values {
     return switch (value) {
       case null -> 0;
       case String text -> 40 + text.length();
-      case PaddedString padded -> 64 + padded.text().length();
+      case PaddedString padded -> 64 + padded.text().length() + padded.spaceCount();
       case Bytes bytes -> 40 + bytes.length();
       case BigDecimal number -> 40 + number.precision() / 2;
       case LocalDateTime _ -> 72;

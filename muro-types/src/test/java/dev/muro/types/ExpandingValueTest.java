@@ -3,10 +3,12 @@ package dev.muro.types;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.muro.testing.ExpectedFailure;
+import dev.muro.types.format.BinaryFormat;
 import dev.muro.types.format.TextFormat;
+import dev.muro.types.json.Json;
 import java.time.ZoneOffset;
 import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Values whose text is far larger than what the memory limits check. */
@@ -14,9 +16,6 @@ class ExpandingValueTest {
   private static final int LENGTH = 1 << 20;
 
   @Test
-  @ExpectedFailure(
-      bug = "unaccounted-session-memory",
-      message = "estimated bytes of a padded value")
   void estimateIncludesThePadding() {
     assertThat(Values.estimateHeapBytes(new PaddedString("a", LENGTH - 1)))
         .as("estimated bytes of a padded value")
@@ -24,13 +23,30 @@ class ExpandingValueTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "unaccounted-session-memory",
-      message = "Expecting code to raise a throwable")
-  void arrayTextBeyondTheTextLimitIsRefused() {
+  void arrayThatRepeatsOneValueIsNotEncodedBeyondTheHeap() {
+    SqlArray array = SqlArray.of(Collections.nCopies(4000, "x".repeat(LENGTH)));
+
+    for (Runnable encoder :
+        List.<Runnable>of(
+            () -> TextFormat.format(array, ZoneOffset.UTC),
+            () -> BinaryFormat.encode(array, TypeKind.TEXT_ARRAY),
+            () -> RowCodec.encodeValue(array),
+            () -> KeyCodec.encode(new Object[] {array}),
+            () -> Json.formatValue(array, ZoneOffset.UTC))) {
+      assertThatThrownBy(encoder::run).hasMessageContaining("out of memory: the node's heap");
+    }
+  }
+
+  @Test
+  void arrayTextThatFitsIsFormatted() {
     SqlArray array = SqlArray.of(Collections.nCopies(17, "x".repeat(LENGTH)));
 
-    assertThatThrownBy(() -> TextFormat.format(array, ZoneOffset.UTC))
+    assertThat(TextFormat.format(array, ZoneOffset.UTC).length()).isEqualTo(17 * LENGTH + 18);
+  }
+
+  @Test
+  void escapesCountTowardTheTextLimit() {
+    assertThatThrownBy(() -> Json.quote("\1".repeat(3 * LENGTH)))
         .hasMessageContaining("exceeds the limit");
   }
 }

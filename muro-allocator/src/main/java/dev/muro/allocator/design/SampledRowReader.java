@@ -52,7 +52,7 @@ public final class SampledRowReader {
       Function<Bytes, CompletableFuture<Optional<KeyValue>>> prefixReader) {
     this.catalog = candidates.getCatalog();
     this.candidates = candidates;
-    this.prefixReader = prefixReader;
+    this.prefixReader = new SampleReadWindow(prefixReader)::readFirstEntry;
   }
 
   /** Returns the first row of each of {@code requests} that has one. */
@@ -212,7 +212,8 @@ public final class SampledRowReader {
   }
 
   private static SampledRow toRow(KeyValue entry) {
-    return new SampledRow(entry.key(), entry.value(), new LinkedHashMap<>());
+    return new SampledRow(
+        entry.key(), SampledRow.removeLongValues(entry.value()), new LinkedHashMap<>());
   }
 
   /**

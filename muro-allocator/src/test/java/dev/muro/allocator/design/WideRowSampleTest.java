@@ -11,7 +11,6 @@ import dev.muro.planner.statistics.TableStatistics;
 import dev.muro.sql.binder.Binder;
 import dev.muro.sql.parser.SqlParser;
 import dev.muro.sql.plan.BoundStatement;
-import dev.muro.testing.ExpectedFailure;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.types.KeyCodec;
 import dev.muro.types.RowCodec;
@@ -27,7 +26,6 @@ class WideRowSampleTest {
   private static final int BODY_BYTES = 1 << 20;
 
   @Test
-  @ExpectedFailure(bug = "allocator-samples-wide-rows", message = "retained bytes of the sample")
   void sampleDoesNotRetainWideValues() {
     String sql = "CREATE TABLE documents (id int8 PRIMARY KEY, body text)";
     var create =

@@ -4,6 +4,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
@@ -19,6 +20,8 @@ public final class HeapGuard {
 
   private static final long MIN_COUNTED_BYTES = 1024;
   private static final long CHECK_INTERVAL_BYTES = 256 * 1024;
+
+  private static final int ELEMENTS_PER_CHECK = 2048;
 
   /** A large value is assumed to be retained this often, in encoded and decoded copies. */
   private static final int COPY_FACTOR = 3;
@@ -49,7 +52,7 @@ public final class HeapGuard {
   /** Rises with the counted allocations, and falls with the used heap after each collection. */
   private volatile long unreservedBoundBytes = measureUsedBytes();
 
-  private long lastCollectionNanos;
+  private volatile long lastCollectionNanos;
 
   private HeapGuard() {}
 
@@ -68,12 +71,21 @@ public final class HeapGuard {
     }
     // Counting more than short statements allocate would force collections on a healthy node.
     long countedBytes = bytes < CHECK_INTERVAL_BYTES ? bytes : COPY_FACTOR * bytes;
-    if ((uncheckedBytes.addAndGet(countedBytes) >= CHECK_INTERVAL_BYTES || full)
-        && !hasRoomFor(bytes)) {
+    // A request that can never fit must not mark the heap as full for all others.
+    if (bytes > Math.min(heapBytes * COLLECTION_SHARE, Integer.MAX_VALUE)
+        || ((uncheckedBytes.addAndGet(countedBytes) >= CHECK_INTERVAL_BYTES || full)
+            && !awaitRoomFor(bytes))) {
       throw new MuroException(
           SqlState.OUT_OF_MEMORY,
           "out of memory: the node's heap of %d bytes has no room for %d more"
               .formatted(heapBytes, bytes));
+    }
+  }
+
+  /** As {@link #checkRoomFor}, after each addition to a collection of small objects. */
+  public void checkGrowth(long elementCount) {
+    if (elementCount % ELEMENTS_PER_CHECK == 0) {
+      checkRoomFor(CHECK_INTERVAL_BYTES);
     }
   }
 
@@ -91,6 +103,21 @@ public final class HeapGuard {
 
   void removeReservation(long bytes) {
     reservedBytes.addAndGet(-bytes);
+  }
+
+  /**
+   * Refuses only after a new collection, since what filled the heap may have failed since the last.
+   */
+  private boolean awaitRoomFor(long bytes) {
+    long previousNanos = lastCollectionNanos;
+    if (hasRoomFor(bytes)) {
+      return true;
+    }
+    if (lastCollectionNanos != previousNanos) {
+      return false;
+    }
+    LockSupport.parkNanos(previousNanos + COLLECTION_INTERVAL_NANOS - System.nanoTime());
+    return hasRoomFor(bytes);
   }
 
   private boolean hasRoomFor(long bytes) {

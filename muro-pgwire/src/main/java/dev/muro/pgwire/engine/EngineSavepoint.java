@@ -17,6 +17,9 @@ public interface EngineSavepoint {
    */
   void undoChanges();
 
+  /** Releases the locks since this savepoint, whose changes can then only be undone. */
+  default void releaseLocks() {}
+
   /** Discards this savepoint and the later ones. */
   void release();
 }

@@ -31,6 +31,11 @@ public interface PreparedStatement {
     return false;
   }
 
+  /** Returns the estimated heap of this statement and its plans. */
+  default long estimateHeapBytes() {
+    return 0;
+  }
+
   /** Returns false for a statement that must also run on an overloaded node. */
   default boolean needsAdmission() {
     return true;

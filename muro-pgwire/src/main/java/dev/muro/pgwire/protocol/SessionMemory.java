@@ -1,5 +1,6 @@
 package dev.muro.pgwire.protocol;
 
+import dev.muro.common.resource.HeapGuard;
 import dev.muro.common.resource.LedgerAccount;
 import dev.muro.common.resource.MemoryLedger;
 import dev.muro.common.resource.MemoryUse;
@@ -51,6 +52,8 @@ public final class SessionMemory implements AutoCloseable {
     }
     if (sizeBytes > Math.max(outputBytes, LedgerAccount.FREE_BYTES)) {
       account.awaitGrowth(retainedBytes + batchBytes + sizeBytes, cancellationCheck);
+      // A huge row reserves less than its size, and its columns can share one value.
+      HeapGuard.PROCESS.checkRoomFor(sizeBytes > ledger.getSoftLimitBytes() ? sizeBytes : 0);
       outputBytes = sizeBytes;
     }
   }

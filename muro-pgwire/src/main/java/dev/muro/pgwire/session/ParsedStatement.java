@@ -8,6 +8,7 @@ import dev.muro.sql.parser.SourceStatement;
 import dev.muro.sql.parser.SqlParser;
 import dev.muro.types.SqlType;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ final class ParsedStatement {
 
   private final String sql;
   private final Engine engine;
+  private final LongConsumer growthListener;
 
   /** Null after {@link #discardTree}. */
   private @Nullable SourceStatement source;
@@ -24,7 +26,9 @@ final class ParsedStatement {
   /** Newest first. Concurrent updates may lose a variant, which is then prepared again. */
   private volatile List<Variant> variants = List.of();
 
-  ParsedStatement(SourceStatement source, Engine engine) {
+  /** Creates a statement that passes the heap of each new bound form to {@code growthListener}. */
+  ParsedStatement(SourceStatement source, Engine engine, LongConsumer growthListener) {
+    this.growthListener = growthListener;
     this.source = source;
     this.sql = source.text().sql();
     this.engine = engine;
@@ -70,7 +74,12 @@ final class ParsedStatement {
                 variants.stream().filter(variant -> variant.prepared().isCurrent()))
             .limit(MAX_VARIANT_COUNT)
             .toList();
+    growthListener.accept(prepared.estimateHeapBytes());
     return prepared;
+  }
+
+  long estimateVariantBytes() {
+    return variants.stream().mapToLong(variant -> variant.prepared().estimateHeapBytes()).sum();
   }
 
   void discardOutdatedVariants() {

@@ -6,6 +6,7 @@ import dev.muro.sql.parser.SqlParser;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -19,10 +20,14 @@ public final class StatementCache {
 
   private static final int MAX_GENERATION_WEIGHT = 1024 * MIN_ENTRY_WEIGHT;
 
+  /** A view or a wide table can make a plan far larger than its text. */
+  private static final long MAX_GENERATION_PLAN_BYTES = 32 << 20;
+
   private final Engine engine;
   private volatile Map<String, List<ParsedStatement>> currentGeneration = new ConcurrentHashMap<>();
   private volatile Map<String, List<ParsedStatement>> previousGeneration = Map.of();
   private int currentWeight;
+  private long currentPlanBytes;
   private long schemaVersion;
 
   public StatementCache(Engine engine) {
@@ -32,22 +37,22 @@ public final class StatementCache {
   /** Returns the statements of {@code sql}, which are none for an empty query. */
   List<ParsedStatement> parse(String sql) {
     if (sql.length() > SessionMemory.MAX_SHARED_SQL_LENGTH) {
-      return parseUncached(sql);
+      return parseUncached(sql, _ -> {});
     }
     List<ParsedStatement> statements = currentGeneration.get(sql);
     if (statements == null) {
       statements = previousGeneration.get(sql);
       if (statements == null) {
-        statements = parseUncached(sql);
+        statements = parseUncached(sql, this::addPlanBytes);
       }
       addEntry(sql, statements);
     }
     return statements;
   }
 
-  private List<ParsedStatement> parseUncached(String sql) {
+  private List<ParsedStatement> parseUncached(String sql, LongConsumer growthListener) {
     return SqlParser.parseWithText(sql).stream()
-        .map(statement -> new ParsedStatement(statement, engine))
+        .map(statement -> new ParsedStatement(statement, engine, growthListener))
         .toList();
   }
 
@@ -60,11 +65,24 @@ public final class StatementCache {
           .forEach(ParsedStatement::discardOutdatedVariants);
     }
     if (currentWeight >= MAX_GENERATION_WEIGHT) {
-      previousGeneration = currentGeneration;
-      currentGeneration = new ConcurrentHashMap<>();
-      currentWeight = 0;
+      startGeneration();
     }
+    addPlanBytes(statements.stream().mapToLong(ParsedStatement::estimateVariantBytes).sum());
     currentGeneration.put(sql, statements);
     currentWeight += Math.max(sql.length(), MIN_ENTRY_WEIGHT);
+  }
+
+  private synchronized void addPlanBytes(long byteCount) {
+    if (currentPlanBytes >= MAX_GENERATION_PLAN_BYTES) {
+      startGeneration();
+    }
+    currentPlanBytes += byteCount;
+  }
+
+  private void startGeneration() {
+    previousGeneration = currentGeneration;
+    currentGeneration = new ConcurrentHashMap<>();
+    currentWeight = 0;
+    currentPlanBytes = 0;
   }
 }

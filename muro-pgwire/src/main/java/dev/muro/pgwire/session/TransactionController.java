@@ -419,6 +419,11 @@ final class TransactionController {
         objects.listPortals().forEach(portal -> portal.replaceResult(FailedResult.REPORTED));
       }
       hasConfirmationFailed = false;
+      EngineSavepoint innermost =
+          savepoint.engineSavepoint == null ? initialSavepoint : savepoint.engineSavepoint;
+      if (kind == FailureKind.INTERRUPTION && transaction != null && innermost != null) {
+        innermost.releaseLocks();
+      }
       // The engine's transaction stays open for ROLLBACK TO.
       discardCheckpoint();
       state = state.withSettingsOf(savepoint.state).withStatus(SessionState.Status.FAILED_BLOCK);

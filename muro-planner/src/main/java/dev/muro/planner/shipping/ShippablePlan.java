@@ -87,7 +87,7 @@ public final class ShippablePlan {
   /** Returns whether {@code requests} only look up keys that had no hint. */
   boolean isHintLookup(List<ReadRequest> requests) {
     for (ReadRequest request : requests) {
-      if (!(request instanceof ReadRequest.Get(Bytes key)
+      if (!(request instanceof ReadRequest.Get(Bytes key, _)
           && globalKeySpaceIds.contains(StorageKeys.getKeySpaceId(key)))) {
         return false;
       }

@@ -79,6 +79,11 @@ final class CompiledStatement implements PreparedStatement {
   }
 
   @Override
+  public long estimateHeapBytes() {
+    return bound.planHeapBytes();
+  }
+
+  @Override
   public boolean needsAdmission() {
     return needsAdmission;
   }
@@ -140,6 +145,11 @@ final class CompiledStatement implements PreparedStatement {
         lockedSchema.catalog(),
         services.systemViews(),
         session);
+  }
+
+  /** Returns whether one of its functions uses the session, a sequence or a routine. */
+  boolean needsGateway() {
+    return bound.effects().needsGateway();
   }
 
   Collection<String> getRelationNames() {

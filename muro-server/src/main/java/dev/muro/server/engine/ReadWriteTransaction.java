@@ -6,6 +6,7 @@ import dev.muro.catalog.RewriteInProgressException;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
 import dev.muro.common.resource.LedgerAccount;
 import dev.muro.common.resource.MemoryUse;
 import dev.muro.common.resource.Timing;
@@ -103,6 +104,7 @@ final class ReadWriteTransaction extends AbstractTransaction implements OwnCatal
 
   @Override
   public StatementResult execute(PreparedStatement prepared, StatementContext context) {
+    int retainedReadCount = -1;
     try {
       CompiledStatement statement = pinSchema(prepared);
       isLocking |= !statement.isReadOnly();
@@ -146,6 +148,8 @@ final class ReadWriteTransaction extends AbstractTransaction implements OwnCatal
       }
       beginsDeferredWrites = false;
       current.setChecksOnly(plan.isBlindInsert());
+      // A function can report what it has read before its statement ends.
+      retainedReadCount = statement.needsGateway() ? -1 : current.getReadCount();
       ResultCursor cursor =
           policy == ReadPolicy.SNAPSHOT && plan.isAnalyticQuery()
               ? executeOnSnapshot(statement, current, context)
@@ -161,6 +165,12 @@ final class ReadWriteTransaction extends AbstractTransaction implements OwnCatal
 
       return createResult(statement, startedAtNanos, cursor);
     } catch (MuroException e) {
+      if (transaction != null
+          && retainedReadCount >= 0
+          && (e.getSqlState() == SqlState.QUERY_CANCELED
+              || e.getSqlState() == SqlState.LOCK_NOT_AVAILABLE)) {
+        transaction.discardReads(retainedReadCount);
+      }
       throw translateError(e);
     }
   }
@@ -358,6 +368,12 @@ final class ReadWriteTransaction extends AbstractTransaction implements OwnCatal
           schemaChanges.restoreSchema(ownSchema);
           schema = schemaChanges.getSchema();
         }
+      }
+
+      @Override
+      public void releaseLocks() {
+        Optional.ofNullable(own == null ? initialSavepoint : own)
+            .ifPresent(KvSavepoint::releaseLocks);
       }
 
       @Override

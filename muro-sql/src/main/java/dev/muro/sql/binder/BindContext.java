@@ -8,6 +8,7 @@ import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.common.resource.HeapGuard;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.FromItem;
@@ -41,6 +42,14 @@ final class BindContext {
   /** Copies of relations that contain earlier copies grow a plan exponentially. */
   private static final int MAX_OPTIONAL_OPERATOR_COUNT = 100;
 
+  /** An expression node or a column, with its counterparts in a plan. */
+  private static final long NODE_HEAP_BYTES = 300;
+
+  /** A constant is held encoded, decoded, and as a key. */
+  private static final long CONSTANT_COPY_COUNT = 3;
+
+  private static final long HEAP_CHECK_INTERVAL_BYTES = 64 << 10;
+
   /**
    * What GROUP BY needs to know about a column of a FROM item.
    *
@@ -66,6 +75,8 @@ final class BindContext {
   private int nextColumnId;
   private int nestingDepth;
   private int expressionNodeCount;
+  private long planHeapBytes;
+  private long checkedHeapBytes;
 
   private boolean locksRows;
   private final RoutineUsage routineUsage;
@@ -99,6 +110,7 @@ final class BindContext {
   }
 
   Expression bindLiteral(Expr.StringLiteral literal) {
+    addPlanHeapBytes(CONSTANT_COPY_COUNT * literal.value().length());
     Expression constant = Expression.Constant.of(literal.value(), SqlType.UNKNOWN);
     // The offsets of a literal in a referenced view belong to another text.
     if (timeLiterals != null && view == null) {
@@ -139,6 +151,7 @@ final class BindContext {
   }
 
   ColumnReference createColumn(SqlType type) {
+    addPlanHeapBytes(NODE_HEAP_BYTES);
     return new ColumnReference(nextColumnId++, type);
   }
 
@@ -301,7 +314,32 @@ final class BindContext {
     return usage == null ? NamedValue.NO_LISTENER : () -> usage.recordUse(column);
   }
 
+  long getPlanHeapBytes() {
+    return planHeapBytes;
+  }
+
+  /** Counts an expression of the catalog, which each plan compiles for itself. */
+  void countStoredExpression(Expression expression) {
+    Expressions.visit(
+        expression,
+        node ->
+            addPlanHeapBytes(
+                NODE_HEAP_BYTES
+                    + (node instanceof Expression.Constant constant
+                        ? constant.encodedValue().length()
+                        : 0)));
+  }
+
+  private void addPlanHeapBytes(long byteCount) {
+    planHeapBytes += byteCount;
+    if (planHeapBytes - checkedHeapBytes > HEAP_CHECK_INTERVAL_BYTES) {
+      HeapGuard.PROCESS.checkRoomFor(planHeapBytes - checkedHeapBytes);
+      checkedHeapBytes = planHeapBytes;
+    }
+  }
+
   void countExpressionNode() {
+    addPlanHeapBytes(NODE_HEAP_BYTES);
     if (++expressionNodeCount > MAX_EXPRESSION_NODE_COUNT) {
       throw SqlErrors.createTooComplex(
           "statement has more than " + MAX_EXPRESSION_NODE_COUNT + " expression nodes");

@@ -48,7 +48,8 @@ public final class Binder {
         bound.parameterTypes(),
         bound.resultColumns(),
         List.copyOf(context.getNamedRelations()),
-        context.getRoutineUsage().getEffects());
+        context.getRoutineUsage().getEffects(),
+        context.getPlanHeapBytes());
   }
 
   /** Binds a statement of a routine, whose parameters are the slots of its {@code variables}. */
@@ -67,7 +68,8 @@ public final class Binder {
         slotTypes,
         bound.resultColumns(),
         List.of(),
-        context.getRoutineUsage().getEffects());
+        context.getRoutineUsage().getEffects(),
+        context.getPlanHeapBytes());
   }
 
   /**

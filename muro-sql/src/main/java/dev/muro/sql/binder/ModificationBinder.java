@@ -315,6 +315,9 @@ final class ModificationBinder {
   private Expression getDefault(TableDescriptor table, int columnIndex) {
     ColumnDescriptor column = table.columns().get(columnIndex);
     Expression defaultValue = column.defaultValue();
+    if (defaultValue != null) {
+      context.countStoredExpression(defaultValue);
+    }
     if (defaultValue != null && GatewayFunctions.callsGatewayFunction(defaultValue)) {
       context.getRoutineUsage().recordGatewayCall();
     }

@@ -21,18 +21,20 @@ import org.jspecify.annotations.Nullable;
  * @param parameterTypes the declared or inferred type of each parameter; never unknown
  * @param resultColumns the columns of the result set
  * @param relationNames the tables and views that its own FROM clauses name
+ * @param planHeapBytes the estimated heap of the bound form and its plan, with views expanded
  */
 public record BoundStatement(
     Action action,
     List<SqlType> parameterTypes,
     List<ResultColumn> resultColumns,
     List<String> relationNames,
-    FunctionEffects effects) {
+    FunctionEffects effects,
+    long planHeapBytes) {
 
   /** Creates a statement without {@code relationNames} and {@code effects}. */
   public BoundStatement(
       Action action, List<SqlType> parameterTypes, List<ResultColumn> resultColumns) {
-    this(action, parameterTypes, resultColumns, List.of(), FunctionEffects.NONE);
+    this(action, parameterTypes, resultColumns, List.of(), FunctionEffects.NONE, 0);
   }
 
   /** Returns whether the statement has a result set, which may have no columns. */

@@ -162,6 +162,17 @@ public interface KvTransaction extends LockingReader {
     return CompletableFuture.completedFuture(null);
   }
 
+  /** Returns the argument of {@link #discardReads} that retains the reads so far. */
+  default int getReadCount() {
+    return 0;
+  }
+
+  /**
+   * Exempts the reads after the first {@code retainedCount} from validation. Nothing that depends
+   * on them may have been reported, and the writes since then must be undone.
+   */
+  default void discardReads(int retainedCount) {}
+
   /** Makes each later lock wait fail with 55P03 after {@code timeout}, unless that is zero. */
   default void setLockTimeout(Duration timeout) {}
 

@@ -5,8 +5,24 @@ import dev.muro.common.Span;
 
 /** One point or range read. */
 public sealed interface ReadRequest {
-  /** Reads one key. The result has zero rows or one. */
-  record Get(Bytes key) implements ReadRequest {}
+  /** Returns this request with the {@code maxEarlierBytes} of a {@link Get}, if it is one. */
+  default ReadRequest limitPointRead(int maxEarlierBytes) {
+    return this instanceof Get get ? new Get(get.key(), maxEarlierBytes) : this;
+  }
+
+  /**
+   * Reads one key. The result has zero rows or one.
+   *
+   * @param maxEarlierBytes if positive, the read may be skipped once the round's earlier point
+   *     reads have returned this much. Its result then has a {@link ReadResult#resumeSpan()}. The
+   *     first point read of a round is never skipped
+   */
+  record Get(Bytes key, int maxEarlierBytes) implements ReadRequest {
+    /** Creates a read that is never skipped. */
+    public Get(Bytes key) {
+      this(key, 0);
+    }
+  }
 
   /**
    * Reads a span in key order, descending if {@code reverse}. The result has at most {@code

@@ -18,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,9 @@ final class LockOwner {
   private volatile long lockTimeoutNanos = Contender.NO_TIMEOUT;
 
   private int failedReadCount;
+
+  /** Only the transaction's thread changes it. */
+  private final AtomicLong savepointNumber = new AtomicLong();
 
   /** Null before the first request, and after the locks were released. */
   private @Nullable TransactionId id;
@@ -85,7 +89,8 @@ final class LockOwner {
       id = gateway.registry().startTransaction();
     }
     assignPriority();
-    return new Contender(id, priority, Math.max(1, lockTimeoutNanos - failedReadCount));
+    return new Contender(
+        id, priority, Math.max(1, lockTimeoutNanos - failedReadCount), savepointNumber.get());
   }
 
   /** Like {@link #getContender}, for a request that neither waits nor can be wounded. */
@@ -129,6 +134,31 @@ final class LockOwner {
           group -> gateway.caller().notifyLeader(new Request.Release(group, released)));
       lockedGroups.clear();
     }
+  }
+
+  /** Returns the number of a new savepoint, which later locks carry. Thread-safe. */
+  long startSavepoint() {
+    return savepointNumber.incrementAndGet();
+  }
+
+  /** Releases the locks since the savepoint {@code firstNumber}. Thread-safe. */
+  void releaseSavepoint(long firstNumber) {
+    long lastNumber = savepointNumber.getAndIncrement();
+    gateway
+        .node()
+        .execute(
+            () -> {
+              TransactionId holder = id;
+              if (holder != null) {
+                lockedGroups.forEach(
+                    group ->
+                        gateway
+                            .caller()
+                            .notifyLeader(
+                                new Request.ReleaseSavepoint(
+                                    group, holder, firstNumber, lastNumber)));
+              }
+            });
   }
 
   /** Like {@link #lockPart}, but returns false if a key is absent. */

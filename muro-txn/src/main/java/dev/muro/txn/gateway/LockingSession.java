@@ -288,6 +288,19 @@ final class LockingSession {
     List.copyOf(pendingReads).forEach(read -> read.completeExceptionally(createCancellation()));
   }
 
+  /** Thread-safe. */
+  int getReadCount() {
+    return readSet.getReadCount();
+  }
+
+  void discardReads(int retainedCount) {
+    interruptReads();
+    // A later statement can reuse the results of early reads.
+    if (!speculates && !hasEnded()) {
+      readSet.discardReads(retainedCount);
+    }
+  }
+
   /** Returns a test of whether the requests of the read that is running now are unnecessary. */
   private BooleanSupplier watchRunningRead() {
     CompletableFuture<?> read = runningRead;

@@ -82,9 +82,26 @@ final class ReadFanOut {
     if (pendingCount == 0) {
       result.complete(joinResults());
     }
+    if (pendingCount > 1) {
+      batches.values().forEach(this::divideByteLimit);
+    }
     boolean onlyGroup = wholeRound && pendingCount == 1;
     batches.values().forEach(batch -> sendBatch(batch, onlyGroup));
     return result;
+  }
+
+  /** Gives the point reads of {@code batch} their share of the round's bytes. */
+  private void divideByteLimit(Batch batch) {
+    long readCount = batch.reads.size();
+    batch.reads.replaceAll(
+        read ->
+            read instanceof ReadRequest.Get get
+                ? get.limitPointRead(
+                    (int)
+                        Math.min(
+                            get.maxEarlierBytes(),
+                            Math.ceilDiv(get.maxEarlierBytes() * readCount, requests.size())))
+                : read);
   }
 
   private void sendBatch(Batch batch, boolean onlyGroup) {

@@ -39,6 +39,7 @@ final class ReadSet {
   private final ReadValidity validity = new ReadValidity();
   private volatile boolean confirmed = true;
 
+  private volatile int readCount;
   private long sizeBytes;
   private @Nullable ObservedRead speculativeRead;
   private CompletableFuture<Void> lastValidation = CompletableFuture.completedFuture(null);
@@ -52,6 +53,26 @@ final class ReadSet {
 
   List<ObservedRead> listReads() {
     return reads;
+  }
+
+  /** Thread-safe. */
+  int getReadCount() {
+    return readCount;
+  }
+
+  void discardReads(int retainedCount) {
+    while (reads.size() > retainedCount) {
+      KeyRange range = reads.removeLast().range();
+      snapshotRanges.remove(range);
+      sizeBytes -= computeSizeBytes(range);
+    }
+    readCount = reads.size();
+  }
+
+  private static long computeSizeBytes(KeyRange range) {
+    return (long) READ_OVERHEAD_BYTES
+        + range.start().length()
+        + (range.end() == null ? 0 : range.end().length());
   }
 
   /** Returns whether the reads are known to be one snapshot of replicated writes. Thread-safe. */
@@ -125,8 +146,7 @@ final class ReadSet {
   private void addRanges(List<KeyRange> ranges, ReadStamp stamp) {
     long newSizeBytes = sizeBytes;
     for (KeyRange range : ranges) {
-      newSizeBytes += range.start().length() + READ_OVERHEAD_BYTES;
-      newSizeBytes += range.end() == null ? 0 : range.end().length();
+      newSizeBytes += computeSizeBytes(range);
     }
     if (newSizeBytes > MAX_SIZE_BYTES) {
       // The caller gets no row, and can continue from a savepoint.
@@ -141,6 +161,7 @@ final class ReadSet {
       reads.add(new ObservedRead(range, stamp));
       speculativeRead = stamp.speculative() ? reads.getLast() : speculativeRead;
     }
+    readCount = reads.size();
     updateConfirmed();
   }
 

@@ -18,10 +18,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The buffered writes that the open savepoints of a transaction restore. */
 final class UndoLog {
+  private static final long ENTRY_HEAP_BYTES = 128;
+
   private final BiConsumer<Bytes, Optional<Write>> restorer;
 
   /** Oldest first. */
   private final List<Savepoint> savepoints = new ArrayList<>(0);
+
+  private long heapBytes;
 
   /** Creates a log whose {@code restorer} gives a key its earlier write, or none. */
   UndoLog(BiConsumer<Bytes, Optional<Write>> restorer) {
@@ -38,9 +42,18 @@ final class UndoLog {
   }
 
   void recordWrite(Bytes key, @Nullable Write replaced) {
-    if (hasSavepoint()) {
-      savepoints.getLast().earlierWrites.putIfAbsent(key, Optional.ofNullable(replaced));
+    if (hasSavepoint()
+        && savepoints.getLast().earlierWrites.putIfAbsent(key, Optional.ofNullable(replaced))
+            == null) {
+      savepoints
+          .getLast()
+          .addHeapBytes(ENTRY_HEAP_BYTES + (replaced == null ? 0 : replaced.getSizeBytes()));
     }
+  }
+
+  /** Returns the estimated heap of the replaced writes that the savepoints retain. */
+  long getHeapBytes() {
+    return heapBytes;
   }
 
   /**
@@ -54,7 +67,9 @@ final class UndoLog {
       Set<Bytes> ownKeys = savepoints.get(index).earlierWrites.keySet();
       sizeBytes += ownKeys.stream().filter(key -> !keys.contains(key)).mapToLong(writeSizes).sum();
       if (sizeBytes > maxBytes) {
-        savepoints.subList(0, index + 1).clear();
+        List<Savepoint> unusable = savepoints.subList(0, index + 1);
+        unusable.forEach(Savepoint::discardWrites);
+        unusable.clear();
         break;
       }
       keys.addAll(ownKeys);
@@ -66,6 +81,8 @@ final class UndoLog {
     /** The write that each key had before its first write between this savepoint and the next. */
     private final Map<Bytes, Optional<Write>> earlierWrites = new LinkedHashMap<>();
 
+    private long ownHeapBytes;
+
     @Override
     public void undoWrites() {
       int index = savepoints.lastIndexOf(this);
@@ -76,7 +93,17 @@ final class UndoLog {
       }
       releaseFrom(index + 1);
       earlierWrites.forEach(restorer);
+      discardWrites();
+    }
+
+    private void addHeapBytes(long byteCount) {
+      ownHeapBytes += byteCount;
+      heapBytes += byteCount;
+    }
+
+    private void discardWrites() {
       earlierWrites.clear();
+      addHeapBytes(-ownHeapBytes);
     }
 
     @Override
@@ -89,10 +116,9 @@ final class UndoLog {
 
     private void releaseFrom(int index) {
       while (savepoints.size() > index) {
-        savepoints
-            .removeLast()
-            .earlierWrites
-            .forEach((key, write) -> recordWrite(key, write.orElse(null)));
+        Savepoint released = savepoints.removeLast();
+        released.earlierWrites.forEach((key, write) -> recordWrite(key, write.orElse(null)));
+        released.discardWrites();
       }
     }
   }

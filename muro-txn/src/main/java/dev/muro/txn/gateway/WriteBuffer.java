@@ -144,6 +144,7 @@ final class WriteBuffer {
 
   private long estimateHeapBytes() {
     return COPY_COUNT * sizeBytes
+        + undoLog.getHeapBytes()
         + ENTRY_HEAP_BYTES
             * (writes.size()
                 + conditions.size()

@@ -14,7 +14,17 @@ import org.jspecify.annotations.Nullable;
 /** A transaction's state in one {@link LockTable}. */
 public final class LockHolder {
   private final Contender contender;
-  private final long grantId;
+
+  /** The first {@link #grantId}, which orders the holders of one transaction. */
+  final long firstGrantId;
+
+  /**
+   * Changes when the holder loses some of its locks, so that all its earlier reads are validated.
+   */
+  long grantId;
+
+  /** That of the latest request. */
+  long savepointNumber;
 
   /** The holders whose requests are reevaluated when this one releases or stops waiting. */
   final Set<LockHolder> dependents = new LinkedHashSet<>();
@@ -54,6 +64,7 @@ public final class LockHolder {
   LockHolder(Contender contender, long grantId) {
     this.contender = contender;
     this.grantId = grantId;
+    this.firstGrantId = grantId;
   }
 
   public Contender getContender() {
@@ -158,6 +169,12 @@ public final class LockHolder {
       chainedKeys = new HashSet<>(4);
     }
     chainedKeys.add(key);
+  }
+
+  void retainChainedKeys(Set<Bytes> keys) {
+    if (!chainedKeys.isEmpty()) {
+      chainedKeys.retainAll(keys);
+    }
   }
 
   /** Returns whether it has read a prepared value that was then aborted. */

@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,7 @@ final class LockIndex {
     final LockHolder holder;
     final LockedKey lockedKey;
     final LockMode mode;
+    final long savepointNumber;
     @Nullable KeyLock previous;
     @Nullable KeyLock next;
 
@@ -33,6 +36,7 @@ final class LockIndex {
       this.holder = holder;
       this.lockedKey = lockedKey;
       this.mode = mode;
+      this.savepointNumber = holder.savepointNumber;
     }
   }
 
@@ -49,8 +53,16 @@ final class LockIndex {
     }
   }
 
-  /** One holder's span locks: all of them, those that are not shared, and those that may delete. */
-  private record SpanLocks(DisjointSpans all, DisjointSpans written, DisjointSpans deleted) {}
+  /**
+   * One holder's span locks: all of them, those that are not shared, and those that may delete.
+   *
+   * @param savepointNumbers the first number under which each lock was taken
+   */
+  private record SpanLocks(
+      DisjointSpans all,
+      DisjointSpans written,
+      DisjointSpans deleted,
+      Map<Lock, Long> savepointNumbers) {}
 
   /** The sorted index outlasts a span request by this many new keys, plus four per locked key. */
   private static final int MIN_SORTED_INSERTIONS = 1024;
@@ -73,19 +85,29 @@ final class LockIndex {
         holder.getContender());
   }
 
+  private void addSpanLock(LockHolder holder, Lock lock, long savepointNumber) {
+    SpanLocks spans =
+        spanLocksByHolder.computeIfAbsent(
+            holder,
+            _ ->
+                new SpanLocks(
+                    new DisjointSpans(),
+                    new DisjointSpans(),
+                    new DisjointSpans(),
+                    new LinkedHashMap<>()));
+    spans.savepointNumbers().putIfAbsent(lock, savepointNumber);
+    spans.all().addSpan(lock.range().toSpan());
+    if (lock.mode() != LockMode.SHARED) {
+      spans.written().addSpan(lock.range().toSpan());
+    }
+    if (lock.mode() == LockMode.DELETE) {
+      spans.deleted().addSpan(lock.range().toSpan());
+    }
+  }
+
   void addLock(LockHolder holder, Lock lock) {
     if (lock.range().end() != null) {
-      SpanLocks spans =
-          spanLocksByHolder.computeIfAbsent(
-              holder,
-              _ -> new SpanLocks(new DisjointSpans(), new DisjointSpans(), new DisjointSpans()));
-      spans.all().addSpan(lock.range().toSpan());
-      if (lock.mode() != LockMode.SHARED) {
-        spans.written().addSpan(lock.range().toSpan());
-      }
-      if (lock.mode() == LockMode.DELETE) {
-        spans.deleted().addSpan(lock.range().toSpan());
-      }
+      addSpanLock(holder, lock, holder.savepointNumber);
       return;
     }
     LockedKey lockedKey = lockedKeys.computeIfAbsent(lock.range().start(), this::createLockedKey);
@@ -116,6 +138,29 @@ final class LockIndex {
     if (removed != null) {
       removed.forEach(this::unlinkLock);
     }
+  }
+
+  /**
+   * Removes the locks whose savepoint numbers are {@code released}. Returns whether there were any.
+   */
+  boolean removeSavepointLocks(LockHolder holder, LongPredicate released) {
+    List<KeyLock> keyLocks = keyLocksByHolder.getOrDefault(holder, new ArrayList<>());
+    keyLocks.stream().filter(lock -> released.test(lock.savepointNumber)).forEach(this::unlinkLock);
+    boolean hasRemovedKey = keyLocks.removeIf(lock -> released.test(lock.savepointNumber));
+    SpanLocks spans = spanLocksByHolder.get(holder);
+    if (spans == null || !spans.savepointNumbers().values().removeIf(released::test)) {
+      return hasRemovedKey;
+    }
+    spanLocksByHolder.remove(holder);
+    spans.savepointNumbers().forEach((lock, number) -> addSpanLock(holder, lock, number));
+    return true;
+  }
+
+  Set<Bytes> listKeys(LockHolder holder, LockMode mode) {
+    return keyLocksByHolder.getOrDefault(holder, List.of()).stream()
+        .filter(lock -> lock.mode == mode)
+        .map(lock -> lock.lockedKey.key)
+        .collect(Collectors.toSet());
   }
 
   void removeKeyLock(LockHolder holder, Bytes key, LockMode mode) {

@@ -12,8 +12,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LockTable {
   private static final Comparator<LockHolder> OLDEST_FIRST =
-      Comparator.comparing(LockHolder::getContender).thenComparingLong(LockHolder::getGrantId);
+      Comparator.comparing(LockHolder::getContender)
+          .thenComparingLong(holder -> holder.firstGrantId);
 
   /** Bounds the work of {@link #isUncontended}, since the awaited locks have no index. */
   private static final int MAX_COMPARISON_COUNT = 1024;
@@ -72,6 +75,7 @@ public final class LockTable {
     LockHolder holder =
         holders.computeIfAbsent(contender.id(), id -> new LockHolder(contender, ++lastGrantId));
     holder.lastActiveNanos = nowNanos;
+    holder.savepointNumber = contender.savepointNumber();
     holder.isWoundingForbidden = false;
     if (holder.lockTimeoutNanos != contender.lockTimeoutNanos()) {
       // The request is not a repetition of the last one, whose wait may have been abandoned.
@@ -191,6 +195,25 @@ public final class LockTable {
     evaluateRunnable();
   }
 
+  /**
+   * Drops the locks and the waiting request of {@code holder} whose savepoint numbers are {@code
+   * released}, unless its commit has begun.
+   *
+   * @param deltaListener gets the keys whose delta locks stay, before the other locks pass on
+   */
+  public void releaseSavepointLocks(
+      LockHolder holder, LongPredicate released, Consumer<Set<Bytes>> deltaListener) {
+    if (holder.prepared || holder.savepointNumber == 0 || !holder.getStagedSpans().isEmpty()) {
+      return;
+    }
+    if (heldLocks.removeSavepointLocks(holder, released)) {
+      holder.grantId = ++lastGrantId;
+      holder.retainChainedKeys(heldLocks.listKeys(holder, LockMode.CHAINED));
+      deltaListener.accept(heldLocks.listKeys(holder, LockMode.DELTA));
+    }
+    passOnReleasedLocks(holder, released.test(holder.savepointNumber) ? stopWaiting(holder) : null);
+  }
+
   /** Removes {@code holder} with its locks and its waiting request. Idempotent. */
   public void releaseHolder(LockHolder holder) {
     if (!holder.equals(holders.get(holder.getContender().id()))) {
@@ -199,7 +222,10 @@ public final class LockTable {
     holders.remove(holder.getContender().id());
     heldLocks.removeLocks(holder);
     releaseListener.accept(holder);
-    LockRequest displaced = stopWaiting(holder);
+    passOnReleasedLocks(holder, stopWaiting(holder));
+  }
+
+  private void passOnReleasedLocks(LockHolder holder, @Nullable LockRequest displaced) {
     wakeDependents(holder);
     if (displaced != null) {
       displaced.onDisplaced().run();

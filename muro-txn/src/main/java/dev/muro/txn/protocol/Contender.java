@@ -7,8 +7,11 @@ import java.util.Comparator;
  *
  * @param priority the timestamp at which the first attempt began; lower wins
  * @param lockTimeoutNanos how long the request that carries this contender may wait for its locks
+ * @param savepointNumber marks that request's locks for {@link Request.ReleaseSavepoint}; 0 for a
+ *     commit, and before the first savepoint
  */
-public record Contender(TransactionId id, long priority, long lockTimeoutNanos)
+public record Contender(
+    TransactionId id, long priority, long lockTimeoutNanos, long savepointNumber)
     implements Comparable<Contender> {
   public static final long NO_TIMEOUT = Long.MAX_VALUE;
 
@@ -17,6 +20,11 @@ public record Contender(TransactionId id, long priority, long lockTimeoutNanos)
           .thenComparingInt(contender -> contender.id.gateway().value())
           .thenComparingLong(contender -> contender.id.incarnation())
           .thenComparingLong(contender -> contender.id.sequence());
+
+  /** Creates a contender whose locks no savepoint releases. */
+  public Contender(TransactionId id, long priority, long lockTimeoutNanos) {
+    this(id, priority, lockTimeoutNanos, 0);
+  }
 
   /** Creates a contender that waits without a timeout. */
   public Contender(TransactionId id, long priority) {

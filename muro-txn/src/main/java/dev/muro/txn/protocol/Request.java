@@ -274,4 +274,16 @@ public sealed interface Request {
       return KeyRange.ofReads(reads);
     }
   }
+
+  /**
+   * Releases the locks whose {@link Contender#savepointNumber} is in [{@code firstNumber}, {@code
+   * lastNumber}].
+   */
+  record ReleaseSavepoint(
+      GroupId group, TransactionId transaction, long firstNumber, long lastNumber)
+      implements ToGroup {
+    public boolean containsNumber(long savepointNumber) {
+      return savepointNumber >= firstNumber && savepointNumber <= lastNumber;
+    }
+  }
 }

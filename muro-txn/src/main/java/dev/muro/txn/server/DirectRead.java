@@ -165,7 +165,13 @@ final class DirectRead {
   /** Also reads the rows that the scanned index entries name, if a direct read can serve them. */
   void prefetchRows(@Nullable StoreReader blockingStore) {
     DirectRead next =
-        new DirectRead(permits, listRowReads(reads, results), schemaVersion, timestamp);
+        new DirectRead(
+            permits,
+            listRowReads(reads, results).stream()
+                .map(read -> read.limitPointRead(MAX_PREFETCHED_BYTES + 1))
+                .toList(),
+            schemaVersion,
+            timestamp);
     if (!next.admitReads(/* usesMirrors= */ false)) {
       return;
     }

@@ -63,7 +63,7 @@ final class LatestReader {
         new VersionReader(group.replica().getStore(), Mvcc.MAX_TIMESTAMP, MAX_SCAN_BYTES);
     List<ReadResult> results = new ArrayList<>(reads.size());
     for (ReadRequest read : reads) {
-      if (read instanceof ReadRequest.Get(Bytes key) && chains.hasChain(key)) {
+      if (read instanceof ReadRequest.Get(Bytes key, _) && chains.hasChain(key)) {
         speculative = true;
         results.add(ReadResult.ofValue(key, chains.readPreparedValue(key, holder)));
         continue;

@@ -87,6 +87,19 @@ final class LockingService {
     }
   }
 
+  void releaseSavepoint(Request.ReleaseSavepoint request) {
+    LockHolder holder = locks.findHolder(request.transaction());
+    if (holder != null) {
+      locks.releaseSavepointLocks(
+          holder,
+          request::containsNumber,
+          deltaKeys ->
+              List.copyOf(reservations.listReserved(holder)).stream()
+                  .filter(delta -> !deltaKeys.contains(delta.key()))
+                  .forEach(delta -> reservations.releaseDelta(holder, delta)));
+    }
+  }
+
   void lockPart(Request.LockPart request, Call call) {
     lockPart(request, List.of(), call);
   }

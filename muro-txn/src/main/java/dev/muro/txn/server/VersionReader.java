@@ -10,6 +10,7 @@ import dev.muro.storage.mvcc.ScanResult;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
+import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.Response;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the reads of one request at one timestamp, within a byte budget that its scans share. */
 final class VersionReader {
-  /** A point read can't be resumed, so a request that needs more is refused. */
+  /** A request whose point reads need more, and can't be skipped, is refused. */
   private static final int MAX_POINT_READ_BYTES = 32 << 20;
 
   /** The answer to a request that {@link #isOversized}. */
@@ -68,7 +69,10 @@ final class VersionReader {
       return ReadResult.EMPTY;
     }
     return switch (request) {
-      case ReadRequest.Get(Bytes key) -> {
+      case ReadRequest.Get(Bytes key, int maxEarlierBytes)
+          when maxEarlierBytes > 0 && pointReadBytes >= maxEarlierBytes ->
+          new ReadResult(List.of(), KeyRange.ofKey(key).toSpan());
+      case ReadRequest.Get(Bytes key, _) -> {
         GetResult result = Mvcc.get(source, key, timestamp);
         newestTimestamp = Math.max(newestTimestamp, result.newestTimestamp());
         pointReadBytes += result.value() == null ? 0 : result.value().length();

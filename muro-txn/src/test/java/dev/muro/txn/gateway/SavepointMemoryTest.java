@@ -10,7 +10,6 @@ import dev.muro.common.resource.MemoryLedger;
 import dev.muro.common.resource.MemoryUse;
 import dev.muro.simenv.Simulation;
 import dev.muro.storage.memory.MemoryStore;
-import dev.muro.testing.ExpectedFailure;
 import dev.muro.txn.api.StagingLimits;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +20,6 @@ final class SavepointMemoryTest {
   private static final int SAVEPOINT_COUNT = 40;
 
   @Test
-  @ExpectedFailure(bug = "unaccounted-session-memory", message = "reserved bytes with savepoints")
   void writesThatSavepointsRetainAreReserved() {
     Simulation simulation = new Simulation(1, ClusterTopology.createUniform(1, 1));
     Environment node = simulation.getNodes().getFirst().start((started, _) -> started);

@@ -1,5 +1,6 @@
 package dev.muro.types.expr;
 
+import dev.muro.common.resource.HeapGuard;
 import dev.muro.types.SqlArray;
 import dev.muro.types.TypeKind;
 import dev.muro.types.Values;
@@ -59,8 +60,8 @@ public final class ExpressionCompiler {
         yield (_, _) -> value;
       }
       case Comparison comparison -> compileComparison(comparison);
-      case Call call -> addCancellationCheck(call, compileCall(call));
-      case Cast cast -> compileCast(cast);
+      case Call call -> addCancellationCheck(call, compileCall(call), /* isComputed= */ true);
+      case Cast cast -> addCancellationCheck(cast, compileCast(cast), /* isComputed= */ true);
       case And(var operands) -> compileConnective(compileAll(operands), false);
       case Or(var operands) -> compileConnective(compileAll(operands), true);
       case Not not -> {
@@ -79,19 +80,23 @@ public final class ExpressionCompiler {
   }
 
   private static Evaluator compileOperand(Expression operand) {
-    return addCancellationCheck(operand, compile(operand));
+    return addCancellationCheck(operand, compile(operand), /* isComputed= */ false);
   }
 
   /** Operators check once per batch, which is too rare if {@code expression} has large values. */
-  private static Evaluator addCancellationCheck(Expression expression, Evaluator evaluator) {
+  private static Evaluator addCancellationCheck(
+      Expression expression, Evaluator evaluator, boolean isComputed) {
     if (expression.type().kind().getLengthBytes() > 0) {
       return evaluator;
     }
     return (row, context) -> {
       Object value = evaluator.evaluate(row, context);
-      if (value instanceof SqlArray
-          || Values.estimateHeapBytes(value) > MAX_UNCHECKED_VALUE_BYTES) {
+      if (value instanceof SqlArray) {
         context.checkCancellation();
+      } else if (Values.estimateHeapBytes(value) > MAX_UNCHECKED_VALUE_BYTES) {
+        context.checkCancellation();
+        // A call retains all its arguments at once.
+        HeapGuard.PROCESS.checkRoomFor(isComputed ? Values.estimateHeapBytes(value) : 0);
       }
       return value;
     };

@@ -17,6 +17,7 @@ final class ArrayBinary {
   private ArrayBinary() {}
 
   static byte[] encode(SqlArray array, TypeKind elementKind) {
+    array.checkRoomToEncode();
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     writeInt(output, array.size() == 0 ? 0 : 1);
     writeInt(output, array.getElements().contains(null) ? 1 : 0);
@@ -54,7 +55,8 @@ final class ArrayBinary {
       if (elementLength < NULL_LENGTH || elementLength > buffer.remaining()) {
         throw BinaryFormat.createFormatError(kind);
       }
-      elements.add(
+      SqlArray.<@Nullable Object>addElement(
+          elements,
           elementLength == NULL_LENGTH
               ? null
               : BinaryFormat.decode(

@@ -10,6 +10,7 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The text format of one-dimensional arrays and of vectors. */
@@ -24,6 +25,7 @@ final class ArrayText {
   }
 
   static String format(SqlArray array, ZoneId timeZone) {
+    array.checkRoomToEncode();
     StringJoiner joiner =
         array.isVector() ? new StringJoiner(" ") : new StringJoiner(",", "{", "}");
     for (Object element : array.getElements()) {
@@ -37,7 +39,9 @@ final class ArrayText {
     if (!kind.isVector()) {
       new ArrayText(text).readFields(fields);
     } else if (!text.isBlank()) {
-      fields.addAll(List.of(text.strip().split("\\s+", -1)));
+      Pattern.compile("\\s+")
+          .splitAsStream(text.strip())
+          .forEach(field -> SqlArray.<@Nullable String>addElement(fields, field));
     }
     SqlArray elements =
         SqlArray.of(fields)
@@ -69,8 +73,8 @@ final class ArrayText {
     }
     if (!accept('}')) {
       do {
-        fields.add(accept('"') ? readQuotedField() : readPlainField());
-        SqlArray.checkLength(fields.size());
+        SqlArray.<@Nullable String>addElement(
+            fields, accept('"') ? readQuotedField() : readPlainField());
       } while (accept(','));
       require(accept('}'));
     }

@@ -211,10 +211,11 @@ final class ArrayFunctions {
   }
 
   private static SqlArray splitText(String text, @Nullable String separator) {
-    if (text.isEmpty() || separator == null) {
-      SqlArray.checkLength(text.length());
-      return SqlArray.of(text.codePoints().mapToObj(Character::toString).toList());
-    }
-    return SqlArray.of(new TextSearch(separator).splitText(text, SqlArray.MAX_LENGTH + 1));
+    List<String> fields = new ArrayList<>();
+    (text.isEmpty() || separator == null
+            ? text.codePoints().mapToObj(Character::toString)
+            : new TextSearch(separator).streamFields(text))
+        .forEach(field -> SqlArray.addElement(fields, field));
+    return SqlArray.of(fields);
   }
 }

@@ -133,16 +133,16 @@ final class RegexFunctions {
 
   private static SqlArray listGroups(RegexMatcher matcher) {
     return SqlArray.of(
-        IntStream.rangeClosed(Math.min(1, matcher.getGroupCount()), matcher.getGroupCount())
-            .mapToObj(matcher::getGroup)
-            .toList());
+            IntStream.rangeClosed(Math.min(1, matcher.getGroupCount()), matcher.getGroupCount())
+                .boxed()
+                .toList())
+        .mapElements(group -> matcher.getGroup((Integer) group));
   }
 
   private static SqlArray listMatches(RegexMatcher matcher, boolean isGlobal) {
     List<SqlArray> matches = new ArrayList<>();
     while ((isGlobal || matches.isEmpty()) && matcher.findNext()) {
-      matches.add(listGroups(matcher));
-      SqlArray.checkLength(matches.size());
+      SqlArray.addElement(matches, listGroups(matcher));
     }
     return SqlArray.of(matches);
   }
@@ -152,8 +152,7 @@ final class RegexFunctions {
     int start = 0;
     while (matcher.findNext()) {
       if (matcher.getEnd() > start && matcher.getStart() < text.length()) {
-        fields.add(text.substring(start, matcher.getStart()));
-        SqlArray.checkLength(fields.size());
+        SqlArray.addElement(fields, text.substring(start, matcher.getStart()));
         start = matcher.getEnd();
       }
     }

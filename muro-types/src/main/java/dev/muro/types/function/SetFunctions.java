@@ -29,6 +29,7 @@ import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -176,10 +177,10 @@ public final class SetFunctions {
 
   private static SqlArray listSeries(
       Object start, Object stop, Object step, EvaluationContext context) {
-    return SqlArray.of(
-        streamSeries(start, stop, step, context.getTimeZone())
-            .limit(SqlArray.MAX_LENGTH + 1L)
-            .toList());
+    List<Object> values = new ArrayList<>();
+    streamSeries(start, stop, step, context.getTimeZone())
+        .forEach(value -> SqlArray.addElement(values, value));
+    return SqlArray.of(values);
   }
 
   /** Returns nothing on integer overflow, which ends the series. */

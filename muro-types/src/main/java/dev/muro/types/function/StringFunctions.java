@@ -229,18 +229,14 @@ final class StringFunctions {
     if (position == 0) {
       throw new MuroException(SqlState.INVALID_PARAMETER_VALUE, "field position must not be zero");
     }
-    List<String> fields =
-        new TextSearch(delimiter)
-            .splitText(
-                text,
-                position > 0 ? Math.clamp(position + 1, 0, Integer.MAX_VALUE) : Integer.MAX_VALUE);
-    long index = position > 0 ? position - 1 : fields.size() + position;
-    return index >= 0 && index < fields.size() ? fields.get((int) index) : "";
+    TextSearch search = new TextSearch(delimiter);
+    long index = position > 0 ? position - 1 : search.streamFields(text).count() + position;
+    return index < 0 ? "" : search.streamFields(text).skip(index).findFirst().orElse("");
   }
 
   private static String trimText(
       String text, String characters, boolean leading, boolean trailing) {
-    int[] codePoints = characters.codePoints().toArray();
+    int[] codePoints = characters.codePoints().distinct().toArray();
     Arrays.sort(codePoints);
     int start = 0;
     int end = text.length();
@@ -313,8 +309,9 @@ final class StringFunctions {
   }
 
   private static String mapCodePoints(String text, IntUnaryOperator mapper) {
-    int[] codePoints = text.codePoints().map(mapper).toArray();
-    return new String(codePoints, 0, codePoints.length);
+    StringBuilder result = new StringBuilder(text.length());
+    text.codePoints().map(mapper).forEach(result::appendCodePoint);
+    return result.toString();
   }
 
   private static String toCharacter(int codePoint) {

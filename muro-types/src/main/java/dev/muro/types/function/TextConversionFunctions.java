@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.PrimitiveIterator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -170,7 +171,8 @@ final class TextConversionFunctions {
   private static String capitalizeWords(String text) {
     StringBuilder result = new StringBuilder();
     boolean isInWord = false;
-    for (int codePoint : text.codePoints().toArray()) {
+    for (int index = 0; index < text.length(); index = text.offsetByCodePoints(index, 1)) {
+      int codePoint = text.codePointAt(index);
       result.appendCodePoint(
           isInWord ? Character.toLowerCase(codePoint) : Character.toUpperCase(codePoint));
       isInWord = Character.isLetterOrDigit(codePoint);
@@ -179,13 +181,13 @@ final class TextConversionFunctions {
   }
 
   private static String translateCharacters(String text, String from, String to) {
-    int[] sources = from.codePoints().toArray();
-    int[] targets = to.codePoints().toArray();
+    PrimitiveIterator.OfInt targets = to.codePoints().iterator();
     Map<Integer, String> replacements = new HashMap<>();
-    for (int index = 0; index < sources.length; index++) {
-      replacements.putIfAbsent(
-          sources[index], index < targets.length ? Character.toString(targets[index]) : "");
-    }
+    from.codePoints()
+        .forEach(
+            source ->
+                replacements.putIfAbsent(
+                    source, targets.hasNext() ? Character.toString(targets.nextInt()) : ""));
     StringBuilder result = new StringBuilder();
     text.codePoints()
         .forEach(

@@ -1,7 +1,7 @@
 package dev.muro.types.function;
 
-import java.util.ArrayList;
-import java.util.List;
+import dev.muro.common.resource.HeapGuard;
+import java.util.stream.Stream;
 
 /** Finds a substring in time that is linear in the text, which {@link String#indexOf} is not. */
 final class TextSearch {
@@ -15,6 +15,7 @@ final class TextSearch {
 
   TextSearch(String target) {
     this.target = target;
+    HeapGuard.PROCESS.checkRoomFor((long) Integer.BYTES * target.length());
     borderLengths = new int[target.length() > MAX_SHORT_LENGTH ? target.length() : 0];
     for (int index = 1; index < borderLengths.length; index++) {
       borderLengths[index] = extendMatch(borderLengths[index - 1], target.charAt(index));
@@ -36,18 +37,20 @@ final class TextSearch {
     return -1;
   }
 
-  /** Splits {@code text} into at most {@code maxCount} fields. An empty target separates none. */
-  List<String> splitText(String text, int maxCount) {
-    List<String> fields = new ArrayList<>();
-    int start = 0;
-    for (int end = target.isEmpty() ? -1 : findNext(text, 0);
-        end >= 0 && fields.size() + 1 < maxCount;
-        end = findNext(text, start)) {
-      fields.add(text.substring(start, end));
-      start = end + target.length();
-    }
-    fields.add(text.substring(start));
-    return fields;
+  /** Returns the fields of {@code text}, one at a time. An empty target separates none. */
+  Stream<String> streamFields(String text) {
+    return Stream.iterate(
+            findField(text, 0),
+            field -> field.start() <= text.length(),
+            field -> findField(text, field.end() + Math.max(1, target.length())))
+        .map(field -> text.substring(field.start(), field.end()));
+  }
+
+  private record Field(int start, int end) {}
+
+  private Field findField(String text, int start) {
+    int end = target.isEmpty() ? -1 : findNext(text, start);
+    return new Field(start, end < 0 ? text.length() : end);
   }
 
   private int extendMatch(int matchedLength, char next) {

@@ -3,6 +3,7 @@ package dev.muro.types.json;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
 import dev.muro.common.BytesWriter;
+import dev.muro.common.resource.HeapGuard;
 import dev.muro.types.KeyCodec;
 import dev.muro.types.SqlArray;
 import dev.muro.types.Values;
@@ -69,12 +70,14 @@ public record Json(String text, boolean isJsonb) {
       case Number number
           when number instanceof BigDecimal || Double.isFinite(number.doubleValue()) ->
           TextFormat.format(number, zone);
-      case SqlArray array ->
-          join(
-              "[",
-              array.getElements().stream().map(element -> formatValue(element, zone)).toList(),
-              ",",
-              "]");
+      case SqlArray array -> {
+        array.checkRoomToEncode();
+        yield join(
+            "[",
+            array.getElements().stream().map(element -> formatValue(element, zone)).toList(),
+            ",",
+            "]");
+      }
       case LocalDateTime _, Instant _ ->
           quote(
               TextFormat.format(value, zone)
@@ -87,7 +90,9 @@ public record Json(String text, boolean isJsonb) {
   /** Returns {@code string} as a JSON string. */
   public static String quote(String string) {
     StringBuilder result = new StringBuilder("\"");
-    for (int position = 0; position < string.length(); position++) {
+    for (int position = 0;
+        position < string.length() && result.length() <= Values.MAX_TEXT_LENGTH;
+        position++) {
       char character = string.charAt(position);
       int index = "\"\\\b\f\n\r\t".indexOf(character);
       if (index >= 0) {
@@ -98,6 +103,7 @@ public record Json(String text, boolean isJsonb) {
         result.append(character);
       }
     }
+    Values.checkTextLength(result.length());
     return result.append('"').toString();
   }
 
@@ -123,7 +129,10 @@ public record Json(String text, boolean isJsonb) {
     for (JsonNode child : node.children()) {
       members.add(formatCanonical(child));
       length += members.getLast().length();
-      Values.checkTextLength(length);
+      HeapGuard.PROCESS.checkGrowth(members.size());
+      if (length > Values.MAX_TEXT_LENGTH) {
+        Values.checkTextLength(length);
+      }
     }
     if (node.kind() == JsonNode.Kind.ARRAY) {
       return join("[", members, ", ", "]");
@@ -132,6 +141,7 @@ public record Json(String text, boolean isJsonb) {
     for (int index = 0; index < members.size(); index++) {
       String key = node.keys().get(index);
       membersByKey.put(key, quote(key) + ": " + members.get(index));
+      HeapGuard.PROCESS.checkGrowth(index + 1L);
     }
     return join("{", membersByKey.values(), ", ", "}");
   }

@@ -2,6 +2,7 @@ package dev.muro.types.json;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.common.resource.HeapGuard;
 import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -19,6 +20,7 @@ final class JsonParser {
   private final String text;
   private final boolean checksStrings;
   private int position;
+  private int nodeCount;
 
   private JsonParser(String text, boolean checksStrings) {
     this.text = text;
@@ -42,6 +44,7 @@ final class JsonParser {
           SqlState.STATEMENT_TOO_COMPLEX, "JSON is nested more than " + MAX_DEPTH + " levels deep");
     }
     skipWhitespace();
+    HeapGuard.PROCESS.checkGrowth(++nodeCount);
     int start = position;
     List<String> keys = new ArrayList<>();
     List<JsonNode> children = new ArrayList<>();
@@ -75,7 +78,12 @@ final class JsonParser {
       kind = JsonNode.Kind.NUMBER;
       position = matcher.end();
     }
-    return new JsonNode(kind, CharBuffer.wrap(text, start, position), string, keys, children);
+    return new JsonNode(
+        kind,
+        CharBuffer.wrap(text, start, position),
+        string,
+        List.copyOf(keys),
+        List.copyOf(children));
   }
 
   private void parseMembers(String terminator, Runnable memberParser) {
