@@ -59,7 +59,8 @@ public final class SqlArray implements Comparable<SqlArray> {
   }
 
   /** Appends to the {@code elements} of a future array, or fails with 54000 or 53200. */
-  public static <T extends @Nullable Object> void addElement(List<T> elements, T element) {
+  public static <T extends @Nullable Object> void addElement(
+      List<T> elements, @Nullable T element) {
     elements.add(element);
     checkLength(elements.size());
     HeapGuard.PROCESS.checkGrowth(elements.size());
@@ -111,7 +112,7 @@ public final class SqlArray implements Comparable<SqlArray> {
   public SqlArray mapElements(Function<Object, @Nullable Object> mapper) {
     List<@Nullable Object> mapped = new ArrayList<>(size());
     for (Object element : elements) {
-      SqlArray.<@Nullable Object>addElement(mapped, element == null ? null : mapper.apply(element));
+      SqlArray.addElement(mapped, element == null ? null : mapper.apply(element));
     }
     return of(mapped);
   }

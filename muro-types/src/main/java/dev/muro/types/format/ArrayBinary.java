@@ -55,7 +55,7 @@ final class ArrayBinary {
       if (elementLength < NULL_LENGTH || elementLength > buffer.remaining()) {
         throw BinaryFormat.createFormatError(kind);
       }
-      SqlArray.<@Nullable Object>addElement(
+      SqlArray.addElement(
           elements,
           elementLength == NULL_LENGTH
               ? null

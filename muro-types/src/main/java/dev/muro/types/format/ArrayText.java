@@ -41,7 +41,7 @@ final class ArrayText {
     } else if (!text.isBlank()) {
       Pattern.compile("\\s+")
           .splitAsStream(text.strip())
-          .forEach(field -> SqlArray.<@Nullable String>addElement(fields, field));
+          .forEach(field -> SqlArray.addElement(fields, field));
     }
     SqlArray elements =
         SqlArray.of(fields)
@@ -73,8 +73,7 @@ final class ArrayText {
     }
     if (!accept('}')) {
       do {
-        SqlArray.<@Nullable String>addElement(
-            fields, accept('"') ? readQuotedField() : readPlainField());
+        SqlArray.addElement(fields, accept('"') ? readQuotedField() : readPlainField());
       } while (accept(','));
       require(accept('}'));
     }
