@@ -62,6 +62,10 @@ final class LockingSession {
   private boolean isOnlyLock;
 
   private long readCount;
+
+  /** The reads up to the last one that turned an operation into a write, which no undo reverts. */
+  private int operationReadCount;
+
   private @Nullable SampleRecorder recorder;
   private @Nullable CommitCoordinator coordinator;
 
@@ -131,8 +135,10 @@ final class LockingSession {
     checksOnly = isEnabled;
   }
 
+  /** Records that the last read has turned the operation on {@code key} into a write. */
   void removeReservation(Bytes key) {
     reservations.removeDelta(key);
+    operationReadCount = readSet.getReadCount();
   }
 
   CompletableFuture<KvSnapshot> shareSnapshot(List<Span> spans) {
@@ -297,7 +303,7 @@ final class LockingSession {
     interruptReads();
     // A later statement can reuse the results of early reads.
     if (!speculates && !hasEnded()) {
-      readSet.discardReads(retainedCount);
+      readSet.discardReads(Math.max(retainedCount, operationReadCount));
     }
   }
 

@@ -62,12 +62,6 @@ final class Transaction implements KvTransaction {
 
   private volatile @Nullable Decline decline;
 
-  /**
-   * The reads up to the last one that turned an operation into a write, which no undo reverts.
-   * Confined to the node loop.
-   */
-  private int operationReadCount;
-
   Transaction(
       GatewayContext gateway,
       ValueTransformer transformer,
@@ -258,23 +252,7 @@ final class Transaction implements KvTransaction {
     if (ended.get()) {
       buffer.discardSpill();
     }
-    long number = owner.startSavepoint();
-    return new KvSavepoint() {
-      @Override
-      public void undoWrites() {
-        savepoint.undoWrites();
-      }
-
-      @Override
-      public void releaseLocks() {
-        owner.releaseSavepoint(number);
-      }
-
-      @Override
-      public void release() {
-        savepoint.release();
-      }
-    };
+    return new LockingSavepoint(savepoint, owner, owner.startSavepoint());
   }
 
   @Override
@@ -287,7 +265,7 @@ final class Transaction implements KvTransaction {
     if (started && buffer.hasSavepoint()) {
       submitRead(
               () -> {
-                session.discardReads(Math.max(retainedCount, operationReadCount));
+                session.discardReads(retainedCount);
                 return CompletableFuture.completedFuture(true);
               })
           .join();
@@ -614,7 +592,6 @@ final class Transaction implements KvTransaction {
         .read(keys.stream().<ReadRequest>map(ReadRequest.Get::new).toList(), true)
         .thenAccept(
             results -> {
-              operationReadCount = session.getReadCount();
               for (int i = 0; i < keys.size(); i++) {
                 buffer.applyOperation(keys.get(i), results.get(i).getValue(), transformer);
                 session.removeReservation(keys.get(i));
