@@ -225,9 +225,13 @@ final class Transaction implements KvTransaction {
 
   @Override
   public CompletableFuture<Void> interruptReads() {
+    return runOnLoop(session::interruptReads);
+  }
+
+  private CompletableFuture<Void> runOnLoop(Runnable action) {
     return submitRead(
         () -> {
-          session.interruptReads();
+          action.run();
           return CompletableFuture.completedFuture(null);
         });
   }
@@ -263,12 +267,7 @@ final class Transaction implements KvTransaction {
   @Override
   public void discardReads(int retainedCount) {
     if (started && buffer.hasSavepoint()) {
-      submitRead(
-              () -> {
-                session.discardReads(retainedCount);
-                return CompletableFuture.completedFuture(true);
-              })
-          .join();
+      runOnLoop(() -> session.discardReads(retainedCount)).join();
     }
   }
 
