@@ -10,12 +10,13 @@ them to a snapshot, or answered 200 rows.
 **Fix.** Where lost disks may have held updates, `--force` is refused without `--accept-data-loss`. No fix can serve those updates while
 their only holder is down. A forced recovery now raises the term by a large step, so the returning node wins no election. The first leader
 records where its log ended, and the group's messages carry that position and those of earlier forced recoveries. A replica with entries beyond it quarantines its node's data.
-So does one that is about to be removed as surplus.
+So does one that is about to be removed as surplus. A merge records the source's position in the target's descriptor, where a replica of the source
+checks it before it is removed or replaced.
 
 Recording the position at the forced node was rejected: if no leader follows, the nodes that return with everything would quarantine it.
 
-**Not fixed.** A merged group sends the position only from its tombstones, and the routes of a lost split or move are not withdrawn.
+**Not fixed.** The routes of a lost split or move are not withdrawn.
 
 **Cost.** One byte per Raft message. Scripts that force a wiped node need the further option.
 
-**Tests.** `LostDiskTest.copyWithAbandonedUpdatesIsNeitherUsedNorDeleted`, `LostDataCommandTest`. `LostDiskTest.copyWithAbandonedUpdatesIsKeptAfterAMerge` is expected to fail.
+**Tests.** `LostDiskTest.copyWithAbandonedUpdatesIsNeitherUsedNorDeleted`, `LostDiskTest.copyWithAbandonedUpdatesIsKeptAfterAMerge`, `LostDataCommandTest`.

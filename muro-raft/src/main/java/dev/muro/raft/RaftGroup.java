@@ -121,6 +121,9 @@ public interface RaftGroup {
    */
   void campaign();
 
+  /** Steps down, and campaigns for a term above {@code term}. */
+  void campaignAbove(long term);
+
   /** Stops calling the apply methods, and stops leading, while a snapshot is ingested. */
   void suspendApply();
 
@@ -175,7 +178,7 @@ public interface RaftGroup {
   @Nullable Fork getFork();
 
   /**
-   * Adopts the {@code fork} of another replica. If it abandons entries of this one, throws an
+   * Adopts the {@code fork} of a leaseholder. If it abandons entries of this one, throws an
    * exception that reports corrupt data, so that the node moves its files aside instead of
    * overwriting them.
    */

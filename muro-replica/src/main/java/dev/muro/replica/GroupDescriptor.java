@@ -1,10 +1,12 @@
 package dev.muro.replica;
 
+import dev.muro.common.AddedField;
 import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
+import dev.muro.raft.log.Fork;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param mergedGroups the groups that were merged into this one, directly or not. They no longer
  *     exist, and this group owns their records
  * @param freeze if not null, the group serves nothing until its merge has succeeded or failed
+ * @param mergedForks for the {@code mergedGroups} that have had a forced recovery
  */
 public record GroupDescriptor(
     GroupId groupId,
@@ -27,14 +30,23 @@ public record GroupDescriptor(
     List<NodeId> voters,
     List<NodeId> readLeaseHolders,
     List<GroupId> mergedGroups,
-    @Nullable Freeze freeze) {
+    @Nullable Freeze freeze,
+    @AddedField List<MergedFork> mergedForks) {
   /**
    * A pending merge. It succeeds or fails with the target's next change after {@code
    * targetGeneration}.
    *
    * @param handoffTimestamp at or above every timestamp that the frozen group has served
+   * @param fork the latest one of the frozen group
    */
-  public record Freeze(GroupId targetId, long targetGeneration, long handoffTimestamp) {}
+  public record Freeze(
+      GroupId targetId,
+      long targetGeneration,
+      long handoffTimestamp,
+      @AddedField @Nullable Fork fork) {}
+
+  /** The latest fork of a merged group, which a returning replica must check before its removal. */
+  public record MergedFork(GroupId groupId, Fork fork) {}
 
   /** The group that owns {@link Span#SYSTEM} after the bootstrap. */
   public static final GroupId SYSTEM_GROUP = new GroupId(1);
@@ -47,6 +59,7 @@ public record GroupDescriptor(
     voters = List.copyOf(voters);
     readLeaseHolders = List.copyOf(readLeaseHolders);
     mergedGroups = List.copyOf(mergedGroups);
+    mergedForks = List.copyOf(mergedForks);
   }
 
   /** Describes a group that has taken part in no merge. */
@@ -56,7 +69,7 @@ public record GroupDescriptor(
       List<Span> spans,
       List<NodeId> voters,
       List<NodeId> readLeaseHolders) {
-    this(groupId, generation, spans, voters, readLeaseHolders, List.of(), null);
+    this(groupId, generation, spans, voters, readLeaseHolders, List.of(), null, List.of());
   }
 
   public boolean containsKey(Bytes key) {
@@ -72,26 +85,40 @@ public record GroupDescriptor(
   /** Returns the next generation with {@code newSpans}. */
   public GroupDescriptor withSpans(List<Span> newSpans) {
     return new GroupDescriptor(
-        groupId, generation + 1, newSpans, voters, readLeaseHolders, mergedGroups, freeze);
+        groupId,
+        generation + 1,
+        newSpans,
+        voters,
+        readLeaseHolders,
+        mergedGroups,
+        freeze,
+        mergedForks);
   }
 
   /** Returns the next generation with {@code newVoters}. Removed voters lose their read leases. */
   public GroupDescriptor withVoters(List<NodeId> newVoters) {
     List<NodeId> holders = readLeaseHolders.stream().filter(newVoters::contains).toList();
     return new GroupDescriptor(
-        groupId, generation + 1, spans, newVoters, holders, mergedGroups, freeze);
+        groupId, generation + 1, spans, newVoters, holders, mergedGroups, freeze, mergedForks);
   }
 
   /** Returns the next generation with {@code newHolders}. */
   public GroupDescriptor withReadLeaseHolders(List<NodeId> newHolders) {
     return new GroupDescriptor(
-        groupId, generation + 1, spans, voters, newHolders, mergedGroups, freeze);
+        groupId, generation + 1, spans, voters, newHolders, mergedGroups, freeze, mergedForks);
   }
 
   /** Returns the next generation with {@code newFreeze}. */
   public GroupDescriptor withFreeze(@Nullable Freeze newFreeze) {
     return new GroupDescriptor(
-        groupId, generation + 1, spans, voters, readLeaseHolders, mergedGroups, newFreeze);
+        groupId,
+        generation + 1,
+        spans,
+        voters,
+        readLeaseHolders,
+        mergedGroups,
+        newFreeze,
+        mergedForks);
   }
 
   /** Returns the next generation, which also owns everything of {@code source}. */
@@ -99,6 +126,11 @@ public record GroupDescriptor(
     List<GroupId> merged = new ArrayList<>(mergedGroups);
     merged.add(source.groupId);
     merged.addAll(source.mergedGroups);
+    List<MergedFork> forks = new ArrayList<>(mergedForks);
+    forks.addAll(source.mergedForks);
+    if (source.freeze != null && source.freeze.fork() != null) {
+      forks.add(new MergedFork(source.groupId, source.freeze.fork()));
+    }
     return new GroupDescriptor(
         groupId,
         generation + 1,
@@ -106,7 +138,17 @@ public record GroupDescriptor(
         voters,
         readLeaseHolders,
         merged,
-        freeze);
+        freeze,
+        forks);
+  }
+
+  /** Returns the latest fork of the merged group {@code mergedId}, or null without one. */
+  public @Nullable Fork findMergedFork(GroupId mergedId) {
+    return mergedForks.stream()
+        .filter(merged -> merged.groupId().equals(mergedId))
+        .map(MergedFork::fork)
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns whether {@code nodes} are exactly the voters, in any order. */

@@ -73,6 +73,10 @@ final class Recovery {
     this.nextProbeNanos = firstProbeNanos;
   }
 
+  long getRecoveryId() {
+    return recoveryId;
+  }
+
   /** Skips recovery, for a group that this node cannot have held before. */
   void skip() {
     floor = LogPosition.NONE;
@@ -207,7 +211,8 @@ final class Recovery {
     }
     boolean overridden = forced && !covered;
     if (overridden) {
-      term = Fork.raiseTerm(term, !getLostVoters().isEmpty());
+      term =
+          Fork.raiseTerm(term, !getLostVoters().isEmpty(), replica.getContext().nextRandomLong());
       lossAccepted = true;
     }
     boolean adoptsTerm = floor == null || overridden;

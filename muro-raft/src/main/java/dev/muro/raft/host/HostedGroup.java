@@ -358,6 +358,11 @@ final class HostedGroup implements RaftGroup {
   }
 
   @Override
+  public void campaignAbove(long term) {
+    replica.campaignAbove(term);
+  }
+
+  @Override
   public void suspendApply() {
     suspended = true;
     replica.setSuspended(true);

@@ -6,8 +6,9 @@ import org.jspecify.annotations.Nullable;
  * Where a group's history continued after a forced recovery. A replica that was absent, and has
  * entries beyond that point, may hold the only copy of acknowledged updates.
  *
- * <p>A forced recovery raises the term to the next multiple of a large step. So no absent voter has
- * used the terms that follow, and the first leader knows from its own term that it starts a fork.
+ * <p>A forced recovery raises the term beyond the next multiple of a large step. So no absent voter
+ * has used the terms that follow, and the first leader knows from its own term that it starts a
+ * fork. A random offset distinguishes two recoveries of which neither knows the other.
  *
  * @param term the term of that leader
  * @param position the end of its log when it was elected
@@ -20,9 +21,14 @@ public record Fork(long term, LogPosition position, @Nullable Fork previous) {
   private static final long LOSS_TERM_STEP = 10_000 * TERM_STEP;
 
   /** Returns the term in which a recovery ends that is forced in {@code term}. */
-  public static long raiseTerm(long term, boolean mayLoseUpdates) {
+  public static long raiseTerm(long term, boolean mayLoseUpdates, long randomBits) {
     long step = mayLoseUpdates ? LOSS_TERM_STEP : TERM_STEP;
-    return (term / step + 1) * step;
+    return (term / step + 1) * step + Math.floorMod(randomBits, TERM_STEP / 2);
+  }
+
+  /** Returns whether this fork is {@code latest} or one of its predecessors. */
+  public boolean isPartOf(@Nullable Fork latest) {
+    return latest != null && (equals(latest) || isPartOf(latest.previous));
   }
 
   /** Returns whether a recovery was forced between {@code position} and {@code term}. */

@@ -31,9 +31,6 @@ final class SegmentStore {
   private static final Codec<LogRecord> CODEC = Codec.ofStored(LogRecord.class);
   private static final String SEGMENT_PREFIX = "raft-segment-";
 
-  /** An empty file that names the newest segment whose header is durable. */
-  private static final String LAST_NUMBER_PREFIX = "raft-last-";
-
   private static final String SPARE_PREFIX = "raft-spare-";
   private static final String NEW_SPARE_NAME = SPARE_PREFIX + "new";
   private static final int MAX_SPARE_COUNT = 8;
@@ -64,14 +61,23 @@ final class SegmentStore {
 
   private int syncedLengthBytes;
 
-  /** The number in the file of {@link #LAST_NUMBER_PREFIX}, or 0 without one. */
-  private int recordedLastNumber;
+  /** The oldest segment whose deletion has not begun. */
+  private final SegmentBound firstBound;
+
+  /** The newest segment whose header is durable. */
+  private final SegmentBound lastBound;
 
   SegmentStore(Disk disk, int segmentBytes, long seed) {
     this.disk = disk;
+    this.firstBound = new SegmentBound(disk, "raft-first-");
+    this.lastBound = new SegmentBound(disk, "raft-last-");
     this.segmentBytes = segmentBytes;
     this.salts = new SplittableRandom(seed);
     this.writeBuffer = ByteBuffer.allocate(Math.min(WRITE_BUFFER_BYTES, segmentBytes));
+  }
+
+  static boolean hasSegments(Disk disk) throws IOException {
+    return disk.list().stream().anyMatch(name -> name.startsWith(SEGMENT_PREFIX));
   }
 
   /** Replays every valid record, then starts a new segment: nothing is appended to a torn tail. */
@@ -82,11 +88,12 @@ final class SegmentStore {
         numbers.add(Integer.parseInt(name.substring(SEGMENT_PREFIX.length())));
       } else if (name.startsWith(SPARE_PREFIX)) {
         spareNames.add(name);
-      } else if (name.startsWith(LAST_NUMBER_PREFIX)) {
-        recordedLastNumber =
-            Math.max(
-                recordedLastNumber, Integer.parseInt(name.substring(LAST_NUMBER_PREFIX.length())));
       }
+    }
+    int recordedFirstNumber = firstBound.readNumber();
+    if (recordedFirstNumber > 0 && !numbers.contains(recordedFirstNumber)) {
+      throw new CorruptDataException(
+          "segment " + recordedFirstNumber + " of the Raft log is missing");
     }
     int nextNumber = 1;
     for (int number : numbers) {
@@ -118,12 +125,14 @@ final class SegmentStore {
       }
       nextNumber = number + 1;
     }
+    int recordedLastNumber = lastBound.readNumber();
     if (nextNumber <= recordedLastNumber) {
       close();
       throw new CorruptDataException(
           "segment " + recordedLastNumber + " of the Raft log is missing or empty");
     }
     startSegment(nextNumber);
+    firstBound.recordNumber(segments.firstKey());
   }
 
   /**
@@ -170,7 +179,7 @@ final class SegmentStore {
     try {
       segment.writeHeader();
       segment.file().sync();
-      recordLastNumber(number);
+      lastBound.recordNumber(number);
     } catch (IOException e) {
       segment.file().close();
       throw e;
@@ -178,17 +187,6 @@ final class SegmentStore {
     segments.put(number, segment);
     lengthBytes = Segment.HEADER_BYTES;
     syncedLengthBytes = lengthBytes;
-  }
-
-  private void recordLastNumber(int number) throws IOException {
-    String name = formatName(LAST_NUMBER_PREFIX, number);
-    String previousName = formatName(LAST_NUMBER_PREFIX, recordedLastNumber);
-    if (disk.list().contains(previousName)) {
-      disk.rename(previousName, name);
-    } else {
-      disk.open(name).close();
-    }
-    recordedLastNumber = number;
   }
 
   /**
@@ -285,6 +283,7 @@ final class SegmentStore {
   /** Deletes or recycles segments, oldest first, so that a crash leaves a contiguous sequence. */
   void deleteSegmentsBelow(int number) throws IOException {
     while (segments.firstKey() < number) {
+      firstBound.recordNumber(number);
       Segment segment = segments.pollFirstEntry().getValue();
       boolean reusable =
           spareNames.size() < MAX_SPARE_COUNT && segment.file().size() <= 2L * segmentBytes;
@@ -355,7 +354,7 @@ final class SegmentStore {
     return CODEC.decode(Bytes.wrap(body));
   }
 
-  private static String formatName(String prefix, int number) {
+  static String formatName(String prefix, int number) {
     return String.format(Locale.ROOT, "%s%010d", prefix, number);
   }
 }

@@ -1,7 +1,9 @@
 package dev.muro.raft.log;
 
 import dev.muro.common.Clock;
+import dev.muro.common.CorruptDataException;
 import dev.muro.common.DeadlineTimer;
+import dev.muro.common.Disk;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.Environment;
 import dev.muro.common.EventLoop;
@@ -120,6 +122,17 @@ public final class SharedLog implements AutoCloseable {
     currentSegmentNumber = segments.getLastSegmentNumber();
     firstLiveSegmentNumber = segments.getFirstSegmentNumber();
     firstRequiredSegmentNumber = firstLiveSegmentNumber;
+  }
+
+  /** Reports corrupt data unless {@code disk} has a log. The constructor would create a new one. */
+  public static void requireStoredLog(Disk disk) {
+    try {
+      if (!SegmentStore.hasSegments(disk)) {
+        throw new CorruptDataException("all segments of the Raft log are missing");
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot open the Raft log", e);
+    }
   }
 
   private void replayRecord(LogRecord record, RecordLocation location) {

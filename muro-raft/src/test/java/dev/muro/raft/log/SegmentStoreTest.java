@@ -97,6 +97,17 @@ final class SegmentStoreTest {
     assertThatThrownBy(this::openStore).isInstanceOf(CorruptDataException.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void lossOfTheOldestSegmentIsReported(int firstNumber) throws IOException {
+    SegmentStore store = openStore();
+    appendRecords(store, 10);
+    store.deleteSegmentsBelow(firstNumber);
+    disk.delete("raft-segment-000000000" + firstNumber);
+
+    assertThatThrownBy(this::openStore).isInstanceOf(CorruptDataException.class);
+  }
+
   private SegmentStore openStore() throws IOException {
     durableRecords.clear();
     SegmentStore store = new SegmentStore(disk, SEGMENT_BYTES, ++openCount);

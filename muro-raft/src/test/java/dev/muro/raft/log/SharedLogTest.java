@@ -148,7 +148,7 @@ final class SharedLogTest {
   void refusesDamageBeforeLastSegment() throws IOException {
     appendEntries(2, 60);
     awaitSync();
-    var file = node.getDisk().open(node.getDisk().list().get(1));
+    var file = node.getDisk().open("raft-segment-0000000001");
     file.write(200, ByteBuffer.wrap(new byte[] {-1, -2}));
     file.sync();
 
@@ -195,9 +195,7 @@ final class SharedLogTest {
     appendEntries(2, 60);
     awaitSync();
     sharedLog.trimCache();
-    node.getDisk()
-        .open(node.getDisk().list().get(1))
-        .write(200, ByteBuffer.wrap(new byte[] {-1, -2}));
+    node.getDisk().open("raft-segment-0000000001").write(200, ByteBuffer.wrap(new byte[] {-1, -2}));
     assertThatThrownBy(this::readAllEntries).rootCause().isInstanceOf(CorruptDataException.class);
   }
 

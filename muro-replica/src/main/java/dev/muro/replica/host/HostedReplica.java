@@ -49,7 +49,7 @@ final class HostedReplica implements Replica, StateMachine {
 
     CompletableFuture<?> sendSnapshot(HostedReplica replica, NodeId destination);
 
-    /** Returns whether the local replica of {@code source} is at exactly that generation. */
+    /** Returns whether the local replica of {@code source} has exactly that descriptor. */
     boolean holdsReplica(GroupDescriptor source);
 
     /** Closes the replica of {@code sourceId}, whose state a merge is taking over in this turn. */

@@ -86,7 +86,11 @@ final class MergeOperation implements GroupOperation {
     return replica.proposeFreeze(
         new Command.Freeze(
             source.generation(),
-            new GroupDescriptor.Freeze(targetId, target.generation(), handoffTimestamp)));
+            new GroupDescriptor.Freeze(
+                targetId,
+                target.generation(),
+                handoffTimestamp,
+                replica.getRaftGroup().getFork())));
   }
 
   @Override

@@ -65,6 +65,10 @@ final class ReplicaReconciler {
     for (HostedReplica replica : replicas.getActiveReplicas()) {
       GroupId groupId = replica.getGroupId();
       if (context.directory().isMerged(groupId)) {
+        GroupRoute successor = context.directory().findNewestOrSuccessor(groupId);
+        if (successor != null) {
+          replica.getRaftGroup().checkFork(successor.descriptor().findMergedFork(groupId));
+        }
         if (!isAwaitedByTarget(replica.getDescriptor())) {
           replicas.removeReplica(replica);
         }
@@ -107,6 +111,19 @@ final class ReplicaReconciler {
     }
     HostedReplica target = replicas.findActiveReplica(freeze.targetId());
     return target == null || target.getDescriptor().generation() <= freeze.targetGeneration();
+  }
+
+  /**
+   * Raises a leaseholder's term above that of its group's route. A higher one stems from a history
+   * that a forced recovery has abandoned, and would keep every directory from naming the leader.
+   */
+  void supersedeAbandonedLeaders() {
+    for (HostedReplica replica : replicas.getActiveReplicas()) {
+      GroupRoute route = context.directory().findNewestRoute(replica.getGroupId());
+      if (route != null && route.leaderTerm() > replica.getTerm() && replica.hasRaftLease()) {
+        replica.getRaftGroup().campaignAbove(route.leaderTerm());
+      }
+    }
   }
 
   /** Asks for a snapshot of each group whose replica is stopped at a merge. */

@@ -153,7 +153,7 @@ final class ReplicaSet implements HostedReplica.Host {
   @Override
   public boolean holdsReplica(GroupDescriptor source) {
     HostedReplica replica = findActiveReplica(source.groupId());
-    return replica != null && replica.getDescriptor().generation() == source.generation();
+    return replica != null && replica.getDescriptor().equals(source);
   }
 
   @Override
@@ -194,6 +194,12 @@ final class ReplicaSet implements HostedReplica.Host {
     }
     if (StoredReplica.listRecordOwners(descriptor).stream().anyMatch(reservations::containsKey)) {
       return "the group is being created, replaced or deleted";
+    }
+    for (GroupDescriptor.MergedFork merged : descriptor.mergedForks()) {
+      HostedReplica replaced = replicas.get(merged.groupId());
+      if (replaced != null && !merged.fork().isPartOf(replaced.getRaftGroup().getFork())) {
+        return "the local replica of " + merged.groupId() + " has missed a forced recovery";
+      }
     }
     HostedReplica existing = replicas.get(descriptor.groupId());
     if (existing != null && existing.getAppliedIndex() >= snapshot.metadata().index()) {

@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.muro.common.CorruptDataException;
 import dev.muro.common.GroupId;
+import dev.muro.common.NodeId;
 import dev.muro.replica.BlockedGroup;
 import dev.muro.replica.GroupAdmin;
-import dev.muro.testing.ExpectedFailure;
+import dev.muro.simenv.SimulatedDisk;
+import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -53,6 +55,24 @@ final class LostDiskTest {
   }
 
   @Test
+  void emptiedLogBesideStoredReplicasIsReported() throws IOException {
+    cluster.crashNode(1);
+    SimulatedDisk disk = cluster.getSimulation().getNode(new NodeId(1)).getDisk();
+    for (String name : disk.list()) {
+      if (name.startsWith("raft-")) {
+        disk.delete(name);
+      }
+    }
+
+    // A failed start must not leave a new log that the next one accepts.
+    for (int startCount = 0; startCount < 2; startCount++) {
+      assertThatThrownBy(() -> cluster.startNode(1))
+          .hasRootCauseInstanceOf(CorruptDataException.class);
+      cluster.crashNode(1);
+    }
+  }
+
+  @Test
   void wipedNodeReportsItsGroupsUntilItHasCaughtUp() {
     cluster.wipeNode(2);
     cluster.startNode(2);
@@ -88,9 +108,6 @@ final class LostDiskTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "forced-recovery-drops-only-copy",
-      message = "Expecting code to raise a throwable")
   void copyWithAbandonedUpdatesIsKeptAfterAMerge() {
     abandonUpdatesOfFirstNode();
     GroupAdmin admin = cluster.getAdmin(2);
@@ -112,9 +129,6 @@ final class LostDiskTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "forced-recoveries-share-a-term",
-      message = "Expecting code to raise a throwable")
   void copyOfAnEarlierForcedRecoveryIsNeitherUsedNorDeleted() {
     cluster.getSimulation().getNetwork().partition(toNodeIds(3));
     cluster.wipeNode(2);
