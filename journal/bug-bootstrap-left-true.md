@@ -10,10 +10,14 @@ acknowledged writes to a new, empty cluster. Under a supervisor, that needed no 
 **Fix.** A node that has seen its cluster running creates `config.json.joined` beside its configuration, and ignores `bootstrap` from then on.
 The file is not on the data volume, and `rsync -a` leaves it.
 
-**Cannot be fixed.** If the cluster is configured anew, the hosts' directories are deleted and replaced, and all volumes are empty, then every
-file equals that of a new deployment, which must start. A permit inside the data directory would be copied again too, and would be hidden by a
-volume that is mounted for the first start.
+The host's directory can also be deleted and configured anew, so a second marker lies in the user's state directory. Where it can, it is a hard
+link into the data directory: a link count of 1 then proves that the data was deleted on purpose, and a new cluster starts as before. A cluster
+that lies in one directory has no such marker.
 
-**Cost.** To create an empty cluster with the same configuration, the operator deletes the file, as the node's log says.
+A permit inside the data directory was rejected. It would be copied again too, and would be hidden by a volume that is mounted for the first start.
 
-**Test.** `LostDataCommandTest`.
+**Limit.** New machines with empty volumes equal a new deployment in every file, so they start one.
+
+**Cost.** To create an empty cluster in the place of an earlier one, the operator deletes the files that the node's log names.
+
+**Tests.** `LostDataCommandTest`, `SeparateHostsTest.newConfigurationBootstrapsOnlyOnceThePreviousDataIsDeleted`.

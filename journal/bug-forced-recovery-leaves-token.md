@@ -8,13 +8,15 @@ committed 100 rows with C. B was then restored from the copy while C was down. I
 **Cause.** A token is safe because every recovery probes a holder, which spends it. A forced one does not, and a stop's token never expires.
 
 **Fix.** A holder discards its tokens when it learns of a forced recovery. A stop that all voters answer revokes its token, since there is no outage.
+A forced node also stores a new random identifier in its host's state directory, which a restored data directory does not replace. Each token
+carries that identifier, and a process redeems only those with its own.
 
-**Still open.** B stops while C is unreachable, then C returns and A is cut off, B is forced, and B is rolled back before A has heard from either.
-A and B then see exactly what they see after a clean restart during C's outage, which must serve. A lifetime for the token would break that
-promise, and every forced recovery would have to wait it out. docs/repair.md says not to restore the forced node until the others are back.
+**Cannot be fixed** if the whole machine is restored or replaced, and the holder A has heard from neither B nor C since the forced recovery. Every
+bit on A and B then equals that after a clean restart during C's outage, which must serve however long B was stopped. Only C knows the difference.
+docs/repair.md says not to restore the forced machine until the others are back.
 
 **Cost.** If a voter is lost while another is stopped for maintenance, the stopped one now always waits for it, or for `--force`. Before, it waited only if the lost voter held
 its token. A stop waits for the farthest voter's answer, for at most 1 s.
 
 **Tests.** In `RecoveryTokenTest`: `stopWithoutAnOutageLeavesNoTokenThatAForcedRecoveryBypasses`, `holderDiscardsItsTokenOnceItLearnsOfAForcedRecovery`,
-and, expected to fail, `holderThatMissedAForcedRecoveryPassesNoTokenOn`.
+`holderThatMissedAForcedRecoveryPassesNoTokenOn` and, expected to fail, `tokenIsNotRedeemedAfterTheLossOfTheForcedHost`.

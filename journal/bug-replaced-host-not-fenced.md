@@ -19,12 +19,13 @@ finds none.
 | The last process to connect wins | The returning process is the last to connect. |
 
 **Limits.** The evidence is in memory and allows for 11% of clock drift. It misses an old process that reaches only nodes which have not
-heard of the new one. That matters if the new one starts from a copy of the data and redeems the old one's recovery token, and the
-partition outlasts the token's 135 s.
+heard of the new one. No admission rule can change that, since those nodes see an ordinary partition. It mattered because the new process could
+recover without them: started from a copy of the data, it redeemed the old one's recovery token, which stopped binding the old one after 135 s.
 
-**Cost.** If each of two processes is admitted by some peer, both exit, and the operator starts one again.
+So only the same host may redeem the token of a process that has not stopped cleanly. There the store's lock proves that the issuer has ended.
+A host is identified by its machine identifier, its name, its hardware addresses and the data directory's path.
 
-**Test.** `PeerAdmissionTest`.
+**Cost.** If each of two processes is admitted by some peer, both exit, and the operator starts one again. A node that crashes during another's
+outage, and restarts on a different host or in a container with a new name, waits for the missing voter or for `--force`.
 
-**Still open,** with no fix attempted: the case under Limits. `PeerAdmissionTest.onlyOneProcessOfANodeIsAdmittedDuringAPartition`, an
-expected failure, shows that each process delivers Raft messages to a different peer. It does not go on to a lost write.
+**Tests.** `PeerAdmissionTest`, `RecoveryTokenTest.anotherHostRedeemsOnlyTheTokenOfAStoppedProcess`.

@@ -9,9 +9,13 @@
   of the issuer then still probes the holder, and the issuer ignores the incoming voter, so all its commits are on the holder. For
   a split, a holder that has led the newest term reports its commit index; the previous process can't have applied anything above
   it.
-- **Cost:** `RecoveryReply` gained a field.
-- **State:** Open if the restarted node led the split, or crashes before the new group has its token. It may have applied the
-  split and committed in the new group with the missing voter, so trusting its disk would break P6.
-- **Test:** `RecoveryTokenTest.survivorRestartsWithAnOldDiskWhileTheLostVoterIsReplaced`,
-  `RaftSimulationTest.staysSafeUnderChangesAndRestartsDuringOutages` and `BlockedMajorityTest`, whose `leaderRestartsDuringASplit`
-  is an expected failure.
+
+  That left a node that led the split, or crashed before the new group had its token. So a token also binds its issuer in the
+  groups that later splits create. The next process recovers such a group from the holders of the parent's token, if each has had
+  its replica since the split, under the same voters, and no other process has probed it. Two seconds after a split, the parent
+  replaces its token, which releases the new group for a change of voters.
+- **Rejected:** Copying the token into the new group. Issuer and holder apply the split at different times, so a revocation in
+  between would leave the holder with a token that binds nobody.
+- **Cost:** `RecoveryReply` gained two fields.
+- **Test:** `RecoveryTokenTest.survivorRestartsWithAnOldDiskWhileTheLostVoterIsReplaced`, `SplitTokenTest`,
+  `RaftSimulationTest.staysSafeUnderChangesAndRestartsDuringOutages` and `BlockedMajorityTest.leaderRestartsDuringASplit`.

@@ -1,5 +1,8 @@
 package dev.muro.cli;
 
+import dev.muro.cli.cluster.JvmOptions;
+import java.util.ArrayList;
+import java.util.List;
 import dev.muro.server.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,20 +17,31 @@ import org.slf4j.LoggerFactory;
  */
 record JoinMarker(Path configFile) {
   private static final Logger LOG = LoggerFactory.getLogger(JoinMarker.class);
+  private static final boolean USES_HOST_MARKER = !Boolean.getBoolean(JvmOptions.SINGLE_HOST_PROPERTY);
 
   /** Returns whether the marker exists, and warns if it overrides {@code config}. */
-  boolean checkPresence(NodeConfig config) {
-    boolean present = Files.exists(getFile());
-    if (present && config.bootstrap()) {
-      LOG.warn(
-          "bootstrap is ignored, since {} has been part of a cluster; to create a new, empty one, delete {} and that file of every other node",
-          config.name(),
-          getFile());
+  boolean checkPresence(NodeConfig config) throws IOException {
+    List<Path> files = new ArrayList<>();
+    if (Files.exists(getFile())) {
+      files.add(getFile());
     }
-    return present;
+    HostJoinMarker hostMarker = new HostJoinMarker(config);
+    if (USES_HOST_MARKER && hostMarker.isPresent()) {
+      files.add(hostMarker.file());
+    }
+    if (!files.isEmpty() && config.bootstrap()) {
+      LOG.warn(
+          "bootstrap is ignored, since {} has been part of a cluster; to create a new, empty one, delete {} and those files of every other node",
+          config.name(),
+          files);
+    }
+    return !files.isEmpty();
   }
 
-  void createFile() {
+  void createFile(NodeConfig config) {
+    if (USES_HOST_MARKER) {
+      new HostJoinMarker(config).createFile();
+    }
     try {
       if (!Files.exists(getFile())) {
         Files.createFile(getFile());

@@ -50,7 +50,7 @@ final class NodeCommand implements Callable<Integer> {
                 },
                 "node-shutdown"));
     node.waitUntilJoined();
-    joinMarker.createFile();
+    joinMarker.createFile(config);
     Thread.currentThread().join();
     return ExitCode.OK;
   }

@@ -122,7 +122,7 @@ class LostDataCommandTest {
     }
   }
 
-  private static void waitUntil(Callable<Boolean> condition) throws Exception {
+  static void waitUntil(Callable<Boolean> condition) throws Exception {
     for (int attempt = 0; !condition.call(); attempt++) {
       assertThat(attempt).as("attempts").isLessThan(600);
       Thread.sleep(200);

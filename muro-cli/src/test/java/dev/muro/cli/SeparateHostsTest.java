@@ -1,5 +1,8 @@
 package dev.muro.cli;
 
+import static dev.muro.cli.LostDataCommandTest.waitUntil;
+import dev.muro.cli.cluster.ClusterDirectory;
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -60,6 +63,31 @@ class SeparateHostsTest {
         directory.resolve("first/r01.record"),
         StandardCopyOption.REPLACE_EXISTING);
     assertThat(runCommand(BENCH + " --merge", records, cluster)).isEqualTo(1);
+  }
+
+  @Test
+  void newConfigurationBootstrapsOnlyOnceThePreviousDataIsDeleted() throws Exception {
+    assertThat(configureHosts(HOSTS)).isZero();
+    try {
+      assertThat(runAtAllSites(_ -> "cluster start")).containsOnly(0);
+      waitUntil(() -> Files.exists(getHostDirectory(0).resolve("nodes/hq-1/config.json.joined")));
+      runAtAllSites(_ -> "cluster stop");
+      Path unmounted = Files.move(directory.resolve("hosts"), directory.resolve("unmounted"));
+      assertThat(configureHosts(HOSTS)).isZero();
+
+      CompletableFuture<Integer> start =
+          CompletableFuture.supplyAsync(() -> runCommand("cluster start", "--dir=" + getHostDirectory(0)));
+      Path log = getHostDirectory(0).resolve("nodes/hq-1/node.log");
+      waitUntil(() -> Files.exists(log) && Files.readString(log).contains("accepts clients"));
+      runAtAllSites(_ -> "cluster stop");
+      start.join();
+      assertThat(log).content().contains("bootstrap is ignored");
+
+      ClusterDirectory.deleteRecursively(unmounted);
+      assertThat(runAtAllSites(_ -> "cluster start")).containsOnly(0);
+    } finally {
+      runAtAllSites(_ -> "cluster stop");
+    }
   }
 
   @Test

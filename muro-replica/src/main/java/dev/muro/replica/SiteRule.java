@@ -22,6 +22,13 @@ public final class SiteRule {
     return Math.min(MIN_VOTER_COUNT, topology.getNodeIds().size());
   }
 
+  /** Returns whether some of the distinct {@code nodes} are a legal placement. */
+  public static boolean includesLegalVoters(ClusterTopology topology, List<NodeId> nodes) {
+    return nodes.size() >= getMinVoterCount(topology)
+        && (topology.getSites().size() < MIN_SITE_COUNT
+            || nodes.stream().map(topology::getSiteOf).distinct().count() >= MIN_SITE_COUNT);
+  }
+
   /** Returns why {@code voters} is not a legal placement, or null if it is. */
   public static @Nullable String findViolation(ClusterTopology topology, List<NodeId> voters) {
     if (voters.size() < getMinVoterCount(topology)

@@ -167,7 +167,7 @@ public record DataDirectory(Path root) {
     return Files.exists(getQuarantineDirectory());
   }
 
-  private static void syncDirectory(Path directory) throws IOException {
+  static void syncDirectory(Path directory) throws IOException {
     try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
       channel.force(true);
     }

@@ -1,5 +1,6 @@
 package dev.muro.server;
 
+import dev.muro.raft.HostIdentity;
 import dev.muro.allocator.PlannerAccess;
 import dev.muro.catalog.Catalog;
 import dev.muro.common.ClusterTopology;
@@ -220,6 +221,8 @@ public final class MuroNode implements AutoCloseable {
     if (hasJoinedBefore) {
       data.replicas().forbidBootstrap();
     }
+    HostIdentity host = new HostState(config).readIdentity(this::executeUnlessClosed);
+    loop.execute(() -> data.replicas().setHostIdentity(host));
     sockets.start(listPeers(nodeId));
     loop.detach(joined.thenRun(sockets::recordClusterStart));
     loop.detach(data.replicas().getLayoutFetch().thenAccept(joined::complete));

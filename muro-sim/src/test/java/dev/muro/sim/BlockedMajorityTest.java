@@ -67,9 +67,8 @@ class BlockedMajorityTest {
     assertGroupCommits();
   }
 
-  /** The leader may have applied the split, and its new group has no token yet. */
+  /** The leader may have applied the split, and its new group has no token of its own yet. */
   @Test
-  @ExpectedFailure(bug = "restart-during-layout-change", message = BLOCKED)
   void leaderRestartsDuringASplit() {
     crashThirdVoter(Duration.ofSeconds(35));
     startSplit();

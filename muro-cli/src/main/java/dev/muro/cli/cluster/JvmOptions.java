@@ -16,6 +16,9 @@ public final class JvmOptions {
    */
   public static final String SHARED_CORES_PROPERTY = "muro.sharesCores";
 
+  /** Set for the nodes of a cluster that lies in one directory, and is deleted with it. */
+  public static final String SINGLE_HOST_PROPERTY = "muro.singleHost";
+
   private static final int CORES_PER_NODE = 2;
   private static final long MIB_PER_CORE = 2048;
 
@@ -112,6 +115,7 @@ public final class JvmOptions {
     // Sizes the collector's, the compiler's and the virtual threads' pools.
     options.add("-XX:ActiveProcessorCount=" + coreCount);
     options.add("-D" + SHARED_CORES_PROPERTY + "=" + !isPinned);
+    options.add("-D" + SINGLE_HOST_PROPERTY + "=" + (nodeCount == directory.readDescription().listNodes().size()));
     if (isSmall && isSmallMachine()) {
       options.add(QUICK_COMPILER_ONLY);
     }

@@ -170,25 +170,6 @@ final class PeerAdmissionTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "replaced-host-not-fenced", message = "both processes of node 1 deliver")
-  void onlyOneProcessOfANodeIsAdmittedDuringAPartition() throws Exception {
-    TestProcess replaced = createProcess(1, CLUSTER_ID);
-    // The overlap must exceed the allowance for clock drift, also on a loaded machine.
-    Thread.sleep(2000);
-    TestProcess third = createProcess(3, CLUSTER_ID).start();
-    TestProcess replacement = createProcess(1, CLUSTER_ID).start(third);
-    waitUntil(() -> replacement.tryDeliverTo(third) || replacement.fatalError.isDone());
-    TestProcess isolatedPeer = createProcess(2, CLUSTER_ID).start();
-
-    replaced.start(isolatedPeer);
-    waitUntil(() -> replaced.tryDeliverTo(isolatedPeer) || replaced.fatalError.isDone());
-
-    assertThat(replaced.tryDeliverTo(isolatedPeer) && replacement.tryDeliverTo(third))
-        .as("both processes of node 1 deliver Raft messages")
-        .isFalse();
-  }
-
-  @Test
   void secondProcessIsRefusedUntilTheFirstHasStopped() throws Exception {
     TestProcess peer = createProcess(2, CLUSTER_ID).start();
     TestProcess running = createProcess(1, CLUSTER_ID).start(peer);

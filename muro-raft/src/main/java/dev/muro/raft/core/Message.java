@@ -99,9 +99,11 @@ public sealed interface Message {
    * @param intact whether the sender's log is known to hold all that it ever helped to commit
    * @param diskLost whether the sender started with an empty disk, and is not intact yet
    * @param leaseholder whether the sender leads with a valid lease, so that no later leader exists
-   * @param token what the receiver's previous process left with the sender
+   * @param grant what the receiver's previous process left with the sender
    * @param commitBound if the sender has led {@code term}, the highest index that may be committed
    *     in it or before; otherwise {@code Long.MAX_VALUE}
+   * @param origin if not null, a split has created the sender's replica in its present process, and
+   *     no other replica on the receiver's node has probed it since
    */
   record RecoveryReply(
       long recoveryId,
@@ -111,8 +113,8 @@ public sealed interface Message {
       boolean intact,
       boolean diskLost,
       boolean leaseholder,
-      @Nullable RecoveryToken token,
-      long commitBound)
+      @Nullable TokenGrant grant,
+      long commitBound, @Nullable SplitOrigin origin)
       implements Message {
     /** The reply of a node that has not led {@code term}. */
     public RecoveryReply(
@@ -123,7 +125,7 @@ public sealed interface Message {
         boolean intact,
         boolean diskLost,
         boolean leaseholder,
-        @Nullable RecoveryToken token) {
+        @Nullable TokenGrant grant) {
       this(
           recoveryId,
           term,
@@ -132,13 +134,24 @@ public sealed interface Message {
           intact,
           diskLost,
           leaseholder,
-          token,
-          Long.MAX_VALUE);
+grant, Long.MAX_VALUE, null);
     }
   }
 
-  /** Asks for a receipt. If it echoes one, the receiver holds {@code token} or renews it. */
-  record TokenOffer(RecoveryToken token, @Nullable TokenReceipt receipt) implements Message {}
+  /**
+   * A token that its holder passes on.
+   *
+   * @param mayHaveExpired whether the holder's clocks allow that. A step of its wall clock suffices
+   * @param expiryUptimeNanos from the last offer
+   */
+  record TokenGrant(RecoveryToken token, boolean mayHaveExpired, long expiryUptimeNanos) {}
+
+  /**
+   * Asks for a receipt. If it echoes one, the receiver holds {@code token} or renews it.
+   *
+   * @param expiryUptimeNanos the renewal binds the sender at least until its machine has this uptime
+   */
+  record TokenOffer(RecoveryToken token, @Nullable TokenReceipt receipt, long expiryUptimeNanos) implements Message {}
 
   /**
    * The answer to an offer.

@@ -1,5 +1,6 @@
 package dev.muro.raft.core;
 
+import java.util.Objects;
 import dev.muro.common.NodeId;
 import dev.muro.raft.Configuration;
 import dev.muro.raft.core.Message.RecoveryProbe;
@@ -65,6 +66,11 @@ final class Recovery {
 
   /** No higher index was committed before the first probe. It can be below the floor. */
   private long commitBound = Long.MAX_VALUE;
+
+  /** The token that ended this recovery, and the nodes that passed it on. */
+  private @Nullable RecoveryToken redeemedToken;
+
+  private List<NodeId> tokenHolders = List.of();
 
   Recovery(RaftReplica replica, long firstProbeNanos) {
     this.replica = replica;
@@ -187,7 +193,7 @@ final class Recovery {
     boolean covered =
         isCovered(configuration.voters()) && isCovered(configuration.outgoingVoters());
     RecoveryToken token = covered || forced ? null : findToken(configuration);
-    if (!covered && !forced && token == null) {
+    if (!covered && !forced && token == null && !isCoveredByParentToken(configuration)) {
       return;
     }
     long term = log.getTerm();
@@ -202,9 +208,11 @@ final class Recovery {
     if (token != null) {
       term = Math.max(term, token.term());
       highest = highest.isAtLeast(token.position()) ? highest : token.position();
+      redeemedToken = token;
+      tokenHolders = listHolders(token);
       for (RecoveryReply reply : replies.values()) {
         // A later leader would have needed the vote of a holder, or one that the token covers.
-        if (token.equals(reply.token()) && reply.term() == term) {
+        if (token.equals(findRedeemableToken(reply)) && reply.term() == term) {
           commitBound = Math.min(commitBound, reply.commitBound());
         }
       }
@@ -229,15 +237,56 @@ final class Recovery {
   /** Returns the token that all of its holders have passed to this process, or null. */
   private @Nullable RecoveryToken findToken(Configuration configuration) {
     for (Map.Entry<NodeId, RecoveryReply> entry : replies.entrySet()) {
-      RecoveryToken token = entry.getValue().token();
+      RecoveryToken token = findRedeemableToken(entry.getValue());
       if (token != null
           && token.isValidUnder(configuration, replica.getSelf(), entry.getKey())
-          && replies.values().stream().filter(other -> token.equals(other.token())).count()
+          && listHolders(token).size()
               == RecoveryToken.computeHolderCount(token.voters())) {
         return token;
       }
     }
     return null;
+  }
+
+  private List<NodeId> listHolders(RecoveryToken token) {
+    return replies.entrySet().stream()
+        .filter(entry -> token.equals(findRedeemableToken(entry.getValue())))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Without a reboot, this process has the clock by which the token has bound its issuer. */
+  private @Nullable RecoveryToken findRedeemableToken(RecoveryReply reply) {
+    Message.TokenGrant grant = reply.grant();
+    RecoveryToken.Issuer self = replica.getContext().describeIssuer();
+    if (grant == null || !grant.token().isRedeemableBy(self)) {
+      return null;
+    }
+    boolean binding =
+        !grant.mayHaveExpired()
+            || (grant.token().issuer().bootId() == self.bootId()
+                && replica.getContext().getUptimeNanos() < grant.expiryUptimeNanos());
+    return binding ? grant.token() : null;
+  }
+
+  /**
+   * Returns whether this group is younger than the token that its parent has redeemed. The previous
+   * process has then worked only with that token's holders, whose replies include all it has done.
+   */
+  private boolean isCoveredByParentToken(Configuration configuration) {
+    SplitOrigin origin =
+        replies.values().stream().map(RecoveryReply::origin).filter(Objects::nonNull).findFirst().orElse(null);
+    if (origin == null
+        || !(replica.getContext().findReplica(origin.parentId()) instanceof RaftReplica parent)) {
+      return false;
+    }
+    RecoveryToken token = parent.getRecovery().redeemedToken;
+    return token != null
+        && origin.splitIndex() > token.appliedIndex()
+        && token.matchesConfiguration(configuration)
+        && parent.getRecovery().tokenHolders.stream()
+            .map(replies::get)
+            .allMatch(reply -> reply != null && origin.equals(reply.origin()));
   }
 
   /** Returns the configuration of the most up-to-date log, since the local one may be obsolete. */

@@ -15,10 +15,26 @@ import java.util.List;
  * <p>A holder passes the token only to the first process that probes it, and every way to recover
  * probes a holder. So a process that gets it from all holders directly follows the issuer.
  *
+ * <p>The token also binds the issuer in the groups that later splits create, which have no token of
+ * their own at first.
+ *
  * @param stopped whether the issuer has stopped for good, so that the token does not expire
+ * @param appliedIndex the token covers the splits above it
  */
 public record RecoveryToken(
-    long id, List<NodeId> voters, long term, LogPosition position, boolean stopped) {
+    long id, List<NodeId> voters, long term, LogPosition position, boolean stopped, long appliedIndex, Issuer issuer) {
+
+  /** See {@link dev.muro.raft.HostIdentity} and {@link dev.muro.common.Clock#getBootId}. */
+  public record Issuer(long hostId, long bootId, long forcedRecoveryId) {}
+
+  /**
+   * Returns whether {@code process} may succeed the issuer. Unless the issuer has stopped, it may
+   * still run on another host.
+   */
+  boolean isRedeemableBy(Issuer process) {
+    return issuer.forcedRecoveryId() == process.forcedRecoveryId()
+        && (stopped || issuer.hostId() == process.hostId());
+  }
 
   static int computeHolderCount(List<NodeId> voters) {
     return voters.size() / 2;

@@ -1,5 +1,7 @@
 package dev.muro.raft.core;
 
+import dev.muro.raft.core.Message.TokenGrant;
+import java.util.List;
 import dev.muro.common.NodeId;
 import dev.muro.raft.Configuration;
 import dev.muro.raft.core.Message.TokenOffer;
@@ -23,10 +25,12 @@ final class TokenHolder {
     /** The issuer is bound for the token's lifetime from this time on. */
     long renewedNanos;
 
+    long expiryUptimeNanos;
+
     /** The process that probed last, and the token that it gets. */
     long recoveryId;
 
-    @Nullable RecoveryToken grantedToken;
+    @Nullable TokenGrant grant;
 
     PeerState(long nonce) {
       this.nonce = nonce;
@@ -39,6 +43,12 @@ final class TokenHolder {
   /** Any token that was offered under the voters for which {@link #peers} is valid. */
   private @Nullable RecoveryToken lastOffered;
 
+  /** Null unless a token of the parent group may still cover this one. */
+  private @Nullable SplitOrigin origin;
+
+  private List<NodeId> initialVoters = List.of();
+  private final Map<NodeId, Long> firstRecoveryIds = new LinkedHashMap<>();
+
   TokenHolder(RaftReplica replica) {
     this.replica = replica;
   }
@@ -50,6 +60,9 @@ final class TokenHolder {
   void checkConfiguration() {
     RecoveryToken token = lastOffered;
     Configuration configuration = replica.getLog().getConfiguration();
+    if (configuration.isJoint() || !configuration.voters().equals(initialVoters)) {
+      origin = null;
+    }
     if (token != null && !token.matchesConfiguration(configuration)) {
       peers
           .keySet()
@@ -61,6 +74,17 @@ final class TokenHolder {
   /** Forgets all tokens, since a forced recovery may have bypassed their holders. */
   void discardTokens() {
     peers.clear();
+    origin = null;
+  }
+
+  void setOrigin(@Nullable SplitOrigin origin) {
+    this.origin = origin;
+    initialVoters = replica.getLog().getConfiguration().voters();
+  }
+
+  /** Returns the origin only to the first process of {@code issuer} that probes. */
+  @Nullable SplitOrigin grantOrigin(NodeId issuer, long recoveryId) {
+    return firstRecoveryIds.computeIfAbsent(issuer, _ -> recoveryId) == recoveryId ? origin : null;
   }
 
   void handleOffer(NodeId issuer, TokenOffer offer) {
@@ -71,10 +95,16 @@ final class TokenHolder {
     }
     lastOffered = token;
     PeerState peer = peers.computeIfAbsent(issuer, _ -> createState());
+    if (peer.heldToken != null && token.appliedIndex() < peer.heldToken.appliedIndex()) {
+      // A delayed offer must not revive a replaced token, which covers further splits.
+      peer = createState();
+      peers.put(issuer, peer);
+    }
     TokenReceipt echo = offer.receipt();
     if (echo != null && echo.nonce() == peer.nonce) {
       peer.heldToken = token;
       peer.renewedNanos = echo.sendNanos();
+      peer.expiryUptimeNanos = offer.expiryUptimeNanos();
     }
     replica.send(
         issuer,
@@ -88,18 +118,22 @@ final class TokenHolder {
   }
 
   /** Returns the token for the process {@code recoveryId} of {@code issuer}, or null. */
-  @Nullable RecoveryToken grantToken(NodeId issuer, long recoveryId) {
+  @Nullable TokenGrant grantToken(NodeId issuer, long recoveryId) {
     PeerState peer = peers.get(issuer);
     if (peer == null) {
       return null;
     }
     if (peer.recoveryId != recoveryId) {
+      TokenGrant grant =
+          peer.heldToken == null
+              ? null
+              : new TokenGrant(peer.heldToken, findValidToken(issuer) == null, peer.expiryUptimeNanos);
       peer = createState();
       peer.recoveryId = recoveryId;
-      peer.grantedToken = findValidToken(issuer);
+      peer.grant = grant;
       peers.put(issuer, peer);
     }
-    return peer.grantedToken;
+    return peer.grant;
   }
 
   @Nullable RecoveryToken findValidToken(NodeId issuer) {

@@ -1,5 +1,7 @@
 package dev.muro.raft.core;
 
+import java.util.function.Predicate;
+import java.util.Objects;
 import dev.muro.common.NodeId;
 import dev.muro.raft.Configuration;
 import dev.muro.raft.core.Message.TokenOffer;
@@ -26,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class TokenIssuer {
   private static final long RENEWAL_INTERVAL_NANOS = 5 * Timing.RETRY_NANOS;
 
+  /** Long enough for the group that a split has created to issue a token of its own. */
+  private static final long REPLACEMENT_DELAY_NANOS = 20 * Timing.RETRY_NANOS;
+
   private record Renewal(TokenReceipt receipt, long receivedNanos) {}
 
   private final RaftReplica replica;
@@ -44,6 +49,18 @@ final class TokenIssuer {
   private long nextIssueNanos = Long.MIN_VALUE;
   private long nextSendNanos;
 
+  /** When the token of a closed replica has expired at all holders. */
+  private long releaseNanos = Long.MAX_VALUE;
+
+  /** The {@code appliedIndex} of the oldest token that all holders may still have. */
+  private long boundAppliedIndex;
+
+  /** When a new token replaces one that covers a split, which releases the split's group. */
+  private long replacementNanos = Long.MAX_VALUE;
+
+  /** Whether the token of the parent group forbids handling a node's messages. */
+  private Predicate<NodeId> isIgnoredByParent = _ -> false;
+
   TokenIssuer(RaftReplica replica, TokenHolder peerTokens) {
     this.replica = replica;
     this.context = replica.getContext();
@@ -53,6 +70,9 @@ final class TokenIssuer {
 
   /** Returns whether the token allows handling a message about elections or entries. */
   boolean admitMessage(NodeId sender, Message message) {
+    if (isIgnoredByParent.test(sender)) {
+      return false;
+    }
     if (stopped || token == null || holders.contains(sender)) {
       return !stopped;
     }
@@ -65,6 +85,25 @@ final class TokenIssuer {
     nextIssueNanos = replica.getNowNanos() + context.getTokenTiming().outageNanos();
     startRevocation();
     return false;
+  }
+
+  /** Extends this replica's token to {@code child}, which the entry at {@code splitIndex} created. */
+  void bindChild(TokenIssuer child, long splitIndex) {
+    if (token != null || stopped) {
+      replacementNanos = replica.getNowNanos() + REPLACEMENT_DELAY_NANOS;
+      child.isIgnoredByParent = sender -> stopped || (coversSplit(splitIndex) && !holders.contains(sender));
+    }
+  }
+
+  private boolean coversSplit(long splitIndex) {
+    return token != null
+        && splitIndex > boundAppliedIndex
+        && replica.getNowNanos() < releaseNanos;
+  }
+
+  /** Records that no input follows which could discard the token. */
+  void close() {
+    releaseNanos = replica.getNowNanos() + context.getTokenTiming().getBindingNanos();
   }
 
   void handleTick(long nowNanos) {
@@ -88,12 +127,16 @@ final class TokenIssuer {
         || renewals.values().stream()
             .anyMatch(renewal -> nowNanos - renewal.receivedNanos() >= bindingNanos)) {
       discardToken();
+    } else if (!revoking && nowNanos >= replacementNanos) {
+      replacementNanos = Long.MAX_VALUE;
+      token = Objects.requireNonNullElse(createToken(), current);
+      nextSendNanos = nowNanos;
     }
   }
 
   private boolean isValid(RecoveryToken current) {
     Configuration configuration = log.getConfiguration();
-    return holders.stream()
+    return current.isRedeemableBy(context.describeIssuer()) && holders.stream()
         .allMatch(holder -> current.isValidUnder(configuration, replica.getSelf(), holder));
   }
 
@@ -138,8 +181,11 @@ final class TokenIssuer {
       return null;
     }
     LogPosition position = floor.isAtLeast(log.getLastPosition()) ? floor : log.getLastPosition();
+    if (token == null) {
+      boundAppliedIndex = replica.getAppliedIndex();
+    }
     return new RecoveryToken(
-        context.nextRandomLong(), getVoters(), log.getTerm(), position, stopped);
+        context.nextRandomLong(), getVoters(), log.getTerm(), position, stopped, replica.getAppliedIndex(), context.describeIssuer());
   }
 
   /**
@@ -185,13 +231,19 @@ final class TokenIssuer {
         replica.getNowNanos()
             + (revoking || isAwaitingHolders() ? Timing.RETRY_NANOS : RENEWAL_INTERVAL_NANOS);
     for (NodeId peer : lacksHolders(current) ? listReachablePeers() : holders) {
-      Renewal renewal = renewals.get(peer);
-      replica.send(
-          peer,
-          revoking
-              ? new TokenRevocation(current.id())
-              : new TokenOffer(current, renewal == null ? null : renewal.receipt()));
+      replica.send(peer, revoking ? new TokenRevocation(current.id()) : createOffer(current, peer));
     }
+  }
+
+  private TokenOffer createOffer(RecoveryToken current, NodeId peer) {
+    Renewal renewal = renewals.get(peer);
+    if (renewal == null) {
+      return new TokenOffer(current, null, 0);
+    }
+    long uptimeNanos = context.getUptimeNanos();
+    long ageNanos = replica.getNowNanos() - renewal.receivedNanos();
+    return new TokenOffer(
+        current, renewal.receipt(), uptimeNanos - ageNanos + context.getTokenTiming().lifetimeNanos());
   }
 
   private boolean lacksHolders(RecoveryToken current) {
@@ -215,7 +267,7 @@ final class TokenIssuer {
     if (holders.contains(sender)) {
       renewals.put(sender, new Renewal(receipt, replica.getNowNanos()));
       if (!receipt.held()) {
-        replica.send(sender, new TokenOffer(current, receipt));
+        replica.send(sender, createOffer(current, sender));
       }
     }
   }

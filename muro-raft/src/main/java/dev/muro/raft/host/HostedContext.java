@@ -1,5 +1,8 @@
 package dev.muro.raft.host;
 
+import dev.muro.raft.core.RecoveryToken;
+import dev.muro.raft.core.RaftReplica;
+import dev.muro.common.GroupId;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.NodeId;
 import dev.muro.common.resource.Event;
@@ -43,6 +46,21 @@ final class HostedContext implements ReplicaContext {
   @Override
   public TokenTiming getTokenTiming() {
     return host.getTokenTiming();
+  }
+
+  @Override
+  public RecoveryToken.Issuer describeIssuer() {
+    return host.describeIssuer();
+  }
+
+  @Override
+  public long getUptimeNanos() {
+    return host.getUptimeNanos();
+  }
+
+  @Override
+  public @Nullable RaftReplica findReplica(GroupId groupId) {
+    return host.findGroup(groupId) instanceof HostedGroup other ? other.getReplica() : null;
   }
 
   @Override

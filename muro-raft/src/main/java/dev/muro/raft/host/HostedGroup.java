@@ -395,7 +395,7 @@ final class HostedGroup implements RaftGroup {
     boolean isNew = !replica.mayHaveAppliedBefore(splitIndex) && !host.hasLog(childId);
     HostedGroup child = host.openHostedGroup(childId, initialState, childMachine);
     if (isNew) {
-      child.replica.skipRecovery();
+      child.replica.skipRecovery(replica, splitIndex);
     }
     return child;
   }
@@ -424,6 +424,7 @@ final class HostedGroup implements RaftGroup {
 
   @Override
   public void forceRecovery() {
+    host.recordForcedRecovery();
     replica.forceRecovery();
   }
 

@@ -1,5 +1,6 @@
 package dev.muro.raft.host;
 
+import dev.muro.raft.HostIdentity;
 import dev.muro.common.Bytes;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.GroupId;
@@ -37,6 +38,8 @@ final class TestCluster {
   private final Map<NodeId, Map<GroupId, ChainState>> stores = new TreeMap<>();
   private final Map<NodeId, TestProcess> processes = new TreeMap<>();
   private final Map<GroupId, History> histories = new TreeMap<>();
+  private final Map<NodeId, Long> hostIds = new TreeMap<>();
+  private final Map<NodeId, Long> forcedRecoveryIds = new TreeMap<>();
   private long nextValue;
   private int snapshotCount;
 
@@ -71,6 +74,25 @@ final class TestCluster {
   void crashNode(NodeId node) {
     simulation.getNode(node).crash();
     processes.remove(node);
+  }
+
+  /** Crashes the node's process without rebooting its machine. */
+  void killProcess(NodeId node) {
+    simulation.getNode(node).killProcess();
+    processes.remove(node);
+  }
+
+  /** Lets the node's next process start on another host. */
+  void replaceHost(NodeId node) {
+    hostIds.merge(node, 1L, Long::sum);
+    forcedRecoveryIds.remove(node);
+  }
+
+  HostIdentity createHostIdentity(NodeId node) {
+    return new HostIdentity(
+        hostIds.getOrDefault(node, 0L),
+        forcedRecoveryIds.getOrDefault(node, 0L),
+        id -> forcedRecoveryIds.put(node, id));
   }
 
   /** Stops the node cleanly, or kills it if it is paused meanwhile. */

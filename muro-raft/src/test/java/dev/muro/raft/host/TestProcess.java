@@ -43,6 +43,7 @@ final class TestProcess {
     this.environment = environment;
     this.raft = new MultiRaft(environment, transport, options);
     this.store = store;
+    raft.setHostIdentity(cluster.createHostIdentity(environment.nodeId()));
     store.forEach(this::openGroup);
     raft.getUnopenedGroupIds().forEach(raft::removeGroup);
   }

@@ -21,11 +21,29 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 final class FormerVoterTest {
   @Test
-  @ExpectedFailure(bug = "moved-group-revived", message = "lease holders of key")
   void formerVotersDoNotReviveTheirGroupIfTheWitnessesMissedTheMove() {
     SimulatedCluster cluster = new SimulatedCluster(1, 9);
     moveGroupAndRollBack(cluster, toNodeIds(3, 4, 5, 6));
     cluster.getSimulation().getNetwork().partition(toNodeIds(7, 8, 9));
+    cluster.startStoppedNodes();
+    cluster.runForSeconds(30);
+
+    assertThat(cluster.getAdmin(1).getLedGroups())
+        .noneMatch(group -> group.descriptor().groupId().equals(INITIAL_USER_GROUP));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "moved-group-revived", message = "lease holders of key")
+  void formerVotersDoNotReviveTheirGroupIfACurrentVoterIsRolledBackToo() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 9);
+    cluster.runForSeconds(3);
+    SimulatedDisk disk = cluster.getSimulation().getNode(new NodeId(7)).getDisk();
+    SimulatedDisk.Snapshot oldDisk = disk.takeSnapshot();
+    moveGroupAndRollBack(cluster, toNodeIds(3, 4, 5, 6));
+    cluster.crashNode(7);
+    disk.restoreSnapshot(oldDisk);
+    cluster.getSimulation().getNetwork().partition(toNodeIds(8, 9));
+
     cluster.startStoppedNodes();
     cluster.runForSeconds(30);
 
