@@ -12,8 +12,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Like {@link JoinMarker}, but it also outlasts the replacement of the host's whole directory.
  *
- * <p>Within one file system it is a hard link to an empty file in the data directory. It is void once it
- * is the only link, since the data has then been deleted, and is not just elsewhere.
+ * <p>Within one file system it is a hard link to an empty file in the data directory. It is void
+ * once it is the only link, since the data has then been deleted, and is not just elsewhere.
  */
 record HostJoinMarker(Path file, Path dataDirectory) {
   private static final Logger LOG = LoggerFactory.getLogger(HostJoinMarker.class);

@@ -1,12 +1,12 @@
 package dev.muro.cli;
 
 import dev.muro.cli.cluster.JvmOptions;
-import java.util.ArrayList;
-import java.util.List;
 import dev.muro.server.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,7 +17,8 @@ import org.slf4j.LoggerFactory;
  */
 record JoinMarker(Path configFile) {
   private static final Logger LOG = LoggerFactory.getLogger(JoinMarker.class);
-  private static final boolean USES_HOST_MARKER = !Boolean.getBoolean(JvmOptions.SINGLE_HOST_PROPERTY);
+  private static final boolean USES_HOST_MARKER =
+      !Boolean.getBoolean(JvmOptions.SINGLE_HOST_PROPERTY);
 
   /** Returns whether the marker exists, and warns if it overrides {@code config}. */
   boolean checkPresence(NodeConfig config) throws IOException {

@@ -1,18 +1,18 @@
 package dev.muro.cli;
 
 import static dev.muro.cli.LostDataCommandTest.waitUntil;
-import dev.muro.cli.cluster.ClusterDirectory;
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.muro.cli.cluster.ClusterDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -76,7 +76,8 @@ class SeparateHostsTest {
       assertThat(configureHosts(HOSTS)).isZero();
 
       CompletableFuture<Integer> start =
-          CompletableFuture.supplyAsync(() -> runCommand("cluster start", "--dir=" + getHostDirectory(0)));
+          CompletableFuture.supplyAsync(
+              () -> runCommand("cluster start", "--dir=" + getHostDirectory(0)));
       Path log = getHostDirectory(0).resolve("nodes/hq-1/node.log");
       waitUntil(() -> Files.exists(log) && Files.readString(log).contains("accepts clients"));
       runAtAllSites(_ -> "cluster stop");

@@ -1,6 +1,5 @@
 package dev.muro.server;
 
-import dev.muro.raft.HostIdentity;
 import dev.muro.allocator.PlannerAccess;
 import dev.muro.catalog.Catalog;
 import dev.muro.common.ClusterTopology;
@@ -28,6 +27,7 @@ import dev.muro.pgwire.ClientTls;
 import dev.muro.pgwire.PgServer;
 import dev.muro.pgwire.PgServerConfig;
 import dev.muro.planner.QueryEngine;
+import dev.muro.raft.HostIdentity;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.replica.host.ReplicaManager;
 import dev.muro.server.engine.SqlEngine;

@@ -115,7 +115,11 @@ public final class JvmOptions {
     // Sizes the collector's, the compiler's and the virtual threads' pools.
     options.add("-XX:ActiveProcessorCount=" + coreCount);
     options.add("-D" + SHARED_CORES_PROPERTY + "=" + !isPinned);
-    options.add("-D" + SINGLE_HOST_PROPERTY + "=" + (nodeCount == directory.readDescription().listNodes().size()));
+    options.add(
+        "-D"
+            + SINGLE_HOST_PROPERTY
+            + "="
+            + (nodeCount == directory.readDescription().listNodes().size()));
     if (isSmall && isSmallMachine()) {
       options.add(QUICK_COMPILER_ONLY);
     }

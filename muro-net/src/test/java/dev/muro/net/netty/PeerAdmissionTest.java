@@ -9,7 +9,6 @@ import dev.muro.common.NodeId;
 import dev.muro.net.PeerGrid;
 import dev.muro.net.Service;
 import dev.muro.net.TrafficClass;
-import dev.muro.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

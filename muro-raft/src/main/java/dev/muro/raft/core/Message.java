@@ -114,7 +114,8 @@ public sealed interface Message {
       boolean diskLost,
       boolean leaseholder,
       @Nullable TokenGrant grant,
-      long commitBound, @Nullable SplitOrigin origin)
+      long commitBound,
+      @Nullable SplitOrigin origin)
       implements Message {
     /** The reply of a node that has not led {@code term}. */
     public RecoveryReply(
@@ -134,7 +135,9 @@ public sealed interface Message {
           intact,
           diskLost,
           leaseholder,
-grant, Long.MAX_VALUE, null);
+          grant,
+          Long.MAX_VALUE,
+          null);
     }
   }
 
@@ -149,9 +152,11 @@ grant, Long.MAX_VALUE, null);
   /**
    * Asks for a receipt. If it echoes one, the receiver holds {@code token} or renews it.
    *
-   * @param expiryUptimeNanos the renewal binds the sender at least until its machine has this uptime
+   * @param expiryUptimeNanos the renewal binds the sender at least until its machine has this
+   *     uptime
    */
-  record TokenOffer(RecoveryToken token, @Nullable TokenReceipt receipt, long expiryUptimeNanos) implements Message {}
+  record TokenOffer(RecoveryToken token, @Nullable TokenReceipt receipt, long expiryUptimeNanos)
+      implements Message {}
 
   /**
    * The answer to an offer.

@@ -1,6 +1,5 @@
 package dev.muro.raft.core;
 
-import java.util.Objects;
 import dev.muro.common.NodeId;
 import dev.muro.raft.Configuration;
 import dev.muro.raft.core.Message.RecoveryProbe;
@@ -11,6 +10,7 @@ import dev.muro.raft.log.LogPosition;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -240,8 +240,7 @@ final class Recovery {
       RecoveryToken token = findRedeemableToken(entry.getValue());
       if (token != null
           && token.isValidUnder(configuration, replica.getSelf(), entry.getKey())
-          && listHolders(token).size()
-              == RecoveryToken.computeHolderCount(token.voters())) {
+          && listHolders(token).size() == RecoveryToken.computeHolderCount(token.voters())) {
         return token;
       }
     }
@@ -275,9 +274,14 @@ final class Recovery {
    */
   private boolean isCoveredByParentToken(Configuration configuration) {
     SplitOrigin origin =
-        replies.values().stream().map(RecoveryReply::origin).filter(Objects::nonNull).findFirst().orElse(null);
-    if (origin == null
-        || !(replica.getContext().findReplica(origin.parentId()) instanceof RaftReplica parent)) {
+        replies.values().stream()
+            .map(RecoveryReply::origin)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
+    RaftReplica parent =
+        origin == null ? null : replica.getContext().findReplica(origin.parentId());
+    if (origin == null || parent == null) {
       return false;
     }
     RecoveryToken token = parent.getRecovery().redeemedToken;

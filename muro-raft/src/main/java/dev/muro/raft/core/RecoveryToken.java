@@ -22,7 +22,13 @@ import java.util.List;
  * @param appliedIndex the token covers the splits above it
  */
 public record RecoveryToken(
-    long id, List<NodeId> voters, long term, LogPosition position, boolean stopped, long appliedIndex, Issuer issuer) {
+    long id,
+    List<NodeId> voters,
+    long term,
+    LogPosition position,
+    boolean stopped,
+    long appliedIndex,
+    Issuer issuer) {
 
   /** See {@link dev.muro.raft.HostIdentity} and {@link dev.muro.common.Clock#getBootId}. */
   public record Issuer(long hostId, long bootId, long forcedRecoveryId) {}

@@ -1,14 +1,14 @@
 package dev.muro.raft.core;
 
-import dev.muro.raft.core.Message.TokenGrant;
-import java.util.List;
 import dev.muro.common.NodeId;
 import dev.muro.raft.Configuration;
+import dev.muro.raft.core.Message.TokenGrant;
 import dev.muro.raft.core.Message.TokenOffer;
 import dev.muro.raft.core.Message.TokenReceipt;
 import dev.muro.raft.core.Message.TokenRevocation;
 import dev.muro.raft.core.Message.TokenRevoked;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -127,7 +127,8 @@ final class TokenHolder {
       TokenGrant grant =
           peer.heldToken == null
               ? null
-              : new TokenGrant(peer.heldToken, findValidToken(issuer) == null, peer.expiryUptimeNanos);
+              : new TokenGrant(
+                  peer.heldToken, findValidToken(issuer) == null, peer.expiryUptimeNanos);
       peer = createState();
       peer.recoveryId = recoveryId;
       peer.grant = grant;

@@ -1,7 +1,5 @@
 package dev.muro.raft.core;
 
-import java.util.function.Predicate;
-import java.util.Objects;
 import dev.muro.common.NodeId;
 import dev.muro.raft.Configuration;
 import dev.muro.raft.core.Message.TokenOffer;
@@ -15,7 +13,9 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,18 +87,19 @@ final class TokenIssuer {
     return false;
   }
 
-  /** Extends this replica's token to {@code child}, which the entry at {@code splitIndex} created. */
+  /**
+   * Extends this replica's token to {@code child}, which the entry at {@code splitIndex} created.
+   */
   void bindChild(TokenIssuer child, long splitIndex) {
     if (token != null || stopped) {
       replacementNanos = replica.getNowNanos() + REPLACEMENT_DELAY_NANOS;
-      child.isIgnoredByParent = sender -> stopped || (coversSplit(splitIndex) && !holders.contains(sender));
+      child.isIgnoredByParent =
+          sender -> stopped || (coversSplit(splitIndex) && !holders.contains(sender));
     }
   }
 
   private boolean coversSplit(long splitIndex) {
-    return token != null
-        && splitIndex > boundAppliedIndex
-        && replica.getNowNanos() < releaseNanos;
+    return token != null && splitIndex > boundAppliedIndex && replica.getNowNanos() < releaseNanos;
   }
 
   /** Records that no input follows which could discard the token. */
@@ -136,8 +137,9 @@ final class TokenIssuer {
 
   private boolean isValid(RecoveryToken current) {
     Configuration configuration = log.getConfiguration();
-    return current.isRedeemableBy(context.describeIssuer()) && holders.stream()
-        .allMatch(holder -> current.isValidUnder(configuration, replica.getSelf(), holder));
+    return current.isRedeemableBy(context.describeIssuer())
+        && holders.stream()
+            .allMatch(holder -> current.isValidUnder(configuration, replica.getSelf(), holder));
   }
 
   private void issueDuringOutage() {
@@ -185,7 +187,13 @@ final class TokenIssuer {
       boundAppliedIndex = replica.getAppliedIndex();
     }
     return new RecoveryToken(
-        context.nextRandomLong(), getVoters(), log.getTerm(), position, stopped, replica.getAppliedIndex(), context.describeIssuer());
+        context.nextRandomLong(),
+        getVoters(),
+        log.getTerm(),
+        position,
+        stopped,
+        replica.getAppliedIndex(),
+        context.describeIssuer());
   }
 
   /**
@@ -243,7 +251,9 @@ final class TokenIssuer {
     long uptimeNanos = context.getUptimeNanos();
     long ageNanos = replica.getNowNanos() - renewal.receivedNanos();
     return new TokenOffer(
-        current, renewal.receipt(), uptimeNanos - ageNanos + context.getTokenTiming().lifetimeNanos());
+        current,
+        renewal.receipt(),
+        uptimeNanos - ageNanos + context.getTokenTiming().lifetimeNanos());
   }
 
   private boolean lacksHolders(RecoveryToken current) {

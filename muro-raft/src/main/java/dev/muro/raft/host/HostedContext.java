@@ -1,13 +1,13 @@
 package dev.muro.raft.host;
 
-import dev.muro.raft.core.RecoveryToken;
-import dev.muro.raft.core.RaftReplica;
-import dev.muro.common.GroupId;
 import dev.muro.common.DiskSpace;
+import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.resource.Event;
 import dev.muro.raft.core.AppendPacer;
 import dev.muro.raft.core.Message;
+import dev.muro.raft.core.RaftReplica;
+import dev.muro.raft.core.RecoveryToken;
 import dev.muro.raft.core.ReplicaContext;
 import dev.muro.raft.core.SendWindow;
 import dev.muro.raft.core.TokenTiming;

@@ -15,7 +15,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A and B split their group while C is cut off, and B returns with a disk from before the split. */
+/**
+ * A and B split their group while C is cut off, and B returns with a disk from before the split.
+ */
 final class SplitTokenTest {
   private static final NodeId A = new NodeId(1);
   private static final NodeId B = new NodeId(2);
@@ -68,7 +70,8 @@ final class SplitTokenTest {
     oldDisk = cluster.copyDisk(B);
     assertThat(
             cluster.await(
-                cluster.proposeCommand(cluster.findGroup(leader, ROOT), ChainMachine.encodeSplit(CHILD)),
+                cluster.proposeCommand(
+                    cluster.findGroup(leader, ROOT), ChainMachine.encodeSplit(CHILD)),
                 TIMEOUT))
         .isEqualTo(ProposalOutcome.APPLIED);
     cluster.runFor(ofMillis(delayMillis));

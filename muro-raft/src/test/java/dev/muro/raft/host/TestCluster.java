@@ -1,11 +1,11 @@
 package dev.muro.raft.host;
 
-import dev.muro.raft.HostIdentity;
 import dev.muro.common.Bytes;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.raft.Configuration;
+import dev.muro.raft.HostIdentity;
 import dev.muro.raft.Proposal;
 import dev.muro.raft.ProposalOutcome;
 import dev.muro.raft.RaftGroup;

@@ -1,7 +1,7 @@
 package dev.muro.replica.host;
 
-import dev.muro.replica.SiteRule;
 import dev.muro.common.NodeId;
+import dev.muro.replica.SiteRule;
 import java.util.List;
 
 /**
@@ -16,12 +16,12 @@ final class MoveWitnesses {
 
   /**
    * Asks the witnesses of {@code voters} for their routes. Returns those that have not answered
-   * this process, or none once at least half have and the remaining nodes cannot hold the whole group.
+   * this process, or none once at least half have and the remaining nodes cannot hold the whole
+   * group.
    */
   static List<NodeId> findAwaited(NodeContext context, List<NodeId> voters) {
     List<NodeId> witnesses =
-        InitialLayout.interleaveSites(
-                context.topology(), node -> isOutsider(context, voters, node))
+        InitialLayout.interleaveSites(context.topology(), node -> isOutsider(context, voters, node))
             .stream()
             .limit(MAX_WITNESS_COUNT)
             .toList();
@@ -39,7 +39,9 @@ final class MoveWitnesses {
   private static List<NodeId> findPossibleVoters(NodeContext context, List<NodeId> voters) {
     List<NodeId> silent =
         context.topology().getNodeIds().stream()
-            .filter(node -> isOutsider(context, voters, node) && !context.directory().hasFetchedFrom(node))
+            .filter(
+                node ->
+                    isOutsider(context, voters, node) && !context.directory().hasFetchedFrom(node))
             .toList();
     if (!SiteRule.includesLegalVoters(context.topology(), silent)) {
       return List.of();
