@@ -127,7 +127,7 @@ public final class CheckRun {
     List<Operation> operations;
     try {
       if (injector == null || kinds.isEmpty()) {
-        Thread.sleep(Duration.ofSeconds(options.seconds));
+        Thread.sleep(options.getFaultFreeDuration());
       } else {
         injectFaults(injector, kinds);
       }
@@ -152,7 +152,7 @@ public final class CheckRun {
     if (options.historyPath != null) {
       writeHistory(history, options.historyPath);
     }
-    HistoryChecker.check(history, Duration.ofMillis(options.clockToleranceMillis), findings);
+    HistoryChecker.check(history, options.resolveClockTolerance(injector != null), findings);
     ReportPrinter.print(history, layout.describeMoves(clock.getStartTime()), findings, out);
     if (!findings.getAnomalies().isEmpty()) {
       if (options.historyPath == null) {
@@ -183,7 +183,8 @@ public final class CheckRun {
     FaultRunner runner = new FaultRunner(cluster, injector, clock, random);
     List<FaultKind> round = new ArrayList<>();
     Thread.sleep(QUIET_PERIOD);
-    while (clock.getMicros() < options.seconds * 1_000_000L && checkProcesses(injector)) {
+    while (options.isFaultDue(clock.getMicros(), faults.size() < kinds.size())
+        && checkProcesses(injector)) {
       if (round.isEmpty()) {
         round.addAll(kinds);
         Collections.shuffle(round, random);

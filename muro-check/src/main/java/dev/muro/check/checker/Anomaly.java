@@ -26,7 +26,11 @@ public enum Anomaly {
   STALENESS_EXCEEDED("P4"),
   UNEXPECTED_SQLSTATE("SQLSTATEs"),
   LATE_REFUSAL("SQLSTATEs"),
-  /** A node that was neither killed nor paused closed a connection or did not answer. */
+  /** A call got 57P03, 40003 or 53xxx without a fault. The load itself reaches no limit. */
+  UNJUSTIFIED_REFUSAL("SQLSTATEs"),
+  /** A statement outlasted its cancel request or its timeout. */
+  LATE_INTERRUPTION("SQLSTATEs"),
+  /** A node closed a connection or did not answer, and no kill explains that. */
   CONNECTION_LOST("Availability"),
   NODE_EXITED("Availability"),
   /** The cluster did not serve all clients again after a fault had ended. */

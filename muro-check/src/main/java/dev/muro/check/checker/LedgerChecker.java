@@ -28,9 +28,6 @@ final class LedgerChecker {
   private static final String UNIQUE_VIOLATION = "23505";
   private static final BalanceTimeline UNCHANGED = new BalanceTimeline(List.of());
 
-  /** For this long after a fault, a commit that was already sent can still be in transit. */
-  private static final long RECOVERY_MICROS = 10_000_000;
-
   private final History history;
   private final LedgerState state;
   private final long clockToleranceMicros;
@@ -165,12 +162,7 @@ final class LedgerChecker {
     Long absentAtMicros = abandonment == null ? null : abandonment.absentAtMicros();
     if (absentAtMicros != null
         && appliedPayments.containsKey(payment.paymentId())
-        && !history.hasExternalFaults()
-        && history.faults().stream()
-            .noneMatch(
-                fault ->
-                    fault.startMicros() <= absentAtMicros
-                        && fault.endMicros() + RECOVERY_MICROS >= payment.call().startMicros())) {
+        && !history.hasFaultBetween(payment.call().startMicros(), absentAtMicros)) {
       findings.add(Anomaly.ABANDONED_UPDATE_APPLIED, "%s", payment);
     }
   }

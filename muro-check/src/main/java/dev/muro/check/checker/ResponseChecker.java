@@ -5,7 +5,9 @@ import dev.muro.check.history.Call;
 import dev.muro.check.history.Call.Failure;
 import dev.muro.check.history.FaultEvent;
 import dev.muro.check.history.FaultEvent.CutOff;
+import dev.muro.check.history.FaultEvent.NodeStop;
 import dev.muro.check.history.History;
+import dev.muro.check.history.Interruption;
 import dev.muro.check.history.LedgerOperation;
 import dev.muro.check.history.Operation;
 import java.sql.SQLException;
@@ -19,8 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class ResponseChecker {
   private static final String UNAVAILABLE = "57P03";
   private static final String CANNOT_CONNECT = "08001";
-  private static final String PAUSE = "pause";
+  private static final String CANCELLED = "57014";
   private static final long REFUSAL_DEADLINE_MICROS = 5_000_000;
+  private static final long INTERRUPTION_DEADLINE_MICROS = 1_000_000;
 
   /** A site knows that it is cut off after this time, when its leases have expired. */
   private static final long DETECTION_MICROS = 2_000_000;
@@ -36,18 +39,12 @@ final class ResponseChecker {
       Call call = operation.call();
       Call previous = lastCallByClient.put(call.client(), call);
       Failure failure = call.failure();
+      checkInterruption(history, operation, findings);
       if (wasInterruptedByClient(operation)) {
         continue;
       }
       if (failure != null) {
-        boolean wasSiteStopped =
-            history.hasExternalFaults()
-                || history.faults().stream()
-                    .anyMatch(
-                        fault ->
-                            fault.hasStoppedSite(call.site(), call.startMicros(), call.endMicros())
-                                || hasKilledIdleConnection(fault, previous, call));
-        checkFailure(operation, failure, wasSiteStopped, findings);
+        checkFailure(history, operation, previous, failure, findings);
       }
       checkStaleMarks(operation, findings);
       for (FaultEvent fault : history.faults()) {
@@ -71,15 +68,48 @@ final class ResponseChecker {
     return operation instanceof LedgerOperation.Payment payment && payment.form() != null;
   }
 
-  /** A client notices only at its next call that its idle connection's process was killed. */
-  private static boolean hasKilledIdleConnection(
-      FaultEvent fault, @Nullable Call previous, Call call) {
-    return previous != null
-        && !hasLostConnection(previous)
-        && hasLostConnection(call)
-        && !call.hasFailedWith(CANNOT_CONNECT)
-        && !fault.kind().equals(PAUSE)
-        && fault.hasStoppedSite(call.site(), previous.endMicros(), call.startMicros());
+  private static void checkInterruption(History history, Operation operation, Findings findings) {
+    Call call = operation.call();
+    Failure failure = call.failure();
+    if (failure == null
+        || !(operation instanceof LedgerOperation.Payment payment)
+        || payment.abandonment() == null
+        || history.hasExternalFaults()) {
+      return;
+    }
+    Long interruptedAtMicros = payment.abandonment().interruptedAtMicros();
+    boolean isLockTimeout = payment.abandonment().interruption() == Interruption.LOCK_TIMEOUT;
+    // A lock wait can begin after a stall, and a fault can hide the outcome of a sent commit.
+    boolean mayStall =
+        isLockTimeout
+            || (failure.commitSent()
+                && history.hasFaultBetween(call.startMicros(), call.endMicros()));
+    long deadlineMicros = INTERRUPTION_DEADLINE_MICROS + (mayStall ? REFUSAL_DEADLINE_MICROS : 0);
+    if (interruptedAtMicros != null
+        && computeRunningMicros(history, call, interruptedAtMicros) > deadlineMicros) {
+      findings.add(Anomaly.LATE_INTERRUPTION, "%s after %s", call, payment.abandonment());
+    }
+  }
+
+  /**
+   * Returns the time from {@code fromMicros} to the end of {@code call}, less its node's pauses.
+   */
+  private static long computeRunningMicros(History history, Call call, long fromMicros) {
+    long pausedMicros =
+        history.listStops(call.node()).stream()
+            .mapToLong(stop -> stop.computePausedMicros(fromMicros, call.endMicros()))
+            .sum();
+    return call.endMicros() - fromMicros - pausedMicros;
+  }
+
+  private static boolean hasBrokenConnection(NodeStop stop, @Nullable Call previous, Call call) {
+    if (call.hasFailedWith(CANNOT_CONNECT)) {
+      return stop.wasDownBetween(call.startMicros(), call.endMicros());
+    }
+    // A client notices only at its next call that its idle connection's process was killed.
+    long fromMicros =
+        previous == null || hasLostConnection(previous) ? call.startMicros() : previous.endMicros();
+    return stop.wasKilledBetween(fromMicros, call.endMicros());
   }
 
   private static boolean hasLostConnection(Call call) {
@@ -88,13 +118,18 @@ final class ResponseChecker {
   }
 
   private static void checkFailure(
-      Operation operation, Failure failure, boolean wasSiteStopped, Findings findings) {
+      History history,
+      Operation operation,
+      @Nullable Call previous,
+      Failure failure,
+      Findings findings) {
     Call call = operation.call();
     FailureKind kind = classify(failure);
     boolean isExpected =
         switch (kind) {
-          case UNAVAILABLE, CONNECTION_LOST -> true;
-          case CONFLICT -> !(operation instanceof LedgerOperation.Read);
+          case CONNECTION_LOST -> true;
+          case UNAVAILABLE -> !call.hasFailedWith(CANCELLED);
+          case CONFLICT -> operation.hasWrites() || operation instanceof Operation.GroupMove;
           case OUTCOME_UNKNOWN -> failure.commitSent();
           case DUPLICATE_KEY -> operation instanceof Operation.Claim || isLedgerTransfer(operation);
           case CHECK_VIOLATION ->
@@ -107,11 +142,26 @@ final class ResponseChecker {
       findings.add(Anomaly.WRONG_ROW_COUNT, "%s", call);
     } else if (!isExpected) {
       findings.add(Anomaly.UNEXPECTED_SQLSTATE, "%s", call);
-    } else if (!wasSiteStopped && kind == FailureKind.CONNECTION_LOST) {
+    } else if (!history.hasExternalFaults()) {
+      checkFailureCause(history, call, previous, failure, findings);
+    }
+  }
+
+  private static void checkFailureCause(
+      History history, Call call, @Nullable Call previous, Failure failure, Findings findings) {
+    FailureKind kind = classify(failure);
+    if (kind == FailureKind.CONNECTION_LOST
+        && history.listStops(call.node()).stream()
+            .noneMatch(stop -> hasBrokenConnection(stop, previous, call))) {
       findings.add(Anomaly.CONNECTION_LOST, "%s", call);
-    } else if (!wasSiteStopped
-        && call.hasFailedWith(UNAVAILABLE)
-        && call.endMicros() - failure.statementStartMicros() > REFUSAL_DEADLINE_MICROS) {
+    }
+    if ((kind == FailureKind.UNAVAILABLE || kind == FailureKind.OUTCOME_UNKNOWN)
+        && !history.hasFaultBetween(call.startMicros(), call.endMicros())) {
+      findings.add(Anomaly.UNJUSTIFIED_REFUSAL, "%s", call);
+    }
+    if (call.hasFailedWith(UNAVAILABLE)
+        && computeRunningMicros(history, call, failure.statementStartMicros())
+            > REFUSAL_DEADLINE_MICROS) {
       findings.add(Anomaly.LATE_REFUSAL, "%s", call);
     }
   }

@@ -3,11 +3,16 @@ package dev.muro.check.fault;
 import dev.muro.bench.cluster.ClusterFile;
 import dev.muro.check.history.FaultEvent;
 import dev.muro.check.history.FaultEvent.CutOff;
+import dev.muro.check.history.FaultEvent.NodeStop;
 import dev.muro.check.history.RunClock;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 
@@ -22,11 +27,21 @@ public final class FaultRunner {
   /** After this long without a site, another may restart without waiting for it. */
   private static final Duration OUTAGE_DURATION = Duration.ofSeconds(30);
 
+  private interface NodeAction {
+    void apply(List<String> nodes) throws IOException, InterruptedException;
+  }
+
+  private record KillTimes(long startMicros, long exitMicros) {}
+
   private final ClusterFile cluster;
   private final FaultInjector injector;
   private final RunClock clock;
   private final RandomGenerator random;
   private final Set<String> nodesWithSavedDisks = new HashSet<>();
+  private final Map<String, KillTimes> killTimesByNode = new HashMap<>();
+
+  /** The ended kills and pauses of the running fault. */
+  private final List<NodeStop> stops = new ArrayList<>();
 
   public FaultRunner(
       ClusterFile cluster, FaultInjector injector, RunClock clock, RandomGenerator random) {
@@ -56,20 +71,21 @@ public final class FaultRunner {
         random.nextBoolean() ? siteNodes : List.of(siteNodes.get(random.nextInt(siteNodes.size())));
     long startMicros = clock.getMicros();
     CutOff cutOff = null;
+    stops.clear();
     switch (kind) {
       case KILL -> restartAfter(nodes, chooseDuration());
       case RESTART -> restartAfter(nodes, Duration.ZERO);
       case KILL_ALL -> restartAfter(siteNodes, Duration.ZERO);
-      case PAUSE -> pause(nodes);
+      case PAUSE -> runWhilePaused(nodes, _ -> Thread.sleep(chooseDuration()));
       case WIPE -> {
-        injector.wipeNodes(nodes);
-        injector.startNodes(nodes);
+        recordKill(nodes, injector::wipeNodes);
+        startNodes(nodes);
       }
       case ROLLBACK -> {
         ensureSavedDisks(nodes);
         Thread.sleep(STEP_DURATION);
-        injector.restoreDisks(nodes);
-        injector.startNodes(nodes);
+        recordKill(nodes, injector::restoreDisks);
+        startNodes(nodes);
       }
       case PARTITION -> cutOff = partition(sites, List.of());
       case PARTITION_RESTART -> cutOff = partition(sites, nodes);
@@ -77,11 +93,10 @@ public final class FaultRunner {
       case OLD_MAJORITY -> runOldMajority(sites);
       case OUTAGE_RESTART -> restartDuringOutage(sites);
     }
-    boolean stopsProcesses = kind != FaultKind.PARTITION && kind != FaultKind.PARTITION_PAIR;
     return new FaultEvent(
         kind.toString(),
         List.copyOf(sites),
-        stopsProcesses ? List.copyOf(sites) : List.of(),
+        List.copyOf(stops),
         startMicros,
         clock.getMicros(),
         cutOff);
@@ -89,18 +104,41 @@ public final class FaultRunner {
 
   private void restartAfter(List<String> nodes, Duration downtime)
       throws IOException, InterruptedException {
-    injector.killNodes(nodes);
+    killNodes(nodes);
     Thread.sleep(downtime);
-    injector.startNodes(nodes);
+    startNodes(nodes);
   }
 
-  private void pause(List<String> nodes) throws IOException, InterruptedException {
+  private void killNodes(List<String> nodes) throws IOException, InterruptedException {
+    recordKill(nodes, injector::killNodes);
+  }
+
+  private void recordKill(List<String> nodes, NodeAction kill)
+      throws IOException, InterruptedException {
+    long startMicros = clock.getMicros();
+    kill.apply(nodes);
+    KillTimes times = new KillTimes(startMicros, clock.getMicros());
+    nodes.forEach(node -> killTimesByNode.put(node, times));
+  }
+
+  private void startNodes(List<String> nodes) throws IOException, InterruptedException {
+    injector.startNodes(nodes);
+    for (String node : nodes) {
+      KillTimes times = Objects.requireNonNull(killTimesByNode.remove(node));
+      stops.add(new NodeStop(node, times.startMicros(), times.exitMicros(), clock.getMicros()));
+    }
+  }
+
+  private void runWhilePaused(List<String> nodes, NodeAction action)
+      throws IOException, InterruptedException {
+    long startMicros = clock.getMicros();
     injector.setPaused(nodes, true);
     try {
-      Thread.sleep(chooseDuration());
+      action.apply(nodes);
     } finally {
       injector.setPaused(nodes, false);
     }
+    nodes.forEach(node -> stops.add(new NodeStop(node, startMicros, null, clock.getMicros())));
   }
 
   /** Reuses an earlier copy half of the time; such a copy predates splits and moves. */
@@ -108,12 +146,7 @@ public final class FaultRunner {
     if (random.nextBoolean() && nodesWithSavedDisks.containsAll(nodes)) {
       return;
     }
-    injector.setPaused(nodes, true);
-    try {
-      injector.saveDisks(nodes);
-    } finally {
-      injector.setPaused(nodes, false);
-    }
+    runWhilePaused(nodes, injector::saveDisks);
     nodesWithSavedDisks.addAll(nodes);
   }
 
@@ -137,16 +170,16 @@ public final class FaultRunner {
     List<String> lost = listNodes(sites.subList(0, 1));
     List<String> restarted = listNodes(sites.subList(1, 2));
     ensureSavedDisks(restarted);
-    injector.killNodes(lost);
+    killNodes(lost);
     Thread.sleep(OUTAGE_DURATION);
     if (random.nextBoolean()) {
-      injector.restoreDisks(restarted);
+      recordKill(restarted, injector::restoreDisks);
     } else {
-      injector.killNodes(restarted);
+      killNodes(restarted);
     }
-    injector.startNodes(restarted);
+    startNodes(restarted);
     Thread.sleep(OUTAGE_DURATION.dividedBy(2));
-    injector.startNodes(lost);
+    startNodes(lost);
   }
 
   private void runOldMajority(List<String> sites) throws IOException, InterruptedException {
@@ -154,13 +187,13 @@ public final class FaultRunner {
     List<String> rolledBack = listNodes(sites.subList(1, 2));
     List<String> lagging = listNodes(sites.subList(2, 3));
     ensureSavedDisks(rolledBack);
-    injector.killNodes(lagging);
+    killNodes(lagging);
     Thread.sleep(STEP_DURATION);
-    injector.killNodes(upToDate);
-    injector.restoreDisks(rolledBack);
-    injector.startNodes(listNodes(sites.subList(1, 3)));
+    killNodes(upToDate);
+    recordKill(rolledBack, injector::restoreDisks);
+    startNodes(listNodes(sites.subList(1, 3)));
     Thread.sleep(STEP_DURATION);
-    injector.startNodes(upToDate);
+    startNodes(upToDate);
   }
 
   /** From just under an election timeout to well past it. */

@@ -7,12 +7,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id unique in the run and positive; written values are derived from it
  * @param client the name of the client, whose calls never overlap
+ * @param node the node that the client connects to
  * @param failure null exactly when the outcome is {@link Outcome#ACKNOWLEDGED}
  */
 public record Call(
     long id,
     String client,
     String site,
+    String node,
     long startMicros,
     long endMicros,
     Outcome outcome,

@@ -7,13 +7,13 @@ import org.jspecify.annotations.Nullable;
  * One injected fault. It may have had an effect from {@code startMicros} to {@code endMicros}.
  *
  * @param sites the sites that are not healthy during the fault
- * @param stoppedSites the sites where a process was killed or paused
+ * @param stops each time that a process was killed or paused
  * @param cutOff null unless one site was certainly cut off from all others for some time
  */
 public record FaultEvent(
     String kind,
     List<String> sites,
-    List<String> stoppedSites,
+    List<NodeStop> stops,
     long startMicros,
     long endMicros,
     @Nullable CutOff cutOff) {
@@ -21,8 +21,27 @@ public record FaultEvent(
   /** From after the partition was installed until before its removal was requested. */
   public record CutOff(String site, long startMicros, long endMicros) {}
 
-  /** Returns whether a process of {@code site} may have been stopped in a time range. */
-  public boolean hasStoppedSite(String site, long fromMicros, long toMicros) {
-    return stoppedSites.contains(site) && fromMicros <= endMicros && toMicros >= startMicros;
+  /**
+   * From before a node got its signal until after it had resumed, or accepted connections again.
+   *
+   * @param exitMicros when the killed process had certainly exited; null for a pause
+   */
+  public record NodeStop(String node, long startMicros, @Nullable Long exitMicros, long endMicros) {
+    /** Returns whether the process may have been killed in a time range. */
+    public boolean wasKilledBetween(long fromMicros, long toMicros) {
+      return exitMicros != null && fromMicros <= exitMicros && toMicros >= startMicros;
+    }
+
+    /** Returns whether the node may have had no listening process in a time range. */
+    public boolean wasDownBetween(long fromMicros, long toMicros) {
+      return exitMicros != null && fromMicros <= endMicros && toMicros >= startMicros;
+    }
+
+    /** Returns for how much of a time range the process may have been paused. */
+    public long computePausedMicros(long fromMicros, long toMicros) {
+      return exitMicros != null
+          ? 0
+          : Math.max(0, Math.min(toMicros, endMicros) - Math.max(fromMicros, startMicros));
+    }
   }
 }

@@ -21,6 +21,27 @@ public record History(
     List<FaultEvent> faults,
     @Nullable FinalState finalState) {
 
+  /** For this long after a fault, groups can lack a leader and sent commits can be in transit. */
+  private static final long RECOVERY_MICROS = 10_000_000;
+
+  /** Returns whether a fault, or the recovery from one, may have overlapped a time range. */
+  public boolean hasFaultBetween(long fromMicros, long toMicros) {
+    return hasExternalFaults
+        || faults.stream()
+            .anyMatch(
+                fault ->
+                    fault.startMicros() <= toMicros
+                        && fault.endMicros() + RECOVERY_MICROS >= fromMicros);
+  }
+
+  /** Returns the kills and pauses of {@code node}. */
+  public List<FaultEvent.NodeStop> listStops(String node) {
+    return faults.stream()
+        .flatMap(fault -> fault.stops().stream())
+        .filter(stop -> stop.node().equals(node))
+        .toList();
+  }
+
   /** Returns the acknowledged operations of one type. */
   public <T extends Operation> List<T> listAcknowledged(Class<T> type) {
     return listOperations(type).stream().filter(each -> each.call().wasAcknowledged()).toList();

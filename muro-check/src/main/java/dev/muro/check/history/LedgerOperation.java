@@ -41,12 +41,15 @@ public sealed interface LedgerOperation extends Operation {
   /**
    * How a client gave up a payment.
    *
-   * <p>How a client gave up a payment.
-   *
+   * @param interruptedAtMicros when the timeout of the call's last statement expired, counted from
+   *     its start, or when its cancel request was delivered; null without either
    * @param absentAtMicros the end of a default read that began over 1 s after the payment's call
    *     had ended, and did not find its key; null without such a read
    */
-  record Abandonment(Interruption interruption, @Nullable Long absentAtMicros) {}
+  record Abandonment(
+      Interruption interruption,
+      @Nullable Long interruptedAtMicros,
+      @Nullable Long absentAtMicros) {}
 
   /** A read of one snapshot. Its results have no meaning unless its call was acknowledged. */
   sealed interface Read extends LedgerOperation {

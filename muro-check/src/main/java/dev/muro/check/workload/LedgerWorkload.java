@@ -139,6 +139,7 @@ final class LedgerWorkload {
           session.runInterruptedCall(
               callId, interruption, delay, createBody(transaction, plan, random));
       registry.endPayment(plan.paymentId(), call);
+      Long interruptedAtMicros = session.findInterruptionMicros(call, interruption, delay);
       Long absentAtMicros = null;
       if (call.outcome() == Outcome.UNKNOWN) {
         Thread.sleep(ABANDONMENT_TIMEOUT);
@@ -147,7 +148,8 @@ final class LedgerWorkload {
           absentAtMicros = lookup.call().endMicros();
         }
       }
-      return transaction.createOperation(call, new Abandonment(interruption, absentAtMicros));
+      return transaction.createOperation(
+          call, new Abandonment(interruption, interruptedAtMicros, absentAtMicros));
     }
   }
 

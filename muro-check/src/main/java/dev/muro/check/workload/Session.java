@@ -17,7 +17,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -30,8 +32,11 @@ final class Session implements AutoCloseable {
   /** Longer than every injected pause, so that a resumed node's answers are seen. */
   static final Duration DEFAULT_SOCKET_TIMEOUT = Duration.ofSeconds(20);
 
-  /** A cancel request that arrives between two statements has no effect, so it is repeated. */
-  private static final Duration CANCEL_INTERVAL = Duration.ofSeconds(1);
+  /**
+   * A cancel request that arrives between two statements has no effect, so it is repeated. One for
+   * a statement that has run for this long must take effect, and is that statement's last.
+   */
+  private static final Duration CANCEL_INTERVAL = Duration.ofMillis(500);
 
   private static final String STALE_READ_SQLSTATE = "01M01";
   private static final String STALE_READ_PREFIX = "stale read as of ";
@@ -71,7 +76,11 @@ final class Session implements AutoCloseable {
   private final Duration socketTimeout;
   private @Nullable Connection connection;
   private long connectionStalenessMicros;
-  private long statementStartMicros;
+  private volatile long statementStartMicros;
+
+  /** When each cancel request that must take effect was delivered. */
+  private final Map<Long, Long> cancelMicrosByStatementStart = new ConcurrentHashMap<>();
+
   private boolean commitSent;
 
   Session(
@@ -120,7 +129,15 @@ final class Session implements AutoCloseable {
         connectionStalenessMicros = maxStalenessMicros;
       }
       body.run();
-      return new Call(id, client, site, startMicros, clock.getMicros(), Outcome.ACKNOWLEDGED, null);
+      return new Call(
+          id,
+          client,
+          site,
+          node.name(),
+          startMicros,
+          clock.getMicros(),
+          Outcome.ACKNOWLEDGED,
+          null);
     } catch (SQLException e) {
       long endMicros = clock.getMicros();
       boolean isUnknown =
@@ -133,7 +150,7 @@ final class Session implements AutoCloseable {
               statementStartMicros,
               commitSent);
       rollBack();
-      return new Call(id, client, site, startMicros, endMicros, outcome, failure);
+      return new Call(id, client, site, node.name(), startMicros, endMicros, outcome, failure);
     }
   }
 
@@ -166,10 +183,36 @@ final class Session implements AutoCloseable {
     }
   }
 
-  private static void interruptConnection(Connection target, Interruption interruption) {
+  /** Returns when the failed statement of the latest interrupted {@code call} was interrupted. */
+  @Nullable Long findInterruptionMicros(Call call, Interruption interruption, Duration delay) {
+    Failure failure = call.failure();
+    if (failure == null) {
+      return null;
+    }
+    return switch (interruption) {
+      case STATEMENT_TIMEOUT, LOCK_TIMEOUT ->
+          failure.statementStartMicros() + TimeUnit.MICROSECONDS.convert(delay);
+      case CANCEL -> cancelMicrosByStatementStart.get(failure.statementStartMicros());
+      case DISCONNECT -> null;
+    };
+  }
+
+  private void cancelStatement(Connection target) throws SQLException {
+    long startMicros = statementStartMicros;
+    if (cancelMicrosByStatementStart.containsKey(startMicros)) {
+      return;
+    }
+    long ageMicros = clock.getMicros() - startMicros;
+    target.unwrap(PGConnection.class).cancelQuery();
+    if (ageMicros >= TimeUnit.MICROSECONDS.convert(CANCEL_INTERVAL)) {
+      cancelMicrosByStatementStart.put(startMicros, clock.getMicros());
+    }
+  }
+
+  private void interruptConnection(Connection target, Interruption interruption) {
     try {
       if (interruption == Interruption.CANCEL) {
-        target.unwrap(PGConnection.class).cancelQuery();
+        cancelStatement(target);
       } else {
         target.abort(Runnable::run);
       }

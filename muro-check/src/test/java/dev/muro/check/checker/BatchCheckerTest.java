@@ -38,6 +38,7 @@ class BatchCheckerTest {
 
   @Test
   void rejectsPartialInsertWithUnknownOutcome() {
+    history.addRemoteFault();
     addInsert(history.createFailure(0, 10, "40003"), 99);
 
     assertThat(history.findAnomalies()).containsExactly(Anomaly.PARTIAL_TRANSACTION);

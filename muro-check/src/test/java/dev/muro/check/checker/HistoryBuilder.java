@@ -66,7 +66,14 @@ final class HistoryBuilder {
 
   Call createCall(long startMillis, long endMillis, Outcome outcome, Call.Failure failure) {
     return new Call(
-        ++lastCallId, "probe-hq-0", "hq", startMillis * 1000, endMillis * 1000, outcome, failure);
+        ++lastCallId,
+        "probe-hq-0",
+        "hq",
+        "hq-1",
+        startMillis * 1000,
+        endMillis * 1000,
+        outcome,
+        failure);
   }
 
   void addTransaction(Call call, ListStep... steps) {
@@ -75,6 +82,11 @@ final class HistoryBuilder {
 
   void addStaleTransaction(Call call, long maxStalenessMillis, ListStep... steps) {
     operations.add(new Operation.ListTransaction(call, maxStalenessMillis * 1000, List.of(steps)));
+  }
+
+  /** Adds a fault that justifies 57P03 and 40003. */
+  void addRemoteFault() {
+    faults.add(new FaultEvent("partition", List.of("r01"), List.of(), 0, 10_000, null));
   }
 
   void setFinalList(long key, Long... elements) {

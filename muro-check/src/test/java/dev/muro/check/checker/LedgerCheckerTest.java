@@ -131,7 +131,7 @@ class LedgerCheckerTest {
   @ParameterizedTest
   @CsvSource({",", "2000000,ABANDONED_UPDATE_APPLIED"})
   void checksAbandonedPayment(Long absentAtMicros, Anomaly expected) {
-    Abandonment abandonment = new Abandonment(Interruption.DISCONNECT, absentAtMicros);
+    Abandonment abandonment = new Abandonment(Interruption.DISCONNECT, null, absentAtMicros);
     applyPayment(addPayment(history.createFailure(0, 10, "08006"), 7, Map.of(), abandonment));
     assertAnomaly(expected);
   }

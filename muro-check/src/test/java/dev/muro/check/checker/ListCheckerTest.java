@@ -25,6 +25,7 @@ class ListCheckerTest {
 
   @Test
   void acceptsUnknownOutcomeEitherWay() {
+    history.addRemoteFault();
     history.addTransaction(history.createFailure(0, 10, "40003"), appendTo(1, 11));
     history.addTransaction(history.createFailure(0, 10, "40003"), appendTo(1, 12));
     history.addTransaction(history.createSuccess(20, 30), readList(1));
@@ -60,6 +61,7 @@ class ListCheckerTest {
 
   @Test
   void rejectsAppliedRefusal() {
+    history.addRemoteFault();
     history.addTransaction(history.createFailure(0, 10, "57P03"), appendTo(1, 11));
     history.setFinalList(1, 11L);
 
@@ -68,6 +70,7 @@ class ListCheckerTest {
 
   @Test
   void rejectsPartialUnknownTransaction() {
+    history.addRemoteFault();
     history.addTransaction(history.createFailure(0, 10, "40003"), appendTo(1, 11), appendTo(2, 12));
     history.setFinalList(1, 11L);
 
@@ -79,7 +82,8 @@ class ListCheckerTest {
     history.addTransaction(history.createFailure(0, 10, "40001"), appendTo(1, 11));
     history.addTransaction(history.createFailure(0, 10, "40001"), readList(1, 11L));
 
-    assertThat(history.findAnomalies()).containsExactlyInAnyOrder(Anomaly.INVALID_READ);
+    assertThat(history.findAnomalies())
+        .containsExactlyInAnyOrder(Anomaly.INVALID_READ, Anomaly.UNEXPECTED_SQLSTATE);
   }
 
   @Test
@@ -111,6 +115,7 @@ class ListCheckerTest {
 
   @Test
   void rejectsWriteSkew() {
+    history.addRemoteFault();
     history.addTransaction(history.createSuccess(0, 10), readList(2), appendTo(1, 11));
     history.addTransaction(history.createFailure(0, 10, "40003"), readList(1), appendTo(2, 22));
     history.setFinalList(1, 11L);

@@ -7,9 +7,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.check.history.Call;
 import dev.muro.check.history.FaultEvent;
+import dev.muro.check.history.FaultEvent.NodeStop;
+import dev.muro.check.history.Interruption;
+import dev.muro.check.history.LedgerOperation.Abandonment;
+import dev.muro.check.history.LedgerOperation.Payment;
+import dev.muro.check.history.Operation;
 import dev.muro.check.history.Outcome;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ResponseCheckerTest {
   private final HistoryBuilder history = new HistoryBuilder();
@@ -17,7 +25,7 @@ class ResponseCheckerTest {
   @Test
   void rejectsSlowRestartDuringAnOutage() {
     List<String> sites = List.of("r01", "r02");
-    history.faults.add(new FaultEvent("outage-restart", sites, sites, 0, 50_000_000, null));
+    history.faults.add(new FaultEvent("outage-restart", sites, List.of(), 0, 50_000_000, null));
     history.addTransaction(history.createSuccess(1, 9_000));
     assertThat(history.findAnomalies()).isEmpty();
 
@@ -50,6 +58,7 @@ class ResponseCheckerTest {
 
   @Test
   void rejectsLateRefusal() {
+    addPartition();
     history.addTransaction(history.createFailure(0, 5001, "57P03"));
 
     assertThat(history.findAnomalies()).containsExactlyInAnyOrder(Anomaly.LATE_REFUSAL);
@@ -64,7 +73,7 @@ class ResponseCheckerTest {
 
   @Test
   void acceptsConnectionLossAtKilledNode() {
-    history.faults.add(new FaultEvent("kill", List.of("hq"), List.of("hq"), 5000, 9000, null));
+    addStop(new NodeStop("hq-1", 5000, 6000L, 9000));
     history.addTransaction(history.createFailure(0, 10, "08006"));
 
     assertThat(history.findAnomalies()).isEmpty();
@@ -72,7 +81,7 @@ class ResponseCheckerTest {
 
   @Test
   void acceptsOnlyFirstConnectionLossAfterRestart() {
-    history.faults.add(new FaultEvent("kill", List.of("hq"), List.of("hq"), 50_000, 90_000, null));
+    addStop(new NodeStop("hq-1", 50_000, 65_000L, 90_000));
     history.addTransaction(history.createSuccess(0, 10));
     history.addTransaction(history.createFailure(100, 110, "08006"));
     assertThat(history.findAnomalies()).isEmpty();
@@ -83,7 +92,7 @@ class ResponseCheckerTest {
 
   @Test
   void rejectsRefusedConnectionAfterRestart() {
-    history.faults.add(new FaultEvent("kill", List.of("hq"), List.of("hq"), 50_000, 90_000, null));
+    addStop(new NodeStop("hq-1", 50_000, 65_000L, 90_000));
     history.addTransaction(history.createSuccess(0, 10));
     history.addTransaction(history.createFailure(100, 110, "08001"));
 
@@ -92,7 +101,7 @@ class ResponseCheckerTest {
 
   @Test
   void rejectsLossOfConnectionOpenedAfterRestart() {
-    history.faults.add(new FaultEvent("kill", List.of("hq"), List.of("hq"), 50_000, 90_000, null));
+    addStop(new NodeStop("hq-1", 50_000, 65_000L, 90_000));
     history.addTransaction(history.createFailure(60, 70, "08006"));
     history.addTransaction(history.createFailure(100, 110, "08006"));
 
@@ -101,7 +110,7 @@ class ResponseCheckerTest {
 
   @Test
   void rejectsConnectionLossAfterPause() {
-    history.faults.add(new FaultEvent("pause", List.of("hq"), List.of("hq"), 50_000, 90_000, null));
+    addStop(new NodeStop("hq-1", 50_000, null, 90_000));
     history.addTransaction(history.createSuccess(0, 10));
     history.addTransaction(history.createFailure(100, 110, "08006"));
 
@@ -175,6 +184,86 @@ class ResponseCheckerTest {
     history.addTransaction(history.createSuccess(3500, 21_000), readList(1));
 
     assertThat(history.findAnomalies()).containsExactlyInAnyOrder(Anomaly.LATE_REFUSAL);
+  }
+
+  @Test
+  void rejectsConflictOnlyOfAReader() {
+    history.addTransaction(history.createFailure(0, 10, "40001"), appendTo(1, 11));
+    assertThat(history.findAnomalies()).isEmpty();
+
+    history.operations.add(
+        new Operation.BatchAudit(history.createFailure(20, 30, "40001"), Map.of()));
+    assertThat(history.findAnomalies()).containsExactly(Anomaly.UNEXPECTED_SQLSTATE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"57P03", "53200", "40003"})
+  void rejectsRefusalLongAfterAFault(String sqlState) {
+    addStop(new NodeStop("hq-2", 0, 1000L, 1_000_000));
+    history.addTransaction(history.createFailure(10_900, 10_910, sqlState));
+    assertThat(history.findAnomalies()).isEmpty();
+
+    history.addTransaction(history.createFailure(11_100, 11_110, sqlState));
+    assertThat(history.findAnomalies()).containsExactly(Anomaly.UNJUSTIFIED_REFUSAL);
+  }
+
+  @Test
+  void rejectsUnrequestedCancellation() {
+    addStop(new NodeStop("hq-2", 0, 1000L, 1_000_000));
+    history.addTransaction(history.createFailure(0, 10, "57014"));
+
+    assertThat(history.findAnomalies()).containsExactly(Anomaly.UNEXPECTED_SQLSTATE);
+  }
+
+  @Test
+  void rejectsFailuresBesideAKilledNode() {
+    addStop(new NodeStop("hq-2", 0, 1000L, 9_000_000));
+    history.addTransaction(history.createFailure(0, 10, "08006"));
+    history.addTransaction(history.createFailure(20, 5100, "57P03"));
+
+    assertThat(history.findAnomalies())
+        .containsExactlyInAnyOrder(Anomaly.CONNECTION_LOST, Anomaly.LATE_REFUSAL);
+  }
+
+  @Test
+  void rejectsTimeoutAtARestartedNodeWhileOthersStart() {
+    addStop(new NodeStop("hq-1", 0, 1000L, 9_000_000));
+    history.addTransaction(history.createFailure(10, 20, "08001"));
+    assertThat(history.findAnomalies()).isEmpty();
+
+    history.addTransaction(history.createFailure(8000, 28_000, "08006"));
+    assertThat(history.findAnomalies()).containsExactly(Anomaly.CONNECTION_LOST);
+  }
+
+  @Test
+  void extendsRefusalDeadlineOnlyByThePause() {
+    addStop(new NodeStop("hq-1", 1_000_000, null, 3_000_000));
+    history.addTransaction(history.createFailure(0, 6900, "57P03"));
+    assertThat(history.findAnomalies()).isEmpty();
+
+    history.addTransaction(history.createFailure(0, 7100, "57P03"));
+    assertThat(history.findAnomalies()).containsExactly(Anomaly.LATE_REFUSAL);
+  }
+
+  @Test
+  void rejectsLateCancellation() {
+    addCancelledPayment(history.createFailure(0, 1500, "57014"), 600_000);
+    assertThat(history.findAnomalies()).isEmpty();
+
+    addCancelledPayment(history.createFailure(2000, 3700, "57014"), 2_600_000);
+    assertThat(history.findAnomalies()).containsExactly(Anomaly.LATE_INTERRUPTION);
+  }
+
+  private void addCancelledPayment(Call call, long cancelMicros) {
+    Abandonment abandonment = new Abandonment(Interruption.CANCEL, cancelMicros, null);
+    history.operations.add(
+        new Payment(call, call.id(), call.id(), null, List.of(), Map.of(), Map.of(), abandonment));
+  }
+
+  private void addStop(NodeStop stop) {
+    history.faults.add(
+        new FaultEvent(
+            "stop", List.of("hq"), List.of(stop), stop.startMicros(), stop.endMicros(), null));
   }
 
   /** Cuts hq off from 1 s to 20 s. */
