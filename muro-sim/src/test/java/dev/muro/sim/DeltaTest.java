@@ -226,7 +226,9 @@ class DeltaTest {
                   })));
       cluster.runFor(Duration.ofMillis(2));
     }
-    assertThat(Collections.max(cluster.await(Futures.collectAll(millis)))).isLessThan(5000);
+    List<Long> sortedMillis = cluster.await(Futures.collectAll(millis)).stream().sorted().toList();
+    assertThat(sortedMillis.getLast()).isLessThan(5000);
+    assertThat(sortedMillis.get(sortedMillis.size() / 2)).isLessThan(2 * FAR_COMMIT_MILLIS);
     bank.checkFinalState(HOME_LEADER);
   }
 

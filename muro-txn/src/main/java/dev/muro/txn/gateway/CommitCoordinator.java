@@ -43,6 +43,12 @@ final class CommitCoordinator {
   /** A commit is repeated this often after a refusal or a split before the client sees 40001. */
   private static final int MAX_ATTEMPT_COUNT = 8;
 
+  /**
+   * A transfer can be blocked by its debit, by its credit's closed queue, and by its debit again. A
+   * commit that is blocked more often locks all its groups, so that it ends.
+   */
+  private static final int MAX_DELTA_BLOCKED_COUNT = 3;
+
   private static final long REFUSAL_DELAY_NANOS = 2 * Timeouts.HOLD_NANOS;
 
   private sealed interface State {}
@@ -72,7 +78,7 @@ final class CommitCoordinator {
   private State state = new Created();
   private int attemptCount = 1;
   private long votingStartNanos;
-  private boolean wasBlocked;
+  private int blockedCount;
 
   CommitCoordinator(
       GatewayContext gateway,
@@ -258,15 +264,7 @@ final class CommitCoordinator {
       case Response.Refused _, Response.WrongGroup _ when mayRetry -> startAttempt();
       case Response.Blocked _ when mayRetry -> {
         owner.shortenLockTimeout(gateway.node().getMonotonicNanos() - votingStartNanos);
-        // A delta that is reserved in another group meanwhile would keep that row's deltas
-        // undecided.
-        boolean locksOneGroup = !wasBlocked && spill == null && whole.reads().isEmpty();
-        wasBlocked = true;
-        enterLocking(
-            locksOneGroup
-                ? KeyOwnership.partitionCommit(gateway.node().getLayout(), whole)
-                    .getOrDefault(group, whole)
-                : whole);
+        enterLocking(selectAwaitedPart(group));
       }
       case Response.ConditionFailed _, Response.Declined _ ->
           finish(
@@ -283,6 +281,18 @@ final class CommitCoordinator {
                       + " during the commit; the transaction is applied whole or not at all"));
       default -> finishWithFailure(gateway.toException(group, outcome));
     }
+  }
+
+  /**
+   * Returns what a commit that {@code group} has blocked locks before it votes again. A credit that
+   * stays reserved while its debit waits keeps its row's debits undecided, and two such commits in
+   * opposite directions deadlock.
+   */
+  private CommitPart selectAwaitedPart(GroupId group) {
+    CommitPart blocked =
+        KeyOwnership.partitionCommit(gateway.node().getLayout(), whole).getOrDefault(group, whole);
+    int maxCount = blocked.writes().stream().anyMatch(Write::isDelta) ? MAX_DELTA_BLOCKED_COUNT : 1;
+    return ++blockedCount <= maxCount && spill == null && whole.reads().isEmpty() ? blocked : whole;
   }
 
   private void finishCommitted(CommitAttempt attempt, long timestamp) {

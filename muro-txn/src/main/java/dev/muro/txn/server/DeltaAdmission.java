@@ -147,9 +147,7 @@ final class DeltaAdmission {
 
   /** Returns whether {@code delta} fails whatever the pending deltas do. */
   private boolean isDeclined(Write delta) {
-    Bytes value = log.readLatestValue(delta.key());
-    return value == null
-        || (!reservations.admitsDelta(delta, value) && reservations.declinesDelta(delta, value));
+    return reservations.declinesDelta(delta, log.readLatestValue(delta.key()));
   }
 
   /**

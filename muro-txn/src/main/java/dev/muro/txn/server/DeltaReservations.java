@@ -89,10 +89,14 @@ final class DeltaReservations {
         && pending.getEscrow().admitsDelta(value, delta.getDelta());
   }
 
-  /** Returns whether {@code delta}, which is not admitted, fails whatever the pending deltas do. */
-  boolean declinesDelta(Write delta, Bytes value) {
+  /** Returns whether {@code delta} fails on {@code value} whatever the pending deltas do. */
+  boolean declinesDelta(Write delta, @Nullable Bytes value) {
+    if (value == null) {
+      return true;
+    }
     KeyEscrow pending = escrows.get(delta.key());
-    return pending == null || pending.getEscrow().declinesDelta(value, delta.getDelta());
+    return !admitsDelta(delta, value)
+        && (pending == null || pending.getEscrow().declinesDelta(value, delta.getDelta()));
   }
 
   /**

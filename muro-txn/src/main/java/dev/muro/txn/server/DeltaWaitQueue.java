@@ -30,6 +30,9 @@ final class DeltaWaitQueue {
   /** Longer than a commit across the slowest links. */
   private static final long STALL_NANOS = 500 * Timeouts.MILLISECOND;
 
+  /** The time in which a gateway repeats a request whose hold has ended. */
+  private static final long RESEND_NANOS = 100 * Timeouts.MILLISECOND;
+
   private static final long OPEN = Long.MAX_VALUE;
 
   /**
@@ -56,6 +59,12 @@ final class DeltaWaitQueue {
       new TreeSet<>(Comparator.comparingLong(Waiter::priority).thenComparingLong(Waiter::sequence));
   private long closedTimestamp = OPEN;
   private long decisionNanos = Long.MIN_VALUE;
+
+  /**
+   * Until then, an older transaction may be missing from {@link #waiters}, so the queue stays
+   * closed.
+   */
+  private long resendDeadlineNanos = Long.MIN_VALUE;
 
   /**
    * Creates a queue that polls until it is empty and stalled, and then calls {@code emptyListener}.
@@ -89,28 +98,32 @@ final class DeltaWaitQueue {
   }
 
   private void pollWaiters() {
+    long nowNanos = node.getMonotonicNanos();
     for (Waiter waiter : List.copyOf(waiters)) {
-      if (waiters.getFirst().priority() > closedTimestamp) {
+      if (waiters.getFirst().priority() > closedTimestamp && nowNanos >= resendDeadlineNanos) {
         closedTimestamp = OPEN;
       }
       if (waiter.tryEnd().getAsBoolean()) {
         waiters.remove(waiter);
-        continue;
-      }
-      if (!isClosedTo(waiter.priority()) && isDecidable(waiter.delta())) {
+        if (!isClosedTo(waiter.priority())) {
+          resendDeadlineNanos = nowNanos + RESEND_NANOS;
+        }
+      } else if (isDecidable(waiter)) {
         waiters.remove(waiter);
-        recordProgress();
+        if (!isClosedTo(waiter.priority())) {
+          recordProgress();
+        }
         waiter.retry().run();
       }
     }
-    long nowNanos = node.getMonotonicNanos();
-    if (waiters.isEmpty()) {
+    if (waiters.isEmpty() && nowNanos >= resendDeadlineNanos) {
       closedTimestamp = OPEN;
       if (isStalled()) {
         emptyListener.run();
         return;
       }
     } else if (closedTimestamp == OPEN
+        && !waiters.isEmpty()
         && nowNanos - waiters.getFirst().startNanos() >= MAX_OPEN_WAIT_NANOS) {
       closedTimestamp = node.getClock().getTimestamp();
     }
@@ -119,10 +132,12 @@ final class DeltaWaitQueue {
         this::pollWaiters);
   }
 
-  private boolean isDecidable(Write delta) {
-    Bytes value = log.readLatestValue(delta.key());
-    return value == null
-        || reservations.admitsDelta(delta, value)
-        || reservations.declinesDelta(delta, value);
+  /** A decline leaves nothing pending, so a closed queue need not delay it. */
+  private boolean isDecidable(Waiter waiter) {
+    Bytes value = log.readLatestValue(waiter.delta().key());
+    return reservations.declinesDelta(waiter.delta(), value)
+        || (value != null
+            && !isClosedTo(waiter.priority())
+            && reservations.admitsDelta(waiter.delta(), value));
   }
 }
