@@ -95,9 +95,7 @@ final class ActivityRegistry {
 
   /** Returns whether {@code group} timed out lately and still has no reachable majority. */
   boolean isKnownUnavailable(GroupRoute route) {
-    List<NodeId> voters = route.descriptor().voters();
-    return unavailableUntilNanos.containsKey(route.getGroupId())
-        && voters.stream().filter(node::isReachable).count() <= voters.size() / 2;
+    return unavailableUntilNanos.containsKey(route.getGroupId()) && !node.reachesMajority(route);
   }
 
   /** Drops closed snapshots, and tells every node about the oldest long-running one. */

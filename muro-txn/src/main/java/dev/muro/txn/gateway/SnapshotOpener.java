@@ -22,7 +22,7 @@ final class SnapshotOpener {
   static final long PROBE_NANOS = 250 * Timeouts.MILLISECOND;
 
   /**
-   * Copies that were not probed must also prove the snapshot's age, and their proofs lag by a few
+   * Copies that did not answer must also prove the snapshot's age, and their proofs lag by a few
    * polls and a leader change. With less slack than this, a fresh snapshot is tried first.
    */
   private static final long STALENESS_SLACK_NANOS = 3000 * Timeouts.MILLISECOND;
@@ -134,7 +134,7 @@ final class SnapshotOpener {
       long schemaVersion, List<Span> spans, long maxStalenessNanos) {
     long beganNanos = node.getMonotonicNanos();
     long beganEpochNanos = node.getClock().getPhysicalTime();
-    return CopyBounds.probeCopies(node, spans, maxStalenessNanos, true)
+    return CopyBounds.probeCopies(node, spans, maxStalenessNanos, true, _ -> {})
         .thenCompose(
             answers -> {
               List<Response.StaleBounds> bounds = answers.stream().map(CopyBounds::bounds).toList();
@@ -180,13 +180,20 @@ final class SnapshotOpener {
                             fencedVersion,
                             staleness,
                             time.unconfirmed());
-                    if (Math.max(ageNanos, lagNanos) <= maxStalenessNanos - STALENESS_SLACK_NANOS
-                        && stale.isComplete()
-                        && !gateway.registry().hasRecentUnprovenAge()) {
-                      return CompletableFuture.completedFuture(stale);
-                    }
-                    return openFresh(schemaVersion, spans)
-                        .thenApply(fresh -> fresh.isComplete() ? fresh : stale);
+                    boolean isYoung =
+                        Math.max(ageNanos, lagNanos) <= maxStalenessNanos - STALENESS_SLACK_NANOS
+                            && stale.isComplete()
+                            && !gateway.registry().hasRecentUnprovenAge();
+                    // Once a client has seen a row, no replay can replace the snapshot.
+                    return (isYoung
+                            ? staleness.collectProofs()
+                            : CompletableFuture.completedFuture(false))
+                        .thenCompose(
+                            isProven ->
+                                isProven
+                                    ? CompletableFuture.completedFuture(stale)
+                                    : openFresh(schemaVersion, spans)
+                                        .thenApply(fresh -> fresh.isComplete() ? fresh : stale));
                   });
             });
   }

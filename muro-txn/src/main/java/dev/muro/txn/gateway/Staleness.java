@@ -3,11 +3,13 @@ package dev.muro.txn.gateway;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
 import dev.muro.replica.GroupDescriptor;
+import dev.muro.replica.GroupRoute;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.routing.KeyOwnership;
 import dev.muro.txn.routing.NodeServices;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The age that a stale snapshot promises, and the spans for which a copy has proven it. A proof
@@ -15,7 +17,7 @@ import java.util.List;
  * their own. Confined to the node loop, except for the getters of final fields.
  */
 final class Staleness {
-  private static final int MAX_PROBE_ROUND_COUNT = 3;
+  private static final int MAX_PROBE_ROUND_COUNT = 4;
 
   private final NodeServices node;
   private final long timestamp;
@@ -77,11 +79,26 @@ final class Staleness {
    */
   void requestProofs() {
     if (probeRoundCount < MAX_PROBE_ROUND_COUNT) {
-      probeRoundCount++;
-      var _ =
-          CopyBounds.probeCopies(node, listUnprovenSpans(spans), getMaxStalenessNanos(), false)
-              .thenAccept(this::recordProofs);
+      var _ = collectProofs();
     }
+  }
+
+  /**
+   * Makes one round of {@link #requestProofs}. The result is false if a group has answered without
+   * a proof although its majority is reachable, so that only a fresh snapshot can read it.
+   */
+  CompletableFuture<Boolean> collectProofs() {
+    probeRoundCount++;
+    List<GroupRoute> answered = new ArrayList<>();
+    return CopyBounds.probeCopies(
+            node, listUnprovenSpans(spans), getMaxStalenessNanos(), false, answered::add)
+        .thenApply(
+            answers -> {
+              recordProofs(answers);
+              return answered.stream()
+                  .filter(node::reachesMajority)
+                  .allMatch(route -> provenGroups.contains(route.descriptor()));
+            });
   }
 
   private List<Span> listUnprovenSpans(List<Span> candidates) {

@@ -279,7 +279,7 @@ public final class GroupCaller {
       preferredCopy = null;
       GroupRoute route = node.getLayout().findGroupOrSuccessor(request.group());
       // A commit that cannot succeed is not sent: a lost answer would turn 57P03 into 40003.
-      if (route == null || (!idempotent && !hasReachableMajority(route))) {
+      if (route == null || (!idempotent && !node.reachesMajority(route))) {
         return null;
       }
       if (!route.leader().equals(knownLeader)) {
@@ -393,7 +393,7 @@ public final class GroupCaller {
 
     private boolean lacksReachableMajority(GroupId group) {
       GroupRoute route = node.getLayout().findGroupOrSuccessor(group);
-      return route != null && !hasReachableMajority(route);
+      return route != null && !node.reachesMajority(route);
     }
 
     private @Nullable GroupId findBlockingGroup() {
@@ -404,15 +404,6 @@ public final class GroupCaller {
                   Comparator.comparing(this::lacksReachableMajority)
                       .thenComparingLong(outages::getOutageNanos))
               .orElse(null);
-    }
-
-    private boolean hasReachableMajority(GroupRoute route) {
-      List<NodeId> voters = route.descriptor().voters();
-      int reachableCount = 0;
-      for (NodeId voter : voters) {
-        reachableCount += node.isReachable(voter) ? 1 : 0;
-      }
-      return reachableCount > voters.size() / 2;
     }
 
     private void recordStall() {
