@@ -19,6 +19,10 @@ import org.junit.jupiter.api.Timeout;
  */
 class ColumnBlockTest extends ClusterTestBase {
   private static final int WALLET_COUNT = 6000;
+
+  /** Of each client. One that does not reach it fails the test by its timeout. */
+  private static final int MIN_SUCCESS_COUNT = 20;
+
   private static final String TOTALS = "SELECT count(*), sum(balance) FROM wallets";
   private static final String JOINED_TOTALS =
       "SELECT sum(e.amount), count(DISTINCT w.id) FROM wallets w JOIN entries e ON e.wallet = w.id";
@@ -69,7 +73,8 @@ class ColumnBlockTest extends ClusterTestBase {
   private Void runTransfers(int site) throws SQLException {
     Random random = new Random(site);
     try (Connection client = cluster.connect(site)) {
-      while (!isFinished.get()) {
+      int commitCount = 0;
+      while (commitCount < MIN_SUCCESS_COUNT || !isFinished.get()) {
         int source = 1 + random.nextInt(WALLET_COUNT / 2);
         int target = source + WALLET_COUNT / 2;
         try {
@@ -79,6 +84,7 @@ class ColumnBlockTest extends ClusterTestBase {
                       + " UPDATE wallets SET balance = balance + 1.25 WHERE id = %2$d;"
                       + " INSERT INTO entries VALUES (%1$d, %3$d, %4$d, -5), (%2$d, %3$d, %4$d, 5)")
                   .formatted(source, target, random.nextLong(), random.nextInt(30)));
+          commitCount++;
         } catch (SQLException e) {
           requireRetryable(e);
         }
@@ -89,7 +95,7 @@ class ColumnBlockTest extends ClusterTestBase {
 
   private Void runAudits(int site) throws SQLException {
     try (Connection client = cluster.connect(site)) {
-      while (!isFinished.get()) {
+      for (int count = 0; count < MIN_SUCCESS_COUNT || !isFinished.get(); count++) {
         checkTotals(client);
       }
     }
@@ -97,12 +103,8 @@ class ColumnBlockTest extends ClusterTestBase {
   }
 
   private static void checkTotals(Connection client) throws SQLException {
-    try {
-      assertThat(TestCluster.executeSql(client, TOTALS)).containsExactly("6000|600000.00");
-      assertThat(TestCluster.executeSql(client, JOINED_TOTALS)).containsExactly("0|6000");
-    } catch (SQLException e) {
-      requireRetryable(e);
-    }
+    assertThat(TestCluster.executeSql(client, TOTALS)).containsExactly("6000|600000.00");
+    assertThat(TestCluster.executeSql(client, JOINED_TOTALS)).containsExactly("0|6000");
   }
 
   private static void requireRetryable(SQLException error) throws SQLException {

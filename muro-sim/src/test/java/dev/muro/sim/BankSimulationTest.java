@@ -32,6 +32,9 @@ class BankSimulationTest {
   private static final Duration MAX_STALL_TIME = Duration.ofSeconds(5);
   private static final Duration MAX_BACKLOG_TIME = Duration.ofSeconds(180);
 
+  /** A backlog of staged transfers shrinks by 6 to 10 operations a second. */
+  private static final int MIN_DRAINED_PER_SECOND = 5;
+
   /** The third write of a transfer exceeds the buffer. */
   private static final StagingLimits STAGE_EVERY_TRANSFER = new StagingLimits(100, 1, 2, 1 << 20);
 
@@ -47,7 +50,7 @@ class BankSimulationTest {
 
     assertThat(fixture.bank.getResultCounts().keySet())
         .noneMatch(result -> result.endsWith("57P03") || result.endsWith("40003"))
-        .doesNotContain("read 40001", "adaptive sum 40001", "audit 40001");
+        .doesNotContain("read 40001", "adaptive sum 40001", "audit 40001", "stale sum 40001");
   }
 
   @ParameterizedTest
@@ -76,7 +79,12 @@ class BankSimulationTest {
     KvCluster cluster = new KvCluster(seed, STAGE_EVERY_TRANSFER);
     BankFixture fixture = new BankFixture(cluster, seed);
     runBank(
-        fixture, seed, listFaultsWithoutDiskLoss(), true, RUN_TIME, () -> awaitBacklog(fixture));
+        fixture,
+        seed,
+        listFaultsWithoutDiskLoss(),
+        true,
+        RUN_TIME,
+        () -> awaitStagedBacklog(fixture));
     LargeTransactionTest.assertNothingIsStaged(cluster);
   }
 
@@ -249,6 +257,15 @@ class BankSimulationTest {
           .isLessThan(count);
     }
     fixture.cluster.runFor(SETTLING_TIME);
+  }
+
+  private static void awaitStagedBacklog(BankFixture fixture) {
+    long startNanos = fixture.cluster.getNowNanos();
+    long operationCount = fixture.bank.countPendingOperations();
+    awaitBacklog(fixture);
+    assertThat(Duration.ofNanos(fixture.cluster.getNowNanos() - startNanos).minus(SETTLING_TIME))
+        .as("time to end %d pending operations", operationCount)
+        .isLessThanOrEqualTo(SETTLING_TIME.plusSeconds(operationCount / MIN_DRAINED_PER_SECOND));
   }
 
   private static void awaitSettling(BankFixture fixture) {

@@ -19,6 +19,7 @@ import dev.muro.txn.api.ReadPolicy;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
 import dev.muro.txn.api.SnapshotRestartException;
+import dev.muro.txn.api.UnprovenAgeException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -56,6 +57,10 @@ public final class BankWorkload {
           SqlState.SERIALIZATION_FAILURE,
           SqlState.STATEMENT_COMPLETION_UNKNOWN,
           SqlState.CANNOT_CONNECT_NOW);
+
+  /** The operations that only read a snapshot, and so never fail with 40001. */
+  private static final Set<String> SNAPSHOT_OPERATIONS =
+      Set.of("read", "adaptive sum", "stale sum", "audit", "plain sum", "plain read");
 
   private final KvCluster cluster;
   private final Random random;
@@ -186,6 +191,11 @@ public final class BankWorkload {
         && !(coded instanceof ConditionFailedException);
   }
 
+  /** The SQL layer replays a stale read without a proof of its age, or reports 57P03. */
+  private static boolean isVisibleConflict(Throwable cause) {
+    return isConflict(cause) && !(cause instanceof UnprovenAgeException);
+  }
+
   /** Runs a transfer by deltas. Like the SQL layer, it replays a declined one with reservations. */
   public CompletableFuture<Long> runReplayedTransfer(NodeId node, int from, int to, long amount) {
     KvClient client = cluster.getClient(node);
@@ -279,9 +289,11 @@ public final class BankWorkload {
     } else if (draw < 88) {
       trackOperation(client, "adaptive sum", sumAdaptively(client));
     } else if (draw < 89) {
-      trackOperation(client, "locked sum", sumUnderLocks(client));
+      ReadPolicy policy = pickPolicy();
+      trackOperation(client, describePolicy(policy) + " sum", sumUnderLocks(client, policy));
     } else if (draw < 92) {
-      trackOperation(client, "locked read", readUnderLocks(client));
+      ReadPolicy policy = pickPolicy();
+      trackOperation(client, describePolicy(policy) + " read", readUnderLocks(client, policy));
     } else if (draw < 96) {
       trackOperation(client, "stale sum", sumStale(client));
     } else {
@@ -310,6 +322,7 @@ public final class BankWorkload {
             Throwable cause = Futures.unwrap(failure);
             if (cause instanceof MuroException coded
                 && EXPECTED_FAILURES.contains(coded.getSqlState())
+                && !(SNAPSHOT_OPERATIONS.contains(kind) && isVisibleConflict(cause))
                 && !(cause instanceof ConditionFailedException)) {
               result = coded.getSqlState().getCode();
             } else {
@@ -360,6 +373,11 @@ public final class BankWorkload {
     return random.nextBoolean()
         ? ReadPolicy.LOCK
         : ReadPolicy.values()[random.nextInt(ReadPolicy.values().length)];
+  }
+
+  /** The SQL layer runs plain {@code SELECT}s under {@link ReadPolicy#SNAPSHOT}. */
+  private static String describePolicy(ReadPolicy policy) {
+    return policy == ReadPolicy.SNAPSHOT ? "plain" : "locked";
   }
 
   private Transfer.Method pickMethod() {
@@ -432,10 +450,10 @@ public final class BankWorkload {
   }
 
   /** A read-write transaction that writes nothing, and sometimes only confirms its reads. */
-  private CompletableFuture<?> readUnderLocks(KvClient client) {
+  private CompletableFuture<?> readUnderLocks(KvClient client, ReadPolicy policy) {
     long startNanos = cluster.getNowNanos();
     KvTransaction transaction = beginTransaction(client, null);
-    transaction.setReadPolicy(pickPolicy());
+    transaction.setReadPolicy(policy);
     transaction.setLeasedReads(true);
     List<List<Integer>> rounds =
         List.of(List.of(random.nextInt(12)), List.of(12 + random.nextInt(ACCOUNT_COUNT - 12)))
@@ -455,9 +473,9 @@ public final class BankWorkload {
   }
 
   /** A read-write transaction that shows its client a total and then rolls back. */
-  private CompletableFuture<?> sumUnderLocks(KvClient client) {
+  private CompletableFuture<?> sumUnderLocks(KvClient client, ReadPolicy policy) {
     KvTransaction transaction = beginTransaction(client, null);
-    transaction.setReadPolicy(pickPolicy());
+    transaction.setReadPolicy(policy);
     transaction.setLeasedReads(true);
     List<Integer> accounts = listAccounts();
     Collections.shuffle(accounts, random);

@@ -8,9 +8,8 @@ import dev.muro.txn.api.StagingLimits;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -38,7 +37,7 @@ class SchemaSimulationTest {
 
   static LongStream listSeeds() {
     return LongStream.iterate(Long.getLong("muro.sim.firstSeed", 1), seed -> seed + 1)
-        .limit(Long.getLong("muro.sim.seedCount", 3));
+        .limit(Long.getLong("muro.sim.seedCount", 4));
   }
 
   static LongStream listRewriteSeeds() {
@@ -57,30 +56,32 @@ class SchemaSimulationTest {
             : createFaultRounds(duration));
   }
 
-  /** The workload is random, so runs are added until every kind of statement has succeeded. */
   @Test
   void schemaChangesAndMovesCauseNoUnavailability() {
-    Set<String> missingResults =
-        new TreeSet<>(
-            List.of(
-                "CREATE INDEX",
-                "CREATE UNIQUE INDEX",
-                "DROP INDEX",
-                "CREATE TABLE",
-                "DROP TABLE",
-                "audit",
-                "stale audit"));
-    for (long seed = 2; seed <= 12 && !missingResults.isEmpty(); seed += 2) {
-      Summary summary =
-          runLedger(seed, cluster -> cluster.getSimulation().runFor(Duration.ofSeconds(30)));
+    Summary summary = runLedger(2, SchemaSimulationTest::runEachSchemaChange);
 
-      assertThat(summary.resultCounts().keySet())
-          .noneMatch(result -> result.endsWith("57P03") || result.endsWith("40003"));
-      assertThat(summary.moves())
-          .anyMatch(move -> move.state() == MoveRecord.State.DONE && move.copiedBytes() > 0);
-      missingResults.removeAll(summary.resultCounts().keySet());
+    assertThat(summary.resultCounts().keySet())
+        .noneMatch(result -> result.endsWith("57P03") || result.endsWith("40003"))
+        .contains("audit", "stale audit");
+    assertThat(summary.moves())
+        .anyMatch(move -> move.state() == MoveRecord.State.DONE && move.copiedBytes() > 0);
+  }
+
+  /** Runs one statement of each kind beside the random ones, over 30 s. Each must succeed. */
+  private static void runEachSchemaChange(SqlCluster cluster) {
+    for (String sql :
+        List.of(
+            "CREATE TABLE memos (id int PRIMARY KEY, account_id int NOT NULL REFERENCES accounts)",
+            "CREATE INDEX transfers_by_target ON transfers (target_id)",
+            "CREATE UNIQUE INDEX customers_by_region ON customers (region_id, id)",
+            "DROP INDEX transfers_by_target",
+            "DROP TABLE memos")) {
+      CompletableFuture<?> result =
+          cluster.submitTask(
+              cluster.pickSite(), node -> SqlSession.runTransaction(node, false, sql));
+      cluster.getSimulation().runFor(Duration.ofSeconds(6));
+      cluster.await(result);
     }
-    assertThat(missingResults).isEmpty();
   }
 
   @Test
