@@ -166,7 +166,7 @@ class MirrorTest {
     assertThat(cluster.await(readAt(HOME_NEIGHBOR, read)).getFirst().rows().size()).isOne();
 
     cluster.await(cluster.getClient(HOME_LEADER).clearSpans(List.of(Span.ofPrefix(key))));
-    cluster.runFor(Duration.ofMillis(500));
+    cluster.runFor(Duration.ofMillis(100));
     assertThat(cluster.await(readAt(HOME_NEIGHBOR, read))).containsExactly(ReadResult.EMPTY);
   }
 

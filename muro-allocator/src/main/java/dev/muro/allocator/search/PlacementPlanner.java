@@ -172,7 +172,7 @@ final class PlacementPlanner {
         && current.readLeaseSites().isEmpty()
         && target.readLeaseSites().isEmpty()
         && !target.leader().equals(current.leader())
-        && traffic.findHomeSite().filter(home -> !home.equals(current.leader())).isPresent()
+        && !isHomeSite(current.leader())
         && history.hasRemainingClients(
             current.leader(), traffic.getRequestsPerSecondFrom(current.leader()));
   }
@@ -514,10 +514,14 @@ final class PlacementPlanner {
   private boolean defersEarlyRepair(Placement target) {
     boolean isLeaderBusy =
         round.cluster.getResources(state.assignment().leader()).utilization() > BUSY_UTILIZATION;
+    // A short copy ends before the utilization can rise.
+    double copySeconds = state.sizeBytes() / LoadBalancer.MAX_COPY_BYTES_PER_SECOND;
     return isEarlyRepair(target)
         && target.leader().equals(current.leader())
         && history.getOpportunitySeconds()
-            < (isLeaderBusy ? BUSY_EARLY_REPAIR_SECONDS : EARLY_REPAIR_SECONDS);
+            < (isLeaderBusy
+                ? BUSY_EARLY_REPAIR_SECONDS
+                : Math.min(copySeconds, EARLY_REPAIR_SECONDS));
   }
 
   private boolean isEarlyRepair(Placement target) {

@@ -177,7 +177,7 @@ class DesignSearchTest {
     addStatement(
         "SELECT sum(length(payload)) FROM events WHERE at >= '2026-12-01 00:00:00+00'", true, 10);
     Bytes bound = KeyCodec.encode(Instant.parse("2026-12-01T00:00:00Z"));
-    assertThat(runRounds(200))
+    assertThat(runRounds(170))
         .containsExactly(new LayoutChange.Fragment("events", List.of(), 2, List.of(bound)));
   }
 

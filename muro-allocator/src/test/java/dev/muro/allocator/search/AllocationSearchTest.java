@@ -6,6 +6,7 @@ import dev.muro.allocator.search.SyntheticCluster.Move;
 import dev.muro.allocator.search.SyntheticCluster.Source;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
+import dev.muro.testing.ExpectedFailure;
 import dev.muro.types.KeyCodec;
 import java.util.ArrayList;
 import java.util.List;
@@ -99,17 +100,7 @@ class AllocationSearchTest extends SyntheticClusterTestBase {
   @CsvSource({"60, 3", "70, 4"})
   void rotatingSpikesCopyTheRegionOncePerSiteAndThenMoveOnlyItsLeader(
       int spikeSeconds, int siteCount) {
-    convergeUnderEvenLoad();
-
-    List<Move> moves =
-        cluster.run(
-            9 * spikeSeconds,
-            second -> {
-              List<Source> sources = new ArrayList<>(createEvenLoad(OPERATIONS_PER_SECOND));
-              sources.add(
-                  createTellers((4 + second / spikeSeconds % siteCount) % SITE_COUNT, 3, 9_000));
-              return sources;
-            });
+    List<Move> moves = runRotatingSpikes(spikeSeconds, siteCount);
 
     assertThat(moves)
         .filteredOn(move -> move.copiedBytes() > 0)
@@ -120,6 +111,28 @@ class AllocationSearchTest extends SyntheticClusterTestBase {
     assertThat(cluster.run(8, createEvenLoad(OPERATIONS_PER_SECOND)))
         .allMatch(move -> move.copiedBytes() == 0);
     assertThat(getRegionPlacement(3).leader()).isEqualTo(new SiteId(3));
+  }
+
+  @ParameterizedTest(name = "{0} s at {1} sites")
+  @CsvSource({"60, 3", "70, 4"})
+  @ExpectedFailure(bug = "rotating-spikes-add-copies", message = "moves that copy data")
+  void rotatingSpikesCopyTheRegionOnceAtMost(int spikeSeconds, int siteCount) {
+    assertThat(runRotatingSpikes(spikeSeconds, siteCount))
+        .filteredOn(move -> move.copiedBytes() > 0)
+        .as("moves that copy data")
+        .hasSizeLessThanOrEqualTo(GROUPS_PER_REGION);
+  }
+
+  private List<Move> runRotatingSpikes(int spikeSeconds, int siteCount) {
+    convergeUnderEvenLoad();
+    return cluster.run(
+        9 * spikeSeconds,
+        second -> {
+          List<Source> sources = new ArrayList<>(createEvenLoad(OPERATIONS_PER_SECOND));
+          sources.add(
+              createTellers((4 + second / spikeSeconds % siteCount) % SITE_COUNT, 3, 9_000));
+          return sources;
+        });
   }
 
   @Test
@@ -163,7 +176,8 @@ class AllocationSearchTest extends SyntheticClusterTestBase {
   void hugeRegionsLeaveTheirHistoryUntilCopyingPaysBack() {
     cluster = new SyntheticCluster(SITE_COUNT, 2, 200_000_000_000L);
     List<Move> moves = cluster.run(120, createEvenLoad(OPERATIONS_PER_SECOND));
-    assertThat(moves).allMatch(move -> move.copiedBytes() < 200_000_000_000L / 50);
+    long accountBytes = 200_000_000_000L / 100;
+    assertThat(moves).allMatch(move -> move.copiedBytes() <= accountBytes);
     assertThat(getRegionPlacement(1).leader()).isEqualTo(new SiteId(1));
   }
 
@@ -174,7 +188,7 @@ class AllocationSearchTest extends SyntheticClusterTestBase {
 
     cluster.run(3, createReferenceLoad(4_000));
     assertThat(cluster.getPlacement(PRODUCT_KEY).readLeaseSites()).isEmpty();
-    cluster.run(60, createReferenceLoad(4_000));
+    cluster.run(27, createReferenceLoad(4_000));
     assertThat(cluster.getPlacement(PRODUCT_KEY).copies()).hasSize(3);
     assertThat(cluster.run(100, createReferenceLoad(4_000))).isEmpty();
 
@@ -229,7 +243,11 @@ class AllocationSearchTest extends SyntheticClusterTestBase {
   @Test
   void deadSiteIsReplacedEvenWithoutTraffic() {
     cluster.deadNodes.addAll(cluster.topology.getNodesOf(new SiteId(2)));
-    cluster.run(120, List.of());
+    assertThat(cluster.run(120, List.of()))
+        .extracting(move -> move.decision().kind())
+        .as("the hot key spaces are repaired first")
+        .containsExactly(
+            Decision.Kind.SPLIT, Decision.Kind.REPAIR, Decision.Kind.REPAIR, Decision.Kind.MERGE);
     assertThat(cluster.getGroups()).hasSize(1);
     assertThat(getRegionPlacement(0).copies()).containsExactly(toSites(0, 1, 3));
   }
@@ -288,7 +306,7 @@ class AllocationSearchTest extends SyntheticClusterTestBase {
     cluster.loseSite(new SiteId(0));
     List<Move> moves = new ArrayList<>(cluster.run(3, sources));
     assertThat(getRegionPlacement(0).leader()).isEqualTo(new SiteId(1));
-    moves.addAll(cluster.run(7, sources));
+    moves.addAll(cluster.run(5, sources));
     assertThat(moves)
         .extracting(move -> move.decision().kind())
         .containsExactly(Decision.Kind.LEADER, Decision.Kind.REPLICAS);

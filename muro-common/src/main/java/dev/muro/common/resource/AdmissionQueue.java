@@ -78,6 +78,7 @@ public final class AdmissionQueue {
   private long backlogStartNanos;
 
   private final Deque<EarlierPermit> earlierPermits = new ArrayDeque<>();
+  private int lastWaitingCount;
   private long lastRefusalNanos;
 
   private long windowStartNanos;
@@ -142,6 +143,10 @@ public final class AdmissionQueue {
     long nowNanos = monotonicNanos.getAsLong();
     long refusalBudget =
         Math.min(nowNanos - lastTickNanos, MAX_REFUSAL_CREDIT_NANOS) / REFUSAL_INTERVAL_NANOS;
+    // A backlog that has not grown since the last refusals shows that their clients do not retry.
+    if (waitingCount.get() <= lastWaitingCount) {
+      refusalBudget *= 2;
+    }
     lastTickNanos = nowNanos;
     started = true;
     limit.recordDelay(delayNanos, runningCount.get());
@@ -153,6 +158,7 @@ public final class AdmissionQueue {
     for (AdmissionClass type : AdmissionClass.values()) {
       refuseOverdue(type, refusalBudget, nowNanos);
     }
+    lastWaitingCount = waitingCount.get();
     if (nowNanos - lastRefusalNanos > OVERLOAD_NANOS) {
       shedding = false;
     }
@@ -236,11 +242,11 @@ public final class AdmissionQueue {
   }
 
   /**
-   * Prepares may use twice the limit. Two nodes could otherwise give all permits to their own
+   * Prepares may exceed the limit. Two nodes could otherwise give all permits to their own
    * transactions, whose prepares then wait at the other node.
    */
   private boolean hasFreePermit(boolean hasPrepare) {
-    return runningCount.get() < limit.getLimit() * (hasPrepare ? 2 : 1);
+    return runningCount.get() < limit.getLimit() + (hasPrepare ? limit.getPrepareReserve() : 0);
   }
 
   private void returnPermit(Permit permit) {

@@ -50,6 +50,12 @@ final class ConcurrencyLimit {
     return limit;
   }
 
+  /** Returns the permits beyond the limit for prepares. Near the idle limit, few fit in a burst. */
+  int getPrepareReserve() {
+    int currentLimit = limit;
+    return Math.clamp(IDLE_LIMIT - currentLimit, MIN_LIMIT, currentLimit);
+  }
+
   /** Adapts to one sample of the delay, taken while {@code runningCount} requests ran. */
   void recordDelay(long delayNanos, int runningCount) {
     meanDelayNanos += (Math.min(delayNanos, MAX_SAMPLE_NANOS) - meanDelayNanos) / MEAN_SAMPLE_COUNT;

@@ -41,10 +41,10 @@ class AdmissionQueueTest {
     type = overloadingType;
     offerLoad(6 * CAPACITY_PER_MILLISECOND, 30_000);
     assertThat(timelyCount).isGreaterThan(30_000 * CAPACITY_PER_MILLISECOND * 95 / 100);
-    assertThat(maxLoopDelayMillis).as("half of a lease").isLessThan(400);
+    assertThat(maxLoopDelayMillis).isLessThan(200);
     assertThat(queue.getDemandFactor()).isBetween(3.0, 8.0);
 
-    offerLoad(CAPACITY_PER_MILLISECOND - 1, 3000);
+    offerLoad(CAPACITY_PER_MILLISECOND - 1, 2000);
     refusedCount = 0;
     offerLoad(CAPACITY_PER_MILLISECOND - 1, 2000);
     assertThat(refusedCount).isZero();

@@ -8,27 +8,44 @@ import dev.muro.allocator.search.SyntheticCluster.Source;
 import dev.muro.common.SiteId;
 import dev.muro.cost.Demand;
 import dev.muro.cost.Placement;
+import dev.muro.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Prints the score of one region under 30 minutes of spikes, by that of the best schedule with
+ * Checks the score of one region under 30 minutes of spikes, by that of the best schedule with
  * hindsight. That schedule moves only the hot fragments, pays for its copies and has them at once.
  */
-class SpikeBenchmark extends SyntheticClusterTestBase {
+class SpikeScoreTest extends SyntheticClusterTestBase {
+  private static final double MAX_SCORE_RATIO = 1.5;
   private static final int REGION = 3;
   private static final long REGION_BYTES = 14_000_000_000L;
   private static final long HOT_BYTES = 146_000_000;
 
   @ParameterizedTest
-  @CsvSource({
-    "2, 2, 0", "3, 2, 0", "5, 2, 0", "2, 2, 1", "5, 2, 1", "2, 6, 0", "5, 6, 0", "5, 6, 1"
-  })
-  void spikesMoveNoHistory(int guestCount, double spikeFactor, int pauseFactor) {
+  @CsvSource({"2, 2, 0", "3, 2, 0", "5, 2, 0", "2, 2, 1", "5, 2, 1", "2, 6, 0", "5, 6, 1"})
+  void spikesScoreNearTheBestSchedule(int guestCount, double spikeFactor, int pauseFactor) {
+    assertThat(computeScoreRatio(guestCount, spikeFactor, pauseFactor))
+        .isLessThanOrEqualTo(MAX_SCORE_RATIO);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "spike-between-two-sites",
+      message = "(?s)score ratio.*actual:\\s+1\\.5\\d")
+  void firstMoveBetweenTwoSpikesKeepsTheHomeCopy() {
+    double scoreRatio = computeScoreRatio(5, 6, 0);
+    assertThat(getRegionPlacement(REGION).copies()).contains(new SiteId(REGION));
+    assertThat(scoreRatio).as("score ratio").isLessThanOrEqualTo(MAX_SCORE_RATIO);
+  }
+
+  /** Also checks that no history moves. */
+  private double computeScoreRatio(int guestCount, double spikeFactor, int pauseFactor) {
     cluster =
         new SyntheticCluster(SITE_COUNT, 1, REGION_BYTES, 1 - (double) HOT_BYTES / REGION_BYTES);
     cluster.run(200, createEvenLoad(OPERATIONS_PER_SECOND));
@@ -76,6 +93,7 @@ class SpikeBenchmark extends SyntheticClusterTestBase {
         moves.size(),
         moves.stream().mapToLong(Move::copiedBytes).sum() / 1_000_000);
     assertThat(moves).allMatch(move -> move.copiedBytes() <= SITE_COUNT * HOT_BYTES);
+    return score / best.getScore();
   }
 
   private static Demand toDemand(Source source) {

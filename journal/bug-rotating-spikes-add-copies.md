@@ -1,0 +1,10 @@
+# Rotating spikes copy a region to each of their sites
+
+- **Found by:** the auditor of the history: a test's limit had followed a new policy.
+- **Symptom:** spikes of a minute that rotate over three or four sites copy the busy fragments once per site, not once.
+- **Cause:** competing sites each get a copy, so that only the leader moves afterwards.
+- **Failed attempt:** with no copy for further competitors, the original test passes, but six of the eight patterns of
+  `SpikeScoreTest` miss its target of 1.5 (1.77 to 3.48), and three are worse than never moving. No policy was found that meets
+  both.
+- **Test:** `AllocationSearchTest.rotatingSpikesCopyTheRegionOnceAtMost`, an expected failure. The test beside it keeps the limit
+  of one copy per site.
