@@ -1,5 +1,6 @@
 package dev.muro.planner;
 
+import dev.muro.catalog.postgres.BaseTable;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.SliceRange;
 import dev.muro.catalog.StorageKeys;
@@ -134,7 +135,16 @@ public final class StatementPlan {
     return effects.callsRoutines();
   }
 
-  /** Returns whether it is an INSERT that reads only to check its constraints. */
+  public Set<BaseTable> getCatalogTables() {
+return effects.catalogTables();
+}
+
+/** Returns whether its result must agree with a snapshot even if it reads no table. */
+public boolean readsDefinitions() {
+return callsRoutines() || !getCatalogTables().isEmpty();
+}
+
+/** Returns whether it is an INSERT that reads only to check its constraints. */
   public boolean isBlindInsert() {
     return modifier != null
         && steps == null

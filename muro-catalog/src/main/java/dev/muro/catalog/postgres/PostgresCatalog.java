@@ -1,5 +1,6 @@
 package dev.muro.catalog.postgres;
 
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
@@ -54,7 +55,14 @@ public final class PostgresCatalog implements CatalogAccess {
     this.settings = settings;
   }
 
-  @Override
+  /** Returns whether {@code first} and {@code second} have equal rows in {@code tables}. */
+public static boolean hasEqualRows(Catalog first, Catalog second, Set<BaseTable> tables) {
+CatalogRows firstRows = new CatalogRows(first, Map.of(), ViewDescriptor::sql);
+CatalogRows secondRows = new CatalogRows(second, Map.of(), ViewDescriptor::sql);
+return tables.stream().allMatch(table -> firstRows.getRows(table).equals(secondRows.getRows(table)));
+}
+
+@Override
   public SqlArray readRows(String tableName) {
     return SqlArray.of(getRows().getRows(BaseTable.valueOf(tableName)));
   }

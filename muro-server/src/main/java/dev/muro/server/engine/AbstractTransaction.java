@@ -1,5 +1,8 @@
 package dev.muro.server.engine;
 
+import java.util.concurrent.Future;
+import dev.muro.sql.plan.BoundStatement;
+import java.util.function.Supplier;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.PendingRewriteException;
 import dev.muro.catalog.TableDescriptor;
@@ -50,7 +53,9 @@ abstract sealed class AbstractTransaction implements EngineTransaction, AttemptA
   /** What {@code CatalogLease.findRequiredVersion} returned when {@code schema} was chosen. */
   private @Nullable CompletableFuture<Long> requiredVersion;
 
-  /** The snapshot of all reads so far, if it is fresh for the catalog too. */
+  private boolean isSchemaExact;
+
+/** The snapshot of all reads so far, if it is fresh for the catalog too. */
   private @Nullable KvSnapshot catalogSnapshot;
 
   /** The snapshot of all reads so far, also if it is stale. */
@@ -59,8 +64,12 @@ abstract sealed class AbstractTransaction implements EngineTransaction, AttemptA
   /** A statement that waits for a schema change rolls its transaction back first. */
   boolean isRolledBack;
 
+/** False for a single statement too if it needs the snapshot and the catalog of a block. */
+boolean isSingleStatement;
+
   AbstractTransaction(EngineServices services, TransactionOptions options) {
     this.services = services;
+this.isSingleStatement = options.singleStatement();
     // Each attempt has a write buffer, so a chain of replays must not stay reachable.
     this.options = options.withoutPreviousAttempt();
     if (options.previousAttempt() instanceof AbstractTransaction previous) {
@@ -86,8 +95,8 @@ abstract sealed class AbstractTransaction implements EngineTransaction, AttemptA
   /** Returns {@code prepared}, bound to this transaction's catalog. */
   final CompiledStatement pinSchema(PreparedStatement prepared) {
     CompiledStatement statement = (CompiledStatement) prepared;
-    boolean canRepin = schema == null && !options.singleStatement();
-    if (schema == null && options.singleStatement()) {
+    boolean canRepin = schema == null && !isSingleStatement;
+    if (schema == null && isSingleStatement) {
       schema = statement.getSchema();
     }
     if (requiredVersion == null) {
@@ -120,9 +129,92 @@ abstract sealed class AbstractTransaction implements EngineTransaction, AttemptA
     return statement.rebind(exact);
   }
 
-  /** Declares that the catalog in use was read at this transaction's snapshot or under its lock. */
+  /**
+ * Returns the cursor of {@code execution}, unless a relation of {@code statement} was changed before
+ * this transaction. An execution that reads no key of a table meets no fence. May block.
+ */
+final ResultCursor executeWithCurrentRelations(CompiledStatement statement, Supplier<ResultCursor> execution) {
+CompletableFuture<Long> version = requiredVersion;
+if (version == null || includesVersion(statement, version) || (statement.getAction() instanceof BoundStatement.Explain explain && !explain.analyze())) {
+return execution.get();
+}
+NamedRelations relations = NamedRelations.of(statement);
+CompletableFuture<?> tableLeases = Futures.collectAll(relations.tables().stream().map(TableDescriptor::name).map(services.rewrites().getTableLeases()::confirmTable).toList());
+CompletableFuture<?> catalogLease = services.rewrites().getCatalogLease().findRequiredVersion();
+ResultCursor cursor = execution.get();
+// The commit of a written row meets the fence of its table.
+boolean writesOnlyTable = relations.tables().size() == 1 && !statement.isReadOnly() && !statement.isQuery() && cursor.getAffectedRowCount() > 0;
+try {
+if (!writesOnlyTable && !relations.tables().isEmpty()) {
+awaitEitherLease(tableLeases, catalogLease);
+if (!includesVersion(statement, version)) {
+checkRelations(statement, relations);
+}
+}
+return cursor;
+} catch (MuroException e) {
+cursor.close();
+throw e;
+}
+}
+
+private static boolean includesVersion(CompiledStatement statement, CompletableFuture<Long> version) {
+return version.state() == Future.State.SUCCESS && version.resultNow() <= statement.getSchema().catalog().version();
+}
+
+/** Waits until either future succeeds. If both fail, it throws the failure of {@code tables}. */
+private static void awaitEitherLease(CompletableFuture<?> tables, CompletableFuture<?> catalog) {
+CompletableFuture<Boolean> outcome = new CompletableFuture<>();
+var _ = tables.thenRun(() -> outcome.complete(true));
+var _ = catalog.thenRun(() -> outcome.complete(true));
+var _ = CompletableFuture.allOf(tables, catalog).handle((_, _) -> outcome.complete(true));
+Futures.await(outcome);
+if (catalog.state() != Future.State.SUCCESS) {
+Futures.await(tables);
+}
+}
+
+private void checkRelations(CompiledStatement statement, NamedRelations relations) {
+if (relations.areDefinedIn(services.catalogStore().getCache().getCatalog())) {
+return;
+}
+KvSnapshot snapshot = readSnapshot;
+boolean followsSnapshot = snapshot != null && (snapshot.getFencedVersion() <= statement.getSchema().catalog().version() || relations.areDefinedIn(services.catalogStore().readCatalogAt(snapshot).catalog()));
+if (!followsSnapshot) {
+throw createOutdatedSchemaError();
+}
+}
+
+/**
+ * Returns {@code statement}, which reads the system catalog, with exactly the catalog of this
+ * transaction's fresh snapshot. A lease covers only the changes that have returned. May block.
+ */
+final CompiledStatement confirmSystemCatalog(CompiledStatement statement) {
+if (isSchemaExact) {
+return statement;
+}
+// A change that this read misses commits above the timestamp that is already chosen.
+services.catalogStore().refreshCache();
+CompiledStatement exact = bindToSnapshotSchema(statement);
+recordExactSchema();
+return exact;
+}
+
+/** Adds the changes between the catalog of {@code statement} and the snapshot, if the cache has any. */
+final CompiledStatement bindToSnapshotSchema(CompiledStatement statement) {
+if (statement.isCurrent()) {
+return statement;
+}
+if (readSnapshot == null) {
+throw createOutdatedSchemaError();
+}
+return statement.rebind(adoptSnapshotSchema());
+}
+
+/** Declares that the catalog in use was read at this transaction's snapshot or under its lock. */
   final void recordExactSchema() {
     requiredVersion = CompletableFuture.completedFuture(0L);
+isSchemaExact = true;
   }
 
   /** Returns whether {@link #schema} lacks a change that preceded this transaction. May block. */
@@ -181,7 +273,7 @@ abstract sealed class AbstractTransaction implements EngineTransaction, AttemptA
       services.catalogStore().awaitVersion(neededVersion);
       return false;
     }
-    if (options.singleStatement()) {
+    if (isSingleStatement) {
       return true;
     }
     if (fetchMissedCatalog(snapshot, registration.getSchema().catalog().version())) {

@@ -1,5 +1,7 @@
 package dev.muro.server.engine;
 
+import java.util.stream.LongStream;
+import java.util.Objects;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
@@ -65,79 +67,109 @@ final class ReadOnlyTransaction extends AbstractTransaction {
     return prepareForSnapshot(statement, declaredParameterTypes);
   }
 
-  private ResultCursor openCursor(CompiledStatement statement, StatementContext context) {
-    StatementPlan plan = statement.getPlan(false, context.getEvaluationContext());
-    if (options.singleStatement() && plan.needsFixedSnapshot()) {
-      statement = statement.rebind(registerTransaction());
-      plan = statement.getPlan(false, context.getEvaluationContext());
-      restrictRegistration(plan.getReadSpans());
-    }
-    boolean hasUnfencedViews = statement.hasUnfencedViews(plan);
-    Runnable cancellationCheck = context.getCancellation()::throwIfCancelled;
-    if (!hasUnfencedViews
-        && (plan.getReadSpans().isEmpty()
-            || (options.singleStatement() && options.maxStaleness().isZero()))) {
-      if (options.maxStaleness().isPositive() && statement.hasUnfencedObjects()) {
-        confirmOrReportCatalog(statement, context);
-      }
-      ResultCursor cursor =
-          services.queries().executeAlone(plan, createEvaluation(context), cancellationCheck);
-      if (options.singleStatement()) {
-        updateRegistration(OpenTransactions.Registration::recordTimestamp);
-      } else if (snapshot == null) {
-        unpinSchema();
-      }
-      return cursor;
-    }
-    if (snapshot == null) {
-      snapshot = openSnapshot(statement, plan.getReadSpans());
-      if (!protectSnapshot(snapshot, this::discardSnapshot)) {
-        return openCursor(pinSchema(statement), context);
-      }
-    } else if (!describesSnapshot(statement, plan.getReadSpans(), snapshot)) {
-      throw new MuroException(
-          SqlState.CANNOT_CONNECT_NOW,
-          "the stale snapshot is older than a definition that is needed for "
-              + statement.getRelationNames());
-    }
-    if (hasUnfencedViews) {
-      // A change that this check misses commits above the timestamp that is already chosen.
-      confirmViews(statement);
-    }
-    if (snapshot.isStale()) {
-      context.reportStaleRead(Instant.EPOCH.plusNanos(snapshot.getEpochNanos()));
-    }
-    return services
-        .queries()
-        .executeOnSnapshot(plan, snapshot, createEvaluation(context), cancellationCheck);
-  }
+private ResultCursor openCursor(CompiledStatement statement, StatementContext context) {
+StatementPlan plan = statement.getPlan(false, context.getEvaluationContext());
+boolean readsTables = !plan.getReadSpans().isEmpty();
+boolean isFresh = options.maxStaleness().isZero();
+if (isSingleStatement && isFresh && readsTables && !plan.getCatalogTables().isEmpty()) {
+isSingleStatement = false;
+unpinSchema();
+return openCursor(pinSchema(statement), context);
+}
+if (isSingleStatement && plan.needsFixedSnapshot()) {
+statement = statement.rebind(registerTransaction());
+plan = statement.getPlan(false, context.getEvaluationContext());
+restrictRegistration(plan.getReadSpans());
+}
+boolean hasUnfencedViews = statement.hasUnfencedViews(plan);
+boolean usesSnapshot = hasUnfencedViews || (readsTables && !(isSingleStatement && isFresh));
+// A cut-off site chooses its stale snapshot for the first tables that are read.
+boolean fixesDefinitions = !isSingleStatement && plan.readsDefinitions() && (isFresh || services.rewrites().getCatalogLease().isValid());
+if (snapshot == null && (usesSnapshot || fixesDefinitions)) {
+snapshot = openSnapshot(statement, plan.getReadSpans());
+if (!protectSnapshot(snapshot, this::discardSnapshot)) {
+return openCursor(pinSchema(statement), context);
+}
+} else if (snapshot != null && usesSnapshot && !describesSnapshot(statement, plan.getReadSpans(), snapshot)) {
+throw new MuroException(SqlState.CANNOT_CONNECT_NOW, "the stale snapshot is older than a definition that is needed for " + statement.getRelationNames());
+}
+OptionalLong staleTime = (snapshot != null && snapshot.isStale() && (usesSnapshot || dependsOnCatalog(statement))) ? OptionalLong.of(snapshot.getEpochNanos()) : OptionalLong.empty();
+if (snapshot != null && !plan.getCatalogTables().isEmpty()) {
+if (!isFresh) {
+staleTime = LongStream.concat(staleTime.stream(), findEarlierCatalogTime(snapshot).stream()).min();
+}
+statement = isFresh ? confirmSystemCatalog(statement) : bindToSnapshotSchema(statement);
+plan = statement.getPlan(false, context.getEvaluationContext());
+} else if (!isFresh && !usesSnapshot && staleTime.isEmpty() && dependsOnCatalog(statement)) {
+staleTime = findStaleCatalogTime(statement);
+}
+if (hasUnfencedViews) {
+// A change that this check misses commits above the timestamp that is already chosen.
+confirmViews(statement);
+}
+if (staleTime.isPresent()) {
+context.reportStaleRead(Instant.EPOCH.plusNanos(staleTime.getAsLong()));
+return executePlan(plan, usesSnapshot, context);
+}
+StatementPlan finalPlan = plan;
+return executeWithCurrentRelations(statement, () -> executePlan(finalPlan, usesSnapshot, context));
+}
 
-  /**
-   * Marks a result that only the cached catalog provides as stale, unless that is known to be
-   * current.
-   */
-  private void confirmOrReportCatalog(CompiledStatement statement, StatementContext context) {
-    CatalogLease lease = services.rewrites().getCatalogLease();
-    OptionalLong timestamp = lease.findCacheTimestamp(options.maxStaleness());
-    if (snapshot != null && snapshot.isStale()) {
-      context.reportStaleRead(Instant.EPOCH.plusNanos(snapshot.getEpochNanos()));
-    } else if (timestamp.isPresent()
-        && statement.isCurrent()
-        && lease.findRequiredVersion().state() != Future.State.SUCCESS) {
-      context.reportStaleRead(Instant.EPOCH.plusNanos(timestamp.getAsLong()));
-    } else {
-      confirmObjects(statement);
-    }
-  }
+private ResultCursor executePlan(StatementPlan plan, boolean usesSnapshot, StatementContext context) {
+Runnable cancellationCheck = context.getCancellation()::throwIfCancelled;
+if (usesSnapshot) {
+return services.queries().executeOnSnapshot(plan, Objects.requireNonNull(snapshot), createEvaluation(context), cancellationCheck);
+}
+ResultCursor cursor = services.queries().executeAlone(plan, createEvaluation(context), cancellationCheck);
+if (isSingleStatement) {
+updateRegistration(OpenTransactions.Registration::recordTimestamp);
+} else if (snapshot == null) {
+unpinSchema();
+}
+return cursor;
+}
+
+private static boolean dependsOnCatalog(CompiledStatement statement) {
+return statement.hasUnfencedObjects() || !NamedRelations.of(statement).tables().isEmpty();
+}
+
+/** Returns the time of a result that only the cached catalog provides, unless that is current. */
+private OptionalLong findStaleCatalogTime(CompiledStatement statement) {
+CatalogLease lease = services.rewrites().getCatalogLease();
+OptionalLong timestamp = lease.findCacheTimestamp(options.maxStaleness());
+if (timestamp.isPresent() && statement.isCurrent() && !lease.isValid()) {
+return timestamp;
+}
+confirmObjects(statement);
+return OptionalLong.empty();
+}
+
+/** Brings the cached catalog up to {@code target}, or else returns its earlier time. May block. */
+private OptionalLong findEarlierCatalogTime(KvSnapshot target) {
+CatalogLease lease = services.rewrites().getCatalogLease();
+OptionalLong timestamp = lease.findCacheTimestamp(options.maxStaleness());
+if (timestamp.isPresent() && timestamp.getAsLong() >= target.getEpochNanos()) {
+return OptionalLong.empty();
+}
+if (timestamp.isPresent() && !lease.isValid()) {
+return timestamp;
+}
+try {
+lease.refreshCache();
+return OptionalLong.empty();
+} catch (GroupUnavailableException e) {
+return OptionalLong.of(timestamp.orElseThrow(() -> e));
+}
+}
 
   private KvSnapshot openSnapshot(CompiledStatement statement, List<Span> readSpans) {
     StoredCatalog schema = statement.getSchema();
     Span blockSpan = options.maxStaleness().isZero() ? Span.ALL : Span.USER;
-    List<Span> spans = options.singleStatement() ? readSpans : List.of(blockSpan);
+    List<Span> spans = isSingleStatement ? readSpans : List.of(blockSpan);
     long version = schema.catalog().version();
     if (!options.maxStaleness().isZero() && !needsFreshRows) {
       KvSnapshot candidate = openStaleSnapshot(version, spans);
-      if (!options.singleStatement() && candidate.isAheadOfCopies(readSpans)) {
+      if (!isSingleStatement && candidate.isAheadOfCopies(readSpans)) {
         candidate.close();
         candidate = openStaleSnapshot(version, readSpans);
         // Copies check the age at each read, but freshness or a derived time holds only for

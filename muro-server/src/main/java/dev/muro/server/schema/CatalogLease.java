@@ -1,5 +1,6 @@
 package dev.muro.server.schema;
 
+import java.util.concurrent.Future;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Clock;
@@ -15,90 +16,64 @@ import org.jspecify.annotations.Nullable;
  * trip. Thread-safe.
  *
  * <p>A change is acknowledged only once every node has it, or {@link #EXPIRY_DELAY} after its
- * commit. So for {@link #DURATION_NANOS} from the start of a refresh, the cache lacks none.
+ * commit. So for {@link RenewedLease#DURATION} from the start of a refresh, the cache lacks none.
  */
 public final class CatalogLease {
-  private static final long DURATION_NANOS = Duration.ofSeconds(2).toNanos();
-  private static final long RENEWAL_AGE_NANOS = DURATION_NANOS / 4;
 
-  /** The duration on a clock that is up to 10% faster than the holder's. */
-  static final Duration EXPIRY_DELAY = Duration.ofNanos(DURATION_NANOS + DURATION_NANOS / 10);
+/** The duration on a clock that is up to 10% faster than the holder's. */
+static final Duration EXPIRY_DELAY = RenewedLease.DURATION.multipliedBy(11).dividedBy(10);
 
-  private record Refresh(long startNanos, CompletableFuture<Long> version) {}
+private final Clock clock;
+private final CatalogStore store;
+private final RenewedLease<Long> versionLease;
 
-  private record Confirmation(long startNanos, long timestamp) {}
+CatalogLease(Clock clock, CatalogStore store, Executor executor) {
+this.clock = clock;
+this.store = store;
+this.versionLease = new RenewedLease<>(clock, () -> CompletableFuture.supplyAsync(this::fetchVersion, executor));
+}
 
-  private final Clock clock;
-  private final CatalogStore store;
-  private final Executor executor;
-  private final AtomicReference<@Nullable Refresh> lastStarted = new AtomicReference<>();
-  private volatile @Nullable Refresh lastSucceeded;
-  private volatile @Nullable Confirmation lastConfirmation;
+/**
+ * Returns a version that has every acknowledged change that the cache now lacks. The cache has it
+ * when the future completes. That fails with 57P03 if the system group is unavailable.
+ */
+public CompletableFuture<Long> findRequiredVersion() {
+return versionLease.acquireResult();
+}
 
-  CatalogLease(Clock clock, CatalogStore store, Executor executor) {
-    this.clock = clock;
-    this.store = store;
-    this.executor = executor;
-  }
+/** Returns whether the cache is known to have every acknowledged change. */
+public boolean isValid() {
+return findRequiredVersion().state() == Future.State.SUCCESS;
+}
 
-  /**
-   * Returns a version that has every acknowledged change that the cache now lacks. The cache has it
-   * when the future completes. That fails with 57P03 if the system group is unavailable.
-   */
-  public CompletableFuture<Long> findRequiredVersion() {
-    Refresh pending = lastStarted.get();
-    if (pending == null || getAgeNanos(pending.startNanos()) > RENEWAL_AGE_NANOS) {
-      pending = startRefresh(pending);
-    }
-    Refresh succeeded = lastSucceeded;
-    if (succeeded != null && getAgeNanos(succeeded.startNanos()) < DURATION_NANOS) {
-      return succeeded.version();
-    }
-    return pending.version();
-  }
+/** Brings the cache up to the newest version. Blocks. */
+public void refreshCache() {
+long uptimeNanos = clock.getUptimeNanos();
+long wallNanos = clock.getWallNanos();
+long timestamp = store.refreshCache();
+CatalogCache cache = store.getCache();
+// Wrong wall clocks can have left timestamps ahead of real time.
+cache.recordConfirmation(new CatalogConfirmation(cache.getCatalog().version(), clock.getBootId(), uptimeNanos, timestamp, Math.min(wallNanos, timestamp)));
+}
 
-  /** Brings the cache up to the newest version. Blocks. */
-  public void refreshCache() {
-    long startNanos = clock.getMonotonicNanos();
-    // Wrong wall clocks can have left timestamps ahead of real time.
-    lastConfirmation =
-        new Confirmation(startNanos, Math.min(clock.getWallNanos(), store.refreshCache()));
-  }
+/**
+ * Returns a wall time at which the cache was current, unless the last is over {@code maxAge} old.
+ */
+public OptionalLong findCacheTimestamp(Duration maxAge) {
+CatalogConfirmation last = store.getCache().getConfirmation();
+if (last == null || last.bootId() != clock.getBootId()) {
+return OptionalLong.empty();
+}
+long elapsedNanos = clock.getUptimeNanos() - last.uptimeNanos();
+long startNanos = clock.getMonotonicNanos() - elapsedNanos;
+Duration age = Duration.ofNanos(clock.getMonotonicUpperBoundNanos(startNanos) - startNanos);
+// A change that was announced since was current at its commit.
+long advanceNanos = Math.min(elapsedNanos, store.getCache().getCurrent().minimumTimestamp() - last.timestamp());
+return age.compareTo(maxAge) > 0 ? OptionalLong.empty() : OptionalLong.of(last.epochNanos() + Math.max(0, advanceNanos));
+}
 
-  /**
-   * Returns a timestamp at which the cache was current, unless the last is over {@code maxAge} old.
-   */
-  public OptionalLong findCacheTimestamp(Duration maxAge) {
-    Confirmation last = lastConfirmation;
-    return last == null || Duration.ofNanos(getAgeNanos(last.startNanos())).compareTo(maxAge) > 0
-        ? OptionalLong.empty()
-        : OptionalLong.of(last.timestamp());
-  }
-
-  /** Returns the refresh that follows {@code previous}, which another thread may have started. */
-  private Refresh startRefresh(@Nullable Refresh previous) {
-    Refresh refresh = new Refresh(clock.getMonotonicNanos(), new CompletableFuture<>());
-    if (!lastStarted.compareAndSet(previous, refresh)) {
-      return requireNonNull(lastStarted.get());
-    }
-    executor.execute(
-        () -> {
-          try {
-            refreshCache();
-            lastSucceeded = refresh;
-            refresh.version().complete(getCachedVersion());
-          } catch (RuntimeException e) {
-            refresh.version().completeExceptionally(e);
-          }
-        });
-    return refresh;
-  }
-
-  private long getAgeNanos(long startNanos) {
-    return clock.getMonotonicUpperBoundNanos(startNanos) - startNanos;
-  }
-
-  private long getCachedVersion() {
-    return store.getCache().getCatalog().version();
-  }
+private long fetchVersion() {
+refreshCache();
+return store.getCache().getCatalog().version();
+}
 }

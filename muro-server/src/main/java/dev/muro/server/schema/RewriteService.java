@@ -62,6 +62,7 @@ public final class RewriteService implements LayoutRewriter {
   private final PassWorker worker;
   private final OpenTransactions openTransactions;
   private final CatalogLease lease;
+private final TableLeases tableLeases;
   private final Map<Long, RewriteDriver> drivers = new ConcurrentHashMap<>();
 
   /** Starts to answer other nodes. Drivers and batches block threads of {@code executor}. */
@@ -92,7 +93,8 @@ public final class RewriteService implements LayoutRewriter {
     this.store = store;
     this.executor = executor;
     this.lease = new CatalogLease(environment.clock(), store, executor);
-    this.worker = new PassWorker(context, executor, batchRows);
+    this.tableLeases = new TableLeases(context, executor);
+this.worker = new PassWorker(context, executor, batchRows);
     this.openTransactions = new OpenTransactions(store.getCache(), environment.clock());
     rpc.serve((_, request) -> handleRequest(request));
   }
@@ -101,7 +103,11 @@ public final class RewriteService implements LayoutRewriter {
     return lease;
   }
 
-  public OpenTransactions getOpenTransactions() {
+  public TableLeases getTableLeases() {
+return tableLeases;
+}
+
+public OpenTransactions getOpenTransactions() {
     return openTransactions;
   }
 

@@ -36,12 +36,9 @@ class CutOffCatalogTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "SELECT count(*) FROM items WHERE false",
+        "SELECT count(*) FROM items WHERE false", "SELECT id FROM items LIMIT 0", "SELECT id FROM items WHERE id = NULL", "DELETE FROM items WHERE false",
         "SELECT count(*) FROM pg_type WHERE typname = 'size'"
       })
-  @ExpectedFailure(
-      bug = "keyless-query-uses-old-catalog",
-      message = "the error at the cut-off site")
   void cutOffSiteRefusesAQueryThatReadsNoKey(String query) {
     cluster.runStatement(0, "CREATE TABLE items (id int PRIMARY KEY)");
     cluster.getSimulation().getNetwork().partition(cluster.listSiteNodes(4));
@@ -51,17 +48,13 @@ class CutOffCatalogTest {
         catchThrowable(
             () ->
                 cluster.await(
-                    cluster.submitTask(4, node -> SqlSession.runTransaction(node, true, query))));
+                    cluster.submitTask(4, node -> SqlSession.runTransaction(node, query.startsWith("SELECT"), query))));
     assertThat(error)
         .as("the error at the cut-off site")
         .hasFieldOrPropertyWithValue("sqlState", SqlState.CANNOT_CONNECT_NOW);
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "catalog-reads-ignore-snapshot",
-      message = "the tables that the transaction sees",
-      deterministic = false)
   void catalogQueryAgreesWithTheRowsOfAChangeThatHasNotReturned() {
     cluster.runStatement(0, "CREATE TABLE migrations (id int PRIMARY KEY)");
     SqlNode reader = cluster.listRunningNodes().getLast();
@@ -102,7 +95,20 @@ class CutOffCatalogTest {
     assertThat(counts[1]).as("the tables that the transaction sees").isEqualTo(1L);
   }
 
-  /** The system group's leader still has its lease, so it could answer from its own copy. */
+  @Test
+void queryThatReadsNoKeyNeedsOnlyAGroupOfItsTable() {
+cluster.runStatement(0, "CREATE TABLE items (id int PRIMARY KEY)");
+List<NodeId> tableVoters = cluster.getFirstNode().getData().replicas().getDirectory().getLayout()
+.locateKey(cluster.getFirstNode().getCatalog().getTable("items").listSpans().getFirst().start()).descriptor().voters().subList(0, 2);
+cluster.getSimulation().getNetwork().partition(tableVoters);
+cluster.getSimulation().runFor(Duration.ofSeconds(10));
+SqlNode reader = cluster.listRunningNodes().get(tableVoters.getFirst().value());
+
+assertThatThrownBy(() -> cluster.await(reader.submitTask(node -> SqlSession.runTransaction(node, true, "SELECT count(*) FROM pg_tables")))).hasFieldOrPropertyWithValue("sqlState", SqlState.CANNOT_CONNECT_NOW);
+assertThat(cluster.await(reader.submitTask(node -> SqlSession.runTransaction(node, true, "SELECT count(*) FROM items WHERE false"))).rows().getFirst()).containsExactly(0L);
+}
+
+/** The system group's leader still has its lease, so it could answer from its own copy. */
   @Test
   void siteThatWasJustCutOffDoesNotConfirmASchemaChangeWithoutEffect() {
     String createIndex = "CREATE INDEX IF NOT EXISTS by_amount ON items (amount)";

@@ -1,5 +1,7 @@
 package dev.muro.sql.binder;
 
+import dev.muro.catalog.postgres.BaseTable;
+import java.util.EnumSet;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.TableDescriptor;
@@ -29,7 +31,8 @@ final class RoutineUsage {
   private final RelationResolver relations;
   private final Set<Span> readSpans = new LinkedHashSet<>();
   private final Set<Span> stableReadSpans = new LinkedHashSet<>();
-  private boolean callsRoutines;
+  private final Set<BaseTable> catalogTables = EnumSet.noneOf(BaseTable.class);
+private boolean callsRoutines;
   private boolean readsCatalog;
   private boolean hasSideEffects;
   private boolean needsGateway;
@@ -42,6 +45,7 @@ final class RoutineUsage {
 
   void recordGatewayCall(Expression call) {
     hasSideEffects |= GatewayFunctions.hasSideEffects(call);
+readsCatalog |= call instanceof Expression.Call function && GatewayFunctions.SEQUENCE_FUNCTION_NAMES.contains(function.getName());
     recordGatewayCall();
   }
 
@@ -53,7 +57,12 @@ final class RoutineUsage {
     readsCatalog = true;
   }
 
-  void recordShareLock() {
+  void recordCatalogRead(BaseTable table) {
+recordCatalogRead();
+catalogTables.add(table);
+}
+
+void recordShareLock() {
     sharesLocks = true;
   }
 
@@ -89,7 +98,10 @@ final class RoutineUsage {
         }
       }
     }
-    boolean hasForShare = words.containsAll(List.of("for", "share"));
+    if (words.stream().anyMatch(SystemCatalogBinder::isCatalogName)) {
+catalogTables.addAll(SystemCatalogBinder.SCHEMA_TABLES);
+}
+boolean hasForShare = words.containsAll(List.of("for", "share"));
     sharesLocks |= hasForShare;
     boolean writes =
         routine.volatility() == Volatility.VOLATILE
@@ -110,7 +122,7 @@ final class RoutineUsage {
         ? new FunctionEffects(
             needsGateway,
             callsRoutines,
-            readsCatalog || callsRoutines,
+            readsCatalog || callsRoutines, Set.copyOf(catalogTables),
             hasSideEffects,
             writesRows,
             sharesLocks,

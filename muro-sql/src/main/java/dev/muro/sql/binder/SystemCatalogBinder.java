@@ -1,5 +1,6 @@
 package dev.muro.sql.binder;
 
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
@@ -44,7 +45,10 @@ record SystemCatalogBinder(BindContext context) {
   private static final ViewDescriptor FUNCTION_TEXT =
       new ViewDescriptor("", "", List.of(), List.of(), List.of(), List.of());
 
-  /** By qualified name. */
+  /** The base tables whose rows depend on the schema. */
+static final Set<BaseTable> SCHEMA_TABLES = Set.copyOf(EnumSet.complementOf(EnumSet.of(BaseTable.SETTINGS, BaseTable.KEYWORDS)));
+
+/** By qualified name. */
   private static final Map<String, ViewDescriptor> VIEWS = new HashMap<>();
 
   private static final Map<String, RoutineSpecification> FUNCTIONS = new HashMap<>();
@@ -69,7 +73,12 @@ record SystemCatalogBinder(BindContext context) {
     }
   }
 
-  /** Returns the query of the relation {@code name}, or null if the system catalog has none. */
+  /** Returns whether a routine that contains {@code word} may read the system catalog. */
+static boolean isCatalogName(String word) {
+return VIEWS.containsKey("pg_catalog." + word) || FUNCTIONS.containsKey(word) || word.equals("information_schema") || word.equals("to_regclass");
+}
+
+/** Returns the query of the relation {@code name}, or null if the system catalog has none. */
   @Nullable QueryBlock bindRelation(QualifiedName name) {
     if (BASE_SCHEMA.equals(name.schema())) {
       return Arrays.stream(BaseTable.values())
@@ -101,7 +110,9 @@ record SystemCatalogBinder(BindContext context) {
    * of the system catalog.
    */
   @Nullable NamedValue bindCall(Expr.Call call, ExpressionBinder binder) {
-    if (call.name().equals("to_regclass") || call.name().equals("pg_get_serial_sequence")) {
+    if (call.name().equals("to_regclass")) {
+context.getRoutineUsage().recordCatalogRead(BaseTable.RELATIONS);
+} else if ( call.name().equals("pg_get_serial_sequence")) {
       context.getRoutineUsage().recordCatalogRead();
     }
     if (call.name().equals(EXPAND_ARRAY) && call.arguments().size() == 1) {
@@ -184,7 +195,10 @@ record SystemCatalogBinder(BindContext context) {
 
   /** Returns the cast of {@code value} to {@code type}, which may need the names of objects. */
   Expression castValue(Expression value, SqlType type) {
-    if (type.kind() == TypeKind.REGCLASS || type.enumType() != null) {
+    boolean namesRelation = value instanceof Expression.Constant constant && type.kind() == TypeKind.REGCLASS && constant.getValue() instanceof String name && context.getRelations().catalog().containsName(name.replaceFirst("^public\\.", ""));
+if (type.kind() == TypeKind.REGCLASS && !namesRelation) {
+context.getRoutineUsage().recordCatalogRead(BaseTable.RELATIONS);
+} else if (type.kind().isNamedOid() || type.enumType() != null) {
       context.getRoutineUsage().recordCatalogRead();
     }
     TypeKind source = value.type().kind();
@@ -203,9 +217,8 @@ record SystemCatalogBinder(BindContext context) {
   }
 
   private QueryBlock bindBaseTable(BaseTable table) {
-    // Drivers read these when they connect, which must need no other site.
-    if (!EnumSet.of(BaseTable.TYPES, BaseTable.SETTINGS, BaseTable.KEYWORDS).contains(table)) {
-      context.getRoutineUsage().recordCatalogRead();
+    if (SCHEMA_TABLES.contains(table)) {
+context.getRoutineUsage().recordCatalogRead(table);
     }
     context.getRoutineUsage().recordGatewayCall();
     int firstColumnId = context.getNextColumnId();

@@ -1,5 +1,7 @@
 package dev.muro.sql.plan;
 
+import dev.muro.catalog.postgres.BaseTable;
+import java.util.Set;
 import dev.muro.common.Span;
 import java.util.List;
 
@@ -12,6 +14,7 @@ import java.util.List;
  *     sequence or the session
  * @param readsCatalog whether one uses a definition whose change need not fence a key that the
  *     statement reads
+ * @param catalogTables the tables of the system catalog that they or the statement may read
  * @param writesRows whether a routine may write or lock rows
  * @param sharesLocks whether the statement or a routine may have FOR SHARE
  * @param readSpans the keys that routines may read
@@ -21,7 +24,7 @@ import java.util.List;
 public record FunctionEffects(
     boolean needsGateway,
     boolean callsRoutines,
-    boolean readsCatalog,
+    boolean readsCatalog, Set<BaseTable> catalogTables,
     boolean hasSideEffects,
     boolean writesRows,
     boolean sharesLocks,
@@ -30,7 +33,7 @@ public record FunctionEffects(
     List<SystemView> systemViews) {
   public static final FunctionEffects NONE =
       new FunctionEffects(
-          false, false, false, false, false, false, List.of(), List.of(), List.of());
+          false, false, false, Set.of(), false, false, false, List.of(), List.of(), List.of());
 
   /** Returns whether a volatile routine may read the rows that the statement has written so far. */
   public boolean mayReadOwnWrites() {
