@@ -1,12 +1,15 @@
-# A query that reads no key uses an old catalog at a cut-off site (open)
+# A query that read no key used an old catalog at a cut-off site
 
 **Found** by the tester of queries. With `WHERE false`, `LIMIT 0` or `id = NULL`, a query of a dropped or altered table or
-a replaced view is answered without a notice. `pg_type` also shows the old enums. No stored row is read.
+a replaced view was answered without a notice. `pg_type` and `nextval` of a computed name also used the old catalog.
 
-**Cause.** The plan names the table's keys, so it relies on their fence, but its execution sends no request.
+**Cause.** The plan names the table's keys, so it relied on their fence, but its execution sent no request.
 
-**Tried.** The [catalog lease](bug-outdated-catalog-answers.md) covers statements that are known to meet no fence.
-Requiring it of all would stop every read while the system group is unavailable. The executor must instead report that
-it read no key of a table. `pg_type` is exempt because drivers read it to connect, which must need no other site.
+**Fix.** Every statement now needs the [catalog lease](bug-outdated-catalog-answers.md) or a lease on each of its tables.
+Requiring the first alone would stop all reads while the system group is unavailable. `TableLeases` gets the second from any one
+group of the table, while the statement runs. Tracking which tables were read would have needed reports from remote tasks.
 
-**Test.** `CutOffCatalogTest.cutOffSiteRefusesAQueryThatReadsNoKey` is expected to fail.
+**Cost.** None with a valid catalog lease. `pg_type` now needs that lease too. A driver's lookup of a type when it connects is the same
+statement as a user's, so at a cut-off site such a driver must allow stale reads in its startup options.
+
+**Test.** `CutOffCatalogTest`.

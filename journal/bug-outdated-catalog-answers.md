@@ -17,7 +17,6 @@ The first fix missed `to_regclass`, `pg_get_serial_sequence` and casts to enums,
 found that its stale notice followed timestamps that wrong clocks had left ahead; it is now at most the wall time.
 
 **Cost.** A change takes one more round trip, or 2.2 s while a node is down. A busy node reads the version twice a second.
-Without the system group, such statements get 57P03 unless they allow stale reads. `pg_type` is exempt, so that drivers can
-connect.
+Without the system group, such statements get 57P03 unless they allow stale reads.
 
 **Test.** `CatalogLeaseTest`.

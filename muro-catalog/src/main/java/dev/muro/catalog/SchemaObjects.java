@@ -138,11 +138,16 @@ public final class SchemaObjects {
             });
       }
     }
-// A new overload can take over existing calls.
-if (after.listObjects(RoutineDescriptor.class).stream().anyMatch(routine -> !before.objects().contains(routine) && !before.listRoutines(routine.name()).isEmpty())) {
-tables.addAll(before.tables().values());
-}
-return tables; }
+    // A new overload can take over existing calls.
+    if (after.listObjects(RoutineDescriptor.class).stream()
+        .anyMatch(
+            routine ->
+                !before.objects().contains(routine)
+                    && !before.listRoutines(routine.name()).isEmpty())) {
+      tables.addAll(before.tables().values());
+    }
+    return tables;
+  }
 
   static Catalog renameTable(Catalog catalog, String oldName, String newName) {
     Set<ObjectComment.Kind> tableKinds =

@@ -1,10 +1,10 @@
 package dev.muro.planner;
 
-import dev.muro.catalog.postgres.BaseTable;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.SliceRange;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.postgres.BaseTable;
 import dev.muro.common.Span;
 import dev.muro.cost.CostModel;
 import dev.muro.exec.RowModifier;
@@ -136,15 +136,15 @@ public final class StatementPlan {
   }
 
   public Set<BaseTable> getCatalogTables() {
-return effects.catalogTables();
-}
+    return effects.catalogTables();
+  }
 
-/** Returns whether its result must agree with a snapshot even if it reads no table. */
-public boolean readsDefinitions() {
-return callsRoutines() || !getCatalogTables().isEmpty();
-}
+  /** Returns whether its result must agree with a snapshot even if it reads no table. */
+  public boolean readsDefinitions() {
+    return callsRoutines() || !getCatalogTables().isEmpty();
+  }
 
-/** Returns whether it is an INSERT that reads only to check its constraints. */
+  /** Returns whether it is an INSERT that reads only to check its constraints. */
   public boolean isBlindInsert() {
     return modifier != null
         && steps == null

@@ -1,6 +1,5 @@
 package dev.muro.catalog.postgres;
 
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
@@ -20,6 +19,7 @@ import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -56,13 +56,14 @@ public final class PostgresCatalog implements CatalogAccess {
   }
 
   /** Returns whether {@code first} and {@code second} have equal rows in {@code tables}. */
-public static boolean hasEqualRows(Catalog first, Catalog second, Set<BaseTable> tables) {
-CatalogRows firstRows = new CatalogRows(first, Map.of(), ViewDescriptor::sql);
-CatalogRows secondRows = new CatalogRows(second, Map.of(), ViewDescriptor::sql);
-return tables.stream().allMatch(table -> firstRows.getRows(table).equals(secondRows.getRows(table)));
-}
+  public static boolean hasEqualRows(Catalog first, Catalog second, Set<BaseTable> tables) {
+    CatalogRows firstRows = new CatalogRows(first, Map.of(), ViewDescriptor::sql);
+    CatalogRows secondRows = new CatalogRows(second, Map.of(), ViewDescriptor::sql);
+    return tables.stream()
+        .allMatch(table -> firstRows.getRows(table).equals(secondRows.getRows(table)));
+  }
 
-@Override
+  @Override
   public SqlArray readRows(String tableName) {
     return SqlArray.of(getRows().getRows(BaseTable.valueOf(tableName)));
   }

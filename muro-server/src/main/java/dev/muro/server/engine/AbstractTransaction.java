@@ -1,8 +1,5 @@
 package dev.muro.server.engine;
 
-import java.util.concurrent.Future;
-import dev.muro.sql.plan.BoundStatement;
-import java.util.function.Supplier;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.PendingRewriteException;
 import dev.muro.catalog.TableDescriptor;
@@ -22,6 +19,7 @@ import dev.muro.server.schema.OpenTransactions;
 import dev.muro.server.schema.StoredCatalog;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.parser.SourceStatement;
+import dev.muro.sql.plan.BoundStatement;
 import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.StaleSchemaException;
@@ -32,7 +30,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What all transactions share: one catalog version, and the errors that clients get. */
@@ -55,7 +55,7 @@ abstract sealed class AbstractTransaction implements EngineTransaction, AttemptA
 
   private boolean isSchemaExact;
 
-/** The snapshot of all reads so far, if it is fresh for the catalog too. */
+  /** The snapshot of all reads so far, if it is fresh for the catalog too. */
   private @Nullable KvSnapshot catalogSnapshot;
 
   /** The snapshot of all reads so far, also if it is stale. */
@@ -64,12 +64,12 @@ abstract sealed class AbstractTransaction implements EngineTransaction, AttemptA
   /** A statement that waits for a schema change rolls its transaction back first. */
   boolean isRolledBack;
 
-/** False for a single statement too if it needs the snapshot and the catalog of a block. */
-boolean isSingleStatement;
+  /** False for a single statement too if it needs the snapshot and the catalog of a block. */
+  boolean isSingleStatement;
 
   AbstractTransaction(EngineServices services, TransactionOptions options) {
     this.services = services;
-this.isSingleStatement = options.singleStatement();
+    this.isSingleStatement = options.singleStatement();
     // Each attempt has a write buffer, so a chain of replays must not stay reachable.
     this.options = options.withoutPreviousAttempt();
     if (options.previousAttempt() instanceof AbstractTransaction previous) {
@@ -130,91 +130,113 @@ this.isSingleStatement = options.singleStatement();
   }
 
   /**
- * Returns the cursor of {@code execution}, unless a relation of {@code statement} was changed before
- * this transaction. An execution that reads no key of a table meets no fence. May block.
- */
-final ResultCursor executeWithCurrentRelations(CompiledStatement statement, Supplier<ResultCursor> execution) {
-CompletableFuture<Long> version = requiredVersion;
-if (version == null || includesVersion(statement, version) || (statement.getAction() instanceof BoundStatement.Explain explain && !explain.analyze())) {
-return execution.get();
-}
-NamedRelations relations = NamedRelations.of(statement);
-CompletableFuture<?> tableLeases = Futures.collectAll(relations.tables().stream().map(TableDescriptor::name).map(services.rewrites().getTableLeases()::confirmTable).toList());
-CompletableFuture<?> catalogLease = services.rewrites().getCatalogLease().findRequiredVersion();
-ResultCursor cursor = execution.get();
-// The commit of a written row meets the fence of its table.
-boolean writesOnlyTable = relations.tables().size() == 1 && !statement.isReadOnly() && !statement.isQuery() && cursor.getAffectedRowCount() > 0;
-try {
-if (!writesOnlyTable && !relations.tables().isEmpty()) {
-awaitEitherLease(tableLeases, catalogLease);
-if (!includesVersion(statement, version)) {
-checkRelations(statement, relations);
-}
-}
-return cursor;
-} catch (MuroException e) {
-cursor.close();
-throw e;
-}
-}
+   * Returns the cursor of {@code execution}, unless a relation of {@code statement} was changed
+   * before this transaction. An execution that reads no key of a table meets no fence. May block.
+   */
+  final ResultCursor executeWithCurrentRelations(
+      CompiledStatement statement, Supplier<ResultCursor> execution) {
+    CompletableFuture<Long> version = requiredVersion;
+    if (version == null
+        || includesVersion(statement, version)
+        || (statement.getAction() instanceof BoundStatement.Explain explain
+            && !explain.analyze())) {
+      return execution.get();
+    }
+    NamedRelations relations = NamedRelations.of(statement);
+    CompletableFuture<?> tableLeases =
+        Futures.collectAll(
+            relations.tables().stream()
+                .map(TableDescriptor::name)
+                .map(services.rewrites().getTableLeases()::confirmTable)
+                .toList());
+    CompletableFuture<?> catalogLease = services.rewrites().getCatalogLease().findRequiredVersion();
+    ResultCursor cursor = execution.get();
+    // The commit of a written row meets the fence of its table.
+    boolean writesOnlyTable =
+        relations.tables().size() == 1
+            && !statement.isReadOnly()
+            && !statement.isQuery()
+            && cursor.getAffectedRowCount() > 0;
+    try {
+      if (!writesOnlyTable && !relations.tables().isEmpty()) {
+        awaitEitherLease(tableLeases, catalogLease);
+        if (!includesVersion(statement, version)) {
+          checkRelations(statement, relations);
+        }
+      }
+      return cursor;
+    } catch (MuroException e) {
+      cursor.close();
+      throw e;
+    }
+  }
 
-private static boolean includesVersion(CompiledStatement statement, CompletableFuture<Long> version) {
-return version.state() == Future.State.SUCCESS && version.resultNow() <= statement.getSchema().catalog().version();
-}
+  private static boolean includesVersion(
+      CompiledStatement statement, CompletableFuture<Long> version) {
+    return version.state() == Future.State.SUCCESS
+        && version.resultNow() <= statement.getSchema().catalog().version();
+  }
 
-/** Waits until either future succeeds. If both fail, it throws the failure of {@code tables}. */
-private static void awaitEitherLease(CompletableFuture<?> tables, CompletableFuture<?> catalog) {
-CompletableFuture<Boolean> outcome = new CompletableFuture<>();
-var _ = tables.thenRun(() -> outcome.complete(true));
-var _ = catalog.thenRun(() -> outcome.complete(true));
-var _ = CompletableFuture.allOf(tables, catalog).handle((_, _) -> outcome.complete(true));
-Futures.await(outcome);
-if (catalog.state() != Future.State.SUCCESS) {
-Futures.await(tables);
-}
-}
+  /** Waits until either future succeeds. If both fail, it throws the failure of {@code tables}. */
+  private static void awaitEitherLease(CompletableFuture<?> tables, CompletableFuture<?> catalog) {
+    CompletableFuture<Boolean> outcome = new CompletableFuture<>();
+    var _ = tables.thenRun(() -> outcome.complete(true));
+    var _ = catalog.thenRun(() -> outcome.complete(true));
+    var _ = CompletableFuture.allOf(tables, catalog).handle((_, _) -> outcome.complete(true));
+    Futures.await(outcome);
+    if (catalog.state() != Future.State.SUCCESS) {
+      Futures.await(tables);
+    }
+  }
 
-private void checkRelations(CompiledStatement statement, NamedRelations relations) {
-if (relations.areDefinedIn(services.catalogStore().getCache().getCatalog())) {
-return;
-}
-KvSnapshot snapshot = readSnapshot;
-boolean followsSnapshot = snapshot != null && (snapshot.getFencedVersion() <= statement.getSchema().catalog().version() || relations.areDefinedIn(services.catalogStore().readCatalogAt(snapshot).catalog()));
-if (!followsSnapshot) {
-throw createOutdatedSchemaError();
-}
-}
+  private void checkRelations(CompiledStatement statement, NamedRelations relations) {
+    if (relations.areDefinedIn(services.catalogStore().getCache().getCatalog())) {
+      return;
+    }
+    KvSnapshot snapshot = readSnapshot;
+    boolean followsSnapshot =
+        snapshot != null
+            && (snapshot.getFencedVersion() <= statement.getSchema().catalog().version()
+                || relations.areDefinedIn(
+                    services.catalogStore().readCatalogAt(snapshot).catalog()));
+    if (!followsSnapshot) {
+      throw createOutdatedSchemaError();
+    }
+  }
 
-/**
- * Returns {@code statement}, which reads the system catalog, with exactly the catalog of this
- * transaction's fresh snapshot. A lease covers only the changes that have returned. May block.
- */
-final CompiledStatement confirmSystemCatalog(CompiledStatement statement) {
-if (isSchemaExact) {
-return statement;
-}
-// A change that this read misses commits above the timestamp that is already chosen.
-services.catalogStore().refreshCache();
-CompiledStatement exact = bindToSnapshotSchema(statement);
-recordExactSchema();
-return exact;
-}
+  /**
+   * Returns {@code statement}, which reads the system catalog, with exactly the catalog of this
+   * transaction's fresh snapshot. A lease covers only the changes that have returned. May block.
+   */
+  final CompiledStatement confirmSystemCatalog(CompiledStatement statement) {
+    if (isSchemaExact) {
+      return statement;
+    }
+    // A change that this read misses commits above the timestamp that is already chosen.
+    services.catalogStore().refreshCache();
+    CompiledStatement exact = bindToSnapshotSchema(statement);
+    recordExactSchema();
+    return exact;
+  }
 
-/** Adds the changes between the catalog of {@code statement} and the snapshot, if the cache has any. */
-final CompiledStatement bindToSnapshotSchema(CompiledStatement statement) {
-if (statement.isCurrent()) {
-return statement;
-}
-if (readSnapshot == null) {
-throw createOutdatedSchemaError();
-}
-return statement.rebind(adoptSnapshotSchema());
-}
+  /**
+   * Adds the changes between the catalog of {@code statement} and the snapshot, if the cache has
+   * any.
+   */
+  final CompiledStatement bindToSnapshotSchema(CompiledStatement statement) {
+    if (statement.isCurrent()) {
+      return statement;
+    }
+    if (readSnapshot == null) {
+      throw createOutdatedSchemaError();
+    }
+    return statement.rebind(adoptSnapshotSchema());
+  }
 
-/** Declares that the catalog in use was read at this transaction's snapshot or under its lock. */
+  /** Declares that the catalog in use was read at this transaction's snapshot or under its lock. */
   final void recordExactSchema() {
     requiredVersion = CompletableFuture.completedFuture(0L);
-isSchemaExact = true;
+    isSchemaExact = true;
   }
 
   /** Returns whether {@link #schema} lacks a change that preceded this transaction. May block. */

@@ -1,7 +1,5 @@
 package dev.muro.server.engine;
 
-import java.util.stream.LongStream;
-import java.util.Objects;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
@@ -25,10 +23,11 @@ import dev.muro.types.SqlType;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction that reads one snapshot and takes no locks. */
@@ -67,100 +66,120 @@ final class ReadOnlyTransaction extends AbstractTransaction {
     return prepareForSnapshot(statement, declaredParameterTypes);
   }
 
-private ResultCursor openCursor(CompiledStatement statement, StatementContext context) {
-StatementPlan plan = statement.getPlan(false, context.getEvaluationContext());
-boolean readsTables = !plan.getReadSpans().isEmpty();
-boolean isFresh = options.maxStaleness().isZero();
-if (isSingleStatement && isFresh && readsTables && !plan.getCatalogTables().isEmpty()) {
-isSingleStatement = false;
-unpinSchema();
-return openCursor(pinSchema(statement), context);
-}
-if (isSingleStatement && plan.needsFixedSnapshot()) {
-statement = statement.rebind(registerTransaction());
-plan = statement.getPlan(false, context.getEvaluationContext());
-restrictRegistration(plan.getReadSpans());
-}
-boolean hasUnfencedViews = statement.hasUnfencedViews(plan);
-boolean usesSnapshot = hasUnfencedViews || (readsTables && !(isSingleStatement && isFresh));
-// A cut-off site chooses its stale snapshot for the first tables that are read.
-boolean fixesDefinitions = !isSingleStatement && plan.readsDefinitions() && (isFresh || services.rewrites().getCatalogLease().isValid());
-if (snapshot == null && (usesSnapshot || fixesDefinitions)) {
-snapshot = openSnapshot(statement, plan.getReadSpans());
-if (!protectSnapshot(snapshot, this::discardSnapshot)) {
-return openCursor(pinSchema(statement), context);
-}
-} else if (snapshot != null && usesSnapshot && !describesSnapshot(statement, plan.getReadSpans(), snapshot)) {
-throw new MuroException(SqlState.CANNOT_CONNECT_NOW, "the stale snapshot is older than a definition that is needed for " + statement.getRelationNames());
-}
-OptionalLong staleTime = (snapshot != null && snapshot.isStale() && (usesSnapshot || dependsOnCatalog(statement))) ? OptionalLong.of(snapshot.getEpochNanos()) : OptionalLong.empty();
-if (snapshot != null && !plan.getCatalogTables().isEmpty()) {
-if (!isFresh) {
-staleTime = LongStream.concat(staleTime.stream(), findEarlierCatalogTime(snapshot).stream()).min();
-}
-statement = isFresh ? confirmSystemCatalog(statement) : bindToSnapshotSchema(statement);
-plan = statement.getPlan(false, context.getEvaluationContext());
-} else if (!isFresh && !usesSnapshot && staleTime.isEmpty() && dependsOnCatalog(statement)) {
-staleTime = findStaleCatalogTime(statement);
-}
-if (hasUnfencedViews) {
-// A change that this check misses commits above the timestamp that is already chosen.
-confirmViews(statement);
-}
-if (staleTime.isPresent()) {
-context.reportStaleRead(Instant.EPOCH.plusNanos(staleTime.getAsLong()));
-return executePlan(plan, usesSnapshot, context);
-}
-StatementPlan finalPlan = plan;
-return executeWithCurrentRelations(statement, () -> executePlan(finalPlan, usesSnapshot, context));
-}
+  private ResultCursor openCursor(CompiledStatement statement, StatementContext context) {
+    StatementPlan plan = statement.getPlan(false, context.getEvaluationContext());
+    boolean readsTables = !plan.getReadSpans().isEmpty();
+    boolean isFresh = options.maxStaleness().isZero();
+    if (isSingleStatement && isFresh && readsTables && !plan.getCatalogTables().isEmpty()) {
+      isSingleStatement = false;
+      unpinSchema();
+      return openCursor(pinSchema(statement), context);
+    }
+    if (isSingleStatement && plan.needsFixedSnapshot()) {
+      statement = statement.rebind(registerTransaction());
+      plan = statement.getPlan(false, context.getEvaluationContext());
+      restrictRegistration(plan.getReadSpans());
+    }
+    boolean hasUnfencedViews = statement.hasUnfencedViews(plan);
+    boolean usesSnapshot = hasUnfencedViews || (readsTables && !(isSingleStatement && isFresh));
+    // A cut-off site chooses its stale snapshot for the first tables that are read.
+    boolean fixesDefinitions =
+        !isSingleStatement
+            && plan.readsDefinitions()
+            && (isFresh || services.rewrites().getCatalogLease().isValid());
+    if (snapshot == null && (usesSnapshot || fixesDefinitions)) {
+      snapshot = openSnapshot(statement, plan.getReadSpans());
+      if (!protectSnapshot(snapshot, this::discardSnapshot)) {
+        return openCursor(pinSchema(statement), context);
+      }
+    } else if (snapshot != null
+        && usesSnapshot
+        && !describesSnapshot(statement, plan.getReadSpans(), snapshot)) {
+      throw new MuroException(
+          SqlState.CANNOT_CONNECT_NOW,
+          "the stale snapshot is older than a definition that is needed for "
+              + statement.getRelationNames());
+    }
+    OptionalLong staleTime =
+        (snapshot != null && snapshot.isStale() && (usesSnapshot || dependsOnCatalog(statement)))
+            ? OptionalLong.of(snapshot.getEpochNanos())
+            : OptionalLong.empty();
+    if (snapshot != null && !plan.getCatalogTables().isEmpty()) {
+      if (!isFresh) {
+        staleTime =
+            LongStream.concat(staleTime.stream(), findEarlierCatalogTime(snapshot).stream()).min();
+      }
+      statement = isFresh ? confirmSystemCatalog(statement) : bindToSnapshotSchema(statement);
+      plan = statement.getPlan(false, context.getEvaluationContext());
+    } else if (!isFresh && !usesSnapshot && staleTime.isEmpty() && dependsOnCatalog(statement)) {
+      staleTime = findStaleCatalogTime(statement);
+    }
+    if (hasUnfencedViews) {
+      // A change that this check misses commits above the timestamp that is already chosen.
+      confirmViews(statement);
+    }
+    if (staleTime.isPresent()) {
+      context.reportStaleRead(Instant.EPOCH.plusNanos(staleTime.getAsLong()));
+      return executePlan(plan, usesSnapshot, context);
+    }
+    StatementPlan finalPlan = plan;
+    return executeWithCurrentRelations(
+        statement, () -> executePlan(finalPlan, usesSnapshot, context));
+  }
 
-private ResultCursor executePlan(StatementPlan plan, boolean usesSnapshot, StatementContext context) {
-Runnable cancellationCheck = context.getCancellation()::throwIfCancelled;
-if (usesSnapshot) {
-return services.queries().executeOnSnapshot(plan, Objects.requireNonNull(snapshot), createEvaluation(context), cancellationCheck);
-}
-ResultCursor cursor = services.queries().executeAlone(plan, createEvaluation(context), cancellationCheck);
-if (isSingleStatement) {
-updateRegistration(OpenTransactions.Registration::recordTimestamp);
-} else if (snapshot == null) {
-unpinSchema();
-}
-return cursor;
-}
+  private ResultCursor executePlan(
+      StatementPlan plan, boolean usesSnapshot, StatementContext context) {
+    Runnable cancellationCheck = context.getCancellation()::throwIfCancelled;
+    if (usesSnapshot) {
+      return services
+          .queries()
+          .executeOnSnapshot(
+              plan, Objects.requireNonNull(snapshot), createEvaluation(context), cancellationCheck);
+    }
+    ResultCursor cursor =
+        services.queries().executeAlone(plan, createEvaluation(context), cancellationCheck);
+    if (isSingleStatement) {
+      updateRegistration(OpenTransactions.Registration::recordTimestamp);
+    } else if (snapshot == null) {
+      unpinSchema();
+    }
+    return cursor;
+  }
 
-private static boolean dependsOnCatalog(CompiledStatement statement) {
-return statement.hasUnfencedObjects() || !NamedRelations.of(statement).tables().isEmpty();
-}
+  private static boolean dependsOnCatalog(CompiledStatement statement) {
+    return statement.hasUnfencedObjects() || !NamedRelations.of(statement).tables().isEmpty();
+  }
 
-/** Returns the time of a result that only the cached catalog provides, unless that is current. */
-private OptionalLong findStaleCatalogTime(CompiledStatement statement) {
-CatalogLease lease = services.rewrites().getCatalogLease();
-OptionalLong timestamp = lease.findCacheTimestamp(options.maxStaleness());
-if (timestamp.isPresent() && statement.isCurrent() && !lease.isValid()) {
-return timestamp;
-}
-confirmObjects(statement);
-return OptionalLong.empty();
-}
+  /** Returns the time of a result that only the cached catalog provides, unless that is current. */
+  private OptionalLong findStaleCatalogTime(CompiledStatement statement) {
+    CatalogLease lease = services.rewrites().getCatalogLease();
+    OptionalLong timestamp = lease.findCacheTimestamp(options.maxStaleness());
+    if (timestamp.isPresent() && statement.isCurrent() && !lease.isValid()) {
+      return timestamp;
+    }
+    confirmObjects(statement);
+    return OptionalLong.empty();
+  }
 
-/** Brings the cached catalog up to {@code target}, or else returns its earlier time. May block. */
-private OptionalLong findEarlierCatalogTime(KvSnapshot target) {
-CatalogLease lease = services.rewrites().getCatalogLease();
-OptionalLong timestamp = lease.findCacheTimestamp(options.maxStaleness());
-if (timestamp.isPresent() && timestamp.getAsLong() >= target.getEpochNanos()) {
-return OptionalLong.empty();
-}
-if (timestamp.isPresent() && !lease.isValid()) {
-return timestamp;
-}
-try {
-lease.refreshCache();
-return OptionalLong.empty();
-} catch (GroupUnavailableException e) {
-return OptionalLong.of(timestamp.orElseThrow(() -> e));
-}
-}
+  /**
+   * Brings the cached catalog up to {@code target}, or else returns its earlier time. May block.
+   */
+  private OptionalLong findEarlierCatalogTime(KvSnapshot target) {
+    CatalogLease lease = services.rewrites().getCatalogLease();
+    OptionalLong timestamp = lease.findCacheTimestamp(options.maxStaleness());
+    if (timestamp.isPresent() && timestamp.getAsLong() >= target.getEpochNanos()) {
+      return OptionalLong.empty();
+    }
+    if (timestamp.isPresent() && !lease.isValid()) {
+      return timestamp;
+    }
+    try {
+      lease.refreshCache();
+      return OptionalLong.empty();
+    } catch (GroupUnavailableException e) {
+      return OptionalLong.of(timestamp.orElseThrow(() -> e));
+    }
+  }
 
   private KvSnapshot openSnapshot(CompiledStatement statement, List<Span> readSpans) {
     StoredCatalog schema = statement.getSchema();

@@ -4,6 +4,8 @@ import dev.muro.catalog.Catalog;
 import dev.muro.catalog.PendingRewriteException;
 import dev.muro.catalog.RewriteInProgressException;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.postgres.BaseTable;
+import dev.muro.catalog.postgres.PostgresCatalog;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
@@ -21,6 +23,7 @@ import dev.muro.pgwire.engine.TransactionOptions;
 import dev.muro.planner.OwnCatalogSource;
 import dev.muro.planner.StatementPlan;
 import dev.muro.server.schema.BulkLoad;
+import dev.muro.server.schema.CatalogStore;
 import dev.muro.server.schema.SchemaChanger;
 import dev.muro.server.schema.SchemaTransaction;
 import dev.muro.server.schema.StoredCatalog;
@@ -35,9 +38,11 @@ import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadPolicy;
 import dev.muro.types.SqlType;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -66,6 +71,12 @@ final class ReadWriteTransaction extends AbstractTransaction implements OwnCatal
   private @Nullable SchemaTransaction schemaChanges;
 
   private boolean hasDeferredChecks;
+
+  /** A writer validates these at its commit, since a lock would hold up all schema changes. */
+  private final Set<BaseTable> readCatalogTables = EnumSet.noneOf(BaseTable.class);
+
+  /** Whether no statement has used a table or a routine. */
+  private boolean hasOnlyReadCatalog = true;
 
   /** Whether the next statement should begin {@link #deferredWrites}. */
   private boolean beginsDeferredWrites;
@@ -120,7 +131,10 @@ final class ReadWriteTransaction extends AbstractTransaction implements OwnCatal
       StatementPlan plan = statement.getPlan(true, context.getEvaluationContext());
       ReadPolicy policy = isLocking ? ReadPolicy.LOCK : ReadPolicy.SNAPSHOT;
       boolean opensSnapshot = policy == ReadPolicy.SNAPSHOT && transaction == null;
-      if (opensSnapshot && plan.getReadSpans().isEmpty() && !statement.hasUnfencedViews(plan)) {
+      if (opensSnapshot
+          && plan.getReadSpans().isEmpty()
+          && !statement.hasUnfencedViews(plan)
+          && !plan.readsDefinitions()) {
         return createResult(statement, startedAtNanos, executeWithoutTables(statement, context));
       }
       KvTransaction current = beginStatement(statement, context, policy);
@@ -129,6 +143,15 @@ final class ReadWriteTransaction extends AbstractTransaction implements OwnCatal
               Futures.await(current.shareSnapshot(List.of())), this::discardUnusedTransaction)) {
         return execute(prepared, context);
       }
+      if (!plan.getCatalogTables().isEmpty()) {
+        if (policy == ReadPolicy.SNAPSHOT) {
+          statement = confirmSystemCatalog(statement);
+          plan = statement.getPlan(true, context.getEvaluationContext());
+        }
+        readCatalogTables.addAll(plan.getCatalogTables());
+      }
+      hasOnlyReadCatalog &=
+          !isLocking && !plan.callsRoutines() && statement.getRelationNames().isEmpty();
       current.setLeasedReads(
           attemptCount <= MAX_LEASED_ATTEMPT_COUNT && schemaChanges == null && !plan.sharesLocks());
       if (deferChecks && schemaChanges == null) {
@@ -150,17 +173,7 @@ final class ReadWriteTransaction extends AbstractTransaction implements OwnCatal
       current.setChecksOnly(plan.isBlindInsert());
       // A function can report what it has read before its statement ends.
       retainedReadCount = statement.needsGateway() ? -1 : current.getReadCount();
-      ResultCursor cursor =
-          policy == ReadPolicy.SNAPSHOT && plan.isAnalyticQuery()
-              ? executeOnSnapshot(statement, current, context)
-              : services
-                  .queries()
-                  .executeInTransaction(
-                      plan,
-                      current,
-                      deferChecks || deferredWrites != null,
-                      createEvaluation(context),
-                      context.getCancellation()::throwIfCancelled);
+      ResultCursor cursor = executePlan(statement, plan, current, deferChecks, context);
       current.setChecksOnly(false);
 
       return createResult(statement, startedAtNanos, cursor);
@@ -175,14 +188,39 @@ final class ReadWriteTransaction extends AbstractTransaction implements OwnCatal
     }
   }
 
+  private ResultCursor executePlan(
+      CompiledStatement statement,
+      StatementPlan plan,
+      KvTransaction current,
+      boolean deferChecks,
+      StatementContext context) {
+    return executeWithCurrentRelations(
+        statement,
+        () ->
+            (!isLocking && plan.isAnalyticQuery())
+                ? executeOnSnapshot(statement, current, context)
+                : services
+                    .queries()
+                    .executeInTransaction(
+                        plan,
+                        current,
+                        deferChecks || deferredWrites != null,
+                        createEvaluation(context),
+                        context.getCancellation()::throwIfCancelled));
+  }
+
   private ResultCursor executeWithoutTables(CompiledStatement statement, StatementContext context) {
-    unpinSchema();
-    return services
-        .queries()
-        .executeAlone(
-            statement.getPlan(false, context.getEvaluationContext()),
-            createEvaluation(context),
-            context.getCancellation()::throwIfCancelled);
+    return executeWithCurrentRelations(
+        statement,
+        () -> {
+          unpinSchema();
+          return services
+              .queries()
+              .executeAlone(
+                  statement.getPlan(false, context.getEvaluationContext()),
+                  createEvaluation(context),
+                  context.getCancellation()::throwIfCancelled);
+        });
   }
 
   private void discardUnusedTransaction() {
@@ -235,13 +273,13 @@ final class ReadWriteTransaction extends AbstractTransaction implements OwnCatal
 
   private void changeOwnSchema(CompiledStatement statement, StatementContext context) {
 
-    boolean isFirstStatement = transaction == null;
     KvTransaction current = beginStatement(statement, context, ReadPolicy.LOCK);
     SchemaTransaction changes = schemaChanges;
     if (changes == null) {
       changes = services.schemaChanger().beginChanges(current);
       long lockedVersion = changes.getSchema().catalog().version();
-      if (!isFirstStatement && lockedVersion != statement.getSchema().catalog().version()) {
+      if (lockedVersion != statement.getSchema().catalog().version()
+          && !(hasOnlyReadCatalog && matchesCatalogReads(changes.getSchema().catalog()))) {
         services.catalogStore().refreshCache();
         throw new RetryTransactionException("the schema changed during the transaction");
       }
@@ -271,6 +309,7 @@ final class ReadWriteTransaction extends AbstractTransaction implements OwnCatal
       registerTransaction();
     }
     CompiledStatement statement = pinSchema(prepared);
+    hasOnlyReadCatalog = false;
     isLocking = true;
     Catalog catalog = statement.getSchema().catalog();
 
@@ -446,6 +485,7 @@ final class ReadWriteTransaction extends AbstractTransaction implements OwnCatal
       if (schemaChanges != null) {
         schemaChanges.commit();
       } else if (transaction != null) {
+        validateCatalogReads(transaction);
         Futures.await(transaction.commit());
       }
     } catch (MuroException e) {
@@ -457,6 +497,33 @@ final class ReadWriteTransaction extends AbstractTransaction implements OwnCatal
           .metrics()
           .recordDuration(Timing.COMMIT, services.clock().getMonotonicNanos() - startNanos);
     }
+  }
+
+  private void validateCatalogReads(KvTransaction current) {
+    if (!isLocking || readCatalogTables.isEmpty()) {
+      return;
+    }
+    CatalogStore store = services.catalogStore();
+    try {
+      current.setReadPolicy(ReadPolicy.LOCK);
+      current.setLeasedReads(false);
+      store.readVersion(current);
+      store.refreshCache();
+      if (!matchesCatalogReads(store.getCache().getCatalog())) {
+        throw new RetryTransactionException(
+            "the system catalog changed after the transaction read it");
+      }
+    } catch (MuroException e) {
+      rollback();
+      throw e;
+    }
+  }
+
+  private boolean matchesCatalogReads(Catalog newest) {
+    Catalog used = Objects.requireNonNull(schema).catalog();
+    return readCatalogTables.isEmpty()
+        || used.version() == newest.version()
+        || PostgresCatalog.hasEqualRows(used, newest, readCatalogTables);
   }
 
   @Override

@@ -1,11 +1,5 @@
 package dev.muro.server.schema;
 
-import java.time.Duration;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
-import java.util.SequencedMap;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import dev.muro.catalog.Catalog;
 import dev.muro.common.Bytes;
 import dev.muro.common.Disk;
@@ -13,9 +7,15 @@ import dev.muro.common.DiskFile;
 import dev.muro.common.Span;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,18 +28,18 @@ public final class CatalogCache {
   private static final Logger LOG = LoggerFactory.getLogger(CatalogCache.class);
   private static final String FILE_NAME = "catalog";
   private static final String TEMPORARY_FILE_NAME = "catalog.new";
-private static final String CONFIRMATION_FILE_NAME = "confirmation";
-private static final Duration CONFIRMATION_WRITE_INTERVAL = Duration.ofSeconds(4);
+  private static final String CONFIRMATION_FILE_NAME = "confirmation";
+  private static final Duration CONFIRMATION_WRITE_INTERVAL = Duration.ofSeconds(4);
 
   private final Disk disk;
   private final Executor writer;
 
   /** Whether {@link #writer} has a task, which ends once it has written {@link #pendingFiles}. */
-private boolean writing;
+  private boolean writing;
 
-private final SequencedMap<String, Supplier<Bytes>> pendingFiles = new LinkedHashMap<>();
-private volatile @Nullable CatalogConfirmation confirmation;
-private @Nullable CatalogConfirmation storedConfirmation;
+  private final SequencedMap<String, Supplier<Bytes>> pendingFiles = new LinkedHashMap<>();
+  private volatile @Nullable CatalogConfirmation confirmation;
+  private @Nullable CatalogConfirmation storedConfirmation;
 
   private volatile StoredCatalog current = StoredCatalog.EMPTY;
   private volatile TableTimestamps tableTimestamps = TableTimestamps.NONE;
@@ -53,46 +53,49 @@ private @Nullable CatalogConfirmation storedConfirmation;
   public CatalogCache(Disk disk, Executor writer) throws IOException {
     this.disk = disk;
     this.writer = writer;
-Bytes catalog = readFile(FILE_NAME);
-if (catalog != null) {
-current = StoredCatalog.decode(catalog);
-tableTimestamps = TableTimestamps.NONE.advanceTo(Catalog.EMPTY, current);
-}
-Bytes encoded = readFile(CONFIRMATION_FILE_NAME);
-CatalogConfirmation stored = encoded == null ? null : CatalogConfirmation.CODEC.decode(encoded);
-if (stored != null && stored.version() <= current.catalog().version()) {
-confirmation = stored;
-}
-}
+    Bytes catalog = readFile(FILE_NAME);
+    if (catalog != null) {
+      current = StoredCatalog.decode(catalog);
+      tableTimestamps = TableTimestamps.NONE.advanceTo(Catalog.EMPTY, current);
+    }
+    Bytes encoded = readFile(CONFIRMATION_FILE_NAME);
+    CatalogConfirmation stored = encoded == null ? null : CatalogConfirmation.CODEC.decode(encoded);
+    if (stored != null && stored.version() <= current.catalog().version()) {
+      confirmation = stored;
+    }
+  }
 
-private @Nullable Bytes readFile(String name) throws IOException {
-if (!disk.list().contains(name)) {
-return null;
-}
-try (DiskFile file = disk.open(name)) {
-byte[] content = new byte[Math.toIntExact(file.size())];
-file.read(0, ByteBuffer.wrap(content));
-int length = content.length - Integer.BYTES;
-if (length > 0 && ByteBuffer.wrap(content).getInt(length) == computeChecksum(content, length)) {
-return Bytes.wrap(content).slice(0, length);
-}
-}
-LOG.warn("the {} cache fails its checksum; it is read again from the system group", name);
-return null;
-}
+  private @Nullable Bytes readFile(String name) throws IOException {
+    if (!disk.list().contains(name)) {
+      return null;
+    }
+    try (DiskFile file = disk.open(name)) {
+      byte[] content = new byte[Math.toIntExact(file.size())];
+      file.read(0, ByteBuffer.wrap(content));
+      int length = content.length - Integer.BYTES;
+      if (length > 0
+          && ByteBuffer.wrap(content).getInt(length) == computeChecksum(content, length)) {
+        return Bytes.wrap(content).slice(0, length);
+      }
+    }
+    LOG.warn("the {} cache fails its checksum; it is read again from the system group", name);
+    return null;
+  }
 
-@Nullable CatalogConfirmation getConfirmation() {
-return confirmation;
-}
+  @Nullable CatalogConfirmation getConfirmation() {
+    return confirmation;
+  }
 
-synchronized void recordConfirmation(CatalogConfirmation latest) {
-confirmation = latest;
-CatalogConfirmation stored = storedConfirmation;
-if (stored == null || stored.version() < latest.version() || latest.uptimeNanos() - stored.uptimeNanos() >= CONFIRMATION_WRITE_INTERVAL.toNanos()) {
-storedConfirmation = latest;
-scheduleWrite(CONFIRMATION_FILE_NAME, () -> CatalogConfirmation.CODEC.encode(latest));
-}
-}
+  synchronized void recordConfirmation(CatalogConfirmation latest) {
+    confirmation = latest;
+    CatalogConfirmation stored = storedConfirmation;
+    if (stored == null
+        || stored.version() < latest.version()
+        || latest.uptimeNanos() - stored.uptimeNanos() >= CONFIRMATION_WRITE_INTERVAL.toNanos()) {
+      storedConfirmation = latest;
+      scheduleWrite(CONFIRMATION_FILE_NAME, () -> CatalogConfirmation.CODEC.encode(latest));
+    }
+  }
 
   public StoredCatalog getCurrent() {
     return current;
@@ -122,33 +125,33 @@ scheduleWrite(CONFIRMATION_FILE_NAME, () -> CatalogConfirmation.CODEC.encode(lat
     tableTimestamps = tableTimestamps.advanceTo(current.catalog(), next);
     current = next;
 
-scheduleWrite(FILE_NAME, next::encode);
-}
+    scheduleWrite(FILE_NAME, next::encode);
+  }
 
-private synchronized void scheduleWrite(String name, Supplier<Bytes> content) {
-pendingFiles.put(name, content);
-if (!writing) {
-writing = true;
-writer.execute(this::writePendingFiles);
-}
-}
+  private synchronized void scheduleWrite(String name, Supplier<Bytes> content) {
+    pendingFiles.put(name, content);
+    if (!writing) {
+      writing = true;
+      writer.execute(this::writePendingFiles);
+    }
+  }
 
-private void writePendingFiles() {
-for (var file = pollPendingFile(); file != null; file = pollPendingFile()) {
-writeFile(file.getKey(), file.getValue().get().unwrap());
-}
-}
+  private void writePendingFiles() {
+    for (var file = pollPendingFile(); file != null; file = pollPendingFile()) {
+      writeFile(file.getKey(), file.getValue().get().unwrap());
+    }
+  }
 
-private synchronized Map.@Nullable Entry<String, Supplier<Bytes>> pollPendingFile() {
-writing = !pendingFiles.isEmpty();
-return pendingFiles.pollFirstEntry();
-}
+  private synchronized Map.@Nullable Entry<String, Supplier<Bytes>> pollPendingFile() {
+    writing = !pendingFiles.isEmpty();
+    return pendingFiles.pollFirstEntry();
+  }
 
-private void writeFile(String name, byte[] encoded) {
+  private void writeFile(String name, byte[] encoded) {
     try {
       try (DiskFile file = disk.open(TEMPORARY_FILE_NAME)) {
         file.truncate(0);
-        
+
         file.write(
             0,
             ByteBuffer.allocate(encoded.length + Integer.BYTES)

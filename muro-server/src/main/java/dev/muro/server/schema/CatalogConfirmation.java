@@ -8,6 +8,7 @@ import dev.muro.common.Codec;
  * @param uptimeNanos the start of the read, on the clock that {@code bootId} identifies
  * @param epochNanos the wall time that a stale read reports for it
  */
-record CatalogConfirmation(long version, long bootId, long uptimeNanos, long timestamp, long epochNanos) {
-static final Codec<CatalogConfirmation> CODEC = Codec.ofStored(CatalogConfirmation.class);
+record CatalogConfirmation(
+    long version, long bootId, long uptimeNanos, long timestamp, long epochNanos) {
+  static final Codec<CatalogConfirmation> CODEC = Codec.ofStored(CatalogConfirmation.class);
 }

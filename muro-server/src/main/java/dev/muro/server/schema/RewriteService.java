@@ -62,7 +62,7 @@ public final class RewriteService implements LayoutRewriter {
   private final PassWorker worker;
   private final OpenTransactions openTransactions;
   private final CatalogLease lease;
-private final TableLeases tableLeases;
+  private final TableLeases tableLeases;
   private final Map<Long, RewriteDriver> drivers = new ConcurrentHashMap<>();
 
   /** Starts to answer other nodes. Drivers and batches block threads of {@code executor}. */
@@ -94,7 +94,7 @@ private final TableLeases tableLeases;
     this.executor = executor;
     this.lease = new CatalogLease(environment.clock(), store, executor);
     this.tableLeases = new TableLeases(context, executor);
-this.worker = new PassWorker(context, executor, batchRows);
+    this.worker = new PassWorker(context, executor, batchRows);
     this.openTransactions = new OpenTransactions(store.getCache(), environment.clock());
     rpc.serve((_, request) -> handleRequest(request));
   }
@@ -104,10 +104,10 @@ this.worker = new PassWorker(context, executor, batchRows);
   }
 
   public TableLeases getTableLeases() {
-return tableLeases;
-}
+    return tableLeases;
+  }
 
-public OpenTransactions getOpenTransactions() {
+  public OpenTransactions getOpenTransactions() {
     return openTransactions;
   }
 

@@ -6,14 +6,16 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
+import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.net.Service;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.replica.GroupDescriptor;
-import dev.muro.testing.ExpectedFailure;
+import dev.muro.replica.host.ReplicaManager;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,7 +38,10 @@ class CutOffCatalogTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "SELECT count(*) FROM items WHERE false", "SELECT id FROM items LIMIT 0", "SELECT id FROM items WHERE id = NULL", "DELETE FROM items WHERE false",
+        "SELECT count(*) FROM items WHERE false",
+        "SELECT id FROM items LIMIT 0",
+        "SELECT id FROM items WHERE id = NULL",
+        "DELETE FROM items WHERE false",
         "SELECT count(*) FROM pg_type WHERE typname = 'size'"
       })
   void cutOffSiteRefusesAQueryThatReadsNoKey(String query) {
@@ -48,7 +53,10 @@ class CutOffCatalogTest {
         catchThrowable(
             () ->
                 cluster.await(
-                    cluster.submitTask(4, node -> SqlSession.runTransaction(node, query.startsWith("SELECT"), query))));
+                    cluster.submitTask(
+                        4,
+                        node ->
+                            SqlSession.runTransaction(node, query.startsWith("SELECT"), query))));
     assertThat(error)
         .as("the error at the cut-off site")
         .hasFieldOrPropertyWithValue("sqlState", SqlState.CANNOT_CONNECT_NOW);
@@ -96,19 +104,49 @@ class CutOffCatalogTest {
   }
 
   @Test
-void queryThatReadsNoKeyNeedsOnlyAGroupOfItsTable() {
-cluster.runStatement(0, "CREATE TABLE items (id int PRIMARY KEY)");
-List<NodeId> tableVoters = cluster.getFirstNode().getData().replicas().getDirectory().getLayout()
-.locateKey(cluster.getFirstNode().getCatalog().getTable("items").listSpans().getFirst().start()).descriptor().voters().subList(0, 2);
-cluster.getSimulation().getNetwork().partition(tableVoters);
-cluster.getSimulation().runFor(Duration.ofSeconds(10));
-SqlNode reader = cluster.listRunningNodes().get(tableVoters.getFirst().value());
+  void queryThatReadsNoKeyNeedsOnlyAGroupOfItsTable() {
+    cluster.runStatement(0, "CREATE TABLE items (id int PRIMARY KEY)");
+    List<NodeId> tableVoters =
+        Stream.of(4, 3, 2).map(site -> cluster.listSiteNodes(site).getFirst()).toList();
+    ReplicaManager replicas = cluster.getFirstNode().getData().replicas();
+    Span rows = cluster.getFirstNode().getCatalog().getTable("items").listSpans().getFirst();
+    cluster.await(
+        replicas
+            .getAdmin()
+            .changeReplicas(
+                replicas.getDirectory().getLayout().locateKey(rows.start()).getGroupId(),
+                GroupAdmin.ANY_GENERATION,
+                tableVoters));
+    cluster.getSimulation().runFor(Duration.ofSeconds(2));
+    cluster.getSimulation().getNetwork().partition(tableVoters.subList(0, 2));
+    cluster.getSimulation().runFor(Duration.ofSeconds(10));
+    SqlNode reader =
+        cluster.listRunningNodes().stream()
+            .filter(node -> node.getId().equals(tableVoters.getFirst()))
+            .findFirst()
+            .orElseThrow();
 
-assertThatThrownBy(() -> cluster.await(reader.submitTask(node -> SqlSession.runTransaction(node, true, "SELECT count(*) FROM pg_tables")))).hasFieldOrPropertyWithValue("sqlState", SqlState.CANNOT_CONNECT_NOW);
-assertThat(cluster.await(reader.submitTask(node -> SqlSession.runTransaction(node, true, "SELECT count(*) FROM items WHERE false"))).rows().getFirst()).containsExactly(0L);
-}
+    assertThatThrownBy(
+            () ->
+                cluster.await(
+                    reader.submitTask(
+                        node ->
+                            SqlSession.runTransaction(
+                                node, true, "SELECT count(*) FROM pg_tables"))))
+        .hasFieldOrPropertyWithValue("sqlState", SqlState.CANNOT_CONNECT_NOW);
+    assertThat(
+            cluster
+                .await(
+                    reader.submitTask(
+                        node ->
+                            SqlSession.runTransaction(
+                                node, true, "SELECT count(*) FROM items WHERE false")))
+                .rows()
+                .getFirst())
+        .containsExactly(0L);
+  }
 
-/** The system group's leader still has its lease, so it could answer from its own copy. */
+  /** The system group's leader still has its lease, so it could answer from its own copy. */
   @Test
   void siteThatWasJustCutOffDoesNotConfirmASchemaChangeWithoutEffect() {
     String createIndex = "CREATE INDEX IF NOT EXISTS by_amount ON items (amount)";

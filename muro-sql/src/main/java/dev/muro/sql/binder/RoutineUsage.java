@@ -1,11 +1,10 @@
 package dev.muro.sql.binder;
 
-import dev.muro.catalog.postgres.BaseTable;
-import java.util.EnumSet;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.ViewDescriptor;
+import dev.muro.catalog.postgres.BaseTable;
 import dev.muro.common.Span;
 import dev.muro.sql.parser.RoutineParser;
 import dev.muro.sql.plan.FunctionEffects;
@@ -15,6 +14,7 @@ import dev.muro.types.function.Volatility;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -32,7 +32,7 @@ final class RoutineUsage {
   private final Set<Span> readSpans = new LinkedHashSet<>();
   private final Set<Span> stableReadSpans = new LinkedHashSet<>();
   private final Set<BaseTable> catalogTables = EnumSet.noneOf(BaseTable.class);
-private boolean callsRoutines;
+  private boolean callsRoutines;
   private boolean readsCatalog;
   private boolean hasSideEffects;
   private boolean needsGateway;
@@ -45,7 +45,9 @@ private boolean callsRoutines;
 
   void recordGatewayCall(Expression call) {
     hasSideEffects |= GatewayFunctions.hasSideEffects(call);
-readsCatalog |= call instanceof Expression.Call function && GatewayFunctions.SEQUENCE_FUNCTION_NAMES.contains(function.getName());
+    readsCatalog |=
+        call instanceof Expression.Call function
+            && GatewayFunctions.SEQUENCE_FUNCTION_NAMES.contains(function.getName());
     recordGatewayCall();
   }
 
@@ -58,11 +60,11 @@ readsCatalog |= call instanceof Expression.Call function && GatewayFunctions.SEQ
   }
 
   void recordCatalogRead(BaseTable table) {
-recordCatalogRead();
-catalogTables.add(table);
-}
+    recordCatalogRead();
+    catalogTables.add(table);
+  }
 
-void recordShareLock() {
+  void recordShareLock() {
     sharesLocks = true;
   }
 
@@ -99,9 +101,9 @@ void recordShareLock() {
       }
     }
     if (words.stream().anyMatch(SystemCatalogBinder::isCatalogName)) {
-catalogTables.addAll(SystemCatalogBinder.SCHEMA_TABLES);
-}
-boolean hasForShare = words.containsAll(List.of("for", "share"));
+      catalogTables.addAll(SystemCatalogBinder.SCHEMA_TABLES);
+    }
+    boolean hasForShare = words.containsAll(List.of("for", "share"));
     sharesLocks |= hasForShare;
     boolean writes =
         routine.volatility() == Volatility.VOLATILE
@@ -122,7 +124,8 @@ boolean hasForShare = words.containsAll(List.of("for", "share"));
         ? new FunctionEffects(
             needsGateway,
             callsRoutines,
-            readsCatalog || callsRoutines, Set.copyOf(catalogTables),
+            readsCatalog || callsRoutines,
+            Set.copyOf(catalogTables),
             hasSideEffects,
             writesRows,
             sharesLocks,

@@ -1,6 +1,5 @@
 package dev.muro.sql.binder;
 
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
@@ -34,6 +33,7 @@ import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Inlines the views and functions of {@code pg_catalog} and {@code information_schema}. */
@@ -46,9 +46,10 @@ record SystemCatalogBinder(BindContext context) {
       new ViewDescriptor("", "", List.of(), List.of(), List.of(), List.of());
 
   /** The base tables whose rows depend on the schema. */
-static final Set<BaseTable> SCHEMA_TABLES = Set.copyOf(EnumSet.complementOf(EnumSet.of(BaseTable.SETTINGS, BaseTable.KEYWORDS)));
+  static final Set<BaseTable> SCHEMA_TABLES =
+      Set.copyOf(EnumSet.complementOf(EnumSet.of(BaseTable.SETTINGS, BaseTable.KEYWORDS)));
 
-/** By qualified name. */
+  /** By qualified name. */
   private static final Map<String, ViewDescriptor> VIEWS = new HashMap<>();
 
   private static final Map<String, RoutineSpecification> FUNCTIONS = new HashMap<>();
@@ -74,11 +75,14 @@ static final Set<BaseTable> SCHEMA_TABLES = Set.copyOf(EnumSet.complementOf(Enum
   }
 
   /** Returns whether a routine that contains {@code word} may read the system catalog. */
-static boolean isCatalogName(String word) {
-return VIEWS.containsKey("pg_catalog." + word) || FUNCTIONS.containsKey(word) || word.equals("information_schema") || word.equals("to_regclass");
-}
+  static boolean isCatalogName(String word) {
+    return VIEWS.containsKey("pg_catalog." + word)
+        || FUNCTIONS.containsKey(word)
+        || word.equals("information_schema")
+        || word.equals("to_regclass");
+  }
 
-/** Returns the query of the relation {@code name}, or null if the system catalog has none. */
+  /** Returns the query of the relation {@code name}, or null if the system catalog has none. */
   @Nullable QueryBlock bindRelation(QualifiedName name) {
     if (BASE_SCHEMA.equals(name.schema())) {
       return Arrays.stream(BaseTable.values())
@@ -111,8 +115,8 @@ return VIEWS.containsKey("pg_catalog." + word) || FUNCTIONS.containsKey(word) ||
    */
   @Nullable NamedValue bindCall(Expr.Call call, ExpressionBinder binder) {
     if (call.name().equals("to_regclass")) {
-context.getRoutineUsage().recordCatalogRead(BaseTable.RELATIONS);
-} else if ( call.name().equals("pg_get_serial_sequence")) {
+      context.getRoutineUsage().recordCatalogRead(BaseTable.RELATIONS);
+    } else if (call.name().equals("pg_get_serial_sequence")) {
       context.getRoutineUsage().recordCatalogRead();
     }
     if (call.name().equals(EXPAND_ARRAY) && call.arguments().size() == 1) {
@@ -195,10 +199,14 @@ context.getRoutineUsage().recordCatalogRead(BaseTable.RELATIONS);
 
   /** Returns the cast of {@code value} to {@code type}, which may need the names of objects. */
   Expression castValue(Expression value, SqlType type) {
-    boolean namesRelation = value instanceof Expression.Constant constant && type.kind() == TypeKind.REGCLASS && constant.getValue() instanceof String name && context.getRelations().catalog().containsName(name.replaceFirst("^public\\.", ""));
-if (type.kind() == TypeKind.REGCLASS && !namesRelation) {
-context.getRoutineUsage().recordCatalogRead(BaseTable.RELATIONS);
-} else if (type.kind().isNamedOid() || type.enumType() != null) {
+    boolean namesRelation =
+        value instanceof Expression.Constant constant
+            && type.kind() == TypeKind.REGCLASS
+            && constant.getValue() instanceof String name
+            && context.getRelations().catalog().containsName(name.replaceFirst("^public\\.", ""));
+    if (type.kind() == TypeKind.REGCLASS && !namesRelation) {
+      context.getRoutineUsage().recordCatalogRead(BaseTable.RELATIONS);
+    } else if (type.kind().isNamedOid() || type.enumType() != null) {
       context.getRoutineUsage().recordCatalogRead();
     }
     TypeKind source = value.type().kind();
@@ -218,7 +226,7 @@ context.getRoutineUsage().recordCatalogRead(BaseTable.RELATIONS);
 
   private QueryBlock bindBaseTable(BaseTable table) {
     if (SCHEMA_TABLES.contains(table)) {
-context.getRoutineUsage().recordCatalogRead(table);
+      context.getRoutineUsage().recordCatalogRead(table);
     }
     context.getRoutineUsage().recordGatewayCall();
     int firstColumnId = context.getNextColumnId();

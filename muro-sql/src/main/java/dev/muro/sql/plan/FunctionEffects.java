@@ -1,9 +1,9 @@
 package dev.muro.sql.plan;
 
 import dev.muro.catalog.postgres.BaseTable;
-import java.util.Set;
 import dev.muro.common.Span;
 import java.util.List;
+import java.util.Set;
 
 /**
  * What the functions of a statement need beyond their arguments.
@@ -24,7 +24,8 @@ import java.util.List;
 public record FunctionEffects(
     boolean needsGateway,
     boolean callsRoutines,
-    boolean readsCatalog, Set<BaseTable> catalogTables,
+    boolean readsCatalog,
+    Set<BaseTable> catalogTables,
     boolean hasSideEffects,
     boolean writesRows,
     boolean sharesLocks,
