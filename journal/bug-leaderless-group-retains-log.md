@@ -1,8 +1,11 @@
-# A group without a leader makes the log grow without bound
+# A group without a leader made the log grow without bound
 
 - **Found by:** reading the code.
 - **Symptom:** One group lost its majority with an entry in flight, and another group on the same node went on writing. In a simulation
   with a limit of 12 segments, the node kept 101 log files.
 - **Cause:** All groups share the log. An entry that is not applied keeps its segment, and every later one, from being deleted.
-- **State:** Open; no fix attempted.
-- **Test:** `LeaderlessLogTest`, an expected failure.
+- **Fix:** Once such entries are older than the retained log, they are copied to its end. An ordinary entry record replaces all later
+  entries, so a crash in the middle of a copy would lose them. Copies therefore have a record of their own, and take effect with the last one.
+- **Limit:** A group with over 48 MiB of unapplied entries is not copied, since a copy is held in memory.
+- **Cost:** One copy per 2 GiB of log, and a new kind of record in log format 3.
+- **Tests:** `LeaderlessLogTest`, `SharedLogTest.crashDuringACopyKeepsEverySyncedEntry`.

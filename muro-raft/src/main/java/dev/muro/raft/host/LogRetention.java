@@ -3,12 +3,16 @@ package dev.muro.raft.host;
 import dev.muro.raft.log.GroupLog;
 import dev.muro.raft.log.SharedLog;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /** Decides which entries to truncate, and which state machines must flush to allow it. */
 final class LogRetention {
 
   /** The segments that one truncation gives up for space: more than are written meanwhile. */
   private static final int RELEASED_SEGMENT_COUNT = 8;
+
+  /** A copy is held in memory. This exceeds the largest entry. */
+  private static final long MAX_COPY_BYTES = 48 << 20;
 
   private final SharedLog sharedLog;
   private final RaftOptions options;
@@ -28,7 +32,43 @@ final class LogRetention {
         truncateLog(group, totalEntryCount, groups.size());
       }
     }
+    copyStalledEntries(groups);
     sharedLog.deleteUnusedSegments();
+  }
+
+  /**
+   * Moves entries that a group without a leader cannot apply, which would keep all later segments.
+   * The copies must be small beside the retained log, or they would cause further ones.
+   */
+  private void copyStalledEntries(List<HostedGroup> groups) {
+    int nextSegmentNumber = sharedLog.getCurrentSegmentNumber() + 1;
+    int firstRetained = findFirstRetainedSegment(nextSegmentNumber);
+    GroupLog oldest = null;
+    long totalBytes = 0;
+    for (HostedGroup group : groups) {
+      GroupLog log = group.getLog();
+      if (!group.isClosed()
+          && group.getAppliedIndex() == log.getBaseIndex()
+          && log.getOldestSegmentNumber() < firstRetained) {
+        long bytes =
+            LongStream.rangeClosed(log.getBaseIndex() + 1, log.getLastIndex())
+                .map(log::getSizeBytes)
+                .sum();
+        totalBytes += bytes;
+        if (bytes > MAX_COPY_BYTES) {
+          return;
+        }
+        if (oldest == null || log.getOldestSegmentNumber() < oldest.getOldestSegmentNumber()) {
+          oldest = log;
+        }
+      }
+    }
+    if (oldest != null
+        && 2 * totalBytes
+            <= (long) (nextSegmentNumber - oldest.getOldestSegmentNumber())
+                * options.segmentBytes()) {
+      sharedLog.copyEntries(oldest);
+    }
   }
 
   /** Returns the oldest segment that is kept for followers, which must not fill this disk. */

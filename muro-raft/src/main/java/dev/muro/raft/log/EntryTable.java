@@ -86,9 +86,14 @@ final class EntryTable {
     if (addresses[slot] != -sequenceNumber) {
       return false;
     }
+    setLocation(index, location);
+    return true;
+  }
+
+  void setLocation(long index, RecordLocation location) {
+    int slot = getSlot(index);
     addresses[slot] = (long) location.segmentNumber() << 32 | location.offset();
     sizes[slot] = location.lengthBytes();
-    return true;
   }
 
   void evictThrough(long index) {

@@ -214,6 +214,16 @@ public final class GroupLog {
     }
   }
 
+  /**
+   * Adopts a durable copy. A replacement of its entry was queued later, so it is not durable yet.
+   */
+  void relocateEntry(EntryRecord original, RecordLocation location) {
+    long index = original.entry().index();
+    if (index > base.index() && index <= durableIndex) {
+      entries.setLocation(index, location);
+    }
+  }
+
   /** Discards all entries, and continues from {@code state}, which is durable elsewhere. */
   public void reset(SnapshotMetadata state) {
     replaceLog(state, /* nowRemoved= */ false);
@@ -276,7 +286,7 @@ public final class GroupLog {
   }
 
   /** Returns the oldest segment with a durable entry of this log, or the maximum without one. */
-  int getOldestSegmentNumber() {
+  public int getOldestSegmentNumber() {
     return durableIndex > base.index()
         ? entries.getLocation(base.index() + 1).segmentNumber()
         : Integer.MAX_VALUE;

@@ -36,4 +36,11 @@ sealed interface LogRecord {
       boolean removed,
       @AddedField @Nullable Fork fork)
       implements LogRecord {}
+
+  /**
+   * A copy of an entry, which lets an old segment be deleted. The copies of all entries of a log
+   * are consecutive. They replace the originals only with the last one, since a crash can cut them
+   * off.
+   */
+  record CopyRecord(EntryRecord original, boolean first, boolean last) implements LogRecord {}
 }

@@ -272,10 +272,12 @@ final class SegmentStore {
         buffer = new Segment.ReadBuffer();
       }
       byte[] body = segment == null ? null : segment.readRecord(location.offset(), buffer);
-      if (body == null || !(decodeRecord(body) instanceof EntryRecord record)) {
-        throw new CorruptDataException("the Raft log has no valid entry at " + location);
+      switch (body == null ? null : decodeRecord(body)) {
+        case EntryRecord record -> entries.add(record.entry());
+        case LogRecord.CopyRecord copy -> entries.add(copy.original().entry());
+        case null, default ->
+            throw new CorruptDataException("the Raft log has no valid entry at " + location);
       }
-      entries.add(record.entry());
     }
     return entries;
   }

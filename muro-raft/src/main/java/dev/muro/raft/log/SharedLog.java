@@ -10,6 +10,7 @@ import dev.muro.common.EventLoop;
 import dev.muro.common.GroupId;
 import dev.muro.common.WorkClass;
 import dev.muro.common.resource.Timing;
+import dev.muro.raft.log.LogRecord.CopyRecord;
 import dev.muro.raft.log.LogRecord.EntryRecord;
 import dev.muro.raft.log.LogRecord.StateRecord;
 import java.io.IOException;
@@ -65,6 +66,7 @@ public final class SharedLog implements AutoCloseable {
   private final long cacheBytes;
   private final Consumer<GroupId> onEntriesDurable;
   private final Storage storage = new Storage();
+  private final EntryCopier copier = new EntryCopier(storage);
   private final Map<GroupId, GroupLog> logs = new LinkedHashMap<>();
   private final ArrayDeque<LogRecord> queue = new ArrayDeque<>();
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
@@ -139,6 +141,8 @@ public final class SharedLog implements AutoCloseable {
     switch (record) {
       case EntryRecord entry -> getOrCreateLog(entry.groupId()).replayEntry(entry, location);
       case StateRecord state -> getOrCreateLog(state.groupId()).replayState(state);
+      case CopyRecord copy ->
+          copier.recordCopy(copy, location, getOrCreateLog(copy.original().groupId())::replayEntry);
     }
   }
 
@@ -193,8 +197,17 @@ public final class SharedLog implements AutoCloseable {
     }
   }
 
+  /** Tries to move all entries of {@code log} to the current segment, in the background. */
+  public void copyEntries(GroupLog log) {
+    copier.startCopy(log);
+  }
+
   private static long getEntryBytes(LogRecord record) {
-    return record instanceof EntryRecord entry ? entry.entry().estimateSizeBytes() : 0;
+    return switch (record) {
+      case EntryRecord entry -> entry.entry().estimateSizeBytes();
+      case CopyRecord copy -> getEntryBytes(copy.original());
+      case StateRecord _ -> 0;
+    };
   }
 
   private void scheduleWrite() {
@@ -251,6 +264,9 @@ public final class SharedLog implements AutoCloseable {
         getOrCreateLog(record.groupId())
             .completeWrite(record.entry().index(), durableSequenceNumber, locations.get(i));
         onEntriesDurable.accept(record.groupId());
+      } else if (batch.get(i) instanceof CopyRecord copy) {
+        copier.recordCopy(
+            copy, locations.get(i), getOrCreateLog(copy.original().groupId())::relocateEntry);
       }
     }
     while (!waiters.isEmpty() && waiters.getFirst().sequenceNumber() <= durableSequenceNumber) {

@@ -7,7 +7,6 @@ import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.raft.ProposalOutcome;
 import dev.muro.raft.RaftGroup;
-import dev.muro.testing.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -19,7 +18,6 @@ final class LeaderlessLogTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   @Test
-  @ExpectedFailure(bug = "leaderless-group-retains-log", message = "log file count")
   void logStaysBoundedWhileAnotherGroupHasNoMajority() throws IOException {
     TestCluster cluster = new TestCluster(1, 5, 3, TestCluster.SMALL_LOG);
     cluster.commitWrite(ROOT, TIMEOUT);
@@ -47,5 +45,11 @@ final class LeaderlessLogTest {
     assertThat(fileCount)
         .as("log file count")
         .isLessThan(2 * TestCluster.SMALL_LOG.maxSegmentCount());
+
+    long lastIndex = cluster.findGroup(LEADER, CHILD).getLastIndex();
+    cluster.crashNode(LEADER);
+    cluster.getNodeIds().forEach(cluster::startNode);
+    assertThat(cluster.findGroup(LEADER, CHILD).getLastIndex()).isEqualTo(lastIndex);
+    cluster.commitWrite(CHILD, TIMEOUT);
   }
 }

@@ -121,6 +121,32 @@ final class SharedLogTest {
   }
 
   @Test
+  void crashDuringACopyKeepsEverySyncedEntry() {
+    int movedCount = 0;
+    for (int round = 0; round < 300; round++) {
+      appendEntries(2, 1 + round % 7);
+      awaitSync();
+      long durableIndex = log.getDurableIndex();
+      int oldestSegmentNumber = log.getOldestSegmentNumber();
+      sharedLog.copyEntries(log);
+      simulation.runFor(Duration.ofNanos(simulation.getRandom().nextLong(5_000_000)));
+      movedCount += log.getOldestSegmentNumber() > oldestSegmentNumber ? 1 : 0;
+      appendEntries(2, round % 2);
+      log.truncateThrough(durableIndex - 30);
+      sharedLog.deleteUnusedSegments();
+      simulation.runFor(
+          Duration.ofNanos(simulation.getRandom().nextLong(1 + round % 3 * 3_000_000L)));
+
+      restartNode();
+
+      assertThat(log.getLastIndex()).isGreaterThanOrEqualTo(durableIndex);
+      assertThat(log.getBaseIndex()).isLessThanOrEqualTo(Math.max(1, durableIndex - 30));
+      assertThat(readAllEntries()).allMatch(entry -> entry.equals(createEntry(entry.index(), 2)));
+    }
+    assertThat(movedCount).isBetween(1, 299);
+  }
+
+  @Test
   void idleGroupKeepsItsStateWhenItsSegmentsAreDeleted() {
     GroupLog idle = sharedLog.getOrCreateLog(new GroupId(2));
     idle.advanceTerm(9);
