@@ -14,14 +14,17 @@ identifier before any message.
 The cluster identifier cannot come from the configuration, since `cluster configure` is also how credentials are replaced. The first node
 draws it once all its neighbors have reported that they have none. A majority of them would not do: a wiped site can hold most nodes.
 
-Directories of earlier releases adopt the configuration of their first start. Only a cluster that was itself upgraded accepts them; such
-a cluster cannot tell another cluster's old directory from its own old backup. A cluster that was restored from the backup of another has that one's identifier.
+Directories of earlier releases adopt the configuration of their first start. They have no identifier, and a cluster that was restored
+from another's backup has that one's. So a directory also records the certificate authority under which its node has last caught up. Data of an
+earlier release or another authority is accepted only until every node has caught up, which ends an upgrade or a replacement of the credentials.
+Afterwards it is refused, and its node quarantines it once most peers have refused it. A mere start would not do for that: nodes without
+their volumes would lock out the real data.
 
 **Cost.** A larger first frame, now in both directions, and one flush at a directory's first start. A node that has lost `log/` is copied
-again, where it used to continue from its store.
+again, where it used to continue from its store. So is one that is restored from a backup from before an upgrade or new credentials.
 
 **Tests.** `DirectoryIdentityTest`, `PeerAdmissionTest`.
 
-**Still open,** with no fix attempted: an upgraded cluster accepts another cluster's directory of an earlier release, and a cluster accepts
-a directory of its restored clone. `ClusterIdentityTest` has an expected failure for each. They show the admission decision, not the
-overwritten data. All directories of earlier releases present the same value, so a fix of the first case needs a further input, and so will its test.
+**Still open:** a clone that runs with the original's credentials. Its directories and certificates are those that the original would have had
+after the same writes, so only a comparison of whole histories could tell them apart. `ClusterIdentityTest` has the expected failure. Above 128
+nodes, no node is connected to all others, so the acceptance may never end.

@@ -9,4 +9,7 @@
 **Fix.** The age of such evidence includes time that only the wall clock shows, as a lease's does. A machine that resumes with both clocks behind is outside
 the assumptions, and can still make a restarted peer exit once.
 
+That let a forward step of the wall clock lift the fence of a replaced process. So a process is also fenced once another has run after this node
+first heard of it, which needs only the order of two local events.
+
 **Test.** `ProcessRegistryTest`.

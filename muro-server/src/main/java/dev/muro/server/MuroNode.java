@@ -16,7 +16,7 @@ import dev.muro.exec.distributed.LocalStorage;
 import dev.muro.net.PeerGrid;
 import dev.muro.net.RelayingTransport;
 import dev.muro.net.Transport;
-import dev.muro.net.netty.ClusterIdentity;
+import dev.muro.net.netty.DirectoryConfirmation;
 import dev.muro.net.netty.FileDisk;
 import dev.muro.net.netty.NettyEventLoop;
 import dev.muro.net.netty.NettyTransport;
@@ -82,6 +82,7 @@ public final class MuroNode implements AutoCloseable {
 
   private @Nullable GroupAdmin admin;
   private @Nullable Executor nodeLoop;
+  private @Nullable IdentityStore identityStore;
   private @Nullable CatalogCache catalogCache;
   private boolean stopsCleanly = true;
 
@@ -137,6 +138,10 @@ public final class MuroNode implements AutoCloseable {
     return Objects.requireNonNull(nodeLoop);
   }
 
+  DirectoryConfirmation.State getDirectoryState() {
+    return Objects.requireNonNull(identityStore).getState();
+  }
+
   Catalog getCatalog() {
     return Objects.requireNonNull(catalogCache).getCatalog();
   }
@@ -155,7 +160,19 @@ public final class MuroNode implements AutoCloseable {
                 (long) (Runtime.getRuntime().maxMemory() * ROW_CACHE_HEAP_RATIO),
                 fatalErrors::restartIfRepairable));
     FileDisk logDisk = new FileDisk(directory.getLogDirectory());
-    StoredIdentity identity = StoredIdentity.verifyOrCreate(config, store, logDisk);
+    TlsFiles tls =
+        new TlsFiles(
+            Path.of(config.tls().authorityCertificate()),
+            Path.of(config.tls().certificate()),
+            Path.of(config.tls().privateKey()));
+    List<String> authorityKeys = tls.readAuthorityKeys();
+    IdentityStore identity =
+        new IdentityStore(
+            store,
+            StoredIdentity.verifyOrCreate(config, store, logDisk, authorityKeys),
+            authorityKeys,
+            this::executeUnlessClosed);
+    identityStore = identity;
     ColumnStore columns =
         new ColumnStore(
             store, directory.getColumnDirectory(), BlockLimits.createDefault(directory.root()));
@@ -168,11 +185,6 @@ public final class MuroNode implements AutoCloseable {
         new CatalogCache(new FileDisk(directory.getCatalogDirectory()), catalogWriter);
     NettyEventLoop loop =
         register(new NettyEventLoop(config.name(), fatalErrors::handleFatalError));
-    TlsFiles tls =
-        new TlsFiles(
-            Path.of(config.tls().authorityCertificate()),
-            Path.of(config.tls().certificate()),
-            Path.of(config.tls().privateKey()));
     NettyTransport sockets =
         register(
             new NettyTransport(
@@ -180,12 +192,8 @@ public final class MuroNode implements AutoCloseable {
                 new PeerGrid(topology, nodeId),
                 new InetSocketAddress(config.host(), config.peerPort()),
                 tls,
-                new ClusterIdentity(
-                    identity.clusterId(),
-                    clusterId -> {
-                      identity.withClusterId(clusterId).write(store);
-                      executeUnlessClosed(store::flush);
-                    })));
+                identity.createClusterIdentity(),
+                identity.createConfirmation(fatalErrors::restartIfRepairable)));
     PrometheusMetrics metrics = register(new PrometheusMetrics());
     ResourceControls controls =
         ResourceControls.create(metrics, MemoryLedger.createForHeap(), System::nanoTime);
@@ -225,6 +233,10 @@ public final class MuroNode implements AutoCloseable {
     loop.execute(() -> data.replicas().setHostIdentity(host));
     sockets.start(listPeers(nodeId));
     loop.detach(joined.thenRun(sockets::recordClusterStart));
+    loop.detach(
+        data.replicas()
+            .getCatchUp()
+            .thenRun(() -> identity.confirmDirectory(sockets::confirmDirectory)));
     loop.detach(data.replicas().getLayoutFetch().thenAccept(joined::complete));
     if (config.bootstrap() && mayBootstrap) {
       loop.detach(data.replicas().bootstrap());

@@ -1,17 +1,20 @@
 package dev.muro.server;
 
+import dev.muro.common.AddedField;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
 import dev.muro.common.CorruptDataException;
 import dev.muro.common.Disk;
 import dev.muro.common.Span;
 import dev.muro.net.netty.ClusterIdentity;
+import dev.muro.net.netty.DirectoryConfirmation.State;
 import dev.muro.storage.Direction;
 import dev.muro.storage.Store;
 import dev.muro.storage.StoreIterator;
 import dev.muro.storage.StoreKeys;
 import dev.muro.storage.WriteBatch;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 
@@ -22,8 +25,15 @@ import java.util.UUID;
  * @param nodes each node of the cluster as its site and name, in the order of the identifiers
  * @param logId also in a file of the log directory, which pairs the log with the store
  * @param clusterId see {@link ClusterIdentity}
+ * @param authorityKeys of the credentials under which {@code state} holds
  */
-record StoredIdentity(String nodeName, List<String> nodes, String logId, long clusterId) {
+record StoredIdentity(
+    String nodeName,
+    List<String> nodes,
+    String logId,
+    long clusterId,
+    @AddedField List<String> authorityKeys,
+    @AddedField State state) {
   private static final Codec<StoredIdentity> CODEC = Codec.ofStored(StoredIdentity.class);
   private static final Bytes KEY = StoreKeys.encodeNodeKey(Bytes.ofUtf8("identity"));
   private static final String LOG_ID_PREFIX = "identity-";
@@ -34,18 +44,21 @@ record StoredIdentity(String nodeName, List<String> nodes, String logId, long cl
    *
    * @throws CorruptDataException if {@code logDisk} does not hold the log of this store
    */
-  static StoredIdentity verifyOrCreate(NodeConfig config, Store store, Disk logDisk)
-      throws IOException {
+  static StoredIdentity verifyOrCreate(
+      NodeConfig config, Store store, Disk logDisk, List<String> authorityKeys) throws IOException {
     List<String> nodes =
         config.nodes().stream().map(node -> node.site() + "/" + node.name()).toList();
     Bytes encoded = store.get(KEY);
     if (encoded == null) {
+      boolean upgraded = hasEntries(store);
       StoredIdentity created =
           new StoredIdentity(
               config.name(),
               nodes,
               UUID.randomUUID().toString(),
-              hasEntries(store) ? ClusterIdentity.NONE_AFTER_UPGRADE : ClusterIdentity.NONE);
+              upgraded ? ClusterIdentity.NONE_AFTER_UPGRADE : ClusterIdentity.NONE,
+              authorityKeys,
+              upgraded ? State.UNCONFIRMED : State.NEW);
       logDisk.open(LOG_ID_PREFIX + created.logId).close();
       created.write(store);
       store.flush();
@@ -79,7 +92,15 @@ record StoredIdentity(String nodeName, List<String> nodes, String logId, long cl
   }
 
   StoredIdentity withClusterId(long newClusterId) {
-    return new StoredIdentity(nodeName, nodes, logId, newClusterId);
+    return new StoredIdentity(nodeName, nodes, logId, newClusterId, authorityKeys, state);
+  }
+
+  StoredIdentity withState(List<String> currentKeys, State newState) {
+    return new StoredIdentity(nodeName, nodes, logId, clusterId, currentKeys, newState);
+  }
+
+  State getStateUnder(List<String> currentKeys) {
+    return Collections.disjoint(authorityKeys, currentKeys) ? State.UNCONFIRMED : state;
   }
 
   void write(Store store) {

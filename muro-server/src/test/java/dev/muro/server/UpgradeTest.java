@@ -100,7 +100,7 @@ class UpgradeTest {
         .isEqualTo(expectedState);
   }
 
-  private static void extractArchive(String release, Path directory) throws IOException {
+  static void extractArchive(String release, Path directory) throws IOException {
     try (FileSystem archive = FileSystems.newFileSystem(RELEASES.resolve(release + ".zip"));
         Stream<Path> entries = Files.walk(archive.getPath("/"))) {
       for (Path entry : entries.skip(1).toList()) {

@@ -49,41 +49,37 @@ public final class ClusterIdentity {
     return Long.signum(clusterId) * Long.signum(peerClusterId) < 0;
   }
 
-  /** Records an identifier that does not conflict, and returns whether the local one changed. */
-  boolean recordPeer(PeerGrid grid, NodeId peer, long peerClusterId) {
+  /** Records an identifier that does not conflict. */
+  void recordPeer(PeerGrid grid, NodeId peer, long peerClusterId) {
     if (isAssigned(clusterId)) {
-      return false;
+      return;
     }
     if (isAssigned(peerClusterId)) {
       clusterId = peerClusterId;
       writer.accept(clusterId);
-      return true;
+    } else {
+      peersWithoutId.put(peer, peerClusterId);
+      tryDrawId(grid);
     }
-    peersWithoutId.put(peer, peerClusterId);
-    return tryDrawId(grid);
   }
 
-  /**
-   * Records that the cluster is running, which nodes without their volumes are not. Returns whether
-   * the identifier changed.
-   */
-  boolean recordClusterStart(PeerGrid grid) {
+  /** Records that the cluster is running, which nodes without their volumes are not. */
+  void recordClusterStart(PeerGrid grid) {
     clusterStarted = true;
-    return tryDrawId(grid);
+    tryDrawId(grid);
   }
 
-  private boolean tryDrawId(PeerGrid grid) {
+  private void tryDrawId(PeerGrid grid) {
     if (isAssigned(clusterId)
         || !clusterStarted
         || !grid.getSelf().equals(Collections.min(grid.getTopology().getNodeIds()))
         || !peersWithoutId.keySet().containsAll(grid.getNeighbors())) {
-      return false;
+      return;
     }
     boolean upgraded =
         clusterId == NONE_AFTER_UPGRADE || peersWithoutId.containsValue(NONE_AFTER_UPGRADE);
     clusterId = new SecureRandom().nextLong(2, Long.MAX_VALUE) * (upgraded ? -1 : 1);
     writer.accept(clusterId);
-    return true;
   }
 
   private static boolean isAssigned(long id) {

@@ -22,25 +22,30 @@ import org.jspecify.annotations.Nullable;
  */
 final class PeerAdmission {
   /** The payload of {@link Frame#CLUSTER_ID}. */
-  record ClusterIdUpdate(long clusterId) {}
+  record ClusterIdUpdate(long clusterId, DirectoryConfirmation.State directoryState) {}
 
   private final NettyEventLoop loop;
   private final PeerGrid grid;
   private final ClusterIdentity identity;
+  private final DirectoryConfirmation confirmation;
   private final Collection<PeerConnection> connections;
   private final ProcessRegistry processes =
       new ProcessRegistry(BootClock::readNanos, () -> System.currentTimeMillis() * 1_000_000);
   private final long topologyDigest;
+  private ClusterIdUpdate announced;
 
   /** {@code connections} is a view of the open connections. */
   PeerAdmission(
       NettyEventLoop loop,
       PeerGrid grid,
       ClusterIdentity identity,
+      DirectoryConfirmation confirmation,
       Collection<PeerConnection> connections) {
     this.loop = loop;
     this.grid = grid;
     this.identity = identity;
+    this.confirmation = confirmation;
+    announced = describeLocalData();
     this.connections = connections;
     String nodeList =
         grid.getTopology().getNodeIds().stream()
@@ -64,6 +69,7 @@ final class PeerAdmission {
                 trafficClass,
                 topologyDigest,
                 identity.getClusterId(),
+                confirmation.getState(),
                 processes.getLocalProcessId(),
                 processes.getUptimeNanos(),
                 processes.listFencedProcesses(destination)));
@@ -77,10 +83,11 @@ final class PeerAdmission {
    */
   @Nullable String admitPeer(Hello hello, long openedNanos) {
     NodeId peer = hello.source();
+    ClusterIdUpdate data = new ClusterIdUpdate(hello.clusterId(), hello.directoryState());
     if (hello.topologyDigest() != topologyDigest) {
       return "node " + getName(peer) + " is configured with another list of nodes";
     }
-    String conflict = findClusterConflict(peer, hello.clusterId());
+    String conflict = findClusterConflict(peer, data);
     if (conflict != null) {
       return conflict;
     }
@@ -103,37 +110,60 @@ final class PeerAdmission {
     }
     processes.recordAlive(peer, hello.processId(), openedNanos);
     closeFencedConnections(Set.of(peer));
-    return admitClusterId(peer, hello.clusterId());
+    return admitClusterId(peer, data);
   }
 
-  /** Returns why {@code peer} is refused now that it has {@code clusterId}, or null. */
-  @Nullable String admitClusterId(NodeId peer, long clusterId) {
-    String conflict = findClusterConflict(peer, clusterId);
-    if (conflict == null && identity.recordPeer(grid, peer, clusterId)) {
-      announceClusterId();
+  /** Returns why {@code peer} is refused now that it has {@code data}, or null. */
+  @Nullable String admitClusterId(NodeId peer, ClusterIdUpdate data) {
+    String conflict = findClusterConflict(peer, data);
+    if (conflict == null) {
+      identity.recordPeer(grid, peer, data.clusterId());
     }
+    announceClusterId();
     return conflict;
   }
 
   void recordClusterStart() {
-    if (identity.recordClusterStart(grid)) {
-      announceClusterId();
+    identity.recordClusterStart(grid);
+    announceClusterId();
+  }
+
+  void confirmDirectory() {
+    confirmation.confirmDirectory(getPeerCount());
+    announceClusterId();
+  }
+
+  private ClusterIdUpdate describeLocalData() {
+    return new ClusterIdUpdate(identity.getClusterId(), confirmation.getState());
+  }
+
+  /** Does nothing without a change since the last call. */
+  private void announceClusterId() {
+    if (!describeLocalData().equals(announced)) {
+      announced = describeLocalData();
+      Frame update = new Frame(Frame.CLUSTER_ID, Codec.of(ClusterIdUpdate.class).encode(announced));
+      connections.forEach(connection -> connection.sendIfAttached(update));
     }
   }
 
-  private void announceClusterId() {
-    Frame update =
-        new Frame(
-            Frame.CLUSTER_ID,
-            Codec.of(ClusterIdUpdate.class).encode(new ClusterIdUpdate(identity.getClusterId())));
-    connections.forEach(connection -> connection.sendIfAttached(update));
+  private @Nullable String findClusterConflict(NodeId peer, ClusterIdUpdate data) {
+    if (identity.conflictsWith(data.clusterId())) {
+      return "the data directories of %s and %s belong to different clusters (%016x and %016x)"
+          .formatted(
+              getName(grid.getSelf()), getName(peer), identity.getClusterId(), data.clusterId());
+    }
+    return confirmation.admitPeer(peer, data.directoryState(), getPeerCount())
+        ? null
+        : "the data directory of %s last served under other credentials or an earlier release"
+            .formatted(
+                getName(
+                    data.directoryState() == DirectoryConfirmation.State.UNCONFIRMED
+                        ? peer
+                        : grid.getSelf()));
   }
 
-  private @Nullable String findClusterConflict(NodeId peer, long clusterId) {
-    return identity.conflictsWith(clusterId)
-        ? "the data directories of %s and %s belong to different clusters (%016x and %016x)"
-            .formatted(getName(grid.getSelf()), getName(peer), identity.getClusterId(), clusterId)
-        : null;
+  private int getPeerCount() {
+    return grid.getTopology().getNodeIds().size() - 1;
   }
 
   /** Records the processes that a peer has reported at or after {@code requestNanos}. */

@@ -52,6 +52,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
       TrafficClass trafficClass,
       long topologyDigest,
       long clusterId,
+      DirectoryConfirmation.State directoryState,
       long processId,
       long uptimeNanos,
       List<Long> fencedProcessIds) {}
@@ -218,8 +219,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     } else if (frame.type() == Frame.CLUSTER_ID) {
       String refusal =
           admission.admitClusterId(
-              link.peer,
-              Codec.of(PeerAdmission.ClusterIdUpdate.class).decode(frame.payload()).clusterId());
+              link.peer, Codec.of(PeerAdmission.ClusterIdUpdate.class).decode(frame.payload()));
       if (refusal != null) {
         refusePeer(refusal);
       }

@@ -32,6 +32,12 @@ final class ProcessRegistry {
   private static final class Lifetime {
     long startedBeforeNanos = Long.MAX_VALUE;
 
+    /**
+     * When this node first heard of the process. It compares with later times whatever the clocks
+     * did.
+     */
+    long firstSeenNanos = Long.MAX_VALUE;
+
     /** Advances only while the process is admitted, so a refused one fences no other. */
     long aliveAfterNanos = NEVER;
 
@@ -114,16 +120,17 @@ final class ProcessRegistry {
     lifetimes.forEach(
         (processId, lifetime) -> {
           if (lifetimes.values().stream()
-              .anyMatch(
-                  other ->
-                      !other.equals(lifetime)
-                          && other.aliveAfterNanos > lifetime.startedBeforeNanos
-                          && bootNanos.getAsLong() - computeMaxAgeNanos(other)
-                              > lifetime.startedBeforeNanos)) {
+              .anyMatch(other -> !other.equals(lifetime) && hasRunAfterStart(other, lifetime))) {
             fenced.add(processId);
           }
         });
     return fenced;
+  }
+
+  private boolean hasRunAfterStart(Lifetime other, Lifetime started) {
+    return other.aliveAfterNanos > started.firstSeenNanos
+        || (other.aliveAfterNanos > started.startedBeforeNanos
+            && bootNanos.getAsLong() - computeMaxAgeNanos(other) > started.startedBeforeNanos);
   }
 
   /** Includes a suspension of this machine that only its wall clock shows. */
@@ -139,9 +146,10 @@ final class ProcessRegistry {
           .values()
           .remove(
               Collections.min(
-                  lifetimes.values(),
-                  Comparator.comparingLong(lifetime -> lifetime.aliveAfterNanos)));
+                  lifetimes.values(), Comparator.comparingLong(known -> known.aliveAfterNanos)));
     }
-    return lifetimes.computeIfAbsent(processId, _ -> new Lifetime());
+    Lifetime lifetime = lifetimes.computeIfAbsent(processId, _ -> new Lifetime());
+    lifetime.firstSeenNanos = Math.min(lifetime.firstSeenNanos, bootNanos.getAsLong());
+    return lifetime;
   }
 }

@@ -19,6 +19,7 @@ import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLEngine;
 
 /**
@@ -34,6 +35,23 @@ public record TlsFiles(Path caCertificate, Path certificate, Path privateKey) {
         directory.resolve("ca.crt"),
         directory.resolve("node-" + node.value() + ".crt"),
         directory.resolve("node-" + node.value() + ".key"));
+  }
+
+  /** Returns the public keys of the trusted authorities, in Base64. */
+  public List<String> readAuthorityKeys() throws IOException {
+    try {
+      return Stream.of(readCertificates(caCertificate))
+          .map(
+              authority ->
+                  Base64.getEncoder().encodeToString(authority.getPublicKey().getEncoded()))
+          .toList();
+    } catch (GeneralSecurityException e) {
+      throw createInvalidCredentialsException(e);
+    }
+  }
+
+  private IOException createInvalidCredentialsException(Exception cause) {
+    return new IOException("invalid TLS credentials in " + this + ": " + cause.getMessage(), cause);
   }
 
   static String formatSubject(NodeId node) {
@@ -84,7 +102,7 @@ public record TlsFiles(Path caCertificate, Path certificate, Path privateKey) {
           .createBuilder(readPrivateKey(chain[0].getPublicKey().getAlgorithm()), chain)
           .build();
     } catch (GeneralSecurityException | IllegalArgumentException e) {
-      throw new IOException("invalid TLS credentials in " + this + ": " + e.getMessage(), e);
+      throw createInvalidCredentialsException(e);
     }
   }
 

@@ -9,16 +9,7 @@ import dev.muro.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 final class ClusterIdentityTest {
-  @Test
-  @ExpectedFailure(bug = "data-directory-without-identity", message = "conflict with foreign data")
-  void upgradedClusterRefusesAnotherClustersDataOfAnEarlierRelease() {
-    ClusterIdentity upgraded = startCluster(ClusterIdentity.NONE_AFTER_UPGRADE);
-
-    assertThat(upgraded.conflictsWith(ClusterIdentity.NONE_AFTER_UPGRADE))
-        .as("conflict with foreign data of an earlier release")
-        .isTrue();
-  }
-
+  /** With the same credentials, nothing else distinguishes the clone. */
   @Test
   @ExpectedFailure(bug = "data-directory-without-identity", message = "conflict with the clone")
   void clusterRefusesDataOfACloneRestoredFromItsBackup() {

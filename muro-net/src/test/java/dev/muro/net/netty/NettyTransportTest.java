@@ -252,7 +252,15 @@ class NettyTransportTest {
           Codec.of(PeerConnection.Hello.class)
               .encode(
                   new PeerConnection.Hello(
-                      Integer.MAX_VALUE, DIALER, TrafficClass.CONTROL, 0, 0, 0, 0, List.of()));
+                      Integer.MAX_VALUE,
+                      DIALER,
+                      TrafficClass.CONTROL,
+                      0,
+                      0,
+                      DirectoryConfirmation.State.NEW,
+                      0,
+                      0,
+                      List.of()));
       ByteBuffer frames = ByteBuffer.allocate(2 * Frame.HEADER_BYTES + hello.length());
       frames.putInt(hello.length()).put(Frame.HELLO).put(hello.unwrap());
       frames.putInt(0).put((byte) Service.RAFT.ordinal());

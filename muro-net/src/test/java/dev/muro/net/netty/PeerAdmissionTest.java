@@ -60,7 +60,8 @@ final class PeerAdmissionTest {
               new PeerGrid(topology, id),
               new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
               TlsFiles.resolve(directory, id),
-              new ClusterIdentity(clusterId, adoptedClusterId::complete));
+              new ClusterIdentity(clusterId, adoptedClusterId::complete),
+              new DirectoryConfirmation(DirectoryConfirmation.State.NEW, () -> {}, () -> {}));
       transport.register(Service.RAFT, (_, _, bytes) -> received.add(bytes));
       processes.add(this);
     }

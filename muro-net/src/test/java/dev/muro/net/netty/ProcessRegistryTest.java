@@ -3,6 +3,7 @@ package dev.muro.net.netty;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.NodeId;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -11,7 +12,22 @@ final class ProcessRegistryTest {
   private static final long SECOND_NANOS = 1_000_000_000L;
 
   private long wallNanos;
-  private final ProcessRegistry registry = new ProcessRegistry(() -> 0, () -> wallNanos);
+  private long bootNanos;
+  private final ProcessRegistry registry = new ProcessRegistry(() -> bootNanos, () -> wallNanos);
+
+  @Test
+  void replacedProcessStaysFencedAfterAStepOfTheWallClock() {
+    registry.recordAlive(PEER, 1, 0);
+    bootNanos = 30 * SECOND_NANOS;
+    wallNanos = bootNanos;
+    registry.recordUptime(PEER, 2, SECOND_NANOS);
+    registry.recordAlive(PEER, 2, bootNanos);
+
+    wallNanos += 3600 * SECOND_NANOS;
+    registry.recordUptime(PEER, 1, 31 * SECOND_NANOS);
+
+    assertThat(registry.listFencedProcesses(PEER)).containsExactly(1L);
+  }
 
   @ParameterizedTest
   @CsvSource({"0, 1", "30, 0"})

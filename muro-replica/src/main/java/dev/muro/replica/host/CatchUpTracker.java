@@ -30,6 +30,7 @@ final class CatchUpTracker {
   private final ReplicaSet replicas;
   private final Transport transport;
   private final CompletableFuture<Void> layoutFetch = new CompletableFuture<>();
+  private final CompletableFuture<Void> completion = new CompletableFuture<>();
   private boolean stopped;
 
   /** Must precede every other write of a replica to the store. */
@@ -46,7 +47,7 @@ final class CatchUpTracker {
     raft.setDiskLost(state.equals(LOST));
   }
 
-  /** Polls until this node has the current layout, and its disk no longer counts as lost. */
+  /** Polls until this node has the current layout, and an intact replica in all its groups. */
   void pollProgress() {
     if (stopped) {
       return;
@@ -54,10 +55,11 @@ final class CatchUpTracker {
     if (!layoutFetch.isDone() && fetchLayout()) {
       layoutFetch.complete(null);
     }
-    if (!layoutFetch.isDone() || (raft.isDiskLost() && !listRecoveringGroups().isEmpty())) {
+    if (!layoutFetch.isDone() || !listRecoveringGroups().isEmpty()) {
       context.schedule(POLL_INTERVAL_NANOS, this::pollProgress);
     } else {
       clearDiskLost();
+      completion.complete(null);
     }
   }
 
@@ -77,6 +79,10 @@ final class CatchUpTracker {
     WriteBatch batch = context.store().createBatch();
     batch.put(KEY, state);
     context.store().write(batch);
+  }
+
+  CompletableFuture<Void> getCompletion() {
+    return completion;
   }
 
   CompletableFuture<Void> getLayoutFetch() {
