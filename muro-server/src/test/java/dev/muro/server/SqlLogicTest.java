@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.muro.server.differential.SqlClient;
 import dev.muro.server.differential.SqlLogicRunner;
 import dev.muro.testpg.PostgresServer;
+import java.net.JarURLConnection;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,23 +24,22 @@ import java.util.concurrent.Future;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
-/**
- * Compares a random sample of the sqllogictest corpus with PostgreSQL. docs/sql.md has the command.
- */
-@EnabledIfSystemProperty(named = "muro.sqllogictest", matches = ".+")
+/** Compares a seeded sample of the sqllogictest corpus with PostgreSQL. */
 class SqlLogicTest {
-  private static final int QUERY_COUNT = Integer.getInteger("muro.queryCount", 200_000);
-  private static final int QUERIES_PER_FILE = 1000;
+  private static final int FILE_COUNT = Integer.getInteger("muro.fileCount", 50);
+  private static final int QUERIES_PER_FILE = Integer.getInteger("muro.queriesPerFile", 100);
   private static final int SERVER_COUNT = 4;
 
   private final Map<SqlLogicRunner.Outcome, Integer> counts = new ConcurrentHashMap<>();
+  private final Queue<String> differences = new ConcurrentLinkedQueue<>();
 
   @Test
   void agreesWithPostgres(@TempDir Path directory) throws Exception {
-    try (ZipFile corpus = new ZipFile(System.getProperty("muro.sqllogictest"));
+    JarURLConnection jar =
+        (JarURLConnection) getClass().getResource("/test/select1.test").openConnection();
+    try (ZipFile corpus = jar.getJarFile();
         ExecutorService executor = Executors.newFixedThreadPool(SERVER_COUNT)) {
       List<String> names =
           new ArrayList<>(
@@ -51,7 +51,7 @@ class SqlLogicTest {
       Collections.shuffle(names, new Random(Long.getLong("muro.seed", 1)));
       // The five select files have the correlated subqueries, so every sample includes them.
       names.sort(Comparator.comparing(name -> !name.startsWith("test/select")));
-      Queue<String> pending = new ConcurrentLinkedQueue<>(names);
+      Queue<String> pending = new ConcurrentLinkedQueue<>(names.subList(0, FILE_COUNT));
       List<Future<Void>> results = new ArrayList<>();
       for (int index = 0; index < SERVER_COUNT; index++) {
         TestCluster cluster = new TestCluster(directory.resolve("cluster-" + index), 1);
@@ -62,9 +62,9 @@ class SqlLogicTest {
       }
     }
     System.out.println("sqllogictest: " + new TreeMap<>(counts));
-    assertThat(counts).doesNotContainKey(SqlLogicRunner.Outcome.WRONG_ANSWER);
-    assertThat(counts.getOrDefault(SqlLogicRunner.Outcome.FAILED_ONLY_IN_MURO, 0) * 99)
-        .isLessThanOrEqualTo(counts.get(SqlLogicRunner.Outcome.EQUAL));
+    assertThat(differences).isEmpty();
+    assertThat(counts.get(SqlLogicRunner.Outcome.EQUAL))
+        .isGreaterThan(FILE_COUNT * QUERIES_PER_FILE / 2);
   }
 
   private Void runFiles(TestCluster cluster, ZipFile corpus, Queue<String> pending)
@@ -74,9 +74,7 @@ class SqlLogicTest {
         SqlClient postgres = new SqlClient(server.getPort(), "");
         SqlClient muro = cluster.connectClient(0)) {
       SqlLogicRunner runner = new SqlLogicRunner(postgres, muro, this::recordOutcome);
-      for (String name = pending.poll();
-          name != null && counts.values().stream().mapToInt(Integer::intValue).sum() < QUERY_COUNT;
-          name = pending.poll()) {
+      for (String name = pending.poll(); name != null; name = pending.poll()) {
         runner.runFile(
             new String(
                 corpus.getInputStream(corpus.getEntry(name)).readAllBytes(),
@@ -93,7 +91,7 @@ class SqlLogicTest {
     counts.merge(outcome, 1, Integer::sum);
     if (outcome == SqlLogicRunner.Outcome.WRONG_ANSWER
         || outcome == SqlLogicRunner.Outcome.FAILED_ONLY_IN_MURO) {
-      System.out.println(outcome + " " + description);
+      differences.add(outcome + " " + description);
     }
   }
 }
