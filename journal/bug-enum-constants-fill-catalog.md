@@ -1,9 +1,7 @@
-# A `CHECK` on a large enum exhausts the heap (open)
+# A `CHECK` on a large enum exhausted the heap
 
 - **Found by:** the tester of resource limits.
-- **Symptom:** With an enum of 1,000 labels, the fifth or sixth table whose `CHECK` lists 500 of them ends nodes with a small
-  heap. In one of three runs, nodes exited again after restarts. The same tables fit in a large heap.
-- **Cause:** Each constant stores its type, which has all labels. Each schema change encodes the whole catalog and sends it to
-  every node.
-- **Fix:** None was attempted.
-- **Test:** `OpenSchemaBugsTest.checkOnAnEnumGrowsTheCatalogLinearly`, an expected failure: 100 labels add 163 KB.
+- **Symptom:** With an enum of 1,000 labels, the fifth or sixth table whose `CHECK` lists 500 of them ended nodes with a small heap.
+- **Cause:** Each constant and column stored its type with all labels, and was decoded into a copy of its own.
+- **Fix:** Catalog format 3 stores the labels once, and decoding shares them.
+- **Test:** `OpenSchemaBugsTest.checkOnAnEnumGrowsTheCatalogLinearly`.

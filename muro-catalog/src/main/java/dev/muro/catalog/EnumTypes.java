@@ -6,10 +6,15 @@ import dev.muro.types.EnumType;
 import dev.muro.types.SqlType;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Creates, extends and drops the enum types of a catalog. */
@@ -84,6 +89,53 @@ public final class EnumTypes {
           "cannot drop type " + type.name() + " because other objects depend on it");
     }
     return SchemaObjects.replaceObjects(catalog, descriptor::equals, List.of());
+  }
+
+  /** Returns {@code catalog} with the labels of each enum only in its descriptor, for storage. */
+  public static Catalog omitRepeatedLabels(Catalog catalog) {
+    return mapEnumUses(
+        catalog,
+        (use, declared) ->
+            use.equals(declared) ? new EnumType(use.oid(), use.name(), List.of()) : use);
+  }
+
+  /** Undoes {@link #omitRepeatedLabels}. All uses of an enum then share its labels. */
+  public static Catalog restoreLabels(Catalog catalog) {
+    return mapEnumUses(
+        catalog,
+        (use, declared) -> (use.labels().isEmpty() || use.equals(declared)) ? declared : use);
+  }
+
+  private static Catalog mapEnumUses(Catalog catalog, BinaryOperator<EnumType> mapper) {
+    Map<Integer, EnumType> declaredTypes =
+        catalog.listObjects(EnumDescriptor.class).stream()
+            .collect(Collectors.toMap(EnumDescriptor::oid, EnumDescriptor::toEnumType));
+    if (declaredTypes.isEmpty()) {
+      return catalog;
+    }
+    UnaryOperator<SqlType> typeMapper =
+        type -> {
+          EnumType use = type.enumType();
+          EnumType declared = use == null ? null : declaredTypes.get(use.oid());
+          return (use == null || declared == null)
+              ? type
+              : type.refreshLabels(mapper.apply(use, declared));
+        };
+    Map<Integer, TableDescriptor> tables = new LinkedHashMap<>(catalog.tables());
+    tables.replaceAll((_, table) -> mapTypes(table, typeMapper));
+    return SchemaObjects.mapObjects(
+            Views.mapColumnTypes(catalog, typeMapper),
+            object ->
+                object instanceof RoutineDescriptor routine ? routine.mapTypes(typeMapper) : object)
+        .withTables(Collections.unmodifiableMap(tables))
+        .withVersion(catalog.version());
+  }
+
+  private static TableDescriptor mapTypes(TableDescriptor table, UnaryOperator<SqlType> mapper) {
+    Shadow shadow = table.shadow();
+    return table
+        .mapDefinitions(mapper, expression -> Expressions.mapTypes(expression, mapper))
+        .withShadow(shadow == null ? null : shadow.withTable(mapTypes(shadow.table(), mapper)));
   }
 
   static List<TableDescriptor> listTablesUsing(Catalog catalog, EnumType type) {

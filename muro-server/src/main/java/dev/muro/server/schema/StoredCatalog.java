@@ -1,6 +1,7 @@
 package dev.muro.server.schema;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.EnumTypes;
 import dev.muro.catalog.RewriteJob;
 import dev.muro.catalog.StoredLiterals;
 import dev.muro.catalog.TableDescriptor;
@@ -31,7 +32,7 @@ public record StoredCatalog(Catalog catalog, long minimumTimestamp, List<Rewrite
 
   private static final int MAX_FINISHED_REWRITES = 32;
 
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final Codec<StoredCatalog> CODEC = Codec.ofStored(StoredCatalog.class);
 
   static StoredCatalog decode(Bytes bytes) {
@@ -46,12 +47,13 @@ public record StoredCatalog(Catalog catalog, long minimumTimestamp, List<Rewrite
               + FORMAT_VERSION);
     }
     StoredCatalog stored = CODEC.read(reader);
-    return stored.withCatalog(StoredLiterals.resolveLiterals(stored.catalog()));
+    return stored.withCatalog(
+        StoredLiterals.resolveLiterals(EnumTypes.restoreLabels(stored.catalog())));
   }
 
   Bytes encode() {
     BytesWriter writer = new BytesWriter().writeVarInt(FORMAT_VERSION);
-    CODEC.write(writer, this);
+    CODEC.write(writer, withCatalog(EnumTypes.omitRepeatedLabels(catalog)));
     return writer.toBytes();
   }
 
