@@ -1,8 +1,9 @@
-# A dump of three supported expressions does not restore (open)
+# A dump of supported expressions did not restore
 
 - **Found by:** the tester of the operator's tools.
-- **Symptom:** A table or view with `SIMILAR TO`, `interval '3' year` or a NULL argument of `jsonb_build_object` cannot be
-  created from the output of `pg_dump`. It fails with 42883, 0A000 or 42704, and psql continues without it and its rows.
-- **Cause:** `pg_dump` writes `similar_to_escape(text)`, `::interval year` and `NULL::unknown`, which Muro does not accept.
-- **Fix:** None was attempted.
-- **Test:** `OpenSchemaBugsTest.dumpedTableDefinitionIsAccepted`, an expected failure.
+- **Symptom:** A table or view with `SIMILAR TO`, `interval '3' year` or a NULL argument of `jsonb_build_object` could not be
+  created from the output of `pg_dump`, and psql continued without it and its rows.
+- **Cause:** `pg_dump` writes `similar_to_escape(text)`, `::interval year` and `NULL::unknown`, which Muro did not accept.
+- **Fix:** They are accepted. Running PostgreSQL's printed form of 631 supported queries showed two more, which are fixed too:
+  `VARIADIC ARRAY` in `jsonb_extract_path`, and a key of `GROUP BY` or `ORDER BY` that repeats an output with a subquery or `unnest`.
+- **Test:** `OpenSchemaBugsTest.dumpedTableDefinitionIsAccepted` and `dumpedKeyMatchesItsOutput`.

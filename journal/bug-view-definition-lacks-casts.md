@@ -1,15 +1,15 @@
-# The shown definition of a view lacks implicit casts (open)
+# The shown definition of a view had another meaning than the view
 
-**Found** by a test that runs each definition from `pg_views`. After a better overload of a function is created, the view
-keeps its own, but a view that is recreated from the shown text calls the new one. Likewise, the tester of writes saw that
-`'t'::regclass` in a view follows the name and not the table.
+**Found** by a test that runs each definition from `pg_views`, and by the tester of writes.
 
-After a table gains or loses a column, the shown text of a view that groups by its primary key can fail with 42803, since a
-subquery replaces the table. The view itself works.
+**Symptom.** A view that was recreated from its shown text called a newer overload. After `ADD COLUMN`, the text of a view
+that groups by a primary key failed with 42803. `'t'::regclass` in a view followed the name and not the table.
 
-**Cause.** A view is stored as its text. PostgreSQL prints its parse tree, with a cast for each converted argument.
+**Cause.** A view is stored as its text, and `ViewDefinition` adapted only its `FROM` items. The subquery that replaces an
+altered table has no primary key.
 
-**Tried.** `ViewDefinition` edits the text at the offsets of `FROM` items. Expressions have no offsets, so casts need
-those or a printer of queries.
+**Fix.** The parser can record the offsets of arguments and of `GROUP BY`. They are in a side table, since the binder compares syntax
+nodes. The shown text casts the arguments of each name that has another overload, and lists the dependent columns in `GROUP BY`.
+A `regclass` literal makes a new view depend on its table.
 
-**Test.** `MigrationAgreementTest.definitionOfAViewCallsItsOwnOverload` is expected to fail.
+**Test.** `MigrationAgreementTest.definitionKeepsTheRowsOfItsView` and `definitionOfAViewCallsItsOwnOverload`.

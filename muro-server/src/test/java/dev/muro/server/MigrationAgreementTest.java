@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.server.differential.SqlClient;
 import dev.muro.server.differential.SqlScript;
-import dev.muro.testing.ExpectedFailure;
 import dev.muro.testpg.PostgresServer;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -49,7 +48,6 @@ class MigrationAgreementTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "view-definition-lacks-casts", message = "the rows of the definition")
   void definitionOfAViewCallsItsOwnOverload() throws SQLException {
     try (Connection muro = cluster.connect(0)) {
       List<String> definition =
@@ -63,6 +61,45 @@ class MigrationAgreementTest {
       assertThat(TestCluster.executeSql(muro, definition.getFirst()))
           .as("the rows of the definition")
           .containsExactly("numeric");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT describe(id + 1, 'ab') AS other, describe(code => 'cd', amount => \"id\") FROM parts",
+        "SELECT public.describe(length(describe(1, 'ab')), 'cd')",
+        "SELECT * FROM describe(1, 'ab')",
+        "SELECT upper(\"Name\") FROM parts",
+        "SELECT p.*, count(*) FROM parts p GROUP BY (id)HAVING count(*) > 0",
+        "SELECT \"Name\", describe(id, 'ab') FROM parts GROUP BY id, describe(id, 'ab')",
+        "SELECT 'parts'::regclass::text"
+      })
+  void definitionKeepsTheRowsOfItsView(String query) throws SQLException {
+    try (Connection muro = cluster.connect(0)) {
+      List<String> expected =
+          TestCluster.executeSql(
+                  muro,
+                  "BEGIN",
+                  "CREATE TABLE parts (id int PRIMARY KEY, \"Name\" varchar)",
+                  "INSERT INTO parts VALUES (1, 'bolt')",
+                  "CREATE FUNCTION describe(amount numeric, code bpchar) RETURNS text LANGUAGE sql AS 'SELECT amount || code'",
+                  "CREATE VIEW report AS " + query,
+                  "TABLE report")
+              .stream()
+              .map(row -> row.replace("parts", "components"))
+              .toList();
+      List<String> definition =
+          TestCluster.executeSql(
+              muro,
+              "CREATE FUNCTION describe(amount int, code bpchar) RETURNS text LANGUAGE sql AS 'SELECT NULL'",
+              "CREATE FUNCTION upper(varchar) RETURNS text LANGUAGE sql AS 'SELECT NULL'",
+              "ALTER TABLE parts ADD weight int",
+              "ALTER TABLE parts RENAME TO components",
+              "CREATE TABLE parts (id int)",
+              "SELECT definition FROM pg_views WHERE viewname = 'report'");
+      assertThat(TestCluster.executeSql(muro, "TABLE report")).isEqualTo(expected);
+      assertThat(TestCluster.executeSql(muro, definition.getFirst())).isEqualTo(expected);
     }
   }
 

@@ -2,9 +2,7 @@ package dev.muro.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.muro.catalog.Catalog;
-import dev.muro.common.Codec;
-import dev.muro.testing.ExpectedFailure;
+import dev.muro.server.schema.CatalogSizes;
 import java.sql.SQLException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -12,10 +10,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Open bugs of schema statements. */
+/** Edge cases of schema statements. */
 class OpenSchemaBugsTest extends ClusterTestBase {
   @Test
-  @ExpectedFailure(bug = "enum-constants-fill-catalog", message = "catalog growth in bytes")
   void checkOnAnEnumGrowsTheCatalogLinearly() throws SQLException {
     int labelCount = 100;
     String labels =
@@ -41,11 +38,10 @@ class OpenSchemaBugsTest extends ClusterTestBase {
       strings = {
         "accounts (iban text CHECK (iban ~ similar_to_escape('[A-Z]{2}[0-9]+'::text)))",
         "cards (expires_at timestamp with time zone DEFAULT (now() + '3 years'::interval year))",
+        "holds (duration interval DEFAULT '01:30:00'::interval minute)",
+        "notes (detail jsonb CHECK (jsonb_extract_path_text(detail, VARIADIC ARRAY['a'::text, 'b'::text]) <> ''))",
         "events (detail jsonb DEFAULT jsonb_build_object('source', NULL::unknown))"
       })
-  @ExpectedFailure(
-      bug = "dump-does-not-restore",
-      message = "ERROR: .*(similar_to_escape|interval|\"unknown\")")
   void dumpedTableDefinitionIsAccepted(String definition) throws SQLException {
     assertThat(
             executeSql(
@@ -69,7 +65,18 @@ class OpenSchemaBugsTest extends ClusterTestBase {
         .isGreaterThanOrEqualTo(31);
   }
 
+  /** pg_dump replaces the position of an output by its expression. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT unnest('{2,2}'::int[]) GROUP BY (unnest('{2,2}'::int[]))",
+        "SELECT DISTINCT (SELECT length('ab')) ORDER BY ((SELECT length('ab')))"
+      })
+  void dumpedKeyMatchesItsOutput(String query) throws SQLException {
+    assertThat(executeSql(query)).containsExactly("2");
+  }
+
   private static int measureCatalogBytes() {
-    return Codec.of(Catalog.class).encode(cluster.getNode(3).getCatalog()).length();
+    return CatalogSizes.measureStoredBytes(cluster.getNode(3).getCatalog());
   }
 }

@@ -16,18 +16,21 @@ import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.parser.SqlParser;
 import dev.muro.sql.plan.LogicalPlan;
 import dev.muro.sql.plan.LogicalPlans;
+import dev.muro.types.Identifiers;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expression.ColumnReference;
 import dev.muro.types.expr.ExpressionBuilder;
 import dev.muro.types.expr.Expressions;
+import dev.muro.types.function.GatewayFunctions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +58,7 @@ final class BindContext {
    *
    * @param primaryKey the key columns of the same table; empty if it has none
    */
-  record ColumnOrigin(String qualifiedName, List<ColumnReference> primaryKey) {}
+  record ColumnOrigin(String tableAlias, String name, List<ColumnReference> primaryKey) {}
 
   private final RelationResolver relations;
   private final List<SqlType> parameterTypes;
@@ -290,11 +293,38 @@ final class BindContext {
     viewDefinition = definition;
   }
 
+  /**
+   * Passes the definition that is being formatted to {@code editor}, if its text is being bound.
+   */
+  void editViewDefinition(Consumer<ViewDefinition> editor) {
+    if (viewDefinition != null && viewDefinition.getView().equals(view)) {
+      editor.accept(viewDefinition);
+    }
+  }
+
+  /**
+   * Returns {@code literal}, the operand of a cast to regclass, with its relation's present name.
+   */
+  Expr.StringLiteral resolveRelationLiteral(Expr.StringLiteral literal) {
+    if (view == null && timeLiterals == null) {
+      return literal;
+    }
+    String original = GatewayFunctions.parseRelationName(literal.value());
+    String name = view == null ? original : view.resolveName(original);
+    if (relations.catalog().findTable(name).isPresent()) {
+      namedRelations.add(name);
+    }
+    if (name.equals(original)) {
+      return literal;
+    }
+    String quoted = Identifiers.quoteIfNeeded(name);
+    editViewDefinition(definition -> definition.replaceLiteral(literal, quoted));
+    return new Expr.StringLiteral(quoted);
+  }
+
   /** Declares that {@code item} has the rows of {@code table}. */
   void recordFromItem(FromItem item, FromItem.Alias alias, TableDescriptor table) {
-    if (viewDefinition != null && view != null) {
-      viewDefinition.recordItem(view, item, alias, table);
-    }
+    editViewDefinition(definition -> definition.recordItem(item, alias, table));
   }
 
   void setColumnUsage(ViewColumnUsage usage) {

@@ -228,12 +228,21 @@ final class ExpressionBinder {
   }
 
   private Expression bindCast(Expr.Cast cast) {
+    if (cast.type().name().equals("unknown")
+        && (cast.operand() instanceof Expr.NullLiteral
+            || cast.operand() instanceof Expr.StringLiteral)) {
+      return bind(cast.operand());
+    }
     SqlType type = context.getRelations().resolveType(cast.type());
+    Expr operand =
+        (type.kind() == TypeKind.REGCLASS && cast.operand() instanceof Expr.StringLiteral literal)
+            ? context.resolveRelationLiteral(literal)
+            : cast.operand();
     return new SystemCatalogBinder(context)
         .castValue(
             cast.operand() instanceof Expr.Array(List<Expr> elements) && type.kind().isArray()
                 ? builder.buildArray(bindAll(elements), type.getElementType())
-                : bind(cast.operand()),
+                : bind(operand),
             type);
   }
 
@@ -448,6 +457,7 @@ final class ExpressionBinder {
                 builder.buildFunction(
                     call.name(), call.arguments().stream().map(this::bindOnce).toList()))
             : builder.buildFunction(call.name(), bindArguments(call));
+    context.editViewDefinition(definition -> definition.recordBuiltInCall(call, result));
     if (GatewayFunctions.isGatewayFunction(call.name())) {
       context.getRoutineUsage().recordGatewayCall(result);
     }

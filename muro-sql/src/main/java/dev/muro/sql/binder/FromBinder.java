@@ -399,8 +399,7 @@ final class FromBinder {
     List<NamedValue> values = new ArrayList<>();
     for (String name : applyColumnAliases(alias.name(), names, alias.columns())) {
       ColumnReference column = columns.get(values.size());
-      context.setOrigin(
-          column, new BindContext.ColumnOrigin(alias.name() + "." + name, primaryKey));
+      context.setOrigin(column, new BindContext.ColumnOrigin(alias.name(), name, primaryKey));
       values.add(new NamedValue(name, column, context.getUseListener(column)));
     }
     return outer.createChild(alias.name(), List.copyOf(values));

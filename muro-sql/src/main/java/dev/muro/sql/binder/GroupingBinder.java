@@ -13,6 +13,7 @@ import dev.muro.types.expr.Expressions;
 import dev.muro.types.window.WindowCall;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Collects one SELECT block's group keys and aggregates, and rewrites expressions over them. */
 final class GroupingBinder {
   private final BindContext context;
+  private final Set<BindContext.ColumnOrigin> dependentColumns = new LinkedHashSet<>();
   private final Relation input;
 
   /** The keys as they were bound, so a literal or a parameter may still have the type unknown. */
@@ -214,9 +216,15 @@ final class GroupingBinder {
       throw new MuroException(
           SqlState.GROUPING_ERROR,
           "column \"%s\" must appear in the GROUP BY clause or be used in an aggregate function"
-              .formatted(origin == null ? "?column?" : origin.qualifiedName()));
+              .formatted(origin == null ? "?column?" : origin.tableAlias() + "." + origin.name()));
     }
+    dependentColumns.add(origin);
     addKey(column);
+  }
+
+  /** Returns the columns that count as grouped only because their table's primary key is. */
+  List<BindContext.ColumnOrigin> listDependentColumns() {
+    return List.copyOf(dependentColumns);
   }
 
   /** Returns the grouping. Call it last, since {@link #rewrite} may add keys. */

@@ -104,6 +104,7 @@ record RoutineCallBinder(BindContext context) {
       }
     }
     context.getNamedRelations().add(routine.getSignature());
+    context.editViewDefinition(definition -> definition.recordRoutineCall(call, routine));
     return createCall(routine, inputs);
   }
 

@@ -22,6 +22,11 @@ final class SelectBinder {
 
   private final BindContext context;
 
+  /**
+   * The select items that would get other columns if a key bound them again, as a subquery does.
+   */
+  private final Map<Expr, Expression> deferredItems = new HashMap<>();
+
   SelectBinder(BindContext context) {
     this.context = context;
   }
@@ -59,6 +64,8 @@ final class SelectBinder {
       orderKeys = orderKeys.stream().map(key -> key.mapValue(groups::rewrite)).toList();
       distinctOn = distinctOn.stream().map(groups::rewrite).toList();
       grouping = groups.build(having);
+      context.editViewDefinition(
+          definition -> definition.addGroupingKeys(select, groups.listDependentColumns()));
     }
     if (query.locking() != null
         && (grouping != null
@@ -115,6 +122,9 @@ final class SelectBinder {
                   ? value.alias()
                   : ColumnNames.deriveName(context, value.expression(), bound);
           outputs.add(new NamedValue(name, bound));
+          if (context.hasDeferredValue(bound)) {
+            deferredItems.putIfAbsent(value.expression(), bound);
+          }
         }
       }
       if (outputs.size() > MAX_OUTPUT_COLUMN_COUNT) {
@@ -136,12 +146,12 @@ final class SelectBinder {
     return keys;
   }
 
-  private static List<Expression> bindDistinctKeys(
+  private List<Expression> bindDistinctKeys(
       List<Expr> keys, List<NamedValue> outputs, ExpressionBinder values) {
     return keys.stream().map(key -> bindSortValue(key, outputs, values, "DISTINCT ON")).toList();
   }
 
-  private static Expression bindSortValue(
+  private Expression bindSortValue(
       Expr key, List<NamedValue> outputs, ExpressionBinder values, String clauseName) {
     Expression output = findOutput(key, outputs, clauseName);
     return output != null ? output : matchOutput(values.bind(key), outputs);
@@ -195,9 +205,8 @@ final class SelectBinder {
     return matchOutput(value, namedValues);
   }
 
-  /** Returns the output that {@code key} selects by position or by name, if it does. */
-  private static @Nullable Expression findOutput(
-      Expr key, List<NamedValue> outputs, String clauseName) {
+  /** Returns the output that {@code key} selects by position, name or repetition, if it does. */
+  private @Nullable Expression findOutput(Expr key, List<NamedValue> outputs, String clauseName) {
     if (key instanceof Expr.NumberLiteral(String text) && text.matches("-?[0-9]{1,9}")) {
       int position = Integer.parseInt(text);
       if (position < 1 || position > outputs.size()) {
@@ -213,7 +222,7 @@ final class SelectBinder {
       throw SqlErrors.createSyntaxError("non-integer constant in " + clauseName);
     }
     if (!(key instanceof Expr.Column column) || column.table() != null) {
-      return null;
+      return deferredItems.get(key);
     }
     List<Expression> matches =
         outputs.stream()

@@ -56,9 +56,13 @@ final class ViewBinder {
 
   /** Returns the rows of {@code view}. Its text sees no name of the statement that reads it. */
   Relation bindReference(ViewDescriptor view) {
+    return bindReference(view, parseQuery(view.sql()));
+  }
+
+  Relation bindReference(ViewDescriptor view, Query query) {
     context.countViewReference();
     Set<String> outerNames = Set.copyOf(context.getNamedRelations());
-    Query query = parseQuery(view.sql());
+
     Relation relation =
         context.bindViewText(
             view,

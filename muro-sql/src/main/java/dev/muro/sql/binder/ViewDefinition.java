@@ -3,18 +3,34 @@ package dev.muro.sql.binder;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.ViewDescriptor;
+import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.FromItem;
+import dev.muro.sql.ast.Query;
+import dev.muro.sql.ast.Statement;
+import dev.muro.sql.parser.SourceRanges;
+import dev.muro.sql.parser.SqlParser;
 import dev.muro.sql.plan.SystemView;
 import dev.muro.types.Identifiers;
+import dev.muro.types.SqlType;
+import dev.muro.types.TypeKind;
+import dev.muro.types.expr.Expression;
+import dev.muro.types.expr.ExpressionPrinter;
+import dev.muro.types.function.FunctionRegistry;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
-/** Adapts the text of a view to the present names and columns of its tables. */
+/**
+ * Adapts the text of a view to the present names and columns of its tables, and to newer overloads.
+ */
 public final class ViewDefinition {
   private record Replacement(int end, String text) {}
 
@@ -23,21 +39,45 @@ public final class ViewDefinition {
   /** By start offset. */
   private final NavigableMap<Integer, Replacement> replacements = new TreeMap<>();
 
-  private ViewDefinition(ViewDescriptor view) {
+  private final SourceRanges ranges = new SourceRanges();
+
+  /** The names with an overload that the view does not see, but that its text would. */
+  private final Set<String> overloadedNames;
+
+  /** The aliases of the tables that a subquery replaces, which has no primary key. */
+  private final Set<String> subqueryAliases = new HashSet<>();
+
+  private ViewDefinition(ViewDescriptor view, Set<String> overloadedNames) {
     this.view = view;
+    this.overloadedNames = overloadedNames;
+  }
+
+  ViewDescriptor getView() {
+    return view;
   }
 
   /** Returns a query that has the meaning of {@code view} in {@code catalog}. */
   public static String formatQuery(
       Catalog catalog, List<SystemView> systemViews, ViewDescriptor view) {
-    if (view.alteredTables().isEmpty()) {
+    String lowerCaseText = view.sql().toLowerCase(Locale.ROOT);
+    Set<String> overloadedNames =
+        catalog.listObjects(RoutineDescriptor.class).stream()
+            .filter(routine -> !view.dependencies().contains(routine.getSignature()))
+            .map(RoutineDescriptor::name)
+            .filter(
+                name -> lowerCaseText.contains(name.toLowerCase(Locale.ROOT).replace("\"", "\"\"")))
+            .collect(Collectors.toSet());
+    if (view.alteredTables().isEmpty() && overloadedNames.isEmpty()) {
       return view.sql();
     }
-    ViewDefinition definition = new ViewDefinition(view);
+    ViewDefinition definition = new ViewDefinition(view, overloadedNames);
     BindContext context =
         new BindContext(new RelationResolver(catalog, systemViews), List.of(), null);
     context.setViewDefinition(definition);
-    new ViewBinder(context).bindReference(view);
+    new ViewBinder(context)
+        .bindReference(
+            view,
+            ((Statement.Select) SqlParser.parseWithRanges(view.sql(), definition.ranges)).query());
     StringBuilder text = new StringBuilder(view.sql());
     definition
         .replacements
@@ -52,15 +92,9 @@ public final class ViewDefinition {
     return text.toString();
   }
 
-  /**
-   * Gives {@code item} of the text of {@code owner}, which has the rows of {@code table}, its
-   * original columns.
-   */
-  void recordItem(
-      ViewDescriptor owner, FromItem item, FromItem.Alias alias, TableDescriptor table) {
-    if (!owner.equals(view)
-        || view.alteredTables().stream()
-            .noneMatch(altered -> altered.name().equals(table.name()))) {
+  /** Gives {@code item}, which has the rows of {@code table}, its original columns. */
+  void recordItem(FromItem item, FromItem.Alias alias, TableDescriptor table) {
+    if (view.alteredTables().stream().noneMatch(altered -> altered.name().equals(table.name()))) {
       return;
     }
     List<String> presentNames = table.listColumnNames();
@@ -76,6 +110,9 @@ public final class ViewDefinition {
         names.add(originalNames.get(index));
         values.add(isPresent ? Identifiers.quoteIfNeeded(presentNames.get(index)) : "NULL");
       }
+    }
+    if (needsSubquery) {
+      subqueryAliases.add(alias.name());
     }
     FromItem.Position position;
     String head = "";
@@ -110,6 +147,71 @@ public final class ViewDefinition {
             (needsSubquery ? ") " : " ")
                 + Identifiers.quoteIfNeeded(alias.name())
                 + (names.isEmpty() ? "" : columnList)));
+  }
+
+  void addGroupingKeys(Query.SelectBlock select, List<BindContext.ColumnOrigin> dependentColumns) {
+    String keys =
+        dependentColumns.stream()
+            .filter(column -> subqueryAliases.contains(column.tableAlias()))
+            .map(
+                column ->
+                    ", "
+                        + Identifiers.quoteIfNeeded(column.tableAlias())
+                        + "."
+                        + Identifiers.quoteIfNeeded(column.name()))
+            .collect(Collectors.joining());
+    if (!keys.isEmpty()) {
+      insertText(requireNonNull(ranges.findRange(select.groupingSets())).end(), keys + " ");
+    }
+  }
+
+  void recordRoutineCall(Expr.Call call, RoutineDescriptor routine) {
+    if (!overloadedNames.contains(routine.name())) {
+      return;
+    }
+    List<RoutineDescriptor.Parameter> parameters = routine.listCallParameters();
+    List<String> names = parameters.stream().map(RoutineDescriptor.Parameter::name).toList();
+    for (int index = 0; index < call.arguments().size(); index++) {
+      if (call.arguments().get(index) instanceof Expr.NamedArgument(String name, Expr value)) {
+        castArgument(value, parameters.get(names.indexOf(name)).type());
+      } else {
+        castArgument(call.arguments().get(index), parameters.get(index).type());
+      }
+    }
+  }
+
+  void recordBuiltInCall(Expr.Call call, Expression value) {
+    if (overloadedNames.contains(call.name())
+        && value instanceof Expression.Call bound
+        && bound.getName().equals(call.name())
+        && bound.arguments().size() == call.arguments().size()) {
+      for (int index = 0; index < call.arguments().size(); index++) {
+        TypeKind kind = FunctionRegistry.getFunction(bound.signature()).getParameterKind(index);
+        if (!kind.isPseudoType() && !kind.hasEnumType()) {
+          castArgument(call.arguments().get(index), SqlType.of(kind));
+        }
+      }
+    }
+  }
+
+  void replaceLiteral(Expr.StringLiteral literal, String value) {
+    replacements.put(
+        literal.startOffset(),
+        new Replacement(literal.endOffset(), ExpressionPrinter.printLiteral(value)));
+  }
+
+  private void castArgument(Expr argument, SqlType type) {
+    SourceRanges.Range range = ranges.findRange(argument);
+    if (range != null) {
+      insertText(range.start(), "(");
+      // The name "character" would truncate the value to one character.
+      insertText(
+          range.end(), ")::" + type.toString().replaceFirst("^character(?=\\[|$)", "bpchar"));
+    }
+  }
+
+  private void insertText(int offset, String text) {
+    replacements.put(offset, new Replacement(offset, text));
   }
 
   private static String formatSubqueryStart(List<String> values) {

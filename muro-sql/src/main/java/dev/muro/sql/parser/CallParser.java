@@ -93,23 +93,40 @@ final class CallParser {
     if (star || tokens.isAt(")")) {
       return new Expr.Call(name, List.of(), false, star, null, List.of(), false, null);
     }
-    tokens.rejectUnsupported("variadic");
-
     boolean distinct = !tokens.accept("all") && tokens.accept("distinct");
-    List<Expr> arguments = tokens.parseList(this::parseArgument);
+    List<Expr> arguments = new ArrayList<>();
+    do {
+      if (tokens.isAt("variadic")
+          && name.matches("jsonb?_extract_path(_text)?")
+          && tokens.accept("variadic", "array", "[")) {
+        // pg_dump writes the path in this form.
+        arguments.addAll(tokens.parseList(this::parseArgument));
+        tokens.expect("]");
+        break;
+      }
+      tokens.rejectUnsupported("variadic");
+      arguments.add(parseArgument());
+    } while (tokens.accept(","));
     return new Expr.Call(
-        name, arguments, distinct, false, null, expressions.parseOrderBy(), false, null);
+        name,
+        List.copyOf(arguments),
+        distinct,
+        false,
+        null,
+        expressions.parseOrderBy(),
+        false,
+        null);
   }
 
   Expr parseArgument() {
     if (!tokens.peek(1).is("=>") && !(tokens.peek(1).is(":") && tokens.peek(2).is("="))) {
-      return expressions.parseExpression();
+      return tokens.parseWithRange(expressions::parseExpression);
     }
     String name = tokens.parseIdentifier();
     if (!tokens.accept("=>")) {
       tokens.expect(":", "=");
     }
-    return new Expr.NamedArgument(name, expressions.parseExpression());
+    return new Expr.NamedArgument(name, tokens.parseWithRange(expressions::parseExpression));
   }
 
   private Expr.Call parseExtract() {

@@ -130,10 +130,7 @@ final class ExpressionParser {
         parseCollation();
         yield left;
       }
-      case CAST ->
-          tokens.accept("::")
-              ? new Expr.Cast(left, TypeParser.parseType(tokens))
-              : parseSubscript(left);
+      case CAST -> tokens.accept("::") ? TypeParser.parseCast(tokens, left) : parseSubscript(left);
       default -> parseRightOperand(parseOperatorSymbol(), left, precedence);
     };
   }
@@ -367,9 +364,9 @@ final class ExpressionParser {
     if (tokens.accept("cast", "(")) {
       Expr operand = parseExpression();
       tokens.expect("as");
-      TypeName type = TypeParser.parseType(tokens);
+      Expr cast = TypeParser.parseCast(tokens, operand);
       tokens.expect(")");
-      return new Expr.Cast(operand, type);
+      return cast;
     }
     if (tokens.isAt("exists", "(")) {
       tokens.next();
@@ -389,11 +386,7 @@ final class ExpressionParser {
     TypeName type = TypeParser.parseType(tokens);
     Expr.StringLiteral literal = tokens.parseStringLiteral();
     if (type.name().equals("interval") && TypeParser.isAtIntervalField(tokens)) {
-      String value = literal.value().strip();
-      if (!value.matches("[+-]?[0-9]+") || tokens.peek(1).is("to")) {
-        throw SqlErrors.createUnsupported("interval constant with a field restriction");
-      }
-      literal = new Expr.StringLiteral(value + " " + tokens.next().text());
+      return TypeParser.parseIntervalField(tokens, literal);
     }
     return new Expr.Cast(literal, type);
   }

@@ -208,7 +208,8 @@ final class QueryParser {
     }
     List<FromItem> from = tokens.accept("from") ? parseFromList() : List.of();
     Expr where = parseWhere();
-    List<List<Expr>> groupingSets = new GroupByParser(tokens, expressions).parseGroupingSets();
+    List<List<Expr>> groupingSets =
+        tokens.parseWithRange(new GroupByParser(tokens, expressions)::parseGroupingSets);
     Expr having = tokens.accept("having") ? expressions.parseExpression() : null;
     return new Query.SelectBlock(
         distinct,

@@ -35,6 +35,13 @@ public final class SqlParser {
     return parseWithText(sql).stream().map(SourceStatement::syntax).toList();
   }
 
+  /** Parses as {@link #parse} does, and fills {@code ranges}. */
+  public static Statement parseWithRanges(String sql, SourceRanges ranges) {
+    TokenStream tokens = new TokenStream(sql);
+    tokens.setRanges(ranges);
+    return new SqlParser(tokens).parseStatement();
+  }
+
   /** Parses as {@link #parse} does, and keeps the text of each statement. */
   public static List<SourceStatement> parseWithText(String sql) {
     return new SqlParser(new TokenStream(sql)).parseStatements();

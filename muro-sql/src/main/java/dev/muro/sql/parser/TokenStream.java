@@ -19,6 +19,7 @@ final class TokenStream {
   private final List<Token> tokens;
   private int index;
   private int depth;
+  private @Nullable SourceRanges ranges;
 
   TokenStream(String sql) {
     this(sql, Lexer.tokenize(sql));
@@ -56,6 +57,22 @@ final class TokenStream {
   /** Returns the offset after the last consumed token. */
   int getEndOffset() {
     return tokens.get(getPosition() - 1).end();
+  }
+
+  void setRanges(SourceRanges ranges) {
+    this.ranges = ranges;
+  }
+
+  /**
+   * Runs {@code parser}, and records the offsets of its result if {@link #setRanges} was called.
+   */
+  <T> T parseWithRange(Supplier<T> parser) {
+    int start = peek().start();
+    T node = parser.get();
+    if (ranges != null) {
+      ranges.recordRange(node, start, getEndOffset());
+    }
+    return node;
   }
 
   int getPosition() {

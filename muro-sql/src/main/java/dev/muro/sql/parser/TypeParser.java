@@ -1,9 +1,13 @@
 package dev.muro.sql.parser;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.sql.SqlErrors;
+import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.TypeName;
 import dev.muro.sql.parser.Token.Kind;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Parses type names. */
@@ -11,7 +15,52 @@ final class TypeParser {
   static final Set<String> INTERVAL_FIELDS =
       Set.of("year", "month", "day", "hour", "minute", "second");
 
+  private static final String YEARS = "([+-]?\\d+ years? ?)?";
+  private static final String MONTHS = YEARS + "([+-]?\\d+ mons? ?)?";
+  private static final String DAYS = MONTHS + "([+-]?\\d+ days? ?)?";
+
+  /** By field, PostgreSQL's output for the intervals that a restriction to it does not change. */
+  private static final Map<String, String> RESTRICTED_INTERVAL_PATTERNS =
+      Map.of(
+          "year",
+          YEARS + "|00:00:00",
+          "month",
+          MONTHS + "|00:00:00",
+          "day",
+          DAYS + "|00:00:00",
+          "hour",
+          DAYS + "([+-]?\\d+:00:00)?",
+          "minute",
+          DAYS + "([+-]?\\d+:\\d+:00)?",
+          "second",
+          DAYS + "([+-]?\\d+:\\d+:[\\d.]+)?");
+
   private TypeParser() {}
+
+  /** Parses the target type of a cast of {@code operand}. */
+  static Expr parseCast(TokenStream tokens, Expr operand) {
+    if (operand instanceof Expr.StringLiteral literal
+        && tokens.isAt("interval")
+        && isIntervalField(tokens.peek(1))) {
+      tokens.next();
+      return parseIntervalField(tokens, literal);
+    }
+    return new Expr.Cast(operand, parseType(tokens));
+  }
+
+  /** Parses the field to which the interval constant {@code literal} is restricted. */
+  static Expr parseIntervalField(TokenStream tokens, Expr.StringLiteral literal) {
+    String field = tokens.next().text();
+    String value = literal.value().strip();
+    boolean isNumber = value.matches("[+-]?[0-9]+");
+    if (tokens.isAt("to")
+        || !(isNumber || value.matches(requireNonNull(RESTRICTED_INTERVAL_PATTERNS.get(field))))) {
+      throw SqlErrors.createUnsupported("interval constant with a field restriction");
+    }
+    return new Expr.Cast(
+        new Expr.StringLiteral(isNumber ? value + " " + field : value),
+        new TypeName("interval", List.of()));
+  }
 
   /** Parses a type. The name of an array type ends with {@code []}. */
   static TypeName parseType(TokenStream tokens) {
@@ -62,7 +111,11 @@ final class TypeParser {
   }
 
   static boolean isAtIntervalField(TokenStream tokens) {
-    return tokens.peek().kind() == Kind.WORD && INTERVAL_FIELDS.contains(tokens.peek().text());
+    return isIntervalField(tokens.peek());
+  }
+
+  private static boolean isIntervalField(Token token) {
+    return token.kind() == Kind.WORD && INTERVAL_FIELDS.contains(token.text());
   }
 
   /** Returns whether a constant such as {@code date '2027-01-31'} is next. */

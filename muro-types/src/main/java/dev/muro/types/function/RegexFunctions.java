@@ -38,6 +38,11 @@ final class RegexFunctions {
                 createMatcher(values, symbol.equals("~") ? "" : "i", context).hasMatch());
       }
     }
+    functions.addUnary(
+        "similar_to_escape",
+        TEXT,
+        TEXT,
+        pattern -> RegexPatterns.convertSimilar((String) pattern, "\\"));
     functions.addBinary(
         "similar_to_escape",
         TEXT,
