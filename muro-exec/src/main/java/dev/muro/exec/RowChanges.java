@@ -1,11 +1,14 @@
 package dev.muro.exec;
 
+import dev.muro.common.MuroException;
+import dev.muro.catalog.ConstraintViolationException;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.exec.operator.MemoryAccount;
 import dev.muro.exec.operator.RowProjector;
 import dev.muro.exec.operator.RowSpool;
 import dev.muro.exec.operator.TaskContext;
 import dev.muro.table.TableWriter;
+import dev.muro.types.AttemptAccess;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -21,6 +24,9 @@ public final class RowChanges {
   /** The rows that are written at once. Their checks share round trips. */
   private static final long GROUP_HEAP_BYTES = 2 << 20;
 
+  /** An attempt keeps no replay actions for more rows. */
+  private static final int MAX_TRACKED_ROW_COUNT = 4096;
+
   private final TableDescriptor table;
   private final int[] assignedColumns;
   private final @Nullable BitSet loadedColumns;
@@ -33,6 +39,10 @@ public final class RowChanges {
   private final RowSpool insertedRows;
   private final List<@Nullable Object[]> returnedRows = new ArrayList<>();
   private long rowCount;
+  private final @Nullable AttemptAccess attempt;
+
+  /** For each of the first pending insertions, the attempt's replay actions up to that row. */
+  private final List<Integer> actionCounts = new ArrayList<>(0);
 
   RowChanges(
       TableDescriptor table,
@@ -45,6 +55,7 @@ public final class RowChanges {
     this.assignedColumns = assignedColumns;
     this.returning = returning;
     this.context = context;
+    this.attempt = context.evaluation().findAttachment(AttemptAccess.class);
     // A row of a self-referencing table may depend on a later one, so all form one group.
     long groupBytes = table.isSelfReferencing() ? Long.MAX_VALUE : GROUP_HEAP_BYTES;
     this.replacedRows = new RowSpool(context, groupBytes);
@@ -75,29 +86,75 @@ public final class RowChanges {
   private void writeRows(TableWriter writer, boolean mayHaveMoved) {
     for (var rows = replacedRows.takeGroup(); rows != null; rows = replacedRows.takeGroup()) {
       context.host().checkCancellation();
-      List<@Nullable Object[]> oldRows = new ArrayList<>(rows.size());
-      rows.forEach(row -> oldRows.add(Arrays.copyOf(row, getRowWidth())));
-      if (mayHaveMoved) {
-        writer.relocateRows(table, oldRows);
-      }
-      if (assignedColumns.length == 0) {
-        writer.deleteRows(table, oldRows);
-        continue;
-      }
-      List<@Nullable Object[]> newRows = new ArrayList<>(rows.size());
-      for (int index = 0; index < rows.size(); index++) {
-        newRows.add(assignValues(oldRows.get(index), rows.get(index), getRowWidth()));
-      }
-      writer.updateRows(table, oldRows, newRows, loadedColumns);
+      replaceGroup(writer, rows, mayHaveMoved);
     }
     for (var rows = insertedRows.takeGroup(); rows != null; rows = insertedRows.takeGroup()) {
       context.host().checkCancellation();
-      writer.insertRows(table, rows);
+      insertGroup(writer, rows);
     }
+  }
+
+  private void replaceGroup(
+      TableWriter writer, List<@Nullable Object[]> rows, boolean mayHaveMoved) {
+    List<@Nullable Object[]> oldRows = new ArrayList<>(rows.size());
+    rows.forEach(row -> oldRows.add(Arrays.copyOf(row, getRowWidth())));
+    if (mayHaveMoved) {
+      writer.relocateRows(table, oldRows);
+    }
+    if (assignedColumns.length == 0) {
+      writer.deleteRows(table, oldRows);
+      return;
+    }
+    List<@Nullable Object[]> newRows = new ArrayList<>(rows.size());
+    for (int index = 0; index < rows.size(); index++) {
+      newRows.add(assignValues(oldRows.get(index), rows.get(index), getRowWidth()));
+    }
+    // A later group may vacate the key.
+    if (!replacedRows.isEmpty()
+        && mayChangeUniqueKey()
+        && writer.takesKeyOfOtherRow(table, oldRows, newRows)) {
+      List<@Nullable Object[]> allRows;
+      try {
+        allRows = replacedRows.appendRemainingGroups(rows);
+      } catch (MuroException shortage) {
+        // This reports the duplicate key.
+        writer.updateRows(table, oldRows, newRows, loadedColumns);
+        throw shortage;
+      }
+      replaceGroup(writer, allRows, mayHaveMoved);
+    } else {
+      writer.updateRows(table, oldRows, newRows, loadedColumns);
+    }
+  }
+
+  private boolean mayChangeUniqueKey() {
+    return table.indexes().stream()
+        .anyMatch(
+            index ->
+                index.unique()
+                    && (!index.isPlain()
+                        || Arrays.stream(assignedColumns).anyMatch(index.columns()::contains)));
+  }
+
+  /** Returns the sequence values of the rows after a failing one, which PostgreSQL never takes. */
+  private void insertGroup(TableWriter writer, List<@Nullable Object[]> rows) {
+    try {
+      writer.insertRows(table, rows);
+    } catch (ConstraintViolationException violation) {
+      int index = writer.getFailedRowIndex();
+      if (attempt != null && index >= 0 && index < actionCounts.size()) {
+        attempt.runReplayActions(actionCounts.get(index));
+      }
+      throw violation;
+    }
+    actionCounts.subList(0, Math.min(rows.size(), actionCounts.size())).clear();
   }
 
   void addInsertion(@Nullable Object[] row) {
     insertedRows.addRow(Arrays.copyOf(row, getRowWidth()));
+    if (attempt != null && actionCounts.size() < MAX_TRACKED_ROW_COUNT) {
+      actionCounts.add(attempt.getReplayActionCount());
+    }
     addResult(row);
   }
 

@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
+import dev.muro.common.MuroException;
 import dev.muro.exec.operator.Operator;
 import dev.muro.exec.operator.RowBatch;
+import dev.muro.exec.operator.RowFailures;
 import dev.muro.exec.operator.RowProjector;
 import dev.muro.exec.operator.Rows;
 import dev.muro.exec.operator.TaskContext;
@@ -155,6 +157,24 @@ public final class RowModifier {
         otherChanges == null && mayRepeatRows
             ? new ModifiedRows(context.memory(), conflicts == null ? Set.of() : Set.of(table.id()))
             : otherChanges;
+    try {
+      addChanges(source, context, writer, modified, changes);
+    } catch (MuroException error) {
+      if (otherChanges == null && RowFailures.isCausedByRow(error)) {
+        // PostgreSQL would have failed at an earlier row that violates a constraint.
+        changes.writePendingRows(writer, false);
+      }
+      throw error;
+    }
+    return changes;
+  }
+
+  private void addChanges(
+      Operator source,
+      TaskContext context,
+      TableWriter writer,
+      @Nullable ModifiedRows modified,
+      RowChanges changes) {
     for (RowBatch batch = source.nextBatch(); batch != null; batch = source.nextBatch()) {
       if (conflicts == null) {
         batch.forEach(row -> addChange(row, context.evaluation(), modified, changes));
@@ -169,7 +189,6 @@ public final class RowModifier {
             row, storedRows, context.evaluation(), requireNonNull(modified), changes);
       }
     }
-    return changes;
   }
 
   private void addChange(

@@ -3,6 +3,7 @@ package dev.muro.pgwire;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.pgwire.protocol.MessageBody;
+import dev.muro.pgwire.settings.Settings;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,7 +34,7 @@ record StartupParameters(
       } else if (name.equals("options")) {
         parseOptions(value.trim(), settings);
       } else {
-        settings.put(name.toLowerCase(Locale.ROOT), value);
+        applySetting(settings, name.toLowerCase(Locale.ROOT), value);
       }
     }
     body.checkFullyRead();
@@ -57,7 +58,8 @@ record StartupParameters(
     Map<String, String> parsed = new LinkedHashMap<>();
     int end = 0;
     while (matcher.find()) {
-      parsed.put(
+      applySetting(
+          parsed,
           matcher.group(1).toLowerCase(Locale.ROOT).replace('-', '_'),
           matcher.group(2).replaceAll("\\\\(.)", "$1"));
       end = matcher.end();
@@ -67,6 +69,11 @@ record StartupParameters(
           SqlState.SYNTAX_ERROR, "invalid startup option: " + options.substring(end));
     }
     // As in PostgreSQL, a parameter of the startup message overrides the options.
-    parsed.forEach(settings::putIfAbsent);
+    settings.forEach((name, value) -> applySetting(parsed, name, value));
+    settings.putAll(parsed);
+  }
+
+  private static void applySetting(Map<String, String> settings, String name, String value) {
+    settings.merge(name, value, (earlier, _) -> Settings.keepsValue(name, value) ? earlier : value);
   }
 }

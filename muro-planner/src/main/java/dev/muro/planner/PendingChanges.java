@@ -1,12 +1,17 @@
 package dev.muro.planner;
 
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.PendingRewriteException;
+import dev.muro.catalog.Shadow;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.exec.RowModifier;
 import dev.muro.sql.SqlErrors;
 import dev.muro.table.PostponedChecks;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The changes that a statement has computed, which its volatile routines must see. */
 final class PendingChanges {
@@ -20,13 +25,37 @@ final class PendingChanges {
   /** Otherwise a missing parent fails the statement anyway, with 23503. */
   private final boolean canRestoreParents;
 
-  PendingChanges(StatementPlan caller, PostponedChecks postponedChecks) {
+  private final boolean allowsOrphans;
+
+  /** {@code outer} belongs to the statement whose routine runs {@code caller}. */
+  PendingChanges(
+      StatementPlan caller, PostponedChecks postponedChecks, @Nullable PendingChanges outer) {
     this.canRestoreParents =
         caller.getSteps() != null
             || caller.getEffects().writesRows()
             || caller.listModifiers().stream().anyMatch(RowModifier::changesPrimaryKey);
     this.postponedChecks = postponedChecks;
     this.isVisible = caller.getEffects().mayReadOwnWrites();
+    this.allowsOrphans =
+        (outer != null && outer.allowsOrphans)
+            || (isVisible
+                && canRestoreParents
+                && !caller.listModifiers().isEmpty()
+                && findPathRewrite(caller.getCatalog()).isEmpty());
+  }
+
+  /** Returns whether rows are stored without their parent, so that a routine can read them. */
+  boolean allowsOrphans() {
+    return allowsOrphans;
+  }
+
+  /** A shadow with another clustering path cannot store such rows. */
+  private static Optional<Shadow> findPathRewrite(Catalog catalog) {
+    return catalog.tables().values().stream()
+        .map(TableDescriptor::shadow)
+        .filter(Objects::nonNull)
+        .filter(Shadow::changesPath)
+        .findFirst();
   }
 
   /** Adds a modification of {@code table}, whose changes so far {@code writer} writes. */
@@ -45,23 +74,18 @@ final class PendingChanges {
         && entries.stream().anyMatch(entry -> plan.dependsOnTable(entry.table()))) {
       writeAll();
     }
-    if (canRestoreParents && findIncompleteTable(plan).isPresent()) {
+    if (canRestoreParents && !allowsOrphans && postponedChecks.hasPendingChecks()) {
       postponedChecks.retryChecks();
-      findIncompleteTable(plan)
+      findPathRewrite(plan.getCatalog())
+          .filter(_ -> postponedChecks.hasPendingChecks())
           .ifPresent(
-              table -> {
-                throw SqlErrors.createUnsupported(
-                    "a volatile function that reads table "
-                        + table.name()
-                        + " while its statement has left rows without their parent");
+              shadow -> {
+                throw new PendingRewriteException(
+                    shadow.rewriteId(),
+                    SqlErrors.createUnsupported(
+                        "reading rows without their parent during a rewrite"));
               });
     }
-  }
-
-  private Optional<TableDescriptor> findIncompleteTable(StatementPlan plan) {
-    return postponedChecks.listIncompleteTables(plan.getCatalog()).stream()
-        .filter(plan::mayReadKeysOf)
-        .findFirst();
   }
 
   void writeAll() {

@@ -46,6 +46,11 @@ record RestartableSession(SessionAccess session) implements SessionAccess {
     throw new EffectException();
   }
 
+  @Override
+  public void clearCancellation() {
+    session.clearCancellation();
+  }
+
   /** Only the functions that change a sequence ask. */
   @Override
   public boolean isReadOnly() {

@@ -38,6 +38,12 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
   /** Bounds the blocks, iterations and calls that run on an assumption before it is verified. */
   private static final int MAX_UNVERIFIED_STEP_COUNT = 1024;
 
+  /** Samples of the errors that can leave reads outstanding. They are never thrown. */
+  private static final List<MuroException> INTERRUPTIONS =
+      List.of(
+          new MuroException(SqlState.QUERY_CANCELED, "cancellation"),
+          new MuroException(SqlState.OUT_OF_MEMORY, "out of memory"));
+
   private final QueryEngine engine;
   private final StatementPlan caller;
   private final KvReader source;
@@ -99,6 +105,7 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
                                 ViewDefinition.formatQuery(
                                     caller.getCatalog(), caller.getEffects().systemViews(), view)))
                 : callerEvaluation)
+            .attach(pendingChanges)
             .attach(this);
   }
 
@@ -177,6 +184,10 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
     if (!(source instanceof KvTransaction transaction)) {
       return engine.executeOnSnapshot(plan, (KvSnapshot) source, arguments, cancellationCheck);
     }
+    SessionAccess session = evaluation.findAttachment(SessionAccess.class);
+    if (session != null && session.isReadOnly()) {
+      StatementExecution.checkReadOnly(plan);
+    }
     if (plan.needsFixedSnapshot()) {
       // On a wrong branch, a long statement could exhaust the memory or the timeout.
       verifyAssumptions();
@@ -209,9 +220,11 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
   @Override
   public @Nullable MuroException runAtomically(Runnable body, Predicate<MuroException> isHandled) {
     if (deferChecks) {
-      if (CancellationScope.getLockTimeout().isPositive()
-          && isHandled.test(new MuroException(SqlState.LOCK_NOT_AVAILABLE, "lock timeout"))) {
-        // A deferred write would wait for its lock in the commit, outside the block.
+      if (INTERRUPTIONS.stream().anyMatch(isHandled)
+          || (CancellationScope.getLockTimeout().isPositive()
+              && isHandled.test(new MuroException(SqlState.LOCK_NOT_AVAILABLE, "lock timeout")))) {
+        // No replay follows these, and a deferred write would wait in the commit, outside the
+        // block.
         evaluation.getAttachment(AttemptAccess.class).prepareIrreversibleEffect();
       }
       // An earlier, deferred check may be the first to fail. Any error replays the transaction
@@ -232,6 +245,13 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
       return null;
     } catch (MuroException error) {
       if (!isHandled.test(error)) {
+        throw error;
+      }
+      if (error.getSqlState() == SqlState.QUERY_CANCELED && session != null) {
+        session.clearCancellation();
+      }
+      if (INTERRUPTIONS.stream().anyMatch(sample -> sample.getSqlState() == error.getSqlState())
+          && !evaluation.getAttachment(AttemptAccess.class).abandonStatement()) {
         throw error;
       }
       if (savepoint != null) {

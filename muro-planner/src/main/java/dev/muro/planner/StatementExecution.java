@@ -69,7 +69,8 @@ final class StatementExecution {
       EvaluationContext evaluation,
       Runnable cancellationCheck) {
     this.plan = plan;
-    this.pendingChanges = new PendingChanges(plan, postponedChecks);
+    this.pendingChanges =
+        new PendingChanges(plan, postponedChecks, evaluation.findAttachment(PendingChanges.class));
     this.node = node;
     this.engine = engine;
     this.tasks = engine.getTaskService();
@@ -93,11 +94,7 @@ final class StatementExecution {
     return run(
         release,
         () -> {
-          if (plan.needsTransaction()) {
-            throw new MuroException(
-                SqlState.READ_ONLY_SQL_TRANSACTION,
-                "cannot write or lock rows in a read-only transaction");
-          }
+          checkReadOnly(plan);
           Operator rows =
               plan.isDistributed()
                   ? distribute(snapshot)
@@ -129,6 +126,16 @@ final class StatementExecution {
         () ->
             executeActions(
                 transaction, snapshot == null ? reader : snapshot, deferChecks, runsOnDemand));
+  }
+
+  /** Fails with 25006 unless {@code plan} can run in a read-only transaction. */
+  static void checkReadOnly(StatementPlan plan) {
+    if (plan.needsTransaction()
+        && !(plan.getEffects().writesRows() && plan.listModifiers().isEmpty())) {
+      throw new MuroException(
+          SqlState.READ_ONLY_SQL_TRANSACTION,
+          "cannot write or lock rows in a read-only transaction");
+    }
   }
 
   private boolean needsOwnSnapshot(boolean isInRoutine) {
@@ -299,6 +306,9 @@ final class StatementExecution {
       reader.acceptEmptyRows();
     }
 
+    if (pendingChanges.allowsOrphans()) {
+      reader.allowOrphans();
+    }
     return new TaskContext(
         evaluation, reader, node.systemViews(), memory, cancellationCheck::run, counters);
   }
@@ -318,6 +328,9 @@ final class StatementExecution {
                 ? DeferredChecks.ALL
                 : DeferredChecks.NONE);
     writer.setPostponedChecks(postponedChecks);
+    if (pendingChanges.allowsOrphans()) {
+      writer.allowOrphans();
+    }
     return writer;
   }
 

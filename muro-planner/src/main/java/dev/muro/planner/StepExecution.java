@@ -126,7 +126,9 @@ final class StepExecution {
       return new StepResult(Rows.readAll(source, context.memory()), 0, () -> {});
     }
     TableWriter writer = writers.apply(modifier);
-    boolean writesAncestor = writesAncestor(modifier.getTable(), step.plan().getCatalog());
+    boolean writesAncestor =
+        pendingChanges.allowsOrphans()
+            || writesAncestor(modifier.getTable(), step.plan().getCatalog());
     Consumer<RowChanges> changeWriter =
         pending ->
             pending.writePendingRows(writer, writesAncestor || postponedChecks.mayHaveMovedRows());

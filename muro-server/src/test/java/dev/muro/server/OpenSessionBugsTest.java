@@ -11,7 +11,6 @@ class OpenSessionBugsTest extends WireTestBase {
       "BEGIN; SELECT * FROM wallets WHERE id = 3 FOR UPDATE";
 
   @Test
-  @ExpectedFailure(bug = "handler-misses-cancellation", message = "but was: .error.57014. ready.I.")
   void handlerCatchesStatementTimeout() throws Exception {
     runBatch("SET statement_timeout = 200");
     assertThat(
@@ -40,7 +39,6 @@ class OpenSessionBugsTest extends WireTestBase {
   }
 
   @Test
-  @ExpectedFailure(bug = "read-only-refuses-unexecuted-write", message = "error.25006.")
   void readOnlyTransactionAcceptsUnexecutedWrite() throws Exception {
     assertThat(
             runBatch(

@@ -1,12 +1,16 @@
 package dev.muro.server;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.muro.testing.ExpectedFailure;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.postgresql.PGStatement;
 
@@ -26,6 +30,35 @@ class PostgresDifferenceTest extends ClusterTestBase {
                 "CREATE UNIQUE INDEX ON tagged ((tags -> 0))",
                 "INSERT INTO tagged VALUES ('[1]'), ('[1]') ON CONFLICT ((tags[0])) DO NOTHING RETURNING tags"))
         .containsExactly("[1]");
+  }
+
+  @Test
+  void keepsTheFieldOrderOfAStartupOption() throws SQLException {
+    try (Connection other =
+        DriverManager.getConnection(
+            "jdbc:postgresql://127.0.0.1:%d/muro?options=--DateStyle=ISO,DMY"
+                .formatted(cluster.getSqlPort(3)),
+            "muro",
+            "secret")) {
+      assertThat(TestCluster.executeSql(other, "SELECT date '03.04.2027'"))
+          .containsExactly("2027-04-03");
+    }
+  }
+
+  @Test
+  void readsAGuardedVolatileSubqueryOnce() throws SQLException {
+    List<String> plan =
+        executeSql(
+            "CREATE FUNCTION copy_number(x int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN x; END'",
+            "EXPLAIN ANALYZE SELECT count(*) FROM generate_series(1, 1000) a WHERE a = 1 OR a IN (SELECT copy_number(b) FROM generate_series(1, 1000) b)");
+    assertThat(
+            Pattern.compile("actual rows=(\\d+)")
+                .matcher(plan.toString())
+                .results()
+                .map(match -> Long.valueOf(match.group(1))))
+        .as("the row counts of %s", plan)
+        .contains(1000L)
+        .allMatch(rowCount -> rowCount <= 1000);
   }
 
   @Test
@@ -86,7 +119,6 @@ class PostgresDifferenceTest extends ClusterTestBase {
   }
 
   @Test
-  @ExpectedFailure(bug = "prepared-time-literal", message = "-32400")
   void readsATimeLiteralWhenItsStatementIsPrepared() throws SQLException {
     executeSql("SET TimeZone = 'UTC'");
     try (PreparedStatement statement =

@@ -6,7 +6,7 @@ import dev.muro.testing.ExpectedFailure;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 
-/** Uses of sequences whose results still differ from PostgreSQL's. */
+/** Uses of sequences whose results must equal PostgreSQL's. */
 class SequenceDifferenceTest extends ClusterTestBase {
   @Test
   void currvalOfARecreatedSequenceIsUndefined() throws SQLException {
@@ -31,12 +31,22 @@ class SequenceDifferenceTest extends ClusterTestBase {
   }
 
   @Test
-  @ExpectedFailure(bug = "sequence-differences", message = "last value after the failure")
   void failingInsertEvaluatesNoLaterRow() throws SQLException {
     executeSql("CREATE TABLE tickets (id serial PRIMARY KEY, seat int UNIQUE)");
     assertSqlState("23505", "INSERT INTO tickets (seat) VALUES (1), (1), (2)");
     assertThat(executeSql("SELECT lastval()"))
         .as("last value after the failure")
+        .containsExactly("2");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "sequence-differences", message = "value of the last setval")
+  void failingInsertCallsSetvalForNoLaterRow() throws SQLException {
+    executeSql("CREATE SEQUENCE marks", "CREATE TABLE marked (id int PRIMARY KEY, mark bigint)");
+    assertSqlState(
+        "23505", "INSERT INTO marked SELECT 1, setval('marks', g) FROM generate_series(1, 3) g");
+    assertThat(executeSql("SELECT currval('marks')"))
+        .as("value of the last setval")
         .containsExactly("2");
   }
 }

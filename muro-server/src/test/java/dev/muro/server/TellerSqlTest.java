@@ -55,6 +55,7 @@ class TellerSqlTest extends ClusterTestBase {
         "statement-rows",
         "statement-references",
         "statement-snapshots",
+        "first-error",
         "assumptions"
       })
   void agreesWithAndWithoutDeferredChecks(String name) throws Exception {

@@ -76,3 +76,7 @@ INSERT INTO tagged VALUES ('[1]'), ('{"0": 1}') ON CONFLICT ((tags[0])) WHERE ta
 # Nested rows compare as records.
 SELECT ((1, NULL::int), 2) = ((1, NULL::int), 2), ((1, NULL::int), 2) > ((1, 5), 2), ((1, 2), NULL) = ((1, 2), NULL), (((1, NULL::int), 3), 2) <> (((1, NULL::int), 3), 2)
 SELECT count(*), count(*) FILTER (WHERE ((e.owner, e.amount), 1) <= ((f.owner, f.amount), 1)) FROM entries e JOIN entries f ON ((e.qty, e.kind), 1) = ((f.qty, f.kind), 1)
+SELECT '[1,2]'::jsonb #> '{" 1"}', 7::int2 << 14, 9::int2 >> 1, power(1e30, 0.5), 1e-20 ^ 1.50, avg('-0'::float8), to_date('2003/05/-2', 'FXIYYY/IW/ID')
+SELECT timestamptz '2027-01-01' AT TIME ZONE interval '-1.5 seconds'
+SELECT o.id FROM owners o WHERE o.id > ALL (SELECT e.owner FROM entries e WHERE e.id = o.id * 9) OR o.boss >= ALL (SELECT e.qty FROM entries e WHERE e.id = o.id * 9)
+SELECT timestamptz '2027-01-05 14:00 America/New_York', timestamptz '2027-01-05 4:00 PM ADT', timestamptz '2027-01-05 4:00 PMST', '1'::"pg_catalog"."int4"

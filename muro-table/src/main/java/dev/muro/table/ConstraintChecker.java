@@ -111,7 +111,7 @@ final class ConstraintChecker {
   List<@Nullable Object[]> selectRowsWithParent(
       TableDescriptor table, List<@Nullable Object[]> rows) {
     ForeignKey key = table.parentKey();
-    if (key == null || key.isInferred()) {
+    if (key == null || reader.mayHaveOrphans(table)) {
       return rows;
     }
     List<@Nullable Bytes> suffixes =
@@ -128,11 +128,17 @@ final class ConstraintChecker {
   /** Returns the suffix that each of {@code rows} without a NULL in {@code key} references. */
   List<Bytes> resolveReferences(
       TableDescriptor table, ForeignKey key, List<@Nullable Object[]> rows) {
+    return resolveReferences(table, key, rows, key.isInferred());
+  }
+
+  /** With {@code allowsOrphans}, a missing row has its orphan suffix. */
+  List<Bytes> resolveReferences(
+      TableDescriptor table, ForeignKey key, List<@Nullable Object[]> rows, boolean allowsOrphans) {
     TableDescriptor target = catalog.getTable(key.referencedTableId());
     List<List<Object>> keys = selectKeys(rows, key.columns());
     List<Bytes> suffixes = new ArrayList<>();
     for (Bytes suffix : reader.findSuffixes(target, key.referencedColumns(), keys)) {
-      if (suffix == null && !key.isInferred()) {
+      if (suffix == null && !allowsOrphans) {
         throw violations.createMissingKeyViolation(
             table, key, selectRowsWithKey(rows, key.columns()).get(suffixes.size()));
       }
@@ -221,6 +227,11 @@ final class ConstraintChecker {
     BitSet projection = new BitSet();
     key.columns().forEach(projection::set);
     TableScan scan = new TableScan(source, source.getClusteredIndex(), projection, false, false);
+    if (key.hasSameReference(source.parentKey()) && reader.allowsOrphans()) {
+      return reader.seek(
+          scan,
+          selectKeys(targetRows, key.referencedColumns()).stream().map(IndexRange::of).toList());
+    }
     if (key.hasSameReference(source.parentKey())) {
       return reader.scanSuffixes(
           scan, targetRows.stream().map(IndexKeys::getDescendantSuffixes).toList());

@@ -52,9 +52,6 @@ final class OrphanPaths {
       TableDescriptor table,
       List<@Nullable Object[]> oldRows,
       List<@Nullable Object[]> newRows) {
-    if (!catalog.movesOrphans(table)) {
-      return List.of();
-    }
     Set<List<Object>> addedKeys =
         new LinkedHashSet<>(ConstraintChecker.selectKeys(newRows, table.primaryKey()));
     ConstraintChecker.selectKeys(oldRows, table.primaryKey()).forEach(addedKeys::remove);

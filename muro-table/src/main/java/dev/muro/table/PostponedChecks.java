@@ -1,9 +1,7 @@
 package dev.muro.table;
 
-import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ConstraintViolationException;
 import dev.muro.catalog.PendingRewriteException;
-import dev.muro.catalog.TableDescriptor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -17,7 +15,6 @@ public final class PostponedChecks {
   private final Predicate<List<@Nullable Object[]>> rowReserver;
   private final List<Runnable> checks = new ArrayList<>(0);
   private boolean isFinishing;
-  private final List<ConstraintViolationException> violations = new ArrayList<>(0);
   private boolean mayHaveMovedRows;
 
   /** {@code rowReserver} accounts for rows that stay in memory, or returns false. */
@@ -30,29 +27,14 @@ public final class PostponedChecks {
     return mayHaveMovedRows;
   }
 
-  /**
-   * Returns the tables with rows that lack their clustering parent, and that reads can therefore
-   * miss.
-   */
-  public List<TableDescriptor> listIncompleteTables(Catalog catalog) {
-    List<TableDescriptor> tables = new ArrayList<>(0);
-    for (ConstraintViolationException violation : violations) {
-      catalog
-          .findTable(violation.getTableName())
-          .filter(
-              table ->
-                  table.parentKey() != null
-                      && table.parentKey().name().equals(violation.getConstraintName()))
-          .ifPresent(tables::add);
-    }
-    return tables;
+  public boolean hasPendingChecks() {
+    return !checks.isEmpty();
   }
 
   /** Repeats the checks, and keeps those that still fail. */
   public void retryChecks() {
     List<Runnable> pending = List.copyOf(checks);
     checks.clear();
-    violations.clear();
     pending.forEach(Runnable::run);
   }
 
@@ -87,7 +69,6 @@ public final class PostponedChecks {
       throw violation;
     }
     checks.add(retry);
-    violations.add(violation);
     mayHaveMovedRows = true;
   }
 }

@@ -1,5 +1,7 @@
 package dev.muro.table;
 
+import dev.muro.common.SqlState;
+import dev.muro.common.MuroException;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.StorageKeys;
@@ -54,6 +56,7 @@ public final class TableReader {
   private long maxRequestCount = Integer.MAX_VALUE;
 
   private boolean acceptsEmptyRows;
+  private boolean allowsOrphans;
 
   private LongConsumer roundListener = _ -> {};
 
@@ -68,6 +71,22 @@ public final class TableReader {
   /** Makes a row whose stored value is empty consist of its key columns, in place of XX001. */
   public void acceptEmptyRows() {
     acceptsEmptyRows = true;
+  }
+
+  /**
+   * Treats each declared parent key as an inferred one, whose rows have {@link OrphanPaths} while
+   * their parent is missing. No such row may outlast the statement.
+   */
+  public void allowOrphans() {
+    allowsOrphans = true;
+  }
+
+  boolean allowsOrphans() {
+    return allowsOrphans;
+  }
+
+  boolean mayHaveOrphans(TableDescriptor table) {
+    return allowsOrphans || table.hasInferredParent();
   }
 
   /** Passes the bytes that each round has fetched to {@code listener}. Returns this reader. */
@@ -289,7 +308,7 @@ public final class TableReader {
     }
     List<ReadResult> results =
         Futures.await(
-            forUpdate ? ((LockingReader) source).readForUpdate(limited) : source.read(limited));
+            forUpdate ? getLockingSource().readForUpdate(limited) : source.read(limited));
     for (int index = 0; index < results.size(); index++) {
       if (results.get(index).resumeSpan() != null
           && limited.get(index) instanceof ReadRequest.Get) {
@@ -372,6 +391,13 @@ public final class TableReader {
     return pending;
   }
 
+  private LockingReader getLockingSource() {
+    if (source instanceof LockingReader locking) {
+      return locking;
+    }
+    throw new MuroException(SqlState.READ_ONLY_SQL_TRANSACTION, "cannot lock rows in a read-only transaction");
+  }
+
   KeyHints getHints() {
     return hints;
   }
@@ -409,7 +435,7 @@ public final class TableReader {
       return keys.stream().map(key -> KeyCodec.encode(key.toArray())).toList();
     }
     List<@Nullable Bytes> suffixes = findSuffixes(parent, parent.primaryKey(), keys);
-    for (int index = 0; table.hasInferredParent() && index < keys.size(); index++) {
+    for (int index = 0; mayHaveOrphans(table) && index < keys.size(); index++) {
       if (suffixes.get(index) == null) {
         suffixes.set(index, OrphanPaths.encodeSuffix(catalog, parent, keys.get(index)));
       }

@@ -53,6 +53,7 @@ public final class TableWriter {
   private final DeferredChecks deferredChecks;
   private final EvaluationContext evaluation;
   private PostponedChecks postponed = new PostponedChecks(_ -> false);
+  private int failedRowIndex = -1;
 
   /** By rewrite. Null until a shadow is written. */
   private @Nullable Map<Long, ShadowWriter> shadowWriters;
@@ -78,6 +79,14 @@ public final class TableWriter {
     postponed = checks;
   }
 
+  /**
+   * Stores rows without their parent until the statement ends; see {@link
+   * TableReader#allowOrphans}.
+   */
+  public void allowOrphans() {
+    reader.allowOrphans();
+  }
+
   public boolean defersChecks() {
     return deferredChecks != DeferredChecks.NONE;
   }
@@ -94,7 +103,11 @@ public final class TableWriter {
 
   /** Inserts {@code rows}, and fills in their generated column and their storage key. */
   public void insertRows(TableDescriptor table, List<@Nullable Object[]> rows) {
-    checker.checkValues(table, rows);
+    try {
+      checker.checkValues(table, rows);
+    } catch (ConstraintViolationException violation) {
+      throw findFirstViolation(table, rows, violation);
+    }
     insertCheckedRows(table, rows);
   }
 
@@ -113,10 +126,14 @@ public final class TableWriter {
       postponeInsertion(table, rows, missingParent);
       return;
     }
-    replaceEntries(table, List.of(), rows);
+    try {
+      replaceEntries(table, List.of(), rows);
+    } catch (ConstraintViolationException violation) {
+      throw findFirstViolation(table, rows, violation);
+    }
     InvalidIndexScanner.checkWrite(reader, violations, table, List.of(), rows);
     for (ForeignKey key : table.foreignKeys()) {
-      if (!key.equals(table.parentKey())) {
+      if (!key.equals(table.parentKey()) || reader.allowsOrphans()) {
         checkReferences(table, key, rows);
       }
     }
@@ -145,19 +162,62 @@ public final class TableWriter {
     replaceEntries(table, oldRows, newRows);
     InvalidIndexScanner.checkWrite(reader, violations, table, oldRows, newRows);
     for (ForeignKey key : table.foreignKeys()) {
-      if (!key.equals(table.parentKey())) {
+      if (!key.equals(table.parentKey()) || reader.allowsOrphans()) {
         checkReferences(table, key, selectChanged(oldRows, newRows, key.columns()));
       }
     }
-    checkUnreferenced(table, oldRows, newRows);
-    replaceDependentRows(table, oldRows, newRows);
+    replaceReferencedRows(table, oldRows, newRows);
+  }
+
+  /**
+   * Returns whether one of {@code newRows} has a unique key of a stored row outside {@code
+   * oldRows}.
+   */
+  public boolean takesKeyOfOtherRow(
+      TableDescriptor table, List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows) {
+    Set<Bytes> keys = new LinkedHashSet<>();
+    RowViolation.listUniqueKeys(table, newRows, checker).forEach(keys::addAll);
+    RowViolation.listUniqueKeys(table, oldRows, checker).forEach(own -> own.forEach(keys::remove));
+    return !reader.lockEntries(keys).isEmpty();
   }
 
   /** Deletes {@code rows}. */
   public void deleteRows(TableDescriptor table, List<@Nullable Object[]> rows) {
     replaceEntries(table, rows, List.of());
-    checkUnreferenced(table, rows, List.of());
-    replaceDependentRows(table, rows, List.of());
+    replaceReferencedRows(table, rows, List.of());
+  }
+
+  /**
+   * The check finds children under their old parent, or by its key if the reader allows orphans.
+   */
+  private void replaceReferencedRows(
+      TableDescriptor table, List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows) {
+    if (reader.allowsOrphans()) {
+      replaceDependentRows(table, oldRows, newRows);
+      checkUnreferenced(table, oldRows, newRows);
+    } else {
+      checkUnreferenced(table, oldRows, newRows);
+      replaceDependentRows(table, oldRows, newRows);
+    }
+  }
+
+  /**
+   * Returns the index in its call of the inserted row that has failed, or -1 if that is unknown.
+   */
+  public int getFailedRowIndex() {
+    return failedRowIndex;
+  }
+
+  /** Returns the violation of the first invalid one of {@code rows}, which have no entries yet. */
+  private MuroException findFirstViolation(
+      TableDescriptor table, List<@Nullable Object[]> rows, MuroException anyViolation) {
+    // With deferred checks, a replay reports the error.
+    RowViolation first =
+        rows.size() == 1 || defersChecks()
+            ? null
+            : RowViolation.findFirst(table, rows, checker, reader, violations);
+    failedRowIndex = first == null ? -1 : first.rowIndex();
+    return first == null ? anyViolation : first.error();
   }
 
   private void postponeInsertion(
@@ -357,7 +417,9 @@ public final class TableWriter {
   private List<Bytes> resolveParents(
       TableDescriptor table, ForeignKey key, List<@Nullable Object[]> rows) {
     if (!key.isInferred()) {
-      return resolveReferences(table, key, rows);
+      return reader.allowsOrphans()
+          ? checker.resolveReferences(table, key, rows, true)
+          : resolveReferences(table, key, rows);
     }
     if (catalog.getTable(key.referencedTableId()).isKeyedByPrimaryKey()) {
       return rows.stream().map(row -> OrphanPaths.encodeSuffix(catalog, key, row)).toList();
@@ -535,18 +597,22 @@ public final class TableWriter {
       List<@Nullable Object[]> newRows,
       Map<TableDescriptor, Set<Span>> newSpans) {
     boolean isUpdate = !oldRows.isEmpty() && !newRows.isEmpty();
-    if (!isUpdate && !catalog.movesOrphans(table)) {
+    boolean movesOrphans =
+        catalog.movesOrphans(table) || (reader.allowsOrphans() && !table.isKeyedByPrimaryKey());
+    if (!isUpdate && !movesOrphans) {
       return;
     }
     List<Span> oldSpans =
         Stream.concat(
                 IndexKeys.selectMoved(oldRows, newRows).stream()
                     .map(IndexKeys::getDescendantSuffixes),
-                OrphanPaths.listAdoptedSuffixes(catalog, table, oldRows, newRows).stream())
+                movesOrphans
+                    ? OrphanPaths.listAdoptedSuffixes(catalog, table, oldRows, newRows).stream()
+                    : Stream.empty())
             .distinct()
             .toList();
     for (TableDescriptor child : catalog.listChildren(table)) {
-      if (!isUpdate && !child.hasInferredParent()) {
+      if (!isUpdate && !reader.mayHaveOrphans(child)) {
         continue;
       }
       reader

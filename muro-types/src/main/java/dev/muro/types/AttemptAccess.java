@@ -16,4 +16,17 @@ public interface AttemptAccess {
 
   /** Runs {@code action} if the statement is replayed. The last action runs first. */
   void addReplayAction(Runnable action);
+
+  /**
+   * Returns the argument for {@link #runReplayActions}. An attempt that cannot write needs neither.
+   */
+  default int getReplayActionCount() {
+    return 0;
+  }
+
+  /** Runs and removes the replay actions from {@code firstIndex} on. */
+  default void runReplayActions(int firstIndex) {}
+
+  /** Ends the reads of an interrupted statement. Returns false if the attempt has ended too. */
+  boolean abandonStatement();
 }

@@ -18,9 +18,15 @@ public final class SequenceValues {
     return copy;
   }
 
-  public void recordNextValue(long sequenceId, long value) {
-    setCurrentValue(sequenceId, value);
+  /** Returns an action that undoes this call. */
+  public Runnable recordNextValue(long sequenceId, long value) {
+    Long previousValue = valuesBySequenceId.put(sequenceId, value);
+    Long previousId = lastSequenceId;
     lastSequenceId = sequenceId;
+    return () -> {
+      valuesBySequenceId.compute(sequenceId, (_, _) -> previousValue);
+      lastSequenceId = previousId;
+    };
   }
 
   public void setCurrentValue(long sequenceId, long value) {

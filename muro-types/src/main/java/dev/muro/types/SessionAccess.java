@@ -18,6 +18,9 @@ public interface SessionAccess {
 
   boolean isReadOnly();
 
+  /** Lets the statement continue after a handler has caught its cancellation or timeout. */
+  void clearCancellation();
+
   SequenceValues getSequenceValues();
 
   /** Cancels or terminates the session {@code processId}. Returns false if there is none. */

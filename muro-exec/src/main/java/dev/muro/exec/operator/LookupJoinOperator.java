@@ -1,5 +1,6 @@
 package dev.muro.exec.operator;
 
+import dev.muro.common.MuroException;
 import dev.muro.table.IndexRange;
 import dev.muro.table.TableCursor;
 import java.util.ArrayList;
@@ -37,6 +38,7 @@ final class LookupJoinOperator implements Operator {
   private List<List<ProbeRow>> probeRowsByRange = List.of();
   private @Nullable TableCursor cursor;
   private @Nullable FetchBudget budget;
+  private @Nullable MuroException probeFailure;
   private Iterator<TableCursor.Match> matches = Collections.emptyIterator();
 
   LookupJoinOperator(
@@ -57,10 +59,11 @@ final class LookupJoinOperator implements Operator {
     context.checkpoint();
     RowBatch output = new RowBatch();
     if (!matches.hasNext()) {
-      if (cursor == null && !probe.hasRow()) {
-        return null;
-      }
       if (cursor == null) {
+        RowFailures.throwIfPresent(probeFailure);
+        if (!probe.hasRow()) {
+          return null;
+        }
         cursor = seekProbeRows();
       }
       List<TableCursor.Match> nextMatches =
@@ -85,7 +88,7 @@ final class LookupJoinOperator implements Operator {
     probeRows.clear();
     while (ranges.size() < FetchBudget.getMaxRangeCount(budget)
         && probeRows.size() < REQUEST_ROWS
-        && probe.hasRow()) {
+        && hasFurtherProbeRow()) {
       ProbeRow row = new ProbeRow(probe.takeRow());
       probeRows.add(row);
       for (IndexRange range : access.evaluateRanges(row.values, context.evaluation())) {
@@ -97,6 +100,18 @@ final class LookupJoinOperator implements Operator {
     return context
         .tableReader()
         .seek(read.getScan(context.evaluation()), new ArrayList<>(ranges.keySet()));
+  }
+
+  private boolean hasFurtherProbeRow() {
+    try {
+      return probe.hasRow();
+    } catch (MuroException error) {
+      if (!RowFailures.isCausedByRow(error)) {
+        throw error;
+      }
+      probeFailure = error;
+      return false;
+    }
   }
 
   private void joinMatch(TableCursor.Match match, RowBatch output) {

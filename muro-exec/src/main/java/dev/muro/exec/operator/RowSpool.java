@@ -47,6 +47,18 @@ public final class RowSpool {
     return last.isEmpty() ? null : last;
   }
 
+  /** Takes all remaining groups, and returns their rows after those of {@code group}. */
+  public List<@Nullable Object[]> appendRemainingGroups(List<@Nullable Object[]> group) {
+    long spilledBytes = spilledGroupCount * groupBytes;
+    context.memory().allocate(3 * spilledBytes);
+    rowBytes += spilledBytes;
+    List<@Nullable Object[]> merged = new ArrayList<>(group);
+    for (var next = takeGroup(); next != null; next = takeGroup()) {
+      merged.addAll(next);
+    }
+    return merged;
+  }
+
   public boolean isEmpty() {
     return rows.isEmpty();
   }

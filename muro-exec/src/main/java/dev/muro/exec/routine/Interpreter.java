@@ -46,11 +46,12 @@ import org.jspecify.annotations.Nullable;
  * leaves it.
  */
 final class Interpreter {
-  /**
-   * Conflicts, cancellations and failures of the cluster end the transaction, so no handler catches
-   * them.
-   */
+  /** Conflicts and failures of the cluster end the transaction, so no handler catches them. */
   private static final Set<String> UNCATCHABLE_CLASSES = Set.of("08", "40", "53", "57", "58", "XX");
+
+  /** The exceptions to those classes. {@code OTHERS} leaves them to the client, which can retry. */
+  private static final Set<SqlState> INTERRUPTIONS =
+      Set.of(SqlState.QUERY_CANCELED, SqlState.OUT_OF_MEMORY);
 
   private static final Pattern PLACEHOLDER = Pattern.compile("%%?");
   private static final int ALL_ROWS = Integer.MAX_VALUE;
@@ -153,7 +154,9 @@ final class Interpreter {
 
   private static Optional<RoutineBody.Handler> findHandler(
       RoutineBody.Block block, MuroException error) {
-    if (UNCATCHABLE_CLASSES.contains(error.getSqlState().getCode().substring(0, 2))) {
+    boolean isInterruption = INTERRUPTIONS.contains(error.getSqlState());
+    if (!isInterruption
+        && UNCATCHABLE_CLASSES.contains(error.getSqlState().getCode().substring(0, 2))) {
       return Optional.empty();
     }
     String code = RaisedException.getCode(error);
@@ -163,6 +166,8 @@ final class Interpreter {
                 handler.codes().contains(code)
                     || handler.codes().contains(code.substring(0, 2) + "000")
                     || (handler.codes().contains("")
+                        && !isInterruption
+                        && !code.equals(SqlState.QUERY_CANCELED.getCode())
                         && !code.equals(SqlState.ASSERT_FAILURE.getCode())))
         .findFirst();
   }

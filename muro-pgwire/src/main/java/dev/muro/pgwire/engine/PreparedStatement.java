@@ -36,6 +36,11 @@ public interface PreparedStatement {
     return 0;
   }
 
+  /** Returns whether it is a DO, or a CALL of a user-defined procedure. */
+  default boolean isRoutineCall() {
+    return false;
+  }
+
   /** Returns false for a statement that must also run on an overloaded node. */
   default boolean needsAdmission() {
     return true;

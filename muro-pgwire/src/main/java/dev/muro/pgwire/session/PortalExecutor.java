@@ -68,6 +68,7 @@ final class PortalExecutor {
             transactions,
             commands,
             notifier,
+            cancellation,
             this::flushIfFull);
   }
 
@@ -172,7 +173,6 @@ final class PortalExecutor {
     } else if (columns == null) {
       throw FailedResult.createRerunError();
     } else if (portal.mayWrite() && syntax instanceof Statement.Select) {
-      transactions.checkWritable();
       startBoundQueries(portal, statementTime);
     }
     long rowCount = 0;

@@ -1,5 +1,6 @@
 package dev.muro.pgwire.session;
 
+import dev.muro.pgwire.engine.Cancellation;
 import dev.muro.pgwire.engine.SessionDirectory;
 import dev.muro.pgwire.settings.Settings;
 import dev.muro.types.EvaluationContext;
@@ -13,6 +14,7 @@ final class SessionFunctions implements SessionAccess {
   private final TransactionController transactions;
   private final SessionCommands commands;
   private final ClientNotifier notifier;
+  private final Cancellation cancellation;
   private final Runnable flushIfFull;
 
   SessionFunctions(
@@ -20,7 +22,9 @@ final class SessionFunctions implements SessionAccess {
       TransactionController transactions,
       SessionCommands commands,
       ClientNotifier notifier,
+      Cancellation cancellation,
       Runnable flushIfFull) {
+    this.cancellation = cancellation;
     this.directory = directory;
     this.transactions = transactions;
     this.commands = commands;
@@ -52,6 +56,11 @@ final class SessionFunctions implements SessionAccess {
   public EvaluationContext refreshSettings(EvaluationContext context) {
     Settings settings = transactions.getState().settings();
     return context.withSettings(settings.getTimeZone(), commands.getVariables());
+  }
+
+  @Override
+  public void clearCancellation() {
+    cancellation.reset();
   }
 
   @Override

@@ -197,7 +197,8 @@ final class TransactionController {
 
   /** Returns the transaction for {@code statement}. Call it before the step writes any output. */
   EngineTransaction getOrBeginTransaction(ClientStatement statement, PreparedStatement prepared) {
-    if (!prepared.isReadOnly()) {
+    // A routine's statements are checked when they run.
+    if (!prepared.isReadOnly() && !prepared.isRoutineCall() && !prepared.writesWhenFetched()) {
       checkWritable();
     }
     if (options != null
@@ -227,7 +228,7 @@ final class TransactionController {
     return current;
   }
 
-  void checkWritable() {
+  private void checkWritable() {
     if (state.readOnly() || (options != null && options.readOnly())) {
       throw new MuroException(
           SqlState.READ_ONLY_SQL_TRANSACTION, "cannot execute a write in a read-only transaction");

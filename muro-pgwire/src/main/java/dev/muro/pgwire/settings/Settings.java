@@ -158,6 +158,11 @@ public final class Settings {
     return SettingValues.parseMillis(key, getValue(key));
   }
 
+  /** Returns whether {@code value} changes nothing: a DateStyle without a field order. */
+  public static boolean keepsValue(String key, String value) {
+    return key.equals(SessionValues.DATE_STYLE) && value.trim().equalsIgnoreCase("ISO");
+  }
+
   private String normalizeValue(String key, String value) {
     SettingDefinition definition = SettingDefinitions.BY_KEY.get(key);
     if (definition == null) {
@@ -172,8 +177,7 @@ public final class Settings {
       throw new MuroException(
           SqlState.CANT_CHANGE_RUNTIME_PARAM, "parameter \"" + key + "\" cannot be changed");
     }
-    if (key.equals(SessionValues.DATE_STYLE) && value.trim().equalsIgnoreCase("ISO")) {
-      // A style without a field order keeps the current order.
+    if (keepsValue(key, value)) {
       return getValue(key);
     }
     return normalizer.normalize(definition.name(), value);

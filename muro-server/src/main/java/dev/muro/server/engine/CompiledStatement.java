@@ -104,6 +104,11 @@ final class CompiledStatement implements PreparedStatement {
   }
 
   @Override
+  public boolean isRoutineCall() {
+    return bound.action() instanceof BoundStatement.RoutineCall;
+  }
+
+  @Override
   public boolean writesWhenFetched() {
     return isQuery() && bound.effects().writesRows();
   }

@@ -373,6 +373,16 @@ final class ReadWriteTransaction extends AbstractTransaction implements OwnCatal
   }
 
   @Override
+  public int getReplayActionCount() {
+    return replayActions.getActionCount();
+  }
+
+  @Override
+  public void runReplayActions(int firstIndex) {
+    replayActions.runActions(firstIndex);
+  }
+
+  @Override
   public boolean abandonStatement() {
     if (transaction != null) {
       Futures.await(transaction.interruptReads());

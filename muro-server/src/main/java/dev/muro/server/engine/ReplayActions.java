@@ -6,7 +6,7 @@ import java.util.List;
 /** What one attempt of a transaction gives back if it is replayed, such as sequence values. */
 final class ReplayActions {
   /** Later actions are dropped, and the attempt's sequence values then remain a gap. */
-  private static final int MAX_ACTION_COUNT = 4096;
+  private static final int MAX_ACTION_COUNT = 8192;
 
   private final List<Runnable> actions = new ArrayList<>(0);
 

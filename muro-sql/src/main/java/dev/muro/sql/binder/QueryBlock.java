@@ -77,7 +77,7 @@ record QueryBlock(
     static final Ordering NONE = new Ordering(List.of(), List.of(), null, null);
 
     List<Expression> listRowCounts() {
-      return Stream.concat(Stream.ofNullable(limit), Stream.ofNullable(offset)).toList();
+      return Stream.concat(Stream.ofNullable(offset), Stream.ofNullable(limit)).toList();
     }
 
     boolean limitsRows() {

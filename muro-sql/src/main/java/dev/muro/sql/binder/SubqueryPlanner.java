@@ -396,7 +396,16 @@ final class SubqueryPlanner {
     Decorrelation decorrelation =
         Decorrelation.create(context, query, outer, groupsByKeys)
             .mapOuterOperands(this::protectIfPartial);
-    return isRestricted ? decorrelation.restrictTo(context, outer.get(), isScalar) : decorrelation;
+    // A protected operand reads the whole guard, and so the results of earlier subqueries.
+    boolean lacksColumn =
+        inputSuffices
+            && BindContext.collectColumns(decorrelation.conditions()).stream()
+                .anyMatch(
+                    column ->
+                        relation.columns().contains(column) && !input.columns().contains(column));
+    return isRestricted && !lacksColumn
+        ? decorrelation.restrictTo(context, outer.get(), isScalar)
+        : decorrelation;
   }
 
   /** Returns a second occurrence of the outer rows, which has all the rows of the first. */

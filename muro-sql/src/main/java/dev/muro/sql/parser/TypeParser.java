@@ -78,8 +78,8 @@ final class TypeParser {
   }
 
   private static TypeName parseElementType(TokenStream tokens) {
-    boolean isQualified = tokens.accept("pg_catalog", ".");
-    tokens.accept("public", ".");
+    boolean isQualified = acceptSchema(tokens, "pg_catalog");
+    acceptSchema(tokens, "public");
     boolean isQuoted = tokens.peek().kind() == Kind.QUOTED_IDENTIFIER;
     String name;
     if (tokens.accept("double", "precision")) {
@@ -108,6 +108,16 @@ final class TypeParser {
     }
 
     return new TypeName(name, modifiers);
+  }
+
+  private static boolean acceptSchema(TokenStream tokens, String schema) {
+    if (tokens.peek().kind() == Kind.QUOTED_IDENTIFIER
+        && tokens.peek().text().equals(schema)
+        && tokens.peek(1).text().equals(".")) {
+      tokens.parseIdentifier();
+      return tokens.accept(".");
+    }
+    return tokens.accept(schema, ".");
   }
 
   static boolean isAtIntervalField(TokenStream tokens) {

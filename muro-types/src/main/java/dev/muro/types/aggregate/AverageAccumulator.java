@@ -47,7 +47,8 @@ final class AverageAccumulator implements Accumulator {
   public @Nullable Object getResult() {
     return switch (sum.getPartialState()) {
       case BigDecimal total -> Numerics.divide(total, BigDecimal.valueOf(count));
-      case Double total -> total / (double) count;
+      // PostgreSQL starts its sum at 0, so that is never -0.
+      case Double total -> (0.0 + total) / (double) count;
       case Interval total -> total.divide((double) count);
       case null, default -> null;
     };

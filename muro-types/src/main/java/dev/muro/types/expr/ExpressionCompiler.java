@@ -162,7 +162,12 @@ public final class ExpressionCompiler {
       Object value = operand.evaluate(row, context);
       return value == null
           ? null
-          : Casts.castValue(value, source, cast.type(), cast.explicit(), context);
+          : Casts.castValue(
+              value,
+              source,
+              cast.type(),
+              cast.explicit(),
+              source == TypeKind.UNKNOWN ? context.getContextOfLiterals() : context);
     };
   }
 

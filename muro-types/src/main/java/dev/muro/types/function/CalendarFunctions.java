@@ -287,7 +287,8 @@ final class CalendarFunctions {
       throw new MuroException(
           SqlState.INVALID_PARAMETER_VALUE, "interval time zone must not include months or days");
     }
-    return interval;
+    return Interval.ofChecked(
+        0, 0, interval.micros() - interval.micros() % DateTimes.MICROS_PER_SECOND);
   }
 
   private static long toEpochMicros(Object value) {

@@ -216,8 +216,12 @@ public final class GatewayFunctions {
     String name = parseRelationName((String) values[0]);
     SequenceAccess sequences = context.getAttachment(SequenceAccess.class);
     SequenceValues sessionValues = getWritableValues(context);
-    long value = sequences.getNextValue(name, context.findAttachment(AttemptAccess.class));
-    sessionValues.recordNextValue(sequences.getSequenceId(name), value);
+    AttemptAccess attempt = context.findAttachment(AttemptAccess.class);
+    long value = sequences.getNextValue(name, attempt);
+    Runnable undoAction = sessionValues.recordNextValue(sequences.getSequenceId(name), value);
+    if (attempt != null) {
+      attempt.addReplayAction(undoAction);
+    }
     return value;
   }
 

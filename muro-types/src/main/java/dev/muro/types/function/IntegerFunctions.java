@@ -38,6 +38,10 @@ final class IntegerFunctions {
     functions.addBinary(
         ">>", INT4, INT4, INT4, (value, count) -> (long) (toInt(value) >> toInt(count)));
     functions.addBinary("<<", INT8, INT4, INT8, (value, count) -> (Long) value << toInt(count));
+    functions.addBinary(
+        "<<", INT2, INT4, INT2, (value, count) -> (long) (short) (toInt(value) << toInt(count)));
+    functions.addBinary(
+        ">>", INT2, INT4, INT2, (value, count) -> (long) (toInt(value) >> toInt(count)));
     functions.addBinary(">>", INT8, INT4, INT8, (value, count) -> (Long) value >> toInt(count));
   }
 

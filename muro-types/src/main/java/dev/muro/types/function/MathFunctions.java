@@ -29,6 +29,9 @@ final class MathFunctions {
   private static final int MAX_FACTORIAL_ARGUMENT = 32_177;
   private static final BigDecimal SERIES_RADIUS = new BigDecimal("0.01");
 
+  /** With PostgreSQL's digits, which decide the scale of a result that is a power of ten. */
+  private static final double LOG10_OF_E = 0.434294481903252;
+
   private MathFunctions() {}
 
   static void register(FunctionList functions) {
@@ -124,7 +127,7 @@ final class MathFunctions {
     if (exponent.doubleValue() >= MAX_EXPONENT) {
       throw Numerics.createOverflowError();
     }
-    return Math.max(exponent.doubleValue(), -MAX_EXPONENT) / Math.log(10);
+    return Math.max(exponent.doubleValue(), -MAX_EXPONENT) * LOG10_OF_E;
   }
 
   private static int chooseScale(int weight, int minScale) {

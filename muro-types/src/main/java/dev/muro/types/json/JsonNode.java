@@ -51,8 +51,8 @@ public record JsonNode(
 
   /** Returns the index in {@code children} that a path element selects, or -1. */
   public int findChildIndex(String pathElement) {
-    if (kind == Kind.ARRAY && pathElement.matches("[+-]?[0-9]{1,9}")) {
-      return findElementIndex(Long.parseLong(pathElement));
+    if (kind == Kind.ARRAY && pathElement.matches("\\s*[+-]?[0-9]{1,9}")) {
+      return findElementIndex(Long.parseLong(pathElement.strip()));
     }
     return keys.lastIndexOf(pathElement);
   }

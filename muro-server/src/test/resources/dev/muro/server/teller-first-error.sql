@@ -1,0 +1,21 @@
+CREATE TABLE tickets (id serial PRIMARY KEY, seat int UNIQUE, price int NOT NULL DEFAULT 1 CHECK (price > 0))
+INSERT INTO tickets (seat) VALUES (1), (1), (2), (3)
+SELECT lastval(), nextval('tickets_id_seq')
+INSERT INTO tickets (seat, price) VALUES (1, 1), (2, 0), (1, NULL)
+INSERT INTO tickets (seat) VALUES (1) RETURNING id
+INSERT INTO tickets (seat, price) VALUES (2, 1), (1, 1), (3, NULL)
+INSERT INTO tickets (seat, price) SELECT g, 6 / (3 - g) FROM generate_series(1, 4) g
+INSERT INTO tickets SELECT -g, g + 1, 6 / (g - 3) FROM generate_series(1, 4) g
+INSERT INTO tickets (seat) VALUES (2), (3) RETURNING id
+UPDATE tickets SET price = 6 / (seat - 3)
+SELECT seat FROM tickets WHERE 6 / (3 - seat) > 0 ORDER BY id LIMIT 2
+SELECT EXISTS (SELECT FROM generate_series(1, 3) g WHERE 6 / (3 - g) > 0)
+SELECT g FROM generate_series(1, 3) g WHERE 6 / (3 - g) > 0 LIMIT 3
+SELECT g FROM generate_series(1, 99) g LIMIT nextval('tickets_id_seq') OFFSET nextval('tickets_id_seq')
+DROP TABLE tickets
+CREATE TABLE waiting_list (id int PRIMARY KEY, turn int UNIQUE, note text)
+INSERT INTO waiting_list SELECT -g, g, repeat('x', 4000) FROM generate_series(1, 1500) g
+UPDATE waiting_list SET turn = turn - 1
+UPDATE waiting_list SET turn = turn % 1499
+SELECT count(*), sum(id + turn) FROM waiting_list WHERE turn BETWEEN 0 AND 1499
+DROP TABLE waiting_list

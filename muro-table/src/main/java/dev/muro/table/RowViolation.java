@@ -1,0 +1,73 @@
+package dev.muro.table;
+
+import dev.muro.catalog.ConstraintViolationException;
+import dev.muro.catalog.ForeignKey;
+import dev.muro.catalog.IndexDescriptor;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.Bytes;
+import dev.muro.common.MuroException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A new row's violation of NOT NULL, CHECK or a unique key, which PostgreSQL checks row by row. */
+record RowViolation(int rowIndex, MuroException error) {
+  static @Nullable RowViolation findFirst(
+      TableDescriptor table,
+      List<@Nullable Object[]> rows,
+      ConstraintChecker checker,
+      TableReader reader,
+      ViolationFactory violations) {
+    RowViolation invalidValue = null;
+    for (int index = 0; index < rows.size() && invalidValue == null; index++) {
+      try {
+        checker.checkValues(table, rows.subList(index, index + 1));
+      } catch (ConstraintViolationException violation) {
+        invalidValue = new RowViolation(index, violation);
+      }
+    }
+    List<List<Bytes>> keysByRow =
+        listUniqueKeys(
+            table, invalidValue == null ? rows : rows.subList(0, invalidValue.rowIndex()), checker);
+    Set<Bytes> usedKeys = new HashSet<>();
+    reader
+        .lockEntries(keysByRow.stream().flatMap(List::stream).distinct().toList())
+        .forEach(entry -> usedKeys.add(entry.key()));
+    for (int index = 0; index < keysByRow.size(); index++) {
+      for (Bytes key : keysByRow.get(index)) {
+        if (!usedKeys.add(key)) {
+          return new RowViolation(index, violations.createUniqueViolation(key));
+        }
+      }
+    }
+    return invalidValue;
+  }
+
+  static List<List<Bytes>> listUniqueKeys(
+      TableDescriptor table, List<@Nullable Object[]> rows, ConstraintChecker checker) {
+    ForeignKey parentKey = table.parentKey();
+    Iterator<Bytes> parentSuffixes =
+        (parentKey == null
+                ? List.<Bytes>of()
+                : checker.resolveReferences(table, parentKey, rows, true))
+            .iterator();
+    List<List<Bytes>> keysByRow = new ArrayList<>();
+    for (@Nullable Object[] row : rows) {
+      Bytes parentSuffix =
+          parentKey == null || IndexKeys.selectValues(row, parentKey.columns()).contains(null)
+              ? Bytes.EMPTY
+              : parentSuffixes.next();
+      List<Bytes> keys = new ArrayList<>();
+      for (IndexDescriptor index : table.indexes()) {
+        if (index.unique() && IndexExpressions.hasEntry(index, row)) {
+          keys.add(IndexKeys.encodeEntry(table, index, parentSuffix, row));
+        }
+      }
+      keysByRow.add(keys);
+    }
+    return keysByRow;
+  }
+}
