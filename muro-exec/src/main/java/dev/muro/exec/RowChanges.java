@@ -1,8 +1,8 @@
 package dev.muro.exec;
 
-import dev.muro.common.MuroException;
 import dev.muro.catalog.ConstraintViolationException;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.MuroException;
 import dev.muro.exec.operator.MemoryAccount;
 import dev.muro.exec.operator.RowProjector;
 import dev.muro.exec.operator.RowSpool;

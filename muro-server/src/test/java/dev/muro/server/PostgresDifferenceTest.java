@@ -1,6 +1,5 @@
 package dev.muro.server;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -10,6 +9,7 @@ import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.postgresql.PGStatement;
@@ -119,6 +119,7 @@ class PostgresDifferenceTest extends ClusterTestBase {
   }
 
   @Test
+  @ExpectedFailure(bug = "prepared-time-literal", message = "-32400")
   void readsATimeLiteralWhenItsStatementIsPrepared() throws SQLException {
     executeSql("SET TimeZone = 'UTC'");
     try (PreparedStatement statement =

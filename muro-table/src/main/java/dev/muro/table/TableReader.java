@@ -1,14 +1,14 @@
 package dev.muro.table;
 
-import dev.muro.common.SqlState;
-import dev.muro.common.MuroException;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
 import dev.muro.common.Futures;
+import dev.muro.common.MuroException;
 import dev.muro.common.Span;
+import dev.muro.common.SqlState;
 import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.KvReader;
@@ -307,8 +307,7 @@ public final class TableReader {
       limited.replaceAll(request -> request.limitPointRead(ROUND_POINT_BYTES));
     }
     List<ReadResult> results =
-        Futures.await(
-            forUpdate ? getLockingSource().readForUpdate(limited) : source.read(limited));
+        Futures.await(forUpdate ? getLockingSource().readForUpdate(limited) : source.read(limited));
     for (int index = 0; index < results.size(); index++) {
       if (results.get(index).resumeSpan() != null
           && limited.get(index) instanceof ReadRequest.Get) {
@@ -395,7 +394,8 @@ public final class TableReader {
     if (source instanceof LockingReader locking) {
       return locking;
     }
-    throw new MuroException(SqlState.READ_ONLY_SQL_TRANSACTION, "cannot lock rows in a read-only transaction");
+    throw new MuroException(
+        SqlState.READ_ONLY_SQL_TRANSACTION, "cannot lock rows in a read-only transaction");
   }
 
   KeyHints getHints() {
