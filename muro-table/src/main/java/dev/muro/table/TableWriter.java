@@ -11,7 +11,6 @@ import dev.muro.catalog.Shadow;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
-import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
@@ -23,7 +22,6 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -42,13 +40,11 @@ public final class TableWriter {
   /** Readers hold a few copies of a row outside their memory accounts, in a small heap. */
   static final int MAX_ROW_BYTES = 4 << 20;
 
-  /** Each predicted key stays in memory until the commit, whereas the locks of reads are merged. */
-  private static final int MAX_PREDICTED_ROW_COUNT = 256;
-
   private final Catalog catalog;
   private final KvTransaction transaction;
   private final TableReader reader;
   private final ConstraintChecker checker;
+  private final ReferenceResolver references;
   private final ViolationFactory violations;
   private final DeferredChecks deferredChecks;
   private final EvaluationContext evaluation;
@@ -70,6 +66,7 @@ public final class TableWriter {
     this.reader = new TableReader(catalog, transaction, hints);
     this.violations = new ViolationFactory(catalog, evaluation.getTimeZone());
     this.checker = new ConstraintChecker(catalog, reader, evaluation, violations);
+    this.references = new ReferenceResolver(catalog, transaction, reader, checker, deferredChecks);
     this.deferredChecks = deferredChecks;
     this.evaluation = evaluation;
   }
@@ -235,7 +232,7 @@ public final class TableWriter {
   private void checkReferences(
       TableDescriptor table, ForeignKey key, List<@Nullable Object[]> rows) {
     try {
-      resolveReferences(table, key, rows);
+      references.resolveReferences(table, key, rows);
     } catch (ConstraintViolationException violation) {
       postponed.postponeCheck(violation, rows, () -> checkReferences(table, key, rows));
     }
@@ -398,53 +395,6 @@ public final class TableWriter {
         .forEach(key -> checker.resolveReferences(table, key, rows));
   }
 
-  /** Returns the suffix that each of {@code rows} without a NULL in {@code key} references. */
-  private List<Bytes> resolveReferences(
-      TableDescriptor table, ForeignKey key, List<@Nullable Object[]> rows) {
-    List<Bytes> predictedKeys = predictReferences(key, rows);
-    if (predictedKeys != null && deferredChecks == DeferredChecks.ALL) {
-      predictedKeys.forEach(transaction::requirePresent);
-    } else if (predictedKeys == null || !Futures.await(transaction.lockPresence(predictedKeys))) {
-      // This share-locks the values of the referenced rows too, and so waits for their updates.
-      return checker.resolveReferences(table, key, rows);
-    }
-    List<Bytes> suffixes = new ArrayList<>(predictedKeys);
-    suffixes.replaceAll(StorageKeys::getSuffix);
-    return suffixes;
-  }
-
-  /** Returns the suffix under which each of {@code rows} lies. */
-  private List<Bytes> resolveParents(
-      TableDescriptor table, ForeignKey key, List<@Nullable Object[]> rows) {
-    if (!key.isInferred()) {
-      return reader.allowsOrphans()
-          ? checker.resolveReferences(table, key, rows, true)
-          : resolveReferences(table, key, rows);
-    }
-    if (catalog.getTable(key.referencedTableId()).isKeyedByPrimaryKey()) {
-      return rows.stream().map(row -> OrphanPaths.encodeSuffix(catalog, key, row)).toList();
-    }
-    Iterator<Bytes> referenced = resolveReferences(table, key, rows).iterator();
-    List<Bytes> suffixes = new ArrayList<>(rows.size());
-    for (@Nullable Object[] row : rows) {
-      boolean hasNull = IndexKeys.selectValues(row, key.columns()).contains(null);
-      suffixes.add(hasNull ? OrphanPaths.encodeSuffix(catalog, key, row) : referenced.next());
-    }
-    return suffixes;
-  }
-
-  /** Returns the probable keys of the referenced rows, or null unless all are predicted. */
-  private @Nullable List<Bytes> predictReferences(ForeignKey key, List<@Nullable Object[]> rows) {
-    TableDescriptor target = catalog.getTable(key.referencedTableId());
-    if (deferredChecks == DeferredChecks.UNIQUE_KEYS
-        || rows.size() > MAX_PREDICTED_ROW_COUNT
-        || !key.referencedColumns().equals(target.primaryKey())) {
-      return null;
-    }
-    return new KeyPredictor(catalog, reader.getHints())
-        .predictKeys(target, ConstraintChecker.selectKeys(rows, key.columns()));
-  }
-
   /**
    * Gives {@code rows} their present storage keys, after the statement has written their ancestors.
    */
@@ -472,7 +422,7 @@ public final class TableWriter {
     List<Bytes> parentSuffixes =
         table.parentKey() == null || rows.isEmpty()
             ? Collections.nCopies(rows.size(), Bytes.EMPTY)
-            : resolveParents(table, table.parentKey(), rows);
+            : references.resolveParents(table, table.parentKey(), rows);
     for (int position = 0; position < rows.size(); position++) {
       @Nullable Object[] row = rows.get(position);
       row[row.length - 1] =
