@@ -193,7 +193,7 @@ final class ConstraintChecker {
           selectRowsWithKey(
                   newRows.isEmpty()
                       ? oldRows
-                      : TableWriter.selectChanged(
+                      : IndexKeys.selectChanged(
                           /* oldRows= */ newRows, /* newRows= */ oldRows, key.referencedColumns()),
                   key.referencedColumns())
               .forEach(row -> removedRows.put(encodeKey(row, key.referencedColumns()), row));

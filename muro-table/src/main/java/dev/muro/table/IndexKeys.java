@@ -112,4 +112,16 @@ final class IndexKeys {
     }
     return writer.toBytes();
   }
+
+  static List<@Nullable Object[]> selectChanged(
+      List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows, List<Integer> columns) {
+    List<@Nullable Object[]> changed = new ArrayList<>();
+    for (int position = 0; position < newRows.size(); position++) {
+      if (!selectValues(oldRows.get(position), columns)
+          .equals(selectValues(newRows.get(position), columns))) {
+        changed.add(newRows.get(position));
+      }
+    }
+    return changed;
+  }
 }

@@ -36,7 +36,7 @@ record InvalidIndexScanner(TableReader reader, TableDescriptor table, IndexDescr
             .checkRows(
                 oldRows.isEmpty()
                     ? newRows
-                    : TableWriter.selectChanged(oldRows, newRows, index.listReadColumns()),
+                    : IndexKeys.selectChanged(oldRows, newRows, index.listReadColumns()),
                 violations);
       }
     }

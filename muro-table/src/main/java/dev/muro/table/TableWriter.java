@@ -155,12 +155,13 @@ public final class TableWriter {
       @Nullable BitSet loadedColumns) {
     newRows.forEach(TableBackfill.createColumnFiller(table, evaluation));
     checker.checkUpdatedValues(table, newRows, loadedColumns);
-    assignStorageKeys(table, selectChanged(oldRows, newRows, table.getClusteredIndex().columns()));
+    assignStorageKeys(
+        table, IndexKeys.selectChanged(oldRows, newRows, table.getClusteredIndex().columns()));
     replaceEntries(table, oldRows, newRows);
     InvalidIndexScanner.checkWrite(reader, violations, table, oldRows, newRows);
     for (ForeignKey key : table.foreignKeys()) {
       if (!key.equals(table.parentKey()) || reader.allowsOrphans()) {
-        checkReferences(table, key, selectChanged(oldRows, newRows, key.columns()));
+        checkReferences(table, key, IndexKeys.selectChanged(oldRows, newRows, key.columns()));
       }
     }
     replaceReferencedRows(table, oldRows, newRows);
@@ -588,17 +589,5 @@ public final class TableWriter {
                 moveChildren(child, children, moved, new HashMap<>());
               });
     }
-  }
-
-  static List<@Nullable Object[]> selectChanged(
-      List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows, List<Integer> columns) {
-    List<@Nullable Object[]> changed = new ArrayList<>();
-    for (int position = 0; position < newRows.size(); position++) {
-      if (!IndexKeys.selectValues(oldRows.get(position), columns)
-          .equals(IndexKeys.selectValues(newRows.get(position), columns))) {
-        changed.add(newRows.get(position));
-      }
-    }
-    return changed;
   }
 }
