@@ -8,14 +8,14 @@ them to a snapshot, or answered 200 rows.
 **Cause.** The command did not distinguish a disk that is known to be lost, and nothing recorded that a history had been abandoned.
 
 **Fix.** Where lost disks may have held updates, `--force` is refused without `--accept-data-loss`. No fix can serve those updates while
-their only holder is down. A forced recovery now raises the term by a large step, so the returning node wins no election. The first leader
+their only holder is down: no running node has them. A forced recovery now raises the term by a large step, so the returning node wins no election. The first leader
 records where its log ended, and the group's messages carry that position and those of earlier forced recoveries. A replica with entries beyond it quarantines its node's data.
 So does one that is about to be removed as surplus. A merge records the source's position in the target's descriptor, where a replica of the source
 checks it before it is removed or replaced.
 
 Recording the position at the forced node was rejected: if no leader follows, the nodes that return with everything would quarantine it.
 
-**Not fixed.** The routes of a lost split or move are not withdrawn.
+The [routes](bug-routes-outlast-forced-recovery.md) and the [catalog](bug-catalog-outlasts-forced-recovery.md) of the abandoned history have entries of their own.
 
 **Cost.** One byte per Raft message. Scripts that force a wiped node need the further option.
 

@@ -1,6 +1,7 @@
 # A cut-off site whose machines all rebooted refuses stale reads
 
 - **Found by:** reading the documents; reproduced in the simulator.
-- **State:** Open, and no fix keeps P6. After the reboots, only wall clocks can tell how long the machines were off. If they were
-  set back, a copy of any age would pass as young.
+- **Why no fix keeps P6:** Compare two runs. In one, the machines are off for a second. In the other they are off for a day, and
+  their wall clocks come back a day behind. Disks, uptimes, wall clocks and messages at the site are equal, so it answers alike.
+  In the second run, an answer exceeds any `muro.max_staleness` below a day.
 - **Test:** `OpenSnapshotTest.cutOffSiteServesStaleReadsAfterAllItsMachinesRebooted`, an expected failure.

@@ -3,6 +3,8 @@
 - **Found by:** reading the documents; reproduced in the simulator.
 - **Symptom:** A hypervisor resumes the leader with both clocks where they stopped. For the rest of its lease, under 0.8 s, it
   serves values that a new leader has replaced.
-- **State:** Open. It is outside the assumption that monotonic clocks run within 5% of each other. Nothing on the machine shows
-  the suspension, so the only fix is a round trip to a majority for every read, which would end local reads.
+- **Why no fix keeps leases:** A read under a lease is decided by the machine's memory, disk and clocks. After such a suspension
+  these equal those of a run without it, in which the read must be served. So the leader either asks a majority after each read
+  arrives, which costs every read a wide-area round trip, or the others never replace a silent leader, which breaks P5. A clock
+  that stands still is also outside the assumption that monotonic clocks run within 5% of each other.
 - **Test:** `OpenSnapshotTest.leaderWhoseClocksBothMissedASuspensionServesNoOutdatedRead`, an expected failure.

@@ -9,6 +9,7 @@ import dev.muro.common.SpanSets;
 import dev.muro.raft.log.Fork;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -140,6 +141,19 @@ public record GroupDescriptor(
         merged,
         freeze,
         forks);
+  }
+
+  /** Returns the next generation, which lists {@code abandoned} as merged and keeps its spans. */
+  public GroupDescriptor withAbandonedGroups(List<MergedFork> abandoned) {
+    return new GroupDescriptor(
+        groupId,
+        generation + 1,
+        spans,
+        voters,
+        readLeaseHolders,
+        Stream.concat(mergedGroups.stream(), abandoned.stream().map(MergedFork::groupId)).toList(),
+        freeze,
+        Stream.concat(mergedForks.stream(), abandoned.stream()).toList());
   }
 
   /** Returns the latest fork of the merged group {@code mergedId}, or null without one. */

@@ -63,7 +63,13 @@ public record DataServices(
     transactions.start(replicas.getDirectory());
     replicas.start(transactions.getStateMachineFactory());
     CatalogStore catalogStore =
-        new CatalogStore(transactions.getClient(), catalog, topology, transport, executor);
+        new CatalogStore(
+            transactions.getClient(),
+            catalog,
+            topology,
+            transport,
+            replicas.getDirectory(),
+            executor);
     RewriteService rewrites =
         new RewriteService(
             environment,

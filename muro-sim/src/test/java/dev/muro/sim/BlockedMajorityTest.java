@@ -56,6 +56,18 @@ class BlockedMajorityTest {
     assertGroupCommits();
   }
 
+  /** A token that is issued early enough for the first test would block this group. */
+  @Test
+  void voterReturnsSoonAndAnotherIsCutOff() {
+    cluster.getNetwork().partition(List.of(THIRD_VOTER));
+    cluster.runFor(Duration.ofSeconds(5));
+
+    cluster.getNetwork().heal();
+    cluster.getNetwork().partition(List.of(SECOND_VOTER));
+
+    assertGroupCommits();
+  }
+
   @Test
   void voterRestartsDuringASplit() {
     crashThirdVoter(Duration.ofSeconds(35));

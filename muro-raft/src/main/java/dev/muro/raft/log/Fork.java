@@ -26,6 +26,16 @@ public record Fork(long term, LogPosition position, @Nullable Fork previous) {
     return (term / step + 1) * step + Math.floorMod(randomBits, TERM_STEP / 2);
   }
 
+  /** Returns a number that rises by a large step with each recovery forced before {@code term}. */
+  public static long computeEpoch(long term) {
+    return term / TERM_STEP * TERM_STEP;
+  }
+
+  /** Returns how often the term was raised for a loss of copies before {@code term}. */
+  public static int countLosses(long term) {
+    return (int) (term / LOSS_TERM_STEP);
+  }
+
   /** Returns whether this fork is {@code latest} or one of its predecessors. */
   public boolean isPartOf(@Nullable Fork latest) {
     return latest != null && (equals(latest) || isPartOf(latest.previous));

@@ -136,6 +136,10 @@ public final class GossipDirectory implements GroupDirectory {
     return table.findNewest(groupId);
   }
 
+  public List<GroupRoute> listNewestRoutes() {
+    return table.getNewestRoutes();
+  }
+
   /** Like {@link #findNewestRoute}, but follows merges. */
   public @Nullable GroupRoute findNewestOrSuccessor(GroupId groupId) {
     return table.findNewestOrSuccessor(groupId);

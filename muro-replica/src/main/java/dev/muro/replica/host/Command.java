@@ -29,4 +29,8 @@ sealed interface Command {
 
   /** Changes only the generation, so that a pending merge or change of replicas fails. */
   record AdvanceGeneration(long expectedGeneration) implements Command {}
+
+  /** Lists groups as merged whose split from this one a forced recovery has abandoned. */
+  record ReclaimSpans(long expectedGeneration, List<GroupDescriptor.MergedFork> groups)
+      implements Command {}
 }

@@ -166,6 +166,14 @@ final class HostedReplica implements Replica, StateMachine {
               batch,
               generation == descriptor.generation() ? descriptor.withFreeze(null) : descriptor);
       case Command.Merge merge -> applyMerge(index, term, merge, batch);
+      case Command.ReclaimSpans reclaim ->
+          finishEntry(
+              index,
+              term,
+              batch,
+              isChangeable(reclaim.expectedGeneration())
+                  ? descriptor.withAbandonedGroups(reclaim.groups())
+                  : descriptor);
     }
   }
 

@@ -113,19 +113,6 @@ final class ReplicaReconciler {
     return target == null || target.getDescriptor().generation() <= freeze.targetGeneration();
   }
 
-  /**
-   * Raises a leaseholder's term above that of its group's route. A higher one stems from a history
-   * that a forced recovery has abandoned, and would keep every directory from naming the leader.
-   */
-  void supersedeAbandonedLeaders() {
-    for (HostedReplica replica : replicas.getActiveReplicas()) {
-      GroupRoute route = context.directory().findNewestRoute(replica.getGroupId());
-      if (route != null && route.leaderTerm() > replica.getTerm() && replica.hasRaftLease()) {
-        replica.getRaftGroup().campaignAbove(route.leaderTerm());
-      }
-    }
-  }
-
   /** Asks for a snapshot of each group whose replica is stopped at a merge. */
   void repairPostponedMerges() {
     for (HostedReplica replica : replicas.getActiveReplicas()) {

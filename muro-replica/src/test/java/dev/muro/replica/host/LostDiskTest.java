@@ -8,9 +8,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.muro.common.CorruptDataException;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
+import dev.muro.common.Span;
 import dev.muro.replica.BlockedGroup;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.simenv.SimulatedDisk;
+import dev.muro.testing.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -148,8 +150,45 @@ final class LostDiskTest {
     assertFirstNodeKeepsItsCopy();
   }
 
-  private void abandonUpdatesOfFirstNode() {
+  @Test
+  void routesOfAnAbandonedSplitAreReplaced() {
+    abandonUpdatesOfFirstNode(() -> splitRegion(0), () -> splitRegion(1));
+
+    assertThat(cluster.getManager(6).getDirectory().getLayout().getRoutes()).hasSize(2);
+    assertFirstNodeKeepsItsCopy();
+    cluster.wipeNode(1);
+    cluster.startStoppedNodes();
+    splitRegion(0);
+    cluster.checkConvergence();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "routes-outlast-forced-recovery", message = "service of the merged keys")
+  void sourceOfAnAbandonedMergeIsServed() {
+    GroupId source = splitRegion(0);
+    cluster.runForSeconds(3);
+    SimulatedDisk disk = cluster.getSimulation().getNode(new NodeId(3)).getDisk();
+    SimulatedDisk.Snapshot oldDisk = disk.takeSnapshot();
+    cluster.await(cluster.getAdmin(1).merge(INITIAL_USER_GROUP, source));
+
+    abandonUpdatesOfFirstNode(() -> disk.restoreSnapshot(oldDisk));
+
+    assertThat(cluster.isServed(SimulatedCluster.getRegion(0).start()))
+        .as("service of the merged keys")
+        .isTrue();
+  }
+
+  private GroupId splitRegion(int region) {
+    List<Span> spans = List.of(SimulatedCluster.getRegion(region));
+    return cluster
+        .await(cluster.getAdmin(2).split(INITIAL_USER_GROUP, GroupAdmin.ANY_GENERATION, spans))
+        .newGroup()
+        .groupId();
+  }
+
+  private void abandonUpdatesOfFirstNode(Runnable... changes) {
     cluster.crashNode(3);
+    List.of(changes).forEach(Runnable::run);
     cluster.runForSeconds(3);
     cluster.getSimulation().getNetwork().partition(toNodeIds(1));
     cluster.wipeNode(2);

@@ -13,13 +13,19 @@ import dev.muro.common.SqlState;
 import dev.muro.net.Service;
 import dev.muro.net.TrafficClass;
 import dev.muro.net.Transport;
+import dev.muro.raft.log.Fork;
+import dev.muro.replica.GroupDescriptor;
+import dev.muro.replica.GroupDirectory;
+import dev.muro.replica.GroupRoute;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -41,12 +47,17 @@ public final class CatalogStore {
   private static final List<ReadRequest> CATALOG_READ =
       List.of(new ReadRequest.Get(SystemKeys.CATALOG));
 
+  /** More key spaces than the changes that a forced recovery abandons have allocated. */
+  private static final int SKIPPED_KEY_SPACE_COUNT = 1 << 16;
+
   private final KvClient client;
   private final CatalogCache cache;
   private final ClusterTopology topology;
   private final Transport transport;
 
   private final SingleFlight versionFetch = new SingleFlight();
+  private final SingleFlight epochChange = new SingleFlight();
+  private final GroupDirectory directory;
 
   /** Creates a store that applies other nodes' announcements on threads of {@code executor}. */
   public CatalogStore(
@@ -54,7 +65,9 @@ public final class CatalogStore {
       CatalogCache cache,
       ClusterTopology topology,
       Transport transport,
+      GroupDirectory directory,
       Executor executor) {
+    this.directory = directory;
     this.client = client.withoutSampling();
     this.cache = cache;
     this.topology = topology;
@@ -64,6 +77,12 @@ public final class CatalogStore {
     transport.register(
         Service.CATALOG,
         (_, _, message) -> executor.execute(() -> adoptCatalog(StoredCatalog.decode(message))));
+    directory.addListener(
+        _ -> {
+          if (cache.getCatalog().version() < getMinimumVersion()) {
+            var _ = CompletableFuture.runAsync(this::refreshCache, executor);
+          }
+        });
   }
 
   public CatalogCache getCache() {
@@ -74,6 +93,9 @@ public final class CatalogStore {
    * Brings the cache up to the newest committed version, and returns the timestamp of that read.
    */
   public long refreshCache() {
+    while (cache.getCatalog().version() < getMinimumVersion()) {
+      epochChange.runOrJoin(this::skipAbandonedVersions);
+    }
     Transactions.Committed<Optional<Bytes>> versionRead = readFresh(SystemKeys.CATALOG_VERSION);
     Bytes version = versionRead.value().orElse(null);
     if (version != null && new BytesReader(version).readLong() > cache.getCatalog().version()) {
@@ -82,6 +104,47 @@ public final class CatalogStore {
           decodeCatalog(read.value().orElse(null)).raiseMinimumTimestamp(read.timestamp()));
     }
     return versionRead.timestamp();
+  }
+
+  /**
+   * Returns a version above all that were issued before the system group's last forced recovery.
+   */
+  private long getMinimumVersion() {
+    GroupRoute route = directory.getLayout().findGroup(GroupDescriptor.SYSTEM_GROUP);
+    return Fork.computeEpoch(Objects.requireNonNull(route).leaderTerm());
+  }
+
+  /**
+   * A forced recovery can take the catalog back, while caches keep its later versions and other
+   * groups the rows of its later key spaces. So neither may be issued again.
+   */
+  private void skipAbandonedVersions() {
+    long version = getMinimumVersion();
+    int skippedCount = SKIPPED_KEY_SPACE_COUNT * (1 + Fork.countLosses(version));
+    Transactions.Committed<StoredCatalog> committed =
+        Transactions.runWithRetries(
+            client,
+            KvClient.ANY_SCHEMA_VERSION,
+            transaction -> {
+              StoredCatalog stored = readForUpdate(transaction);
+              Catalog catalog = stored.catalog();
+              if (catalog.version() < version) {
+                stored =
+                    stored.withCatalog(
+                        new Catalog(
+                            version,
+                            catalog.nextKeySpaceId() + skippedCount,
+                            catalog.tables(),
+                            catalog.views(),
+                            catalog.objects()));
+                writeCatalog(transaction, stored);
+                advanceReservedKeySpaces(transaction, skippedCount);
+              }
+              return stored;
+            });
+    announceCatalog(committed.value(), committed.timestamp());
+    // Not awaited, since other groups may still be blocked. Each later change fences its own.
+    var _ = client.fence(List.of(Span.USER), version);
   }
 
   /** Brings the cache up to {@code fencedVersion}, which a group's fence demands. */
@@ -146,6 +209,16 @@ public final class CatalogStore {
 
   /** Returns the newest catalog, which {@code transaction} then holds exclusively. */
   StoredCatalog lockCatalog(KvTransaction transaction) {
+    StoredCatalog stored = readForUpdate(transaction);
+    if (stored.catalog().version() < getMinimumVersion()) {
+      throw new MuroException(
+          SqlState.SERIALIZATION_FAILURE,
+          "the catalog is being renumbered after a forced recovery");
+    }
+    return stored;
+  }
+
+  private static StoredCatalog readForUpdate(KvTransaction transaction) {
     return decodeCatalog(
         Futures.await(transaction.readForUpdate(CATALOG_READ)).getFirst().getValue());
   }
@@ -201,21 +274,12 @@ public final class CatalogStore {
    * cleared unless the catalog of {@code version} uses them.
    */
   int reserveKeySpaces(int count, long version) {
-    List<ReadRequest> request = List.of(new ReadRequest.Get(SystemKeys.RESERVED_KEY_SPACES));
     try {
       return Transactions.runWithRetries(
               client,
               KvClient.ANY_SCHEMA_VERSION,
               transaction -> {
-                Bytes stored =
-                    Futures.await(transaction.readForUpdate(request)).getFirst().getValue();
-                int firstId =
-                    stored == null
-                        ? Catalog.FIRST_RESERVED_KEY_SPACE
-                        : new BytesReader(stored).readInt();
-                transaction.put(
-                    SystemKeys.RESERVED_KEY_SPACES,
-                    new BytesWriter().writeInt(Math.addExact(firstId, count)).toBytes());
+                int firstId = advanceReservedKeySpaces(transaction, count);
                 List<Span> spans =
                     IntStream.range(firstId, firstId + count)
                         .mapToObj(StorageKeys::createSpan)
@@ -230,6 +294,18 @@ public final class CatalogStore {
     } catch (MuroException e) {
       throw toNotApplied(e, "the catalog to reserve key spaces");
     }
+  }
+
+  /** Returns the first of {@code count} key spaces that {@code transaction} takes. */
+  private static int advanceReservedKeySpaces(KvTransaction transaction, int count) {
+    List<ReadRequest> request = List.of(new ReadRequest.Get(SystemKeys.RESERVED_KEY_SPACES));
+    Bytes stored = Futures.await(transaction.readForUpdate(request)).getFirst().getValue();
+    int firstId =
+        stored == null ? Catalog.FIRST_RESERVED_KEY_SPACE : new BytesReader(stored).readInt();
+    transaction.put(
+        SystemKeys.RESERVED_KEY_SPACES,
+        new BytesWriter().writeInt(Math.addExact(firstId, count)).toBytes());
+    return firstId;
   }
 
   /**

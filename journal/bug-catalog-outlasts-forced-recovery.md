@@ -1,0 +1,12 @@
+# A cached catalog outlasted a forced recovery
+
+- **Found by:** the third tester of the operator's tools.
+- **Symptom:** `recover --force --accept-data-loss` abandoned some schema changes. A node without a replica of the system group
+  kept their catalog. Its `INSERT` into an abandoned table landed in a new one, and it ignored a new unique index.
+- **Cause:** Caches and fences compare only versions. The recovered system group issued the same versions and key spaces again.
+- **Fix:** A forced recovery raises the group's term by at least 10^9, and the catalog's version must be at least that multiple.
+  Any node that sees such a term raises the version, skips 65,536 or more key spaces and fences all groups. Until then, other schema
+  changes get 40001, which the node retries.
+- **Limit:** Sequences go back with the system group, so the operator must check them.
+- **Cost:** After a forced recovery of the system group, open transactions get 40001.
+- **Test:** `AbandonedCatalogTest`.
