@@ -73,6 +73,18 @@ class RefusalCauseTest {
     cluster.await(transfer);
   }
 
+  /** A refusal would be both late and wrong. */
+  @Test
+  void statementThatOutlastedAFailoverOutlastsAnotherAfterFiveSeconds() {
+    client.startStatement(() -> false);
+    cluster.crashNode(HOME_LEADER);
+    Duration failover = cluster.measureDuration(readAccount(HOME_ACCOUNT));
+    cluster.runFor(Duration.ofMillis(4900).minus(failover));
+    cluster.crashNode(FAR_LEADER);
+
+    cluster.await(readAccount(FAR_ACCOUNT));
+  }
+
   @Test
   @ExpectedFailure(bug = "refusal-after-long-lock-wait", message = "time until the refusal")
   void lockWaiterIsRefusedWithinFiveSecondsOfItsStart() {

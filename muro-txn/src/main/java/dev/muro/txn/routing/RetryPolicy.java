@@ -76,13 +76,12 @@ final class RetryPolicy {
             || (isDue && statement.ageNanos() < PROMISED_NANOS))) {
       return Decision.MAJORITY_UNREACHABLE;
     }
-    // Ordinary waits have carried the statement past the promise, so an early refusal gains
-    // nothing.
+    // Past the promise, a refusal that earlier stalls bring forward gains nothing.
     if (statement.ageNanos() >= PROMISED_NANOS
-        && statement.ageNanos() - call.stalledNanos() < PROMISED_NANOS
-        && statement.stalledNanos() > call.stalledNanos()
+        && (statement.stalledNanos() > call.stalledNanos()
+            || statement.ageNanos() - call.stalledNanos() >= PROMISED_NANOS)
         && call.stalledNanos() < Timeouts.UNAVAILABLE_NANOS
-        && !cluster.anyVoterUnreachable()) {
+        && !cluster.majorityUnreachable()) {
       return Decision.RETRY;
     }
     boolean isDegraded = cluster.isDegraded();

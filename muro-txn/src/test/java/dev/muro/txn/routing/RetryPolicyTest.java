@@ -41,6 +41,8 @@ class RetryPolicyTest {
       outage after a lock wait,  ALL,        80,   80,  3320, 4300,    0, 4300,    0, STATEMENT_OVERDUE
       recovery after 5 s,        ALL,       700,  700,  -100, 5150, 5150, 9000,    0, RETRY
       no recovery after 5 s,     ALL,      3400, 3400, -2800, 7850, 7850, 9000,    0, CALL_TIMED_OUT
+      second failover,           MAJORITY,  700,  700,  -100, 5600, 5600,  700,    0, RETRY
+      slow split after 5 s,      ALL,      1200, 1200,  -600, 6400, 1200, 1200,    0, RETRY
       late failover,             MAJORITY, 2000, 2000,  1400, 5800, 2000, 2000,    0, RETRY
       """)
   void decidesEachCase(ArgumentsAccessor row) {
