@@ -1,7 +1,13 @@
-# A distributed join gets 40001 if it loses a node after its first row
+# A distributed join got 40001 if it lost a node after its first row
 
 - **Found by:** reading the documents.
-- **Cause:** A join's rows come in no fixed order, and nothing records which of the lost node's were sent.
-- **State:** Open. A restart would repeat rows, against P3. A fix needs a new mechanism: a spilled multiset of all sent rows,
-  which fails for `LIMIT` and volatile functions, or no row before the query ends.
-- **Test:** `DistributedJoinTest.joinSurvivesANodeThatDiesAfterTheFirstRow`, an expected failure.
+- **Cause:** A join's rows come in no fixed order, and nothing recorded which of the lost node's were sent.
+- **Fix:** The gateway logs a 128-bit digest of each sent row. Another attempt at the same timestamp holds back its other rows until it has
+  produced all of those, as a prefix if the plan sorts. The client then has exactly that attempt's result. Skipping rows while streaming was
+  rejected: with `LIMIT` or `random()`, a client that stops reading early would keep a mix of two results.
+- **Cost:** One SHA-256 and 16 bytes of spill space per row of a distributed query's result; not measured. A resumption needs 80 bytes of memory per
+  sent row, or fails with 53200.
+- **Still open:** A query whose second result differs, as with volatile functions, float sums, ties in `ORDER BY` or an unordered `LIMIT`, and one
+  that calls routines or has side effects. Only sending no row before the query ends would cover those, and would end streaming.
+- **Test:** `OutputLogTest`, `DistributedJoinTest.joinSurvivesANodeThatDiesAfterTheFirstRow` and `ExecutionTest`, where
+  `losingANodeAfterTheFirstVolatileRowReturnsAllRows` is an expected failure.

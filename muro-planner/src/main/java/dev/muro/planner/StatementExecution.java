@@ -276,6 +276,7 @@ final class StatementExecution {
             snapshot,
             new CopyChooser(environments),
             plan.getPhysicalPlan().getCost().cpuSeconds(),
+            plan.getEffects().hasSideEffects() || plan.getEffects().callsRoutines(),
             cancellationCheck);
     return distributed;
   }

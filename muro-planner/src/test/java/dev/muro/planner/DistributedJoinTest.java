@@ -14,9 +14,9 @@ import dev.muro.exec.distributed.TaskResponse;
 import dev.muro.exec.exchange.Inbox;
 import dev.muro.exec.schedule.JoinSide;
 import dev.muro.replica.GroupRoute;
-import dev.muro.testing.ExpectedFailure;
 import dev.muro.types.QuerySettings;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -217,27 +217,39 @@ class DistributedJoinTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "query-loses-node-after-first-row",
-      message = "lost contact with node",
-      deterministic = false)
   void joinSurvivesANodeThatDiesAfterTheFirstRow() {
-    var plan = cluster.plan("SELECT l.id, r.id FROM l JOIN r USING (k)");
-    long expectedCount;
-    try (ResultCursor cursor = cluster.open(plan, () -> {})) {
-      expectedCount = countRows(cursor);
-    }
-
-    try (ResultCursor cursor = cluster.open(plan, () -> {})) {
-      cursor.nextRow();
-      cluster.network.deadNodes.add(victim);
-
-      assertThat(1 + countRows(cursor)).isEqualTo(expectedCount);
-    }
+    assertSameRowsAfterNodeLoss("SELECT l.id, r.id FROM l JOIN r USING (k)", 1);
   }
 
-  private static long countRows(ResultCursor cursor) {
-    return Stream.generate(cursor::nextRow).takeWhile(Objects::nonNull).count();
+  /** The digests of so many rows are spilled. */
+  @Test
+  void joinWithDuplicateRowsSurvivesANodeThatDiesAfterManyRows() {
+    assertSameRowsAfterNodeLoss("SELECT l.id % 100, r.id % 3 FROM l JOIN r USING (k)", 10_000);
+  }
+
+  private void assertSameRowsAfterNodeLoss(String sql, int sentRowCount) {
+    var plan = cluster.plan(sql);
+    Map<List<Object>, Integer> expectedCounts = new HashMap<>();
+    try (ResultCursor cursor = cluster.open(plan, () -> {})) {
+      countRows(cursor, Long.MAX_VALUE, expectedCounts);
+    }
+
+    Map<List<Object>, Integer> counts = new HashMap<>();
+    try (ResultCursor cursor = cluster.open(plan, () -> {})) {
+      countRows(cursor, sentRowCount, counts);
+      cluster.network.deadNodes.add(victim);
+      countRows(cursor, Long.MAX_VALUE, counts);
+    }
+
+    assertThat(counts).isEqualTo(expectedCounts);
+  }
+
+  private static void countRows(
+      ResultCursor cursor, long limit, Map<List<Object>, Integer> counts) {
+    Stream.generate(cursor::nextRow)
+        .limit(limit)
+        .takeWhile(Objects::nonNull)
+        .forEach(row -> counts.merge(List.of(row), 1, Integer::sum));
   }
 
   @Test

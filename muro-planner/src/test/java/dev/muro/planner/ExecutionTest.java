@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.exec.ResultCursor;
+import dev.muro.testing.ExpectedFailure;
 import dev.muro.types.QuerySettings;
 import java.math.BigDecimal;
 import java.util.Map;
@@ -204,25 +205,30 @@ class ExecutionTest {
   }
 
   @Test
-  void losingANodeAfterTheFirstRowFailsInsteadOfRepeatingRows() {
+  void losingANodeAfterTheFirstRowRepeatsNoRows() {
     // A join at the gateway can have all its input before its first row, and then needs no node.
     cluster.setSettings(Map.of(QuerySettings.JOIN_SITE, "data"));
-    ResultCursor cursor = cluster.open(cluster.plan(LARGE_RESULT), () -> {});
-    assertThat(cursor.nextRow()).isNotNull();
-    cluster.network.losesResponse = (_, _) -> true;
-    assertThatThrownBy(() -> readToEnd(cursor)).hasMessageContaining("lost contact");
+    assertThat(countRowsDespiteNodeLoss(LARGE_RESULT)).isEqualTo(800_000);
   }
 
   @Test
-  void losingANodeAfterTheFirstRowOfTheChosenPlanFailsOrReturnsAllRows() {
-    ResultCursor cursor = cluster.open(cluster.plan(LARGE_RESULT), () -> {});
+  void losingANodeAfterTheFirstRowOfTheChosenPlanReturnsAllRows() {
+    assertThat(countRowsDespiteNodeLoss(LARGE_RESULT)).isEqualTo(800_000);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "query-loses-node-after-first-row", message = "could not resume")
+  void losingANodeAfterTheFirstVolatileRowReturnsAllRows() {
+    cluster.setSettings(Map.of(QuerySettings.JOIN_SITE, "data"));
+    assertThat(countRowsDespiteNodeLoss(LARGE_RESULT.replaceFirst("SELECT", "SELECT random(),")))
+        .isEqualTo(800_000);
+  }
+
+  private int countRowsDespiteNodeLoss(String sql) {
+    ResultCursor cursor = cluster.open(cluster.plan(sql), () -> {});
     assertThat(cursor.nextRow()).isNotNull();
     cluster.network.losesResponse = (_, _) -> true;
-    try {
-      assertThat(1 + readToEnd(cursor)).isEqualTo(800_000);
-    } catch (MuroException e) {
-      assertThat(e).hasMessageContaining("lost contact");
-    }
+    return 1 + readToEnd(cursor);
   }
 
   /** Returns the number of rows that were left. */

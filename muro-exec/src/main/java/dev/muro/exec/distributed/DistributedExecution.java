@@ -1,14 +1,18 @@
 package dev.muro.exec.distributed;
 
 import dev.muro.common.Futures;
+import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
 import dev.muro.common.resource.LedgerAccount;
 import dev.muro.exec.operator.Counter;
 import dev.muro.exec.operator.MemoryAccount;
 import dev.muro.exec.operator.Operator;
 import dev.muro.exec.operator.OperatorFactory;
+import dev.muro.exec.operator.OutputLog;
 import dev.muro.exec.operator.PlanCounters;
 import dev.muro.exec.operator.RowBatch;
+import dev.muro.exec.operator.TaskContext;
+import dev.muro.exec.plan.PlanNode;
 import dev.muro.exec.schedule.CopySource;
 import dev.muro.exec.schedule.Stage;
 import dev.muro.txn.api.KvSnapshot;
@@ -25,8 +29,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs one execution of a plan with exchanges, and its root stage. If an attempt cannot continue
- * before any row was output, another starts at the same timestamp.
+ * Runs one execution of a plan with exchanges, and its root stage. If an attempt cannot continue,
+ * another starts at the same timestamp, and skips the rows that were output.
  */
 public final class DistributedExecution implements Operator, AutoCloseable {
   /** After this many lost nodes all tasks run at the gateway, which reads through the leaders. */
@@ -59,6 +63,8 @@ public final class DistributedExecution implements Operator, AutoCloseable {
   private final KvSnapshot snapshot;
   private final CopySource copies;
   private final boolean isLarge;
+  private final boolean mayResume;
+  private final OutputLog output;
   private final Runnable cancellationCheck;
   private final Set<NodeId> excludedNodes = new HashSet<>();
   private final MemoryAccount memory;
@@ -68,6 +74,10 @@ public final class DistributedExecution implements Operator, AutoCloseable {
   private AtomicReference<Phase> phase = new AtomicReference<>(Phase.RESTARTABLE);
   private TaskService.@Nullable Attempt attempt;
   private @Nullable Operator rootOperator;
+
+  /** The last loss of a node after a row was output. */
+  private @Nullable NodeLostException lossAfterOutput;
+
   private int lostAttemptCount;
   private int moveRestartCount;
   private int slowRestartCount;
@@ -82,8 +92,11 @@ public final class DistributedExecution implements Operator, AutoCloseable {
       KvSnapshot snapshot,
       CopySource copies,
       double estimatedCpuSeconds,
+      boolean hasSideEffects,
       Runnable cancellationCheck) {
     this.isLarge = estimatedCpuSeconds >= LargeQueryGate.MIN_CPU_SECONDS;
+    this.mayResume = !hasSideEffects && !snapshot.isStale();
+    this.output = new OutputLog(service.getMemoryPool());
     this.service = service;
     this.definition = definition;
     this.root = root;
@@ -117,10 +130,14 @@ public final class DistributedExecution implements Operator, AutoCloseable {
           memory.recordInputBatch(
               batch.size() * MemoryAccount.estimateRowBytes(batch.iterator().next()));
           releaseStartResources();
+          if (mayResume) {
+            output.recordRows(batch);
+          }
         }
         return batch;
       } catch (NodeLostException e) {
-        if (phase.get() == Phase.HAS_OUTPUT || lostAttemptCount == MAX_LOST_NODES) {
+        lossAfterOutput = phase.get() == Phase.HAS_OUTPUT ? e : lossAfterOutput;
+        if ((lossAfterOutput != null && !mayResume) || lostAttemptCount == MAX_LOST_NODES) {
           throw e;
         }
         lostAttemptCount++;
@@ -152,6 +169,7 @@ public final class DistributedExecution implements Operator, AutoCloseable {
       Futures.logFailure(finishAttempt().thenAccept(actuals::complete));
     }
     isClosed = true;
+    output.close();
     releaseStartResources();
   }
 
@@ -219,6 +237,27 @@ public final class DistributedExecution implements Operator, AutoCloseable {
               cancellationCheck.run();
               query.checkFailure();
             });
-    return new OperatorRun(query, Stage.ROOT_ID, thread).createOperator(root, memory);
+    return new OperatorRun(query, Stage.ROOT_ID, thread)
+        .createOperator(this::createRootOperator, memory);
+  }
+
+  private Operator createRootOperator(TaskContext context) {
+    Operator operator = root.createOperator(context);
+    return lossAfterOutput == null
+        ? operator
+        : output.skipRecordedRows(
+            operator,
+            context,
+            mayBeOrdered(definition.plan()),
+            new MuroException(
+                lossAfterOutput.getSqlState(),
+                lossAfterOutput.getMessage()
+                    + ", and could not resume after the rows that were sent"));
+  }
+
+  private static boolean mayBeOrdered(PlanNode node) {
+    return node instanceof PlanNode.Sort
+        || (node instanceof PlanNode.IndexSeek seek && seek.isOrdered())
+        || node.getInputs().stream().anyMatch(DistributedExecution::mayBeOrdered);
   }
 }

@@ -1,0 +1,72 @@
+package dev.muro.exec.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.common.resource.MemoryLedger;
+import dev.muro.types.EvaluationContext;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class OutputLogTest {
+  private final MuroException failure = new MuroException(SqlState.SERIALIZATION_FAILURE, "lost");
+
+  @TempDir Path directory;
+
+  @Test
+  void skipsEachRowAsOftenAsItWasRecorded() {
+    assertThat(resumeRows(List.of(2L, 1L, 2L), List.of(3L, 2L, 2L, 2L, 1L, 1L), false))
+        .containsExactly(3L, 2L, 1L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void skipsRowsWhoseDigestsWereSpilled(boolean isOrdered) {
+    List<Long> rows = LongStream.rangeClosed(0, 10_000).boxed().toList();
+
+    assertThat(resumeRows(rows.subList(0, 10_000), rows, isOrdered)).containsExactly(10_000L);
+  }
+
+  @Test
+  void failsIfARecordedRowIsMissing() {
+    assertThatThrownBy(() -> resumeRows(List.of(1L, 1L), List.of(1L, 2L), false)).isSameAs(failure);
+  }
+
+  @Test
+  void failsIfANewRowPrecedesARecordedOneInAnOrderedResult() {
+    assertThatThrownBy(() -> resumeRows(List.of(2L), List.of(1L, 2L), true)).isSameAs(failure);
+  }
+
+  private List<Object> resumeRows(List<Long> recorded, List<Long> repeated, boolean isOrdered) {
+    MemoryPool pool = new MemoryPool(new MemoryLedger(64 << 20), directory);
+    try (OutputLog log = new OutputLog(pool);
+        MemoryAccount memory = new MemoryAccount(pool)) {
+      createBatches(recorded).forEachRemaining(log::recordRows);
+      Iterator<RowBatch> input = createBatches(repeated);
+      TaskContext context =
+          new TaskContext(EvaluationContext.EMPTY, null, _ -> List.of(), memory, () -> {}, null);
+      Operator rest =
+          log.skipRecordedRows(
+              () -> input.hasNext() ? input.next() : null, context, isOrdered, failure);
+      return Stream.generate(rest::nextBatch)
+          .takeWhile(Objects::nonNull)
+          .flatMap(batch -> batch.getRows().stream())
+          .map(row -> row[0])
+          .toList();
+    }
+  }
+
+  private static Iterator<RowBatch> createBatches(List<Long> values) {
+    return values.stream().map(value -> RowBatch.ofRow(new Object[] {value})).iterator();
+  }
+}
