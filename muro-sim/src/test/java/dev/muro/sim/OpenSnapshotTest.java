@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.DiskSpace;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.replica.GroupAdmin;
@@ -107,7 +108,6 @@ class OpenSnapshotTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "cut-off-reader-loses-snapshot", message = "snapshot too old")
   void snapshotOutlastsALongPartitionOfItsOwnSite() {
     KvSnapshot snapshot = beginFreshSnapshot(getNode(3, 1));
     cluster.getNetwork().partition(listSiteNodes(3));
@@ -115,6 +115,17 @@ class OpenSnapshotTest {
     cluster.getNetwork().heal();
 
     assertReadsFirstValue(snapshot);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "cut-off-reader-loses-snapshot", message = "snapshot too old")
+  void snapshotOutlastsALongPartitionWhileDiskSpaceIsLow() {
+    cluster
+        .getSimulation()
+        .getNodes()
+        .forEach(node -> node.getDisk().setReportedSpace(DiskSpace.LOW));
+
+    snapshotOutlastsALongPartitionOfItsOwnSite();
   }
 
   /** The first fence stands for dropped data, and so exempts no snapshot. */

@@ -1,27 +1,42 @@
 package dev.muro.txn.server;
 
+import dev.muro.common.Environment;
 import dev.muro.common.NodeId;
+import dev.muro.common.WorkClass;
 import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.routing.NodeServices;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /** Tells which timestamps are old, by the monotonic clock, and which of them snapshots pin. */
 final class RetentionTracker {
   private static final long PIN_LIFETIME_NANOS = 4 * Timeouts.PIN_INTERVAL_NANOS;
+
+  /** How long the snapshots that an unreachable node may have stay readable. */
+  private static final long MAX_OUTAGE_NANOS = TimeUnit.MINUTES.toNanos(30);
 
   private record TimedTimestamp(long monotonicNanos, long timestamp) {}
 
   private final NodeServices node;
   private final ArrayDeque<TimedTimestamp> clockSamples = new ArrayDeque<>();
   private final Map<NodeId, TimedTimestamp> pins = new LinkedHashMap<>();
+  private final Environment environment;
+
+  /** By unreachable node, the start of its outage and the oldest timestamp that it may read. */
+  private final Map<NodeId, TimedTimestamp> outages = new HashMap<>();
+
+  private boolean hasSpareSpace = true;
+  private boolean isMeasuringSpace;
   private long expiredTimestamp;
 
   /** Until then, this node may lack the pins that were sent while it was cut off or paused. */
   private long pinsCompleteNanos;
 
-  RetentionTracker(NodeServices node) {
+  RetentionTracker(NodeServices node, Environment environment) {
+    this.environment = environment;
     this.node = node;
   }
 
@@ -39,7 +54,42 @@ final class RetentionTracker {
         && nowNanos - clockSamples.getFirst().monotonicNanos() >= Timeouts.RETENTION_NANOS) {
       expiredTimestamp = clockSamples.removeFirst().timestamp();
     }
+    pinForUnreachableNodes(nowNanos);
     pins.values().removeIf(pin -> nowNanos - pin.monotonicNanos() > PIN_LIFETIME_NANOS);
+  }
+
+  /** A node that is cut off can neither renew its pin nor announce a young snapshot. */
+  private void pinForUnreachableNodes(long nowNanos) {
+    outages.keySet().removeIf(node::isReachable);
+    for (NodeId peer : node.listNodes()) {
+      if (node.isReachable(peer)) {
+        continue;
+      }
+      TimedTimestamp pin = pins.get(peer);
+      long oldest = pin == null ? expiredTimestamp : Math.min(expiredTimestamp, pin.timestamp());
+      TimedTimestamp outage =
+          outages.computeIfAbsent(peer, _ -> new TimedTimestamp(nowNanos, oldest));
+      if (nowNanos - outage.monotonicNanos() < MAX_OUTAGE_NANOS) {
+        measureSpace();
+        if (hasSpareSpace) {
+          pinVersions(peer, outage.timestamp());
+        }
+      }
+    }
+  }
+
+  private void measureSpace() {
+    if (!isMeasuringSpace) {
+      isMeasuringSpace = true;
+      environment
+          .loop()
+          .onComplete(
+              environment.loop().offload(WorkClass.BACKGROUND, environment.disk()::hasSpareSpace),
+              (result, _) -> {
+                isMeasuringSpace = false;
+                hasSpareSpace = Boolean.TRUE.equals(result);
+              });
+    }
   }
 
   /** Records that the oldest snapshot of {@code gateway} reads at {@code timestamp}. */
