@@ -3,6 +3,7 @@ package dev.muro.sim.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.ClusterTopology;
+import dev.muro.common.DiskSpace;
 import dev.muro.common.MuroException;
 import dev.muro.pgwire.engine.Cancellation;
 import dev.muro.pgwire.engine.Engine;
@@ -146,7 +147,21 @@ class ReaderCatalogTest {
   }
 
   @Test
+  void copyWithoutAMajorityIsReadWithTheVersionsThatOtherGroupsKeep() {
+    crashMajorityOfAccounts(Duration.ofSeconds(70));
+    Reader reader = new Reader(true, false, MAX_STALENESS);
+
+    assertThat(reader.runQuery(ACCOUNT_QUERY)).isEqualTo("[100]");
+    assertThat(reader.runQuery(BRANCH_QUERY)).isEqualTo("[1]");
+  }
+
+  @Test
   void copyWithoutAMajorityIsReadAfterOtherGroupsCollectedTheirVersions() {
+    // With spare space, they keep their versions for the unreachable nodes.
+    cluster
+        .getSimulation()
+        .getNodes()
+        .forEach(node -> node.getDisk().setReportedSpace(DiskSpace.LOW));
     crashMajorityOfAccounts(Duration.ofSeconds(70));
     Reader reader = new Reader(true, false, MAX_STALENESS);
 
