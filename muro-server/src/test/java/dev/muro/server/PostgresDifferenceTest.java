@@ -119,7 +119,6 @@ class PostgresDifferenceTest extends ClusterTestBase {
   }
 
   @Test
-  @ExpectedFailure(bug = "prepared-time-literal", message = "-32400")
   void readsATimeLiteralWhenItsStatementIsPrepared() throws SQLException {
     executeSql("SET TimeZone = 'UTC'");
     try (PreparedStatement statement =

@@ -68,8 +68,21 @@ class SavepointRecoveryTest extends WireTestBase {
     runBatch("SAVEPOINT optional");
     executeSql("BEGIN", "ALTER TABLE wallets ADD note text", "COMMIT");
     assertThat(runBatch(DEBIT)).isEqualTo("error(40001) ready(E)");
-    assertThat(runBatch("ROLLBACK TO optional")).isEqualTo("error(40001) ready(E)");
+    assertThat(runBatch("ROLLBACK TO optional", "RELEASE optional"))
+        .isEqualTo("tag(ROLLBACK) tag(RELEASE) ready(E)");
+    assertThat(runBatch(DEBIT)).isEqualTo("error(40001) ready(E)");
     assertThat(runBatch("COMMIT")).isEqualTo("error(40001) ready(I)");
+  }
+
+  @Test
+  void commitReportsAnUndoThatWasTooLarge() throws Exception {
+    executeSql("CREATE TABLE imports (id int PRIMARY KEY, body text)");
+    runBatch("BEGIN", DEBIT, "SAVEPOINT optional");
+    runBatch("INSERT INTO imports SELECT g, repeat('x', 10000) FROM generate_series(1, 1200) g");
+    assertThat(runBatch("ROLLBACK TO optional", "RELEASE optional"))
+        .isEqualTo("tag(ROLLBACK) tag(RELEASE) ready(E)");
+    assertThat(runBatch("COMMIT")).isEqualTo("error(54000) ready(I)");
+    assertThat(readBalances()).containsOnly("100");
   }
 
   @Test
@@ -91,7 +104,7 @@ class SavepointRecoveryTest extends WireTestBase {
     runBatch("BEGIN", "SAVEPOINT automatic", DEBIT);
     client.addMessage('P', "excess", "SAVEPOINT automatic", (short) 0);
     assertThat(runBatch()).isEqualTo("error(54000) ready(E)");
-    assertThat(runBatch("ROLLBACK TO automatic")).isEqualTo("error(40001) ready(E)");
+    assertThat(runBatch("ROLLBACK TO automatic")).isEqualTo("tag(ROLLBACK) ready(E)");
     assertThat(runBatch("COMMIT")).isEqualTo("error(40001) ready(I)");
   }
 

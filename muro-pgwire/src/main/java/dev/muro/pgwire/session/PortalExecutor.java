@@ -257,7 +257,11 @@ final class PortalExecutor {
       Portal portal, PreparedStatement prepared, Instant statementTime) {
     @Nullable Object[] parameters =
         ParameterCodec.convertValues(portal, prepared.getParameterTypes());
-    return new Context(createContext(parameters, statementTime).attach(functions));
+    return new Context(
+        portal
+            .getStatement()
+            .applyLiteralContext(createContext(parameters, statementTime))
+            .attach(functions));
   }
 
   /**

@@ -113,13 +113,11 @@ final class SessionCommands {
       transactions.commit();
       return "COMMIT";
     }
-    boolean hasLostSavepoints = transactions.hasLostSavepoints();
+    MuroException abortError = transactions.findAbortError();
     transactions.rollback();
-    if (isCommit && hasLostSavepoints) {
-      // Drivers hide the failure of their ROLLBACK TO, and ignore the tag of COMMIT.
-      throw new MuroException(
-          SqlState.SERIALIZATION_FAILURE,
-          "cannot commit: an earlier error aborted the whole transaction, including its savepoints");
+    if (isCommit && abortError != null) {
+      // Drivers ignore the tag of COMMIT.
+      throw abortError;
     }
     return "ROLLBACK";
   }

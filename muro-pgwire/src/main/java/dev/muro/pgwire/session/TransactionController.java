@@ -84,6 +84,12 @@ final class TransactionController {
   /** Whether the failure of this block has discarded its savepoints. */
   private boolean hasLostSavepoints;
 
+  /**
+   * The error of all later statements, once a ROLLBACK TO has had no effect. That command itself
+   * succeeds, since frameworks hide its failure and then end the block with a silent ROLLBACK.
+   */
+  private @Nullable MuroException abortError;
+
   /** Everything that the steps of a batch change outside the engine. */
   private record Checkpoint(
       int stepPosition, int outputBytes, SessionState state, SessionObjects.Version objects) {}
@@ -141,8 +147,13 @@ final class TransactionController {
     return options != null && options.singleStatement();
   }
 
-  boolean hasLostSavepoints() {
-    return hasLostSavepoints;
+  /** Returns the error of a COMMIT, if the transaction was aborted with its savepoints. */
+  @Nullable MuroException findAbortError() {
+    return abortError != null || !hasLostSavepoints
+        ? abortError
+        : new MuroException(
+            SqlState.SERIALIZATION_FAILURE,
+            "an earlier error aborted the whole transaction, including its savepoints");
   }
 
   /**
@@ -180,7 +191,11 @@ final class TransactionController {
         && !(syntax == null
             || syntax instanceof Statement.Commit
             || syntax instanceof Statement.Rollback
-            || syntax instanceof Statement.RollbackToSavepoint)) {
+            || syntax instanceof Statement.RollbackToSavepoint
+            || (abortError != null && syntax instanceof Statement.ReleaseSavepoint))) {
+      if (abortError != null) {
+        throw abortError;
+      }
       throw new MuroException(
           SqlState.IN_FAILED_SQL_TRANSACTION,
           "current transaction is aborted, commands ignored until end of transaction block");
@@ -280,6 +295,9 @@ final class TransactionController {
   }
 
   void releaseSavepoint(String name) {
+    if (hasLostSavepoints) {
+      return;
+    }
     Savepoint savepoint = Savepoint.findByName(state, name);
     if (savepoint.engineSavepoint != null) {
       savepoint.engineSavepoint.release();
@@ -290,17 +308,27 @@ final class TransactionController {
 
   void rollbackToSavepoint(String name) {
     if (hasLostSavepoints) {
-      throw new MuroException(
-          SqlState.SERIALIZATION_FAILURE,
-          "cannot roll back to savepoint \""
-              + name
-              + "\": the previous error aborted the whole transaction");
+      abortError = findAbortError();
+      return;
     }
     Savepoint savepoint = Savepoint.findByName(state, name);
     EngineSavepoint engineSavepoint =
         savepoint.engineSavepoint == null ? initialSavepoint : savepoint.engineSavepoint;
     if (transaction != null && engineSavepoint != null) {
-      engineSavepoint.undoChanges();
+      try {
+        engineSavepoint.undoChanges();
+      } catch (MuroException failure) {
+        if (unconfirmedStart != null) {
+          // An earlier statement of the batch gets the error.
+          throw failure;
+        }
+        failTransaction(failure);
+        abortError =
+            new MuroException(
+                failure.getSqlState(),
+                "ROLLBACK TO aborted the whole transaction: " + failure.getMessage());
+        return;
+      }
     }
     objects.removePortalsAfter(savepoint.portalNumber);
     state =
@@ -446,8 +474,10 @@ final class TransactionController {
             && !(attempt.isCommitRequested
                 && cause.getSqlState() == SqlState.STATEMENT_COMPLETION_UNKNOWN);
     boolean hadSavepoints = hasLostSavepoints || state.savepoint() != null;
+    MuroException earlierError = abortError;
     endTransaction(state.settingsAfterRollback());
     if (staysInBlock) {
+      abortError = earlierError;
       hasLostSavepoints = hadSavepoints;
       state = state.withStatus(SessionState.Status.FAILED_BLOCK);
     }
@@ -532,6 +562,7 @@ final class TransactionController {
     lastAttempt = null;
     initialSavepoint = null;
     hasLostSavepoints = false;
+    abortError = null;
     needsImmediateChecks = false;
     replayCount = 0;
   }
