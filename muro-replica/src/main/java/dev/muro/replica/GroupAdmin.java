@@ -53,8 +53,17 @@ public interface GroupAdmin {
    * as long as the copy takes; if the future is cancelled or its node dies, a repeated call within
    * 15 s continues the copy. After that the learners are removed.
    */
+  default CompletableFuture<ReplicaChangeResult> changeReplicas(
+      GroupId groupId, long expectedGeneration, List<NodeId> voters) {
+    return changeReplicas(groupId, expectedGeneration, voters, List.of());
+  }
+
+  /**
+   * As above, but does not wait for {@code absentVoters}, a minority of {@code voters}. They get
+   * their copies when they return, like nodes that have lost their disks.
+   */
   CompletableFuture<ReplicaChangeResult> changeReplicas(
-      GroupId groupId, long expectedGeneration, List<NodeId> voters);
+      GroupId groupId, long expectedGeneration, List<NodeId> voters, List<NodeId> absentVoters);
 
   /**
    * Ends a running {@link #changeReplicas}, which then fails with {@code GENERATION_MISMATCH}, and

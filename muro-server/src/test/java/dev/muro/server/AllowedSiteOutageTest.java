@@ -2,9 +2,10 @@ package dev.muro.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.muro.testing.ExpectedFailure;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
@@ -28,14 +29,30 @@ class AllowedSiteOutageTest extends ClusterTestBase {
   void onlineChangeEndsWithoutUsingAForbiddenSite() throws SQLException {
     executeSql("SET statement_timeout = '90s'");
 
-    assertSqlState("55000", "CREATE INDEX ON customers (name)");
-    assertThat(executeSql("SELECT table_name, replica_sites FROM muro.fragments"))
-        .containsExactly("customers|s1,s2,s3");
+    executeSql("CREATE INDEX ON customers (name)");
+    assertThat(executeSql("SELECT DISTINCT replica_sites FROM muro.fragments"))
+        .containsExactly("s1,s2,s3");
   }
 
   @Test
-  @ExpectedFailure(bug = "constrained-table-change-during-outage", message = "s2-1 is unreachable")
   void truncateSucceeds() throws SQLException {
     assertThat(executeSql("TRUNCATE customers", "SELECT * FROM customers")).isEmpty();
+  }
+
+  @Test
+  void returnedSiteGetsTheNewKeySpaces() throws Exception {
+    executeSql("TRUNCATE customers", "INSERT INTO customers VALUES (2, 'second')");
+    cluster.startNode(2, () -> {});
+    String isRecovered =
+        "SELECT recovering_count = 0 AND replica_count = (SELECT replica_count FROM muro.nodes WHERE node_name = 's1-1') FROM muro.nodes WHERE node_name = 's2-1'";
+    long deadlineNanos = System.nanoTime() + Duration.ofMinutes(2).toNanos();
+    while (!executeSql(isRecovered).equals(List.of("t"))) {
+      assertThat(System.nanoTime()).as("end of the recovery").isLessThan(deadlineNanos);
+      Thread.sleep(100);
+    }
+    // The other tests need one stopped site.
+    cluster.stopNode(1);
+
+    assertThat(executeSql("UPDATE customers SET id = 3 RETURNING name")).containsExactly("second");
   }
 }

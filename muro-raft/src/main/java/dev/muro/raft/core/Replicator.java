@@ -69,6 +69,7 @@ final class Replicator {
 
   private long probeDueNanos;
   private long memberSeenNanos;
+  private long removalIndex = Long.MAX_VALUE;
   private long snapshotDueNanos;
   private boolean snapshotRunning;
 
@@ -185,7 +186,7 @@ final class Replicator {
     if (mode == Mode.NEEDS_SNAPSHOT && !silent && nowNanos >= snapshotDueNanos) {
       startSnapshot();
     }
-    if (mode == Mode.PIPELINING && nextIndex <= log.getLastIndex()) {
+    if (mode == Mode.PIPELINING && nextIndex <= getLastSendableIndex()) {
       // The shared window and the read budget free up without an event for this group.
       replica.getContext().scheduleFlush();
     }
@@ -222,7 +223,7 @@ final class Replicator {
     if (mode != Mode.PIPELINING) {
       return;
     }
-    if (nextIndex <= log.getLastIndex()) {
+    if (nextIndex <= getLastSendableIndex()) {
       pacer.requestSend(this, nextIndex <= lastUrgentIndex);
       return;
     }
@@ -242,7 +243,7 @@ final class Replicator {
       sendProbe();
     }
     boolean sent = false;
-    while (mode == Mode.PIPELINING && nextIndex <= log.getLastIndex() && sendBatch()) {
+    while (mode == Mode.PIPELINING && nextIndex <= getLastSendableIndex() && sendBatch()) {
       sent = true;
     }
     return sent;
@@ -263,7 +264,9 @@ final class Replicator {
       batchBytes = Math.min(batchBytes, catchUpBudget.getAvailableBytes());
     }
     List<Entry> entries =
-        batchBytes > 0 ? reader.poll(nextIndex, log.getLastIndex(), (int) batchBytes) : List.of();
+        batchBytes > 0
+            ? reader.poll(nextIndex, getLastSendableIndex(), (int) batchBytes)
+            : List.of();
     if (entries.isEmpty()) {
       return false;
     }
@@ -297,6 +300,16 @@ final class Replicator {
       inFlightBytes -= bytes;
       sharedWindow.release(bytes);
     }
+  }
+
+  /** A removed follower learns of its removal, but its site may be forbidden for later entries. */
+  private long getLastSendableIndex() {
+    if (log.getConfiguration().isMember(node)) {
+      removalIndex = Long.MAX_VALUE;
+      return log.getLastIndex();
+    }
+    removalIndex = Math.min(removalIndex, log.getConfigurationIndex());
+    return removalIndex;
   }
 
   /** Closes this replicator and returns true once the follower's removal is old enough. */

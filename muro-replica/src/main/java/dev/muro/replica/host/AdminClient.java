@@ -70,8 +70,10 @@ final class AdminClient implements GroupAdmin {
 
   @Override
   public CompletableFuture<ReplicaChangeResult> changeReplicas(
-      GroupId groupId, long expectedGeneration, List<NodeId> voters) {
-    ChangeReplicas request = new ChangeReplicas(groupId, expectedGeneration, List.copyOf(voters));
+      GroupId groupId, long expectedGeneration, List<NodeId> voters, List<NodeId> absentVoters) {
+    ChangeReplicas request =
+        new ChangeReplicas(
+            groupId, expectedGeneration, List.copyOf(voters), List.copyOf(absentVoters));
     return runOnLoop(
         caller -> {
           GroupRoute before = context.directory().findNewestRoute(groupId);

@@ -24,7 +24,8 @@ final class AdminProtocol {
 
   record Split(GroupId groupId, long expectedGeneration, List<Span> spans) implements Request {}
 
-  record ChangeReplicas(GroupId groupId, long expectedGeneration, List<NodeId> voters)
+  record ChangeReplicas(
+      GroupId groupId, long expectedGeneration, List<NodeId> voters, List<NodeId> absentVoters)
       implements Request {}
 
   record CancelReplicaChange(GroupId groupId) implements Request {}

@@ -32,6 +32,7 @@ final class ChangeReplicasOperation implements GroupOperation {
   private final NodeContext context;
   private final HostedReplica replica;
   private final List<NodeId> voters;
+  private final List<NodeId> absentVoters;
   private final long expectedGeneration;
   private final LongSupplier sentBytes;
   private final long initialSentBytes;
@@ -54,6 +55,7 @@ final class ChangeReplicasOperation implements GroupOperation {
     this.replica = replica;
     this.sentBytes = sentBytes;
     voters = request.voters();
+    absentVoters = request.absentVoters();
     expectedGeneration = request.expectedGeneration();
     initialSentBytes = sentBytes.getAsLong();
     progressNanos = context.getNowNanos();
@@ -114,7 +116,9 @@ final class ChangeReplicasOperation implements GroupOperation {
       }
       caughtUpCount += follower.caughtUp() ? 1 : 0;
       boolean promotable = follower.caughtUp() && follower.appliedIndex() >= membershipIndex;
-      if (!configuration.isVoter(follower.node()) && !promotable) {
+      if (!configuration.isVoter(follower.node())
+          && !promotable
+          && !absentVoters.contains(follower.node())) {
         learnersCaughtUp = false;
         pauseBulkWritesOnProgress(follower);
         if (follower.silenceNanos() > SILENCE_TIMEOUT_NANOS) {

@@ -34,8 +34,8 @@ final class AllowedSitePlacer {
   }
 
   /**
-   * Moves the key spaces for which {@code isNew} holds. Blocks. Fails with 55000 if that needs an
-   * unreachable node, and with 55006 if the moves keep failing.
+   * Moves the key spaces for which {@code isNew} holds. Blocks. Fails with 57P03 without a
+   * reachable majority there, and with 55006 if the moves keep failing.
    */
   void placeKeySpaces(TableDescriptor table, Predicate<Span> isNew) {
     List<Span> newSpans = SpanSets.normalize(table.listSpans().stream().filter(isNew).toList());
@@ -71,25 +71,32 @@ final class AllowedSitePlacer {
       if (owned.isEmpty() || isAllowed(owner, allowedSites)) {
         continue;
       }
-      checkReachable(target.get(), table);
+
       if (!Futures.await(
-          KeySpacePlacer.moveSpans(context.admin(), owner.getGroupId(), owned, target.get()))) {
+          KeySpacePlacer.moveSpans(
+              context.admin(),
+              owner.getGroupId(),
+              owned,
+              target.get(),
+              listAbsentVoters(target.get(), table)))) {
         return false;
       }
     }
     return true;
   }
 
-  private void checkReachable(GroupRoute target, TableDescriptor table) {
+  private List<NodeId> listAbsentVoters(GroupRoute target, TableDescriptor table) {
     List<NodeId> reachableNodes = context.listReachableNodes();
-    for (NodeId voter : target.descriptor().voters()) {
-      if (!reachableNodes.contains(voter)) {
-        throw new MuroException(
-            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-            "table \"%s\" needs new copies at its allowed sites, but node %s is unreachable"
-                .formatted(table.name(), context.store().getTopology().getNode(voter).name()));
-      }
+    List<NodeId> voters = target.descriptor().voters();
+    List<NodeId> absentVoters =
+        voters.stream().filter(voter -> !reachableNodes.contains(voter)).toList();
+    if (2 * absentVoters.size() >= voters.size()) {
+      throw new MuroException(
+          SqlState.CANNOT_CONNECT_NOW,
+          "cannot reach a majority for new copies of table \"%s\" at its allowed sites"
+              .formatted(table.name()));
     }
+    return absentVoters;
   }
 
   /** Prefers a group whose voters are all reachable, then one of the table, then of an ancestor. */

@@ -12,6 +12,7 @@ import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TableLayout;
 import dev.muro.common.Futures;
 import dev.muro.common.GroupId;
+import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.replica.GroupRoute;
@@ -83,7 +84,8 @@ final class KeySpacePlacer {
                               context.admin(),
                               owner,
                               spans,
-                              requireNonNull(layout.findGroup(target))))));
+                              requireNonNull(layout.findGroup(target)),
+                              List.of()))));
       if (Futures.await(Futures.collectAll(moves)).contains(false)) {
         context.sleepFor(RETRY_INTERVAL);
       }
@@ -142,9 +144,16 @@ final class KeySpacePlacer {
     return misplaced;
   }
 
-  /** Blocks for the split, since a group runs one at a time, and returns the rest of the move. */
+  /**
+   * Blocks for the split, since a group runs one at a time, and returns the rest of the move. A
+   * merge needs all voters, so with {@code absentVoters} the spans stay a group of their own.
+   */
   static CompletableFuture<Boolean> moveSpans(
-      GroupAdmin admin, GroupId owner, List<Span> spans, GroupRoute target) {
+      GroupAdmin admin,
+      GroupId owner,
+      List<Span> spans,
+      GroupRoute target,
+      List<NodeId> absentVoters) {
     CompletableFuture<GroupAdmin.SplitResult> split =
         admin.split(owner, GroupAdmin.ANY_GENERATION, spans);
     Futures.await(split.handle((_, _) -> true));
@@ -154,8 +163,13 @@ final class KeySpacePlacer {
                 admin.changeReplicas(
                     result.newGroup().groupId(),
                     GroupAdmin.ANY_GENERATION,
-                    target.descriptor().voters()))
-        .thenCompose(result -> admin.merge(target.getGroupId(), result.descriptor().groupId()))
+                    target.descriptor().voters(),
+                    absentVoters))
+        .thenCompose(
+            result ->
+                absentVoters.isEmpty()
+                    ? admin.merge(target.getGroupId(), result.descriptor().groupId())
+                    : CompletableFuture.completedFuture(result.descriptor()))
         .handle(
             (_, failure) -> {
               if (failure != null) {
