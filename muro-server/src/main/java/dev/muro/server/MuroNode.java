@@ -13,6 +13,7 @@ import dev.muro.exec.ExecutionLimits;
 import dev.muro.exec.block.BlockLimits;
 import dev.muro.exec.block.ColumnStore;
 import dev.muro.exec.distributed.LocalStorage;
+import dev.muro.exec.operator.SpillExecutor;
 import dev.muro.net.PeerGrid;
 import dev.muro.net.RelayingTransport;
 import dev.muro.net.Transport;
@@ -280,7 +281,8 @@ public final class MuroNode implements AutoCloseable {
             new SqlServices.Resources(
                 ExecutionLimits.createDefault(environment.controls().memory()),
                 Runtime.getRuntime().maxMemory() / HINT_HEAP_DIVISOR,
-                new LocalStorage(columns, directory.getSpillDirectory())));
+                new LocalStorage(
+                    columns, directory.getSpillDirectory(), SpillExecutor.createThreaded())));
     QueryEngine queries = register(services.engine().queries());
     data.allocator()
         .attachPlanner(

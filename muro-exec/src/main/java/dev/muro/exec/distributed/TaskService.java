@@ -96,7 +96,9 @@ public final class TaskService implements AutoCloseable {
     this.node = node;
     this.limits = limits;
     this.queryClock = limits.queryCpuClock();
-    this.memoryPool = new MemoryPool(limits.memory(), node.storage().spillDirectory());
+    this.memoryPool =
+        new MemoryPool(
+            limits.memory(), node.storage().spillDirectory(), node.storage().spillExecutor());
     this.cpuPermits = new PermitQueue(limits.cpuPermits());
     int coreCount = Runtime.getRuntime().availableProcessors();
 

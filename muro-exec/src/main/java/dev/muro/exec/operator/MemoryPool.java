@@ -17,12 +17,18 @@ public final class MemoryPool {
   private final MemoryLedger ledger;
 
   private final Path spillDirectory;
+  private final SpillExecutor spillExecutor;
   private final AtomicLong spillBytes = new AtomicLong();
   private final AtomicLong totalSpilledBytes = new AtomicLong();
   private volatile boolean forcesSpills;
 
   /** Creates a pool in {@code ledger} that spills to {@code spillDirectory}. */
   public MemoryPool(MemoryLedger ledger, Path spillDirectory) {
+    this(ledger, spillDirectory, SpillExecutor.INLINE);
+  }
+
+  public MemoryPool(MemoryLedger ledger, Path spillDirectory, SpillExecutor spillExecutor) {
+    this.spillExecutor = spillExecutor;
     this.ledger = ledger;
     this.capacityBytes = ledger.getUseLimitBytes();
     this.spillDirectory = spillDirectory;
@@ -74,6 +80,10 @@ public final class MemoryPool {
 
   boolean forcesSpills() {
     return forcesSpills;
+  }
+
+  SpillExecutor getSpillExecutor() {
+    return spillExecutor;
   }
 
   Path getSpillDirectory() {

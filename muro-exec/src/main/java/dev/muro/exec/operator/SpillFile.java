@@ -52,8 +52,11 @@ final class SpillFile implements TaskResource {
   /** Reads the batch at {@code page}, into {@code reusedBatch} if that is given. */
   ColumnBatch readBatch(TemporaryFile.Extent page, @Nullable ColumnBatch reusedBatch) {
     context.checkpoint();
-    buffer = buffer.length < page.length() ? new byte[page.length()] : buffer;
-    file.readBytes(page, buffer);
+    byte[] target = buffer.length < page.length() ? new byte[page.length()] : buffer;
+    // A read that is cancelled can still fill its buffer.
+    buffer = new byte[0];
+    file.readBytes(page, target);
+    buffer = target;
     return codec.readBatch(buffer, reusedBatch);
   }
 

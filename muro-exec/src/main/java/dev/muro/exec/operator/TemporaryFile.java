@@ -6,6 +6,7 @@ import dev.muro.exec.column.Checksums;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.nio.channels.ClosedChannelException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -20,7 +21,7 @@ public final class TemporaryFile implements AutoCloseable {
   public record Extent(long offset, int length, int checksum) {}
 
   private final MemoryPool pool;
-  private @Nullable RandomAccessFile file;
+  private @Nullable FileHandle handle;
   private long sizeBytes;
 
   /** Prepares a file, which is created by the first append. */
@@ -30,54 +31,85 @@ public final class TemporaryFile implements AutoCloseable {
 
   /** Appends {@code data}. */
   public Extent appendBytes(byte[] data) {
-    try {
+    FileHandle target = handle == null ? new FileHandle(pool.getSpillDirectory()) : handle;
+    handle = target;
+    pool.reserveSpillSpace(data.length);
+    Extent extent = new Extent(sizeBytes, data.length, Checksums.computeCrc(data, data.length));
+    sizeBytes += data.length;
+    pool.getSpillExecutor().runOperation(() -> target.writeBytes(extent.offset(), data));
+    return extent;
+  }
+
+  /** Reads {@code extent} into the start of {@code buffer}, which is unusable after a failure. */
+  public void readBytes(Extent extent, byte[] buffer) {
+    FileHandle source = Objects.requireNonNull(handle, "spill file");
+    pool.getSpillExecutor().runOperation(() -> source.readBytes(extent, buffer));
+  }
+
+  /** Deletes the content. Idempotent. */
+  @Override
+  public void close() {
+    FileHandle closed = handle;
+    if (closed != null) {
+      handle = null;
+      pool.releaseSpillSpace(sizeBytes);
+      sizeBytes = 0;
+      pool.getSpillExecutor().detachOperation(closed::close);
+    }
+  }
+
+  /** Thread-safe, since an abandoned operation can run beside later ones. */
+  private static final class FileHandle {
+    private final Path directory;
+    private @Nullable RandomAccessFile file;
+    private boolean closed;
+
+    FileHandle(Path directory) {
+      this.directory = directory;
+    }
+
+    synchronized void writeBytes(long offset, byte[] data) {
+      try {
+        seekTo(offset).write(data);
+      } catch (IOException e) {
+        throw new MuroException(
+            SqlState.DISK_FULL, "could not write a spill file in " + directory + ": " + e);
+      }
+    }
+
+    synchronized void readBytes(Extent extent, byte[] buffer) {
+      try {
+        seekTo(extent.offset()).readFully(buffer, 0, extent.length());
+        if (Checksums.computeCrc(buffer, extent.length()) != extent.checksum()) {
+          throw new IOException("wrong checksum at offset " + extent.offset());
+        }
+      } catch (IOException e) {
+        throw new MuroException(SqlState.IO_ERROR, "could not read a spill file: " + e);
+      }
+    }
+
+    private RandomAccessFile seekTo(long offset) throws IOException {
+      if (closed) {
+        throw new ClosedChannelException();
+      }
       if (file == null) {
-        Path path =
-            Files.createTempFile(
-                Files.createDirectories(pool.getSpillDirectory()), "muro-spill", null);
+        Path path = Files.createTempFile(Files.createDirectories(directory), "muro-spill", null);
         try {
           file = new RandomAccessFile(path.toFile(), "rw");
         } finally {
           Files.delete(path);
         }
       }
-      pool.reserveSpillSpace(data.length);
-      Extent extent = new Extent(sizeBytes, data.length, Checksums.computeCrc(data, data.length));
-      sizeBytes += data.length;
-      file.seek(extent.offset());
-      file.write(data);
-      return extent;
-    } catch (IOException e) {
-      throw new MuroException(
-          SqlState.DISK_FULL,
-          "could not write a spill file in " + pool.getSpillDirectory() + ": " + e);
+      file.seek(offset);
+      return file;
     }
-  }
 
-  /** Reads {@code extent} into the start of {@code buffer}. */
-  public void readBytes(Extent extent, byte[] buffer) {
-    try {
-      RandomAccessFile source = Objects.requireNonNull(file, "spill file");
-      source.seek(extent.offset());
-      source.readFully(buffer, 0, extent.length());
-      if (Checksums.computeCrc(buffer, extent.length()) != extent.checksum()) {
-        throw new IOException("wrong checksum at offset " + extent.offset());
-      }
-    } catch (IOException e) {
-      throw new MuroException(SqlState.IO_ERROR, "could not read a spill file: " + e);
-    }
-  }
-
-  /** Deletes the content. Idempotent. */
-  @Override
-  public void close() {
-    RandomAccessFile closed = file;
-    if (closed != null) {
-      file = null;
-      pool.releaseSpillSpace(sizeBytes);
-      sizeBytes = 0;
+    synchronized void close() {
+      closed = true;
       try {
-        closed.close();
+        if (file != null) {
+          file.close();
+        }
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

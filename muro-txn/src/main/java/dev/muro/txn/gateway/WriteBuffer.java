@@ -470,6 +470,7 @@ final class WriteBuffer {
               + " bytes");
     }
     spillArea.checkDiskSpace();
+    spillArea.awaitCapacity();
     SpilledWrites spilled = spill == null ? spillArea.createSpill(valueSizes) : spill;
     spill = spilled;
     spilled.addWrites(moved);
