@@ -1,7 +1,6 @@
 package dev.muro.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.muro.testing.ExpectedFailure;
 import java.sql.Connection;
@@ -104,12 +103,51 @@ class PostgresDifferenceTest extends ClusterTestBase {
   }
 
   @Test
-  @ExpectedFailure(bug = "json-differences", message = "the error of CREATE INDEX")
-  void refusesAnIndexOnJson() throws SQLException {
-    executeSql("CREATE TABLE documents (body json)");
-    assertThat(catchThrowable(() -> executeSql("CREATE INDEX ON documents (body)")))
-        .as("the error of CREATE INDEX")
-        .isNotNull();
+  void indexOnJsonChangesNoValue() throws SQLException {
+    assertThat(
+            executeSql(
+                "CREATE TABLE documents (body json)",
+                "CREATE INDEX ON documents (body)",
+                "INSERT INTO documents VALUES ('[1]'), ('[ 1.0 ]')",
+                "SELECT body FROM documents"))
+        .containsExactlyInAnyOrder("[1]", "[ 1.0 ]");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "result-columns-lack-table", message = "the table of the column")
+  void describesTheTableOfAResultColumn() throws SQLException {
+    executeSql("CREATE TABLE described (id int PRIMARY KEY)");
+    try (PreparedStatement statement = connection.prepareStatement("SELECT id FROM described")) {
+      assertThat(statement.getMetaData().getTableName(1))
+          .as("the table of the column")
+          .isEqualTo("described");
+    }
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "locking-cursor-returns-changed-rows",
+      message = "a row after the deletion")
+  void lockingCursorSkipsARowThatItsTransactionHasDeleted() throws SQLException {
+    executeSql("CREATE TABLE jobs (id int PRIMARY KEY)", "INSERT INTO jobs VALUES (1), (2)");
+    connection.setAutoCommit(false);
+    try (PreparedStatement statement =
+        connection.prepareStatement("SELECT id FROM jobs ORDER BY id FOR UPDATE")) {
+      statement.setFetchSize(1);
+      ResultSet rows = statement.executeQuery();
+      assertThat(rows.next()).isTrue();
+      executeSql("DELETE FROM jobs");
+      assertThat(rows.next()).as("a row after the deletion").isFalse();
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "failure-for-discarded-rows", message = "division by zero")
+  void testsNoPairBeyondTheLimit() throws SQLException {
+    assertThat(
+            executeSql(
+                "SELECT x FROM generate_series(1, 3) x JOIN generate_series(1, 3) y ON x = y AND 6 / (6 - x - y) > 0 LIMIT 1"))
+        .containsExactly("1");
   }
 
   @Test

@@ -19,3 +19,9 @@ UPDATE waiting_list SET turn = turn - 1
 UPDATE waiting_list SET turn = turn % 1499
 SELECT count(*), sum(id + turn) FROM waiting_list WHERE turn BETWEEN 0 AND 1499
 DROP TABLE waiting_list
+CREATE TABLE halls (id int PRIMARY KEY); INSERT INTO halls VALUES (1)
+CREATE TABLE seats (hall int NOT NULL REFERENCES halls, seat int, UNIQUE (hall, seat))
+INSERT INTO seats VALUES (1, NULL), (1, NULL), (NULL, 1)
+INSERT INTO seats VALUES (2, 1), (1, 1), (1, 1)
+INSERT INTO seats VALUES (2, 1), (2, 2), (1, 1)
+DROP TABLE seats, halls

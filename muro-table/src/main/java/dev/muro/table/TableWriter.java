@@ -103,6 +103,7 @@ public final class TableWriter {
     try {
       checker.checkValues(table, rows);
     } catch (ConstraintViolationException violation) {
+      generateKeys(table, rows);
       throw findFirstViolation(table, rows, violation);
     }
     insertCheckedRows(table, rows);
@@ -110,13 +111,7 @@ public final class TableWriter {
 
   /** As {@link #insertRows}, for rows that have passed {@link #checkRow}. */
   public void insertCheckedRows(TableDescriptor table, List<@Nullable Object[]> rows) {
-    TableDescriptor keyed =
-        table.shadow() != null && table.shadow().table().hasGeneratedKey()
-            ? table.shadow().table()
-            : table;
-    if (keyed.hasGeneratedKey()) {
-      rows.forEach(row -> row[keyed.primaryKey().getFirst()] = UUID.randomUUID());
-    }
+    generateKeys(table, rows);
     try {
       assignStorageKeys(table, rows);
     } catch (ConstraintViolationException missingParent) {
@@ -216,6 +211,16 @@ public final class TableWriter {
             : RowViolation.findFirst(table, rows, checker, reader, violations);
     failedRowIndex = first == null ? -1 : first.rowIndex();
     return first == null ? anyViolation : first.error();
+  }
+
+  private static void generateKeys(TableDescriptor table, List<@Nullable Object[]> rows) {
+    TableDescriptor keyed =
+        table.shadow() != null && table.shadow().table().hasGeneratedKey()
+            ? table.shadow().table()
+            : table;
+    if (keyed.hasGeneratedKey()) {
+      rows.forEach(row -> row[keyed.primaryKey().getFirst()] = UUID.randomUUID());
+    }
   }
 
   private void postponeInsertion(
@@ -379,16 +384,9 @@ public final class TableWriter {
    */
   private void checkConstraintsBeforeParentKey(
       TableDescriptor table, List<@Nullable Object[]> rows) {
-    for (IndexDescriptor index : table.indexes()) {
-      if (index.unique() && index.kind() == IndexDescriptor.Kind.GLOBAL) {
-        Map<Bytes, Bytes> entries = new LinkedHashMap<>();
-        IndexExpressions.selectIndexedRows(index, rows)
-            .forEach(
-                row ->
-                    entries.put(
-                        IndexKeys.encodeEntry(table, index, Bytes.EMPTY, row), Bytes.EMPTY));
-        checkAbsent(entries.keySet());
-      }
+    RowViolation first = RowViolation.findFirst(table, rows, checker, reader, violations);
+    if (first != null) {
+      throw first.error();
     }
     table.foreignKeys().stream()
         .takeWhile(key -> !key.equals(table.parentKey()))
