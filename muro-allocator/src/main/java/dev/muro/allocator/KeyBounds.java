@@ -104,7 +104,7 @@ final class KeyBounds {
       EnumType enumType = column.type().enumType();
       if (enumType != null && decoded instanceof NamedOid position) {
         return enumType.labels().stream()
-            .filter(label -> label.oid() == position.oid())
+            .filter(label -> NamedOid.ORDER.compare(label, position) == 0)
             .findFirst()
             .orElse(position);
       }

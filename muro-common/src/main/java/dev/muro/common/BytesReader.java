@@ -18,6 +18,11 @@ public final class BytesReader {
     return data;
   }
 
+  /** Returns the next byte without consuming it. */
+  public byte peekByte() {
+    return data[position];
+  }
+
   public byte readByte() {
     return data[position++];
   }

@@ -39,7 +39,10 @@ public record EnumType(int oid, String name, List<NamedOid> labels) {
 
   /** Returns {@code value} with its label, which an index key lacks. */
   NamedOid restoreLabel(NamedOid value) {
-    return labels.stream().filter(label -> label.oid() == value.oid()).findFirst().orElse(value);
+    return labels.stream()
+        .filter(label -> NamedOid.ORDER.compare(label, value) == 0)
+        .findFirst()
+        .orElse(value);
   }
 
   /**
@@ -51,26 +54,42 @@ public record EnumType(int oid, String name, List<NamedOid> labels) {
           SqlState.DUPLICATE_OBJECT, "enum label \"" + label + "\" already exists");
     }
     long sortKey = 0;
-    if (index > 0 && index < labels.size()) {
-      sortKey = chooseKeyBefore(index);
-      if (sortKey == labels.get(index - 1).oid()) {
-        throw new MuroException(
-            SqlState.PROGRAM_LIMIT_EXCEEDED,
-            "enum "
-                + name
-                + " has no sort key left before label \""
-                + labels.get(index).name()
-                + "\"");
-      }
-    } else if (!labels.isEmpty()) {
+    if (!labels.isEmpty()) {
       sortKey =
           index == 0
               ? labels.getFirst().oid() - SORT_KEY_GAP
               : labels.getLast().oid() + SORT_KEY_GAP;
     }
     List<NamedOid> extended = new ArrayList<>(labels);
-    extended.add(index, new NamedOid(sortKey, label));
+    extended.add(
+        index,
+        (index > 0 && index < labels.size())
+            ? createValueBefore(index, label)
+            : new NamedOid(sortKey, label));
     return new EnumType(oid, name, List.copyOf(extended));
+  }
+
+  /** The key that closes a gap gets a fraction, which leaves room on both its sides. */
+  private NamedOid createValueBefore(int index, String label) {
+    NamedOid lower = labels.get(index - 1);
+    NamedOid upper = labels.get(index);
+    if (getGapBefore(index) > 1) {
+      long key = chooseKeyBefore(index);
+      return new NamedOid(
+          key, label, (key == lower.oid() + 1 || key == upper.oid() - 1) ? "1" : "");
+    }
+    boolean extendsLower =
+        lower.oid() == upper.oid() && upper.fraction().startsWith(lower.fraction());
+    if (!lower.fraction().isEmpty() && !extendsLower) {
+      return new NamedOid(lower.oid(), label, lower.fraction() + "1");
+    }
+    // Only an earlier release can have stored adjacent keys without a fraction.
+    if (upper.fraction().isEmpty()) {
+      throw new MuroException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "enum " + name + " has no sort key left before label \"" + upper.name() + "\"");
+    }
+    return new NamedOid(upper.oid(), label, upper.fraction().replaceFirst("1$", "01"));
   }
 
   /** Halves the gap before {@code index}, unless one of its ends has kept moving inwards. */
@@ -78,7 +97,7 @@ public record EnumType(int oid, String name, List<NamedOid> labels) {
     long gap = getGapBefore(index);
     boolean isLowerEndFixed = getGapBefore(index - 1) / RUN_GAP_DIVISOR >= gap;
     boolean isUpperEndFixed = getGapBefore(index + 1) / RUN_GAP_DIVISOR >= gap;
-    if (isLowerEndFixed == isUpperEndFixed || gap == 1) {
+    if (isLowerEndFixed == isUpperEndFixed) {
       return labels.get(index - 1).oid() + gap / 2;
     }
     long step = Math.max(1, gap / RUN_GAP_DIVISOR);

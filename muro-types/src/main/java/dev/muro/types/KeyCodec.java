@@ -50,6 +50,9 @@ public final class KeyCodec {
   static final int ARRAY = 0x60;
   static final int NULL = 0x7e;
 
+  /** Precedes the fraction of a {@link NamedOid}. It is neither a tag nor a tag's successor. */
+  static final int FRACTION = 0x70;
+
   /** Ends the elements of an array. It is below every tag, so a prefix sorts first. */
   static final int ARRAY_END = 0x01;
 
@@ -124,7 +127,12 @@ public final class KeyCodec {
       case Float number ->
           writeValue(writer.writeByte(REAL ^ mask), number.doubleValue(), descending);
       case LocalTime time -> writeInteger(writer.writeByte(TIME ^ mask), time.toNanoOfDay(), mask);
-      case NamedOid named -> writeInteger(writer.writeByte(NAMED_OID ^ mask), named.oid(), mask);
+      case NamedOid named -> {
+        writeInteger(writer.writeByte(NAMED_OID ^ mask), named.oid(), mask);
+        if (!named.fraction().isEmpty()) {
+          writeString(writer, FRACTION, named.fraction().getBytes(StandardCharsets.UTF_8), mask);
+        }
+      }
       case Json json -> writeString(writer, JSON, json.toSortKey().toByteArray(), mask);
       case SqlArray array -> {
         array.checkRoomToEncode();

@@ -50,7 +50,7 @@ final class KeyDecoder {
               readBigEndian(reader, 0, Long.BYTES, mask));
       case KeyCodec.REAL -> ((Double) Objects.requireNonNull(readValue(reader))).floatValue();
       case KeyCodec.TIME -> LocalTime.ofNanoOfDay(readInteger(reader, mask));
-      case KeyCodec.NAMED_OID -> NamedOid.ofUnnamed(readInteger(reader, mask));
+      case KeyCodec.NAMED_OID -> readNamedOid(reader, mask);
       case KeyCodec.JSON -> Json.fromSortKey(Bytes.wrap(readString(reader, mask).toByteArray()));
       case KeyCodec.ARRAY -> readArray(reader, mask);
       default -> readIntegerPayload(reader, tag, mask);
@@ -73,10 +73,10 @@ final class KeyDecoder {
               skipString(key, skipValue(key, next), mask ^ KeyCodec.COMPLEMENT);
           case KeyCodec.STRING, KeyCodec.PADDED_STRING, KeyCodec.BINARY, KeyCodec.JSON ->
               skipString(key, next, mask);
+          case KeyCodec.NAMED_OID -> skipFraction(key, skipValue(key, next), mask);
           case KeyCodec.ARRAY -> skipArray(key, next, mask);
           case KeyCodec.REAL,
               KeyCodec.TIME,
-              KeyCodec.NAMED_OID,
               KeyCodec.FLOAT,
               KeyCodec.DATE,
               KeyCodec.TIMESTAMP,
@@ -151,6 +151,24 @@ final class KeyDecoder {
       }
     }
     return INCOMPLETE;
+  }
+
+  private static NamedOid readNamedOid(BytesReader reader, int mask) {
+    NamedOid value = NamedOid.ofUnnamed(readInteger(reader, mask));
+    if (!reader.hasRemaining() || ((reader.peekByte() ^ mask) & 0xff) != KeyCodec.FRACTION) {
+      return value;
+    }
+    reader.skip(1);
+    return new NamedOid(
+        value.oid(), value.name(), readString(reader, mask).toString(StandardCharsets.UTF_8));
+  }
+
+  private static int skipFraction(Bytes key, int offset, int mask) {
+    boolean hasFraction =
+        offset >= 0
+            && offset < key.length()
+            && ((key.get(offset) ^ mask) & 0xff) == KeyCodec.FRACTION;
+    return hasFraction ? skipString(key, offset + 1, mask) : offset;
   }
 
   private static SqlArray readArray(BytesReader reader, int mask) {

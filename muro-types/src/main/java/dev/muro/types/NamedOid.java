@@ -1,10 +1,23 @@
 package dev.muro.types;
 
+import dev.muro.common.AddedField;
+import java.util.Comparator;
+
 /**
  * A value of regclass, regtype, regproc, regnamespace or an enum type. It compares as {@code oid}
  * and prints as {@code name}.
+ *
+ * @param fraction binary digits that end in 1, and order the enum labels that share {@code oid}.
+ *     Either all or none of the values with one {@code oid} have it, so no key is another's prefix
  */
-public record NamedOid(long oid, String name) {
+public record NamedOid(long oid, String name, @AddedField String fraction) {
+  public static final Comparator<NamedOid> ORDER =
+      Comparator.comparingLong(NamedOid::oid).thenComparing(NamedOid::fraction);
+
+  public NamedOid(long oid, String name) {
+    this(oid, name, "");
+  }
+
   /** Returns the value for an object whose name is not known, which prints as its number. */
   public static NamedOid ofUnnamed(long oid) {
     return new NamedOid(oid, oid == 0 ? "-" : Long.toString(oid));

@@ -44,6 +44,7 @@ public final class RowCodec {
   private static final int JSONB = 19;
   private static final int ARRAY = 20;
   private static final int VECTOR = 21;
+  private static final int FRACTIONAL_OID = 22;
 
   /** Every number with this many decimal digits fits in a long. */
   private static final int MAX_SMALL_NUMERIC_DIGITS = 18;
@@ -143,8 +144,12 @@ public final class RowCodec {
       case Bytes bytes -> writer.writeByte(BINARY).writeBytes(bytes);
       case Float number -> writer.writeByte(REAL).writeInt(Float.floatToIntBits(number));
       case LocalTime time -> writer.writeByte(TIME).writeLong(time.toNanoOfDay());
-      case NamedOid(long oid, String name) ->
-          writer.writeByte(NAMED_OID).writeString(name).writeSignedVarLong(oid);
+      case NamedOid(long oid, String name, String fraction) ->
+          (fraction.isEmpty()
+                  ? writer.writeByte(NAMED_OID)
+                  : writer.writeByte(FRACTIONAL_OID).writeString(fraction))
+              .writeString(name)
+              .writeSignedVarLong(oid);
       case Json(String text, boolean isJsonb) ->
           writer.writeByte(isJsonb ? JSONB : JSON).writeString(text);
       case SqlArray array -> {
@@ -201,9 +206,10 @@ public final class RowCodec {
       case BINARY -> reader.readBytes();
       case REAL -> Float.intBitsToFloat(reader.readInt());
       case TIME -> LocalTime.ofNanoOfDay(reader.readLong());
-      case NAMED_OID -> {
+      case NAMED_OID, FRACTIONAL_OID -> {
+        String fraction = tag == NAMED_OID ? "" : reader.readString();
         String name = reader.readString();
-        yield new NamedOid(reader.readSignedVarLong(), name);
+        yield new NamedOid(reader.readSignedVarLong(), name, fraction);
       }
       case JSON, JSONB -> new Json(reader.readString(), tag == JSONB);
       case ARRAY, VECTOR -> SqlArray.of(Arrays.asList(readRow(reader)), tag == VECTOR);
@@ -227,6 +233,11 @@ public final class RowCodec {
         for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
           skipValue(reader);
         }
+      }
+      case FRACTIONAL_OID -> {
+        reader.skip(reader.readVarInt());
+        reader.skip(reader.readVarInt());
+        reader.readSignedVarLong();
       }
       case LARGE_NUMERIC, PADDED_STRING, NAMED_OID -> {
         reader.skip(reader.readVarInt());

@@ -64,7 +64,7 @@ public final class Values {
       case PaddedString value -> compareCodePoints(value.text(), ((PaddedString) right).text());
       case Float value -> Float.compare(value + 0.0f, (Float) right + 0.0f);
       case LocalTime value -> value.compareTo((LocalTime) right);
-      case NamedOid value -> Long.compare(value.oid(), ((NamedOid) right).oid());
+      case NamedOid value -> NamedOid.ORDER.compare(value, (NamedOid) right);
       case Json value -> value.toSortKey().compareTo(((Json) right).toSortKey());
       case SqlArray value -> value.compareTo((SqlArray) right);
       default -> throw createUnsupportedClassError(left);
@@ -84,7 +84,8 @@ public final class Values {
       case PaddedString padded -> padded.text();
       case Interval interval -> List.of(interval.getWholeDays(), interval.getRemainderMicros());
       case Float number -> number + 0.0f;
-      case NamedOid named -> named.oid();
+      case NamedOid named ->
+          named.fraction().isEmpty() ? named.oid() : List.of(named.oid(), named.fraction());
       case Json json -> json.isJsonb() ? json.toSortKey() : json.text();
       case SqlArray array -> array.mapElements(Values::toEqualityKey).getElements();
       case null, default -> value;

@@ -2,7 +2,8 @@ package dev.muro.types;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.muro.testing.ExpectedFailure;
+import dev.muro.common.Bytes;
+import dev.muro.common.BytesWriter;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntUnaryOperator;
@@ -41,9 +42,10 @@ class EnumTypeTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "enum-sort-keys", message = "no sort key left")
   void holdsLabelsThatAreEachAddedBetweenTheLastTwo() {
     addLabels(NEW_TYPE, count -> count / 2);
+    Random random = new Random(1);
+    addLabels(NEW_TYPE, count -> count / 2 + (count < 100 ? 0 : random.nextInt(-30, 30)));
   }
 
   private static void addLabels(EnumType initialType, IntUnaryOperator indexByCount) {
@@ -51,6 +53,18 @@ class EnumTypeTest {
     for (int count = type.labels().size(); count < 1000; count++) {
       type = type.addLabel(indexByCount.applyAsInt(count), "g" + count);
     }
-    assertThat(type.labels()).extracting(NamedOid::oid).isSorted().doesNotHaveDuplicates();
+    for (int index = 1; index < type.labels().size(); index++) {
+      NamedOid lower = type.labels().get(index - 1);
+      NamedOid value = type.labels().get(index);
+      assertThat(Values.compare(lower, value)).isNegative();
+      assertThat(Values.toEqualityKey(lower)).isNotEqualTo(Values.toEqualityKey(value));
+      assertThat(KeyCodec.encode(lower).prefixEnd()).isLessThanOrEqualTo(KeyCodec.encode(value));
+      assertThat(RowCodec.decodeValue(RowCodec.encodeValue(value))).isEqualTo(value);
+      BytesWriter writer = new BytesWriter();
+      KeyCodec.writeValue(writer, value, /* descending= */ index % 2 == 0);
+      Bytes key = writer.toBytes().concat(KeyCodec.encode(1L));
+      assertThat(KeyCodec.skipValue(key, 0)).isEqualTo(writer.size());
+      assertThat(type.restoreLabel((NamedOid) KeyCodec.decode(key).getFirst())).isEqualTo(value);
+    }
   }
 }
