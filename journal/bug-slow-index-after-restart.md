@@ -1,8 +1,9 @@
-# An index build is slow after a restart of all nodes during a rewrite
+# An index build waits for a rewrite that a restart has resumed (open)
 
 - **Found by:** `muro check`, and the tester who checked recorded histories.
-- **Symptom:** All nodes were killed during a rewrite of 100 MB. `CREATE INDEX` on that table then took 31 s instead of 11 s. A later
-  run on three busy cores took 53 s, and its audit 4 s. Both succeeded.
-- **Cause:** By reading: a table has one rewrite at a time, so the build waits for the resumed one, on JVMs that are still compiling.
-- **State:** Open; it needs speed work. It has no test, since no promise limits a schema change's duration. The 20 s that it
-  exceeds are the client timeout of `muro check`.
+- **Symptom:** All nodes were killed during a rewrite of 100 MB. `CREATE INDEX` on that table then took 31 to 53 s instead of 11 s,
+  which exceeds the client timeout of `muro check`.
+- **Cause:** A table has one rewrite at a time, and an operator's rewrite outlasts its session. In a run of 41 s on four cores, the logs
+  show 30 s of waiting for the resumed rewrite, and 11 s for the build itself. The restart does not slow the build.
+- **Not fixed:** Cancelling the first rewrite would break the promise that it continues. Running both needs several shadows per table.
+- **Test:** `QueuedIndexBuildTest`, an expected failure.
