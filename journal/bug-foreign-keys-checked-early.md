@@ -12,9 +12,9 @@ repetition, since a later write that breaks them fails its own check. If a delet
 descendants move there. Children of a changed key stay where they are until another part repoints or deletes them. Foreign keys now store
 `RESTRICT`, under which no other row can take over a key; older ones act as `NO ACTION`.
 
-**Open.** While a clustering path is being rewritten, the removal of a referenced key still fails at once, because the shadow's
-children cannot be found without their parent.
+While a clustering path is being rewritten, the shadow's children cannot be found without their parent. A statement that restores
+a removed key then waits for the rewrite and is replayed.
 
 **Cost.** A statement that fails with 23503 reads its keys once more.
 
-**Test.** `TellerSqlTest`, script `teller-statement-references.sql`.
+**Test.** `TellerSqlTest`, script `teller-statement-references.sql`; `ConcurrentKeyChangeTest`.

@@ -1,10 +1,13 @@
 package dev.muro.table;
 
+import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ConstraintViolationException;
 import dev.muro.catalog.PendingRewriteException;
+import dev.muro.catalog.Shadow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +56,16 @@ public final class PostponedChecks {
       throw conflict;
     }
     retainConflict(conflict);
+  }
+
+  /** A shadow's children cannot wait for a new parent, so their statement waits for the rewrite. */
+  void postponePathConflicts(Catalog catalog, ConstraintViolationException violation) {
+    catalog.tables().values().stream()
+        .flatMap(table -> Stream.ofNullable(table.shadow()))
+        .filter(Shadow::changesPath)
+        .findFirst()
+        .ifPresent(
+            shadow -> postponeConflict(new PendingRewriteException(shadow.rewriteId(), violation)));
   }
 
   private void retainConflict(PendingRewriteException conflict) {

@@ -249,13 +249,9 @@ public final class TableWriter {
     try {
       checker.checkUnreferenced(table, oldRows, newRows, newRows);
     } catch (ConstraintViolationException violation) {
-      // A shadow's children cannot wait for a new parent.
-      if (catalog.tables().values().stream()
-          .anyMatch(other -> other.shadow() != null && other.shadow().changesPath())) {
-        throw violation;
-      }
       postponed.postponeCheck(
           violation, oldRows, () -> recheckUnreferenced(table, oldRows, newRows));
+      postponed.postponePathConflicts(catalog, violation);
     }
   }
 

@@ -1,8 +1,9 @@
 package dev.muro.sim.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.muro.testing.ExpectedFailure;
+import dev.muro.common.SqlState;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -35,7 +36,6 @@ class ConcurrentKeyChangeTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "foreign-keys-checked-early", message = "violates foreign key constraint")
   void referencedRowCanBeReplacedWhileAPathIsRewritten() {
     executeSql(
         "CREATE TABLE regions (id int PRIMARY KEY)",
@@ -44,6 +44,8 @@ class ConcurrentKeyChangeTest {
         "INSERT INTO accounts SELECT n, 1 FROM generate_series(1, 100) n");
     CompletableFuture<?> rewrite = submitSql(0, "ALTER TABLE accounts SET (clustering_path = '')");
     while (!rewrite.isDone()) {
+      assertThatThrownBy(() -> executeSql("DELETE FROM regions"))
+          .hasFieldOrPropertyWithValue("sqlState", SqlState.FOREIGN_KEY_VIOLATION);
       executeSql(
           "WITH removed AS (DELETE FROM regions RETURNING id) INSERT INTO regions SELECT id FROM removed");
     }
