@@ -13,7 +13,8 @@
 - **Batches:** A condition also failed for a later row of its batch. Filters, projections, seeks and lookups now output the earlier rows
   first (`RowFailures`, `teller-first-error.sql`).
 - **Still open:** A join tests a batch of pairs at once, and a subquery runs for all outer rows before the first is output
-  (`PostgresDifferenceTest.testsNoPairBeyondTheLimit`, an expected failure).
+  (`PostgresDifferenceTest.testsNoPairBeyondTheLimit`, an expected failure). A volatile condition guards only a subquery with side effects,
+  since computing it ahead would reorder the calls of the select list.
 - **First attempt:** Each restriction copied the earlier ones, so the tester of this change got 54001 for ten
   subqueries. Those against overflow now copy only the plain input, and at most 100 operators per statement
   (`PlanGrowthTest`).

@@ -80,3 +80,5 @@ SELECT '[1,2]'::jsonb #> '{" 1"}', 7::int2 << 14, 9::int2 >> 1, power(1e30, 0.5)
 SELECT timestamptz '2027-01-01' AT TIME ZONE interval '-1.5 seconds'
 SELECT o.id FROM owners o WHERE o.id > ALL (SELECT e.owner FROM entries e WHERE e.id = o.id * 9) OR o.boss >= ALL (SELECT e.qty FROM entries e WHERE e.id = o.id * 9)
 SELECT timestamptz '2027-01-05 14:00 America/New_York', timestamptz '2027-01-05 4:00 PM ADT', timestamptz '2027-01-05 4:00 PMST', '1'::"pg_catalog"."int4"
+SELECT generate_series(1, unnest(ARRAY[2, 1])), generate_series(1, 3), unnest(ARRAY[count(*) OVER ()])
+SELECT DISTINCT ON (owner) owner, id, unnest(ARRAY[qty, 0]), count(*) OVER () FROM entries ORDER BY owner, id DESC

@@ -182,12 +182,16 @@ final class BindContext {
     return collectColumns(List.of(expression)).stream().anyMatch(deferredValues::containsKey);
   }
 
-  /** Returns the window functions and set elements that {@code expressions} use directly. */
+  /** Returns the window functions and set elements of {@code expressions}, outside subqueries. */
   List<ColumnReference> collectRowSetValues(List<Expression> expressions) {
     List<ColumnReference> found = new ArrayList<>();
     for (ColumnReference column : collectColumns(expressions)) {
       switch (deferredValues.get(column)) {
-        case DeferredValue.Window _, DeferredValue.Element _ -> found.add(column);
+        case DeferredValue.Window _ -> found.add(column);
+        case DeferredValue.Element(Expression array) -> {
+          found.addAll(collectRowSetValues(List.of(array)));
+          found.add(column);
+        }
         case DeferredValue.In in -> found.addAll(collectRowSetValues(in.operands()));
         case DeferredValue.Computed(Expression value) ->
             found.addAll(collectRowSetValues(List.of(value)));

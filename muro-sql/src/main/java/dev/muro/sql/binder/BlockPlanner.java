@@ -58,7 +58,10 @@ final class BlockPlanner {
             || (ordering.limitsRows() && EvaluationGuard.mayFailWithSubqueries(context, values)))) {
       return projectAfterOrdering(relation, values, sortKeys, distinctIndexes, block);
     }
-    if (distinctIndexes.length > 0 && !sortKeys.isEmpty() && hasSideEffects(values)) {
+    if (distinctIndexes.length > 0
+        && !sortKeys.isEmpty()
+        && (hasSideEffects(values)
+            || !new RowSetPlanner(context).findMissingSets(relation, values).isEmpty())) {
       return projectAfterOrdering(relation, values, sortKeys, distinctIndexes, block);
     }
     relation = project(relation, values);
@@ -92,10 +95,15 @@ final class BlockPlanner {
                 sortKeys.stream().map(SortKey::columnIndex), Arrays.stream(distinctIndexes).boxed())
             .distinct()
             .toList();
+    List<Expression> keyValues = keyIndexes.stream().map(values::get).toList();
+    RowSetPlanner sets = new RowSetPlanner(context);
+    // As in PostgreSQL, DISTINCT ON precedes the set-returning functions unless a key has one.
+    boolean postponesSets =
+        distinctIndexes.length > 0 && sets.findMissingSets(input, keyValues).isEmpty();
     Relation rows =
         addDeferredValues(
-            new RowSetPlanner(context).addValues(input, values),
-            keyIndexes.stream().map(values::get).toList());
+            postponesSets ? sets.addWindows(input, values) : sets.addValues(input, values),
+            keyValues);
     int inputWidth = rows.columns().size();
     List<Expression> outputs = new ArrayList<>(values);
     for (int index : keyIndexes) {
@@ -119,7 +127,7 @@ final class BlockPlanner {
     QueryBlock.Ordering ordering = block.ordering();
     // PostgreSQL also evaluates the select list for the rows that OFFSET skips.
     boolean skipsLast = ordering.offset() != null && hasSideEffects(results);
-    rows = sortRows(rows, keys);
+    rows = sortRows(sets.addValues(rows, values), keys);
     if (ordering.limitsRows()) {
       rows = limitRows(rows, skipsLast ? includeSkippedRows(ordering) : ordering);
     }

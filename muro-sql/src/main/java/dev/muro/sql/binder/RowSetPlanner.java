@@ -28,18 +28,38 @@ final class RowSetPlanner {
   }
 
   /**
-   * Appends the window functions in {@code values}, and then the set elements, which advance
-   * together.
+   * Appends the window functions in {@code values}, and then the set elements. Those of equal
+   * nesting depth advance together.
    */
   Relation addValues(Relation input, List<Expression> values) {
-    Map<WindowKeys, Map<ColumnReference, DeferredValue.Window>> windows = new LinkedHashMap<>();
+    Relation relation = addWindows(input, values);
+    Map<ColumnReference, Expression> arrays = findMissingSets(relation, values);
+    arrays.values().removeIf(array -> !findMissingSets(relation, List.of(array)).isEmpty());
+    return arrays.isEmpty()
+        ? relation
+        : addValues(
+            expandSets(relation, List.copyOf(arrays.values()), List.copyOf(arrays.keySet()), null),
+            values);
+  }
+
+  /** Returns the array of each set element in {@code values} that {@code input} lacks. */
+  Map<ColumnReference, Expression> findMissingSets(Relation input, List<Expression> values) {
     Map<ColumnReference, Expression> arrays = new LinkedHashMap<>();
     for (ColumnReference column : context.collectRowSetValues(values)) {
-      switch (input.columns().contains(column) ? null : context.findDeferredValue(column)) {
-        case DeferredValue.Window window ->
-            windows.computeIfAbsent(window.keys(), _ -> new LinkedHashMap<>()).put(column, window);
-        case DeferredValue.Element(Expression array) -> arrays.put(column, array);
-        case null, default -> {}
+      if (context.findDeferredValue(column) instanceof DeferredValue.Element(Expression array)
+          && !input.columns().contains(column)) {
+        arrays.put(column, array);
+      }
+    }
+    return arrays;
+  }
+
+  Relation addWindows(Relation input, List<Expression> values) {
+    Map<WindowKeys, Map<ColumnReference, DeferredValue.Window>> windows = new LinkedHashMap<>();
+    for (ColumnReference column : context.collectRowSetValues(values)) {
+      if (context.findDeferredValue(column) instanceof DeferredValue.Window window
+          && !input.columns().contains(column)) {
+        windows.computeIfAbsent(window.keys(), _ -> new LinkedHashMap<>()).put(column, window);
       }
     }
     Relation relation = input;
@@ -54,9 +74,7 @@ final class RowSetPlanner {
               calls.stream().map(DeferredValue.Window::call).toList(),
               List.copyOf(entry.getValue().keySet()));
     }
-    return arrays.isEmpty()
-        ? relation
-        : expandSets(relation, List.copyOf(arrays.values()), List.copyOf(arrays.keySet()), null);
+    return relation;
   }
 
   /** Appends the number of each row within its partition. */
