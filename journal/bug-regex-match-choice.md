@@ -8,7 +8,8 @@
 - **Fix:** The package `regex` parses the pattern. The JDK still finds where a match starts. `PositionSearch` finds its
   end by advancing sets of positions, and also the start if the JDK overflows its stack. `GroupAssigner` divides the
   match. Sets of positions cannot express a back reference, so there they use the group's pattern, and
-  `GroupAssigner` backtracks until the copies match.
+  `GroupAssigner` backtracks until the copies match. Trying all such ends made `(.)\1+` cubic, as a tester showed,
+  so the JDK first rules out starts and ends (`BackReferenceWorkTest`).
 - **Test:** `RandomScalarTest` (`REGEX`; 40,000 expressions agreed) and `LivePostgresTest`, with `live-edge-cases.sql`.
 - **Cost:** A function that returns text reads each match again, and once more per group. Syntax that only the JDK has,
   such as `a++`, gets 2201B.

@@ -236,7 +236,7 @@ final class GroupAssigner {
         .toArray();
   }
 
-  private boolean matchesRange(RegexNode node, int start, int end) {
+  boolean matchesRange(RegexNode node, int start, int end) {
     return Arrays.binarySearch(new PositionSearch(text, start, end).findLengths(node), end - start)
         >= 0;
   }

@@ -15,12 +15,16 @@ public final class Regex {
 
   final RegexNode root;
 
+  /** If so, {@code jdkPattern} can miss a match, since its empty iterations capture nothing. */
+  final boolean referencesEmptyIteration;
+
   /** Compiles {@code pattern} with PostgreSQL's {@code options}, or fails with 2201B. */
   public Regex(String pattern, String options) {
     try {
       RegexParser parser = new RegexParser(pattern, options);
       root = parser.parsePattern();
       jdkPattern = parser.compileTranslation();
+      referencesEmptyIteration = parser.referencesEmptyIteration();
     } catch (PatternSyntaxException e) {
       throw createError(e.getDescription());
     } catch (StackOverflowError _) {

@@ -3,7 +3,9 @@ package dev.muro.types.regex;
 import dev.muro.types.EvaluationContext;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +25,7 @@ public final class RegexMatcher {
 
   private int searchStart;
 
-  /** The distances of all starts of matches from the end, once the JDK's stack has overflowed. */
+  /** The distances of all starts of matches from the end, if the JDK cannot find them. */
   private int @Nullable [] startDistances;
 
   public RegexMatcher(Regex regex, String text, EvaluationContext context) {
@@ -89,8 +91,17 @@ public final class RegexMatcher {
 
   /** Returns the start of the first match from {@code searchStart} on, or -1. */
   private int findStart() {
-    if (regex.root.traits().hasBackReferences()) {
-      return matchByBacktracking();
+    int start = findPossibleStart();
+    while (start >= 0 && regex.root.traits().hasBackReferences() && !matchBackReferences(start)) {
+      searchStart = start + 1;
+      start = searchStart > text.length() ? -1 : findPossibleStart();
+    }
+    return start;
+  }
+
+  private int findPossibleStart() {
+    if (startDistances == null && regex.referencesEmptyIteration) {
+      startDistances = listStartDistances();
     }
     int[] distances = startDistances;
     if (distances == null) {
@@ -152,25 +163,52 @@ public final class RegexMatcher {
   }
 
   /**
-   * Tries each possible start and end until the back references match. Sets {@code bounds} and
-   * returns the start, or -1.
+   * Sets {@code bounds} to the preferred match at {@code start} whose back references hold, if any.
    */
-  private int matchByBacktracking() {
+  private boolean matchBackReferences(int start) {
     GroupAssigner assigner = new GroupAssigner(text, bounds);
-    startDistances = startDistances == null ? listStartDistances() : startDistances;
-    int[] distances = startDistances;
-    for (int index = findStartIndex(distances); index >= 0; index--) {
-      int start = text.length() - distances[index];
-      for (int end : assigner.listEnds(regex.root, start, text.length())) {
-        Arrays.fill(bounds, -1);
-        if (assigner.assignGroups(regex.root, start, end)) {
+    IntPredicate isMatch =
+        end -> {
+          Arrays.fill(bounds, -1);
           bounds[0] = start;
           bounds[1] = end;
-          return start;
-        }
+          return assigner.assignGroups(regex.root, start, end);
+        };
+    if (startDistances == null) {
+      try {
+        return streamJdkEnds(start)
+            .filter(end -> assigner.matchesRange(regex.root, start, end))
+            .anyMatch(isMatch);
+      } catch (StackOverflowError _) {
+        // Sets of positions need no stack, but leave more ends to try.
       }
     }
-    return -1;
+    return Arrays.stream(assigner.listEnds(regex.root, start, text.length())).anyMatch(isMatch);
+  }
+
+  /**
+   * Returns the ends that the JDK accepts for the match that it has found, the most preferred
+   * first.
+   */
+  private IntStream streamJdkEnds(int start) {
+    int limit = jdkMatcher.end();
+    IntStream ends;
+    if (regex.root.traits().preference() == RegexNode.Preference.SHORTEST) {
+      ends = IntStream.rangeClosed(start, text.length()).takeWhile(end -> mayReachEnd(start, end));
+    } else {
+      for (int step = 1; limit < text.length() && mayReachEnd(start, limit); step *= 2) {
+        limit = Math.min(text.length(), limit + step);
+      }
+      ends = IntStream.iterate(limit, end -> end >= start, end -> end - 1);
+    }
+    return ends.filter(end -> isCharacterBoundary(end) && jdkMatcher.region(start, end).matches());
+  }
+
+  @SuppressWarnings("JdkObsolete") // Only hitEnd tells whether more input could match.
+  private boolean mayReachEnd(int start, int end) {
+    return !isCharacterBoundary(end)
+        || jdkMatcher.region(start, end).matches()
+        || jdkMatcher.hitEnd();
   }
 
   /** Lets a statement be cancelled while the matcher backtracks. */

@@ -7,6 +7,7 @@ import dev.muro.types.regex.RegexNode.Repetition;
 import dev.muro.types.regex.RegexNode.Sequence;
 import dev.muro.types.regex.RegexNode.Traits;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,8 @@ final class RegexParser {
   private boolean isExpanded;
   private int groupCount;
   private int lookaroundDepth;
+  private final BitSet repeatedGroups = new BitSet();
+  private boolean referencesEmptyIteration;
 
   RegexParser(String pattern, String options) {
     lexer = new RegexLexer(pattern);
@@ -62,6 +65,10 @@ final class RegexParser {
 
   Pattern compileTranslation() {
     return Pattern.compile(translation.toString(), flags);
+  }
+
+  boolean referencesEmptyIteration() {
+    return referencesEmptyIteration;
   }
 
   private void applyOptions(String options) {
@@ -113,7 +120,12 @@ final class RegexParser {
       return parseBackReference(Integer.parseInt(reference.group(1)));
     }
     String opening = lexer.acceptMatch(LOOKAROUND);
-    return opening == null ? parseQuantifier(parseAtom()) : parseLookaround(opening);
+    int firstGroup = groupCount + 1;
+    RegexNode item = opening == null ? parseQuantifier(parseAtom()) : parseLookaround(opening);
+    if (item instanceof Repetition) {
+      repeatedGroups.set(firstGroup, groupCount + 1);
+    }
+    return item;
   }
 
   private void skipComments() {
@@ -177,8 +189,15 @@ final class RegexParser {
     translation.append('\\').append(lexer.acceptMatch(BACK_REFERENCE));
     RegexNode copy = new Sequence(List.of(body), new Traits(Preference.NONE, false, false, true));
     boolean ignoresCase = (flags & Pattern.CASE_INSENSITIVE) != 0;
+    Repetition oneCopy = new Repetition(copy, 1, 1, copy.traits());
+    referencesEmptyIteration |=
+        repeatedGroups.get(number)
+            && new PositionSearch("", 0, 0)
+                    .findLengths(new RegexNode.BackReference(number, oneCopy, ignoresCase))
+                    .length
+                > 0;
     // Only the quantifier {0} gives another node than a repetition.
-    return parseQuantifier(new Repetition(copy, 1, 1, copy.traits())) instanceof Repetition copies
+    return parseQuantifier(oneCopy) instanceof Repetition copies
         ? new RegexNode.BackReference(number, copies, ignoresCase)
         : Sequence.of(List.of());
   }
