@@ -73,6 +73,20 @@ class RefusalCauseTest {
     cluster.await(transfer);
   }
 
+  @Test
+  void pauseOfTheGatewayDoesNotUseUpTheTimeoutOfItsCalls() {
+    client.startStatement(() -> false);
+    cluster.crashNode(HOME_LEADER);
+    var read = readAccount(HOME_ACCOUNT);
+    cluster.runFor(Duration.ofMillis(10));
+
+    cluster.getSimulation().getNode(GATEWAY).pause();
+    cluster.runFor(Duration.ofSeconds(6));
+    cluster.getSimulation().getNode(GATEWAY).resume();
+
+    cluster.await(read);
+  }
+
   /** A refusal would be both late and wrong. */
   @Test
   void statementThatOutlastedAFailoverOutlastsAnotherAfterFiveSeconds() {

@@ -55,6 +55,12 @@ public final class GroupCaller {
   /** After a lost attempt, a call asks the other voters and returns to the leader in this time. */
   private static final long VOTER_ROUND_NANOS = 400 * Timeouts.MILLISECOND;
 
+  /** A longer gap between two ticks means that this process was paused. */
+  private static final long PAUSE_NANOS = 1500 * Timeouts.MILLISECOND;
+
+  /** A resumed process reconnects and learns the new leaders in this time. */
+  private static final long RESUMPTION_NANOS = 1600 * Timeouts.MILLISECOND;
+
   private final NodeServices node;
   private final Set<GroupCall> callsInFlight = new LinkedHashSet<>();
 
@@ -66,6 +72,10 @@ public final class GroupCaller {
   private final Set<GroupId> probedGroups = new HashSet<>();
 
   private boolean sweepScheduled;
+  private long lastActiveNanos;
+
+  /** When the last pause of this process ended. */
+  private long resumedNanos = Long.MIN_VALUE;
 
   /** Creates a caller. {@link #start} must follow once the node has its directory. */
   public GroupCaller(NodeServices node) {
@@ -78,6 +88,7 @@ public final class GroupCaller {
 
   /** Starts to watch for leader changes. */
   public void start() {
+    lastActiveNanos = node.getMonotonicNanos();
     node.getDirectory().addListener(layout -> scheduleSweep());
   }
 
@@ -116,10 +127,18 @@ public final class GroupCaller {
   /** Gives up the attempts whose target is unreachable or no longer leads. */
   public void abandonDeadAttempts() {
     long nowNanos = node.getMonotonicNanos();
+    detectPause(nowNanos);
     outages.expireRecords(nowNanos);
     for (GroupCall call : List.copyOf(callsInFlight)) {
       call.abandonIfDead(nowNanos);
     }
+  }
+
+  private void detectPause(long nowNanos) {
+    if (nowNanos - lastActiveNanos > PAUSE_NANOS) {
+      resumedNanos = nowNanos;
+    }
+    lastActiveNanos = nowNanos;
   }
 
   private void abandonSilentLeaders() {
@@ -479,6 +498,12 @@ public final class GroupCaller {
 
     private boolean shouldRetry() {
       long nowNanos = node.getMonotonicNanos();
+      detectPause(nowNanos);
+      long ageNanos = Math.max(nowNanos - progressNanos, deadline.getState(nowNanos).ageNanos());
+      if (resumedNanos > nowNanos - Math.min(ageNanos, RESUMPTION_NANOS)) {
+        // The pause has used up the timeout, and says nothing about the group.
+        return true;
+      }
       GroupId group = request.group();
 
       RetryPolicy.Decision decision =
