@@ -21,12 +21,15 @@ import dev.muro.sql.ast.Statement;
 import dev.muro.sql.parser.SourceStatement;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.txn.api.GroupUnavailableException;
+import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.StaleSchemaException;
 import dev.muro.types.AttemptAccess;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.SqlType;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -53,6 +56,9 @@ abstract sealed class AbstractTransaction implements EngineTransaction, AttemptA
   /** What {@code CatalogLease.findRequiredVersion} returned when {@code schema} was chosen. */
   private @Nullable CompletableFuture<Long> requiredVersion;
 
+  /** By table name, the leases that the running statement has requested. */
+  private final Map<String, CompletableFuture<Boolean>> earlyTableLeases = new HashMap<>();
+
   private boolean isSchemaExact;
 
   /** The snapshot of all reads so far, if it is fresh for the catalog too. */
@@ -60,6 +66,11 @@ abstract sealed class AbstractTransaction implements EngineTransaction, AttemptA
 
   /** The snapshot of all reads so far, also if it is stale. */
   private @Nullable KvSnapshot readSnapshot;
+
+  /**
+   * Why the catalog of {@link #readSnapshot}, which may be newer than the pinned one, is missing.
+   */
+  private @Nullable GroupUnavailableException catalogFailure;
 
   /** A statement that waits for a schema change rolls its transaction back first. */
   boolean isRolledBack;
@@ -95,12 +106,16 @@ abstract sealed class AbstractTransaction implements EngineTransaction, AttemptA
   /** Returns {@code prepared}, bound to this transaction's catalog. */
   final CompiledStatement pinSchema(PreparedStatement prepared) {
     CompiledStatement statement = (CompiledStatement) prepared;
+    earlyTableLeases.clear();
     boolean canRepin = schema == null && !isSingleStatement;
     if (schema == null && isSingleStatement) {
       schema = statement.getSchema();
     }
     if (requiredVersion == null) {
       requiredVersion = services.rewrites().getCatalogLease().findRequiredVersion();
+    }
+    if (catalogFailure != null && readSnapshot != null && statement.isReadOnly()) {
+      tryReadCatalog(this::adoptMissedSchema);
     }
     CompiledStatement pinned = statement.rebind(schema == null ? registerTransaction() : schema);
     if (options.maxStaleness().isPositive()) {
@@ -143,13 +158,20 @@ abstract sealed class AbstractTransaction implements EngineTransaction, AttemptA
       return execution.get();
     }
     NamedRelations relations = NamedRelations.of(statement);
+    CompletableFuture<?> catalogLease =
+        earlyTableLeases.isEmpty()
+            ? services.rewrites().getCatalogLease().findRequiredVersion()
+            : version;
     CompletableFuture<?> tableLeases =
         Futures.collectAll(
             relations.tables().stream()
                 .map(TableDescriptor::name)
-                .map(services.rewrites().getTableLeases()::confirmTable)
+                .map(
+                    name ->
+                        earlyTableLeases.computeIfAbsent(
+                            name, services.rewrites().getTableLeases()::confirmTable))
                 .toList());
-    CompletableFuture<?> catalogLease = services.rewrites().getCatalogLease().findRequiredVersion();
+    earlyTableLeases.clear();
     ResultCursor cursor = execution.get();
     // The commit of a written row meets the fence of its table.
     boolean writesOnlyTable =
@@ -168,6 +190,19 @@ abstract sealed class AbstractTransaction implements EngineTransaction, AttemptA
     } catch (MuroException e) {
       cursor.close();
       throw e;
+    }
+  }
+
+  /**
+   * Requests the leases for {@link #executeWithCurrentRelations} before a snapshot is opened. They
+   * do not share the statement's deadline, so in an outage their wait must overlap that one.
+   */
+  final void requestTableLeases(CompiledStatement statement) {
+    if (requiredVersion != null && !includesVersion(statement, requiredVersion)) {
+      for (TableDescriptor table : NamedRelations.of(statement).tables()) {
+        earlyTableLeases.put(
+            table.name(), services.rewrites().getTableLeases().confirmTable(table.name()));
+      }
     }
   }
 
@@ -276,6 +311,7 @@ abstract sealed class AbstractTransaction implements EngineTransaction, AttemptA
     registration = null;
     schema = null;
     requiredVersion = null;
+    catalogFailure = null;
   }
 
   /**
@@ -319,12 +355,18 @@ abstract sealed class AbstractTransaction implements EngineTransaction, AttemptA
       return false;
     }
     CatalogStore store = services.catalogStore();
-    try {
-      store.refreshCache();
-    } catch (GroupUnavailableException _) {
-      // The tables outside the fence are readable without the catalog's group.
-    }
+    tryReadCatalog(store::refreshCache);
     return store.getCache().getCatalog().version() > version;
+  }
+
+  private void tryReadCatalog(Runnable read) {
+    try {
+      read.run();
+      catalogFailure = null;
+    } catch (GroupUnavailableException e) {
+      // The tables outside the fence are readable without the catalog's group.
+      catalogFailure = e;
+    }
   }
 
   private static boolean isQuery(Statement syntax) {
@@ -379,8 +421,23 @@ abstract sealed class AbstractTransaction implements EngineTransaction, AttemptA
 
   /** Earlier reads agree with that catalog, since no fence has rejected them. */
   private StoredCatalog adoptSnapshotSchema() {
-    StoredCatalog exact =
-        services.catalogStore().readCatalogAt(Objects.requireNonNull(readSnapshot));
+    return adoptSchemaAt(Objects.requireNonNull(readSnapshot));
+  }
+
+  /**
+   * The catalog's group has not confirmed the snapshot's timestamp, but the fences guard its
+   * tables.
+   */
+  private void adoptMissedSchema() {
+    KvSnapshot current = Objects.requireNonNull(readSnapshot);
+    try (KvSnapshot snapshot =
+        services.client().openSnapshotAt(KvClient.ANY_SCHEMA_VERSION, current.getTimestamp())) {
+      current.raiseSchemaVersion(adoptSchemaAt(snapshot).catalog().version());
+    }
+  }
+
+  private StoredCatalog adoptSchemaAt(KvSnapshot snapshot) {
+    StoredCatalog exact = services.catalogStore().readCatalogAt(snapshot);
     if (exact.catalog().version() > Objects.requireNonNull(schema).catalog().version()) {
       schema = exact;
       updateRegistration(current -> current.setSchema(exact));
@@ -458,6 +515,8 @@ abstract sealed class AbstractTransaction implements EngineTransaction, AttemptA
   /** Turns a failure of the key-value layer into one in the terms of SQL. May block. */
   MuroException translateError(MuroException error) {
     return switch (error) {
+      case StaleSchemaException _ when catalogFailure != null && readSnapshot != null ->
+          nameFragments(Objects.requireNonNull(catalogFailure));
       case StaleSchemaException stale -> {
         // The schema change may be waiting for this transaction's locks.
         rollback();

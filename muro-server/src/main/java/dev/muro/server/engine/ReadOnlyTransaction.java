@@ -88,6 +88,7 @@ final class ReadOnlyTransaction extends AbstractTransaction {
             && plan.readsDefinitions()
             && (isFresh || services.rewrites().getCatalogLease().isValid());
     if (snapshot == null && (usesSnapshot || fixesDefinitions)) {
+      requestTableLeases(statement);
       snapshot = openSnapshot(statement, plan.getReadSpans());
       if (!protectSnapshot(snapshot, this::discardSnapshot)) {
         return openCursor(pinSchema(statement), context);

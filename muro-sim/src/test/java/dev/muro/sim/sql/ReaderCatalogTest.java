@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.MuroException;
+import dev.muro.common.NodeId;
+import dev.muro.net.Service;
 import dev.muro.pgwire.engine.Cancellation;
 import dev.muro.pgwire.engine.Engine;
 import dev.muro.pgwire.engine.EngineTransaction;
@@ -114,6 +116,50 @@ class ReaderCatalogTest {
     assertThat(lateReader.runQuery(BRANCH_QUERY)).isEqualTo("[1]");
     assertThat(earlyReader.runQuery(ACCOUNT_QUERY)).isEqualTo("[100]");
     assertThat(lateReader.runQuery(ACCOUNT_QUERY)).isEqualTo("[100]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void readerBeginsWhileTheCatalogThatItsNodeMissedIsUnavailable(
+      boolean readOnly, boolean catalogReturns) {
+    runStatements("CALL muro.place_rows('branches', NULL, NULL, 'r01-2', 'hq-2,r01-2,r02-2')");
+    cluster.getSimulation().getNetwork().partition(cluster.listSiteNodes(0));
+    cluster.getSimulation().runFor(Duration.ofSeconds(8));
+    runStatements("ALTER TABLE accounts ADD COLUMN note text");
+    List<NodeId> voters =
+        List.of(cluster.listSiteNodes(1).getFirst(), cluster.listSiteNodes(2).getFirst());
+    cluster.setDisabledNodes(voters);
+    cluster.getSimulation().getNetwork().heal();
+    Reader reader = new Reader(readOnly, false, Duration.ZERO);
+    assertThat(reader.runQuery(BRANCH_QUERY)).isEqualTo("[1]");
+
+    if (catalogReturns) {
+      cluster.setDisabledNodes(List.of());
+      cluster.startStoppedNodes();
+      cluster.getSimulation().runFor(Duration.ofSeconds(5));
+    }
+
+    assertThat(reader.runQuery(ACCOUNT_QUERY)).isEqualTo(catalogReturns ? "[100]" : "57P03");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0", "true, 0", "true, 1"})
+  void readerIsRefusedWithinFiveSecondsWhileNoGroupHasALeader(
+      boolean readOnly, int stalenessSeconds) {
+    cluster
+        .getSimulation()
+        .getNetwork()
+        .setMessageFilter((_, _, service, _) -> service == Service.RAFT);
+    cluster.getSimulation().runFor(Duration.ofSeconds(8));
+    long startNanos = cluster.getSimulation().getNowNanos();
+
+    assertThat(
+            new Reader(readOnly, false, Duration.ofSeconds(stalenessSeconds))
+                .runQuery(BRANCH_QUERY))
+        .isEqualTo("57P03");
+
+    assertThat(Duration.ofNanos(cluster.getSimulation().getNowNanos() - startNanos))
+        .isLessThan(Duration.ofSeconds(5));
   }
 
   @Test

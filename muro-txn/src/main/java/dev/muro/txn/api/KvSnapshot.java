@@ -25,6 +25,9 @@ public interface KvSnapshot extends KvReader, AutoCloseable {
   /** Returns whether updates that were acknowledged before the snapshot began may be missing. */
   boolean isStale();
 
+  /** Makes later reads pass the fences up to {@code version}, the catalog at this timestamp. */
+  default void raiseSchemaVersion(long version) {}
+
   /** Returns the highest schema version that a fence demanded when the snapshot began, or 0. */
   default long getFencedVersion() {
     return 0;
