@@ -5,6 +5,7 @@
   connected.
 - **Cause:** The [new limit of connections](bug-http-requests-exhaust-heap.md) exposed it: `HttpExchange.close` swallows the
   failure of its flush, so the JDK's server counts that connection until the response's timeout.
-- **Fix:** `HttpEndpoints` flushes first, so the failure reaches the server.
+- **Fix:** `HttpEndpoints` flushes first, so the failure reaches the server. It also discards the request's body first:
+  the next tester closed the port for 9 s with 300 clients that left in the middle of one.
 - **Cost:** None.
-- **Test:** `HttpLimitsTest.resetConnectionsDoNotCountTowardsTheLimit`.
+- **Test:** `HttpLimitsTest.resetConnectionsDoNotCountTowardsTheLimit` and `unfinishedBodiesDoNotCountTowardsTheLimit`.

@@ -55,6 +55,21 @@ class HttpLimitsTest extends ClusterTestBase {
     }
   }
 
+  @Test
+  void unfinishedBodiesDoNotCountTowardsTheLimit() throws IOException {
+    for (int count = 0; count < 300; count++) {
+      try (Socket socket = openSocket(3)) {
+        socket
+            .getOutputStream()
+            .write((REQUEST_START + "Content-Length: 2\r\n\r\na").getBytes(UTF_8));
+        socket.shutdownOutput();
+        socket.getInputStream().readAllBytes();
+      }
+
+      assertThat(sendRequest(3, REQUEST_START + "\r\n")).startsWith("HTTP/1.1");
+    }
+  }
+
   private Socket openSocket(int nodeIndex) throws IOException {
     Socket socket = new Socket("127.0.0.1", cluster.getHttpPort(nodeIndex));
     sockets.add(socket);

@@ -141,6 +141,8 @@ public final class HttpEndpoints implements AutoCloseable {
   }
 
   static void sendText(HttpExchange exchange, int statusCode, String text) throws IOException {
+    // Closing the exchange would swallow a failure to discard the request's body, as below.
+    exchange.getRequestBody().close();
     try (exchange) {
       byte[] body = text.getBytes(UTF_8);
       exchange.getResponseHeaders().set("Content-Type", "text/plain; version=0.0.4; charset=utf-8");
