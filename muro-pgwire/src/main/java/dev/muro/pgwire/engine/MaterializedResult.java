@@ -7,10 +7,17 @@ import org.jspecify.annotations.Nullable;
 final class MaterializedResult implements StatementResult {
   private final Iterator<@Nullable Object[]> rows;
   private final String commandTag;
+  private final boolean isCancellable;
 
-  MaterializedResult(Iterator<@Nullable Object[]> rows, String commandTag) {
+  MaterializedResult(Iterator<@Nullable Object[]> rows, String commandTag, boolean isCancellable) {
     this.rows = rows;
     this.commandTag = commandTag;
+    this.isCancellable = isCancellable;
+  }
+
+  @Override
+  public boolean isCancellable() {
+    return isCancellable;
   }
 
   @Override

@@ -203,6 +203,7 @@ final class PortalExecutor {
 
   private long writeRows(
       StatementResult result, int maxRowCount, Consumer<@Nullable Object[]> rowWriter) {
+    Runnable cancellationCheck = result.isCancellable() ? cancellation::throwIfCancelled : () -> {};
     long rowCount = 0;
     while (maxRowCount <= 0 || rowCount < maxRowCount) {
       @Nullable Object[] row = result.fetchRow();
@@ -211,13 +212,11 @@ final class PortalExecutor {
       if (row == null) {
         break;
       }
-      reader
-          .getMemory()
-          .reserveOutput(writer.getBufferedBytes(), row, cancellation::throwIfCancelled);
+      reader.getMemory().reserveOutput(writer.getBufferedBytes(), row, cancellationCheck);
       rowWriter.accept(row);
 
       rowCount++;
-      cancellation.throwIfCancelled();
+      cancellationCheck.run();
       flushIfFull();
     }
     return rowCount;

@@ -61,7 +61,7 @@ public final class SystemProcedures {
           "CALL muro." + call.procedure().name() + " cannot run inside a transaction block");
     }
     ProcedureDefinition definition = Objects.requireNonNull(definitions.get(call.procedure()));
-    return StatementResult.ofRows(definition.runBody(call.arguments(), context), "CALL");
+    return StatementResult.ofAppliedChange(definition.runBody(call.arguments(), context), "CALL");
   }
 
   static MuroException createInvalidArgument(String message) {
