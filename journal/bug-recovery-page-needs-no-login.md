@@ -1,7 +1,9 @@
-# `GET /recovery` needs no login
+# `GET /recovery` needed no login
 
 - **Found by:** reading the code.
-- **Symptom:** Anyone who reaches a node's HTTP port can list its blocked groups and the names of the nodes that they wait for.
-- **Cause:** `RecoveryEndpoint` checks the admin token only for a POST. The port has no TLS, so that token travels in plain text.
-- **State:** Open; no fix attempted.
-- **Test:** `RecoveryAuthorizationTest`, an expected failure. It covers only the GET.
+- **Symptom:** Anyone who reached a node's HTTP port could list its blocked groups. The admin token was accepted from any host, in plain text.
+- **Cause:** `RecoveryEndpoint` checked the token only for a POST, and the port has no TLS.
+- **Fix:** Every request needs the token and must come from the node's machine. `muro recover` binds to the node's address, so it cannot
+  send the token from elsewhere. `/health`, `/ready` and `/metrics` stay public: they show only counts, and probes and scrapers depend on them.
+- **Cost:** Remote monitors must use the gauge `muro_blocked_groups`. Listing the groups needs read access to the data directory.
+- **Test:** `RecoveryAuthorizationTest`.

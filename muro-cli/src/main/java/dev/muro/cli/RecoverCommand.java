@@ -5,6 +5,7 @@ import dev.muro.server.NodeConfig;
 import dev.muro.server.status.RecoveryEndpoint;
 import java.io.IOException;
 import java.net.HttpURLConnection;
+import java.net.InetAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.http.HttpClient;
@@ -71,12 +72,19 @@ final class RecoverCommand implements Callable<Integer> {
             acceptsDataLoss ? RecoveryEndpoint.ACCEPT_DATA_LOSS : null,
             null);
     HttpRequest.Builder request = HttpRequest.newBuilder(uri).timeout(TIMEOUT);
+    request.header(
+        "Authorization",
+        "Bearer " + new DataDirectory(Path.of(config.dataDirectory())).readAdminToken());
     if (force) {
-      String token = new DataDirectory(Path.of(config.dataDirectory())).readAdminToken();
-      request.header("Authorization", "Bearer " + token).POST(HttpRequest.BodyPublishers.noBody());
+      request.POST(HttpRequest.BodyPublishers.noBody());
     }
     HttpResponse<String> response;
-    try (HttpClient client = HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build()) {
+    // The bind fails on another machine, so the token never crosses a network.
+    try (HttpClient client =
+        HttpClient.newBuilder()
+            .localAddress(InetAddress.getByName(config.host()))
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .build()) {
       response = client.send(request.build(), HttpResponse.BodyHandlers.ofString());
     } catch (IOException e) {
       throw new IOException(

@@ -2,6 +2,7 @@ package dev.muro.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.muro.server.DataDirectory;
 import dev.muro.server.NodeConfig;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -12,6 +13,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -115,9 +117,18 @@ class LostDataCommandTest {
         URI.create("http://127.0.0.1:" + NodeConfig.read(getConfigFile(node)).httpPort() + path);
     try (HttpClient client = HttpClient.newHttpClient()) {
       return client
-          .send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString())
+          .send(
+              HttpRequest.newBuilder(uri)
+                  .header(
+                      "Authorization",
+                      "Bearer "
+                          + new DataDirectory(
+                                  Path.of(NodeConfig.read(getConfigFile(node)).dataDirectory()))
+                              .readAdminToken())
+                  .build(),
+              HttpResponse.BodyHandlers.ofString())
           .body();
-    } catch (ConnectException _) {
+    } catch (ConnectException | NoSuchFileException _) {
       return "";
     }
   }

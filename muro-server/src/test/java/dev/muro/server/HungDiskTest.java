@@ -55,6 +55,7 @@ class HungDiskTest {
           HttpRequest request =
               HttpRequest.newBuilder(
                       URI.create("http://127.0.0.1:" + cluster.getHttpPort(0) + page.getKey()))
+                  .header("Authorization", "Bearer " + cluster.getDataDirectory(0).readAdminToken())
                   .timeout(Duration.ofSeconds(20))
                   .build();
           assertThat(client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode())

@@ -2,8 +2,9 @@ package dev.muro.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.muro.testing.ExpectedFailure;
+import dev.muro.server.status.RecoveryEndpoint;
 import java.net.HttpURLConnection;
+import java.net.InetAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -17,9 +18,18 @@ import org.junit.jupiter.api.io.TempDir;
 class RecoveryAuthorizationTest {
   @TempDir Path directory;
 
+  @Test
+  void tokenFromAnotherHostIsRefused() throws Exception {
+    RecoveryEndpoint endpoint = new RecoveryEndpoint(null, null, null, "secret");
+    InetAddress node = InetAddress.ofLiteral("192.0.2.1");
+
+    assertThat(endpoint.findRefusal("Bearer secret", node, node)).isNull();
+    assertThat(endpoint.findRefusal("Bearer secret", InetAddress.ofLiteral("192.0.2.2"), node))
+        .contains("own machine");
+  }
+
   /** A stalled node loop answers 503, which also follows the authorization check. */
   @Test
-  @ExpectedFailure(bug = "recovery-page-needs-no-login", message = "without a token.*(200|503)")
   void listingBlockedGroupsRequiresTheAdminToken() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 1);
         HttpClient client = HttpClient.newHttpClient()) {

@@ -13,15 +13,18 @@ import dev.muro.replica.BlockedGroup;
 import dev.muro.replica.host.ReplicaManager;
 import java.io.IOException;
 import java.net.HttpURLConnection;
+import java.net.InetAddress;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves {@code /recovery}: one line for each group whose recovery on this node is blocked. A POST
- * with the node's admin token also forces their recovery; if that may lose updates, only with the
- * query {@link #ACCEPT_DATA_LOSS}.
+ * also forces their recovery; if that may lose updates, only with the query {@link
+ * #ACCEPT_DATA_LOSS}. Every request needs the node's admin token. The port has no TLS, so the token
+ * is valid only from this machine.
  */
 public final class RecoveryEndpoint implements HttpHandler {
   public static final String ACCEPT_DATA_LOSS = "accept-data-loss";
@@ -47,9 +50,13 @@ public final class RecoveryEndpoint implements HttpHandler {
   public void handle(HttpExchange exchange) throws IOException {
     boolean force = exchange.getRequestMethod().equals("POST");
     String authorization = String.valueOf(exchange.getRequestHeaders().getFirst("Authorization"));
-    if (force && !MessageDigest.isEqual(authorization.getBytes(UTF_8), expectedAuthorization)) {
-      HttpEndpoints.sendText(
-          exchange, HttpURLConnection.HTTP_FORBIDDEN, "the admin token is missing or wrong\n");
+    String refusal =
+        findRefusal(
+            authorization,
+            exchange.getRemoteAddress().getAddress(),
+            exchange.getLocalAddress().getAddress());
+    if (refusal != null) {
+      HttpEndpoints.sendText(exchange, HttpURLConnection.HTTP_FORBIDDEN, refusal + "\n");
       return;
     }
     boolean acceptsDataLoss = ACCEPT_DATA_LOSS.equals(exchange.getRequestURI().getQuery());
@@ -63,6 +70,16 @@ public final class RecoveryEndpoint implements HttpHandler {
                     TIMEOUT_SECONDS,
                     TimeUnit.SECONDS));
     HttpEndpoints.sendText(exchange, answer.statusCode(), answer.text());
+  }
+
+  /** Returns why a request from {@code peer} to {@code local} is refused, or null if it is not. */
+  public @Nullable String findRefusal(String authorization, InetAddress peer, InetAddress local) {
+    if (!peer.isLoopbackAddress() && !peer.equals(local)) {
+      return "run muro recover on the node's own machine";
+    }
+    return MessageDigest.isEqual(authorization.getBytes(UTF_8), expectedAuthorization)
+        ? null
+        : "the admin token is missing or wrong";
   }
 
   private Answer answerRequest(boolean force, boolean acceptsDataLoss) {
