@@ -17,7 +17,6 @@ import dev.muro.sim.bank.BankKeys;
 import dev.muro.storage.Direction;
 import dev.muro.storage.StoreIterator;
 import dev.muro.storage.StoreKeys;
-import dev.muro.testing.ExpectedFailure;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.routing.NodeServices;
 import java.time.Duration;
@@ -69,7 +68,6 @@ class OutcomeExpiryTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "unavailable-partner-retains-outcomes", message = "outcome count")
   void outcomesExpireWhileAnUninvolvedPartnerIsUnavailable() {
     cluster.await(fixture.bank.runTransfer(HOME_LEADER, HOME_ACCOUNT, FAR_ACCOUNT));
     cluster.runFor(Duration.ofSeconds(2));
@@ -81,9 +79,7 @@ class OutcomeExpiryTest {
     cluster.runFor(Duration.ofSeconds(300));
 
     // Only the first transfer involves the unavailable group.
-    assertThat(countRecords(fixture.homeGroup, OUTCOME_SECTION))
-        .as("outcome count")
-        .isLessThanOrEqualTo(1);
+    assertThat(countRecords(fixture.homeGroup, OUTCOME_SECTION)).as("outcome count").isEqualTo(1);
   }
 
   /** A request starts with a zero byte and the identifier of its call. */

@@ -139,8 +139,16 @@ public sealed interface Request {
     public static final long ABORTED = 0;
   }
 
-  /** Asks for the oldest commit whose prepare the group has applied, and its outcome not. */
-  record GetOldestPrepare(GroupId group) implements ToGroup {}
+  /**
+   * Asks for the oldest commit whose prepare the group has applied, and its outcome not, and for
+   * the newest such commit below {@code horizon}.
+   */
+  record GetOldestPrepare(GroupId group, long horizon) implements ToGroup {
+    /** Creates a request for only the oldest commit. */
+    public GetOldestPrepare(GroupId group) {
+      this(group, 0);
+    }
+  }
 
   /** A {@code Resolve} without an answer. A receiver that does not lead its group passes it on. */
   record AnnounceCommit(Resolve resolve) implements Request {}

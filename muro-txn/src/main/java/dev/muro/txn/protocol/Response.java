@@ -114,7 +114,7 @@ public sealed interface Response {
   record Expired() implements Response {}
 
   /** Answers {@code GetOldestPrepare}, with {@code Long.MAX_VALUE} if there is none. */
-  record OldestPrepare(long startTimestamp) implements Response {}
+  record OldestPrepare(long startTimestamp, long newestStartBelowHorizon) implements Response {}
 
   /** The transaction was wounded, or what it read has changed. Nothing was appended. */
   record Conflict(String reason) implements Response {}

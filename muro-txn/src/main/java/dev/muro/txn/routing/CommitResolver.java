@@ -33,8 +33,8 @@ public final class CommitResolver {
   }
 
   /** Passes the answer of {@code group} to {@code GetOldestPrepare} to {@code callback}. */
-  public void queryOldestPrepare(GroupId group, Consumer<Response> callback) {
-    caller.callGroup(new Request.GetOldestPrepare(group), CallOptions.DEFAULT, callback);
+  public void queryOldestPrepare(GroupId group, long horizon, Consumer<Response> callback) {
+    caller.callGroup(new Request.GetOldestPrepare(group, horizon), CallOptions.DEFAULT, callback);
   }
 
   /**

@@ -70,7 +70,8 @@ final class GroupServer implements ReplicaStateMachine {
           handleRequest(request, call);
       // The merged group resolved all its prepares before it was frozen.
       case Request.Resolve _ -> call.sendReply(new Response.Done());
-      case Request.GetOldestPrepare _ -> call.sendReply(new Response.OldestPrepare(Long.MAX_VALUE));
+      case Request.GetOldestPrepare _ ->
+          call.sendReply(new Response.OldestPrepare(Long.MAX_VALUE, 0));
       case Request.AwaitApplied _ ->
           call.sendReply(new Response.Conflict("a write that it read may have been lost"));
       default -> call.sendReply(group.createNotLeader());

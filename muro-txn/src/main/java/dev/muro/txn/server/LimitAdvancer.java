@@ -35,6 +35,10 @@ final class LimitAdvancer {
   private long appendedCeiling;
   private long appendedHorizon;
   private long lastHorizonNanos;
+
+  /** The end of the last {@code DeleteOutcomes}. Overlapping range deletions slow reads down. */
+  private long deletedOutcomesEnd;
+
   private boolean appendedLeasesEnabled;
 
   /** The index of the last entry that changed {@code readLeasesEnabled}. */
@@ -128,6 +132,12 @@ final class LimitAdvancer {
             expiry == null ? List.of() : expiry.listForgottenIds(),
             resolvedHorizon))) {
       return;
+    }
+    if (expiry != null && (resolvedHorizon > 0 || horizonDue)) {
+      Command.DeleteOutcomes newer = expiry.findNewerOutcomes(deletedOutcomesEnd);
+      if (newer != null && log.appendCommand(newer)) {
+        deletedOutcomesEnd = newer.endTimestamp();
+      }
     }
     if (resolvedHorizon > 0) {
       expiry = null;

@@ -3,9 +3,13 @@ package dev.muro.txn.server;
 import dev.muro.common.GroupId;
 import dev.muro.txn.protocol.CommitId;
 import dev.muro.txn.protocol.Response;
+import dev.muro.txn.state.Command;
 import dev.muro.txn.state.GroupState;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One round in which a leader learns which outcomes no participant needs any more.
@@ -13,25 +17,53 @@ import java.util.Set;
  * <p>The round starts from a horizon below which this group has applied every outcome. Each other
  * participant of such a commit applied its prepare before that. So a participant that is asked
  * afterwards, and has no such prepare, has durably resolved it.
+ *
+ * <p>A silent partner or an undecided prepare stops that horizon. By the same argument, the
+ * outcomes that are newer than all commits of those are deleted regardless.
  */
 final class OutcomeExpiry {
   private final List<CommitId> retainedIds;
   private long horizon;
-  private int pendingCount;
+  private final long outcomeHorizon;
+  private long newestPrepareStart;
+
+  /** The start bounds of the partners that have not answered. */
+  private final Map<GroupId, Long> pendingBounds = new HashMap<>();
 
   /** Sends the questions of the round. */
   OutcomeExpiry(GroupContext group) {
     GroupState state = group.state();
-    horizon = Math.min(state.getLimits().outcomeHorizon(), state.findOldestPrepareStart());
+    outcomeHorizon = state.getLimits().outcomeHorizon();
+    newestPrepareStart = state.findNewestPrepareStart(outcomeHorizon);
+    horizon = Math.min(outcomeHorizon, state.findOldestPrepareStart());
     retainedIds = state.listRetainedIds();
     Set<GroupId> partners = state.listPartners();
-    pendingCount = partners.size();
-    partners.forEach(partner -> group.resolver().queryOldestPrepare(partner, this::recordAnswer));
+    partners.forEach(partner -> pendingBounds.put(partner, state.getPartnerStartBound(partner)));
+    partners.forEach(
+        partner ->
+            group
+                .resolver()
+                .queryOldestPrepare(
+                    partner, outcomeHorizon, answer -> recordAnswer(partner, answer)));
+  }
+
+  /**
+   * Returns the resolved outcomes from {@code minTimestamp} on that the resolved horizon does not
+   * reach, or null.
+   */
+  Command.@Nullable DeleteOutcomes findNewerOutcomes(long minTimestamp) {
+    long start =
+        Math.max(
+            minTimestamp,
+            pendingBounds.values().stream().reduce(newestPrepareStart, Math::max) + 1);
+    return getResolvedHorizon() < outcomeHorizon && start < outcomeHorizon
+        ? new Command.DeleteOutcomes(start, outcomeHorizon)
+        : null;
   }
 
   /** Returns the {@code resolvedHorizon} of an {@code Advance}, or 0 until all have answered. */
   long getResolvedHorizon() {
-    return pendingCount == 0 ? horizon : 0;
+    return pendingBounds.isEmpty() ? horizon : 0;
   }
 
   /** Returns the {@code forgotten} of that {@code Advance}. */
@@ -39,10 +71,11 @@ final class OutcomeExpiry {
     return retainedIds.stream().filter(id -> id.startTimestamp() < getResolvedHorizon()).toList();
   }
 
-  private void recordAnswer(Response answer) {
-    if (answer instanceof Response.OldestPrepare(long startTimestamp)) {
+  private void recordAnswer(GroupId partner, Response answer) {
+    if (answer instanceof Response.OldestPrepare(long startTimestamp, long newestStart)) {
       horizon = Math.min(horizon, startTimestamp);
-      pendingCount--;
+      newestPrepareStart = Math.max(newestPrepareStart, newestStart);
+      pendingBounds.remove(partner);
     }
   }
 }

@@ -91,6 +91,7 @@ final class PendingWrites {
       case Command.Refuse _,
           Command.RaiseVote _,
           Command.Advance _,
+          Command.DeleteOutcomes _,
           Command.Fence _,
           Command.Stage _,
           Command.ApplyStaged _,

@@ -105,4 +105,10 @@ public sealed interface Command {
    * Raises the vote of the prepare {@code id} above the commit of a prepare whose value it read.
    */
   record RaiseVote(CommitId id, long timestamp) implements Command {}
+
+  /**
+   * Deletes the outcomes of the commits that started in [{@code startTimestamp}, {@code
+   * endTimestamp}), which all their participants have resolved.
+   */
+  record DeleteOutcomes(long startTimestamp, long endTimestamp) implements Command {}
 }

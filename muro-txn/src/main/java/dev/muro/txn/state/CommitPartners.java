@@ -13,7 +13,7 @@ import java.util.function.LongFunction;
 
 /**
  * The other participants of the commits whose outcomes a group has. Any of them may still ask for
- * such an outcome. Each partner has one record, which changes every few seconds at most.
+ * such an outcome. Each partner has one record, which changes once a second at most.
  */
 final class CommitPartners {
   /** No commit with {@code groupId} started above {@code startBound}. */
@@ -21,7 +21,7 @@ final class CommitPartners {
 
   static final Codec<Partner> CODEC = Codec.ofStored(Partner.class);
 
-  private static final long BOUND_LEAD_NANOS = 10_000 * Timeouts.MILLISECOND;
+  private static final long BOUND_LEAD_NANOS = 1000 * Timeouts.MILLISECOND;
 
   private final LongFunction<Bytes> recordKeyEncoder;
   private final Map<GroupId, Partner> partners = new LinkedHashMap<>();
@@ -35,6 +35,11 @@ final class CommitPartners {
 
   Set<GroupId> getGroupIds() {
     return partners.keySet();
+  }
+
+  long getStartBound(GroupId groupId) {
+    Partner partner = partners.get(groupId);
+    return partner == null ? 0 : partner.startBound();
   }
 
   void recordCommit(GroupId participant, long startTimestamp, WriteBatch batch) {

@@ -190,6 +190,22 @@ public final class GroupState {
         .orElse(Long.MAX_VALUE);
   }
 
+  /** Returns the highest start timestamp below {@code horizon} of an unresolved prepare, or 0. */
+  public long findNewestPrepareStart(long horizon) {
+    return prepares.keySet().stream()
+        .mapToLong(CommitId::startTimestamp)
+        .filter(start -> start < horizon)
+        .max()
+        .orElse(0);
+  }
+
+  /**
+   * Returns a timestamp above which no commit with {@code partner} and an outcome record started.
+   */
+  public long getPartnerStartBound(GroupId partner) {
+    return partners.getStartBound(partner);
+  }
+
   /** Returns the groups that may still ask for an outcome that this group has. */
   public Set<GroupId> listPartners() {
     Set<GroupId> groups = new LinkedHashSet<>(partners.getGroupIds());
@@ -258,6 +274,8 @@ public final class GroupState {
         }
       }
       case Command.Advance advance -> applyAdvance(advance, batch);
+      case Command.DeleteOutcomes(long start, long end) ->
+          batch.deleteRange(getCommitRange(OUTCOME, start, end));
       case Command.Fence(SchemaFences.Fence fence) -> {
         addFences(List.of(fence), batch);
         // A snapshot that the fence spares must not count as fresh under a leader whose clock lags.
