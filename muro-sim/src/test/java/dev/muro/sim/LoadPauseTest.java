@@ -10,7 +10,6 @@ import dev.muro.common.NodeId;
 import dev.muro.net.Service;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.sim.bank.BankKeys;
-import dev.muro.testing.ExpectedFailure;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvTransaction;
 import java.time.Duration;
@@ -19,7 +18,6 @@ import org.junit.jupiter.api.Test;
 
 class LoadPauseTest {
   @Test
-  @ExpectedFailure(bug = "move-delays-large-commit", message = "virtual commit duration")
   void largeCommitDoesNotWaitForASlowMove() {
     BankFixture fixture = new BankFixture(1);
     KvCluster cluster = fixture.cluster;

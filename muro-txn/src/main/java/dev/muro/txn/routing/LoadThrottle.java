@@ -20,7 +20,20 @@ public final class LoadThrottle {
   /** Bounds the gap that follows a pause of the process. */
   private static final long MAX_GAP_NANOS = 100 * Timeouts.MILLISECOND;
 
+  /** A pause admits 5,000 writes a second, which delay no split or move. */
+  private static final long PAUSED_WRITE_NANOS = Timeouts.MILLISECOND / 5;
+
   private long nextStartNanos = Long.MIN_VALUE;
+  private long nextPausedStartNanos = Long.MIN_VALUE;
+
+  /** Returns whether an overdue commit may start although loads are paused. */
+  public boolean mayStartInPause(long nowNanos) {
+    return nowNanos >= nextPausedStartNanos;
+  }
+
+  public void recordCommitInPause(long nowNanos, int writeCount) {
+    nextPausedStartNanos = nowNanos + writeCount * PAUSED_WRITE_NANOS;
+  }
 
   public boolean mayStart(long nowNanos) {
     return nowNanos >= nextStartNanos;

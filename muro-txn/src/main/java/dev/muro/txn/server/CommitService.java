@@ -74,6 +74,9 @@ final class CommitService {
       commit(request, List.of(), call);
     } else if (mayStartLoad(request) || prepares.isRefused(request.id())) {
       long startNanos = node.getMonotonicNanos();
+      if (group.replica().areLoadsPaused() || group.replica().areAllLoadsPaused()) {
+        node.getLoadThrottle().recordCommitInPause(startNanos, writes.size());
+      }
       commit(request, List.of(), call);
       node.getLoadThrottle().recordCommit(startNanos, node.getMonotonicNanos());
     } else {
@@ -84,12 +87,13 @@ final class CommitService {
   private boolean mayStartLoad(Request.Commit request) {
     // Its locks, and the prepares of its other participants, block others for as long as it waits.
     boolean blocksOthers = request.participants().size() > 1 || !request.part().reads().isEmpty();
-    boolean mayPause =
-        !blocksOthers
-            || node.getClock().getTimestamp() - request.id().startTimestamp()
-                < MAX_BLOCKING_PAUSE_NANOS;
-    if ((mayPause && group.replica().areLoadsPaused())
-        || group.replica().areAllLoadsPaused()
+    boolean isOverdue =
+        node.getClock().getTimestamp() - request.id().startTimestamp() >= MAX_BLOCKING_PAUSE_NANOS;
+    boolean isPaused =
+        (group.replica().areLoadsPaused() && !(blocksOthers && isOverdue))
+            || group.replica().areAllLoadsPaused();
+    if ((isPaused
+            && !(isOverdue && node.getLoadThrottle().mayStartInPause(node.getMonotonicNanos())))
         || !node.getLoadThrottle().mayStart(node.getMonotonicNanos())) {
       log.scheduleCapacityPoll();
       return false;
