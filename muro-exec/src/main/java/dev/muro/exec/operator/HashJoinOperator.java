@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Joins through a hash table of the build side; without keys it is a nested-loop join. If the table
  * exceeds its memory, both sides are partitioned on disk and each partition is joined by itself.
+ * Build rows that no hash divides are joined in chunks, each in its own pass over the probe side.
  *
  * <p>It reads the probe side to its end even when the build side is empty: an unread partition of
  * an exchange would block its producers, and with them the other consumers.
@@ -18,8 +19,8 @@ final class HashJoinOperator implements ColumnOperator {
 
   private final TaskContext context;
   private final PlanNode.HashJoin node;
-  private final ColumnOperator probe;
-  private final ColumnOperator build;
+  private ColumnOperator probe;
+  private ColumnOperator build;
 
   /** How often the inputs were already partitioned. */
   private final int level;
@@ -36,6 +37,10 @@ final class HashJoinOperator implements ColumnOperator {
 
   private boolean hasNullBuildKey;
   private @Nullable ColumnOperator partitionJoins;
+
+  private record ChunkInputs(RepeatableInput probe, RepeatableInput build) {}
+
+  private @Nullable ChunkInputs chunkInputs;
 
   private ColumnBatch probeBatch = NO_ROWS;
   private ColumnBatch probeBatchKeys = NO_ROWS;
@@ -70,7 +75,7 @@ final class HashJoinOperator implements ColumnOperator {
     if (partitionJoins != null) {
       return partitionJoins.nextColumns();
     }
-    while (addEntries()) {
+    while (addEntries() || startNextChunk()) {
       context.checkpoint();
       ColumnBatch output = pairs.flushEntries(probeBatch, table.getRows());
       if (output != null) {
@@ -79,6 +84,33 @@ final class HashJoinOperator implements ColumnOperator {
     }
     releaseTable();
     return null;
+  }
+
+  private boolean startNextChunk() {
+    if (chunkInputs == null) {
+      return false;
+    }
+    if (!chunkInputs.build().hasStoredRows()) {
+      chunkInputs.build().deleteFile();
+      chunkInputs.probe().deleteFile();
+      return false;
+    }
+    chunkInputs.probe().rewindRows();
+    isProbeFinished = false;
+    finishedBuildRowCount = 0;
+    releaseTable();
+    buildTable();
+    return true;
+  }
+
+  /** Reads the build side to its end, since its producers may block those of the probe side. */
+  private ChunkInputs storeInputs() {
+    ChunkInputs inputs =
+        new ChunkInputs(new RepeatableInput(context, probe), new RepeatableInput(context, build));
+    inputs.build().rewindRows();
+    probe = inputs.probe();
+    build = inputs.build();
+    return inputs;
   }
 
   private JoinTable createTable() {
@@ -95,15 +127,22 @@ final class HashJoinOperator implements ColumnOperator {
       hasBuildRow = true;
       hasNullBuildKey |= table.addRows(batch, buildKeys.project(batch));
       long bytes = table.estimateHeapBytes();
+      if (memory.tryResize(bytes)) {
+        continue;
+      }
       if (level == SpillPartitions.MAX_LEVEL
           || node.buildKeys().isEmpty()
           || (level > 0 && !table.hasDistinctKeys())) {
         // Partitioning can't divide the rows of one key.
         memory.resize(bytes);
-      } else if (!memory.tryResize(bytes)) {
-        spillInputs();
-        return;
+        chunkInputs = chunkInputs == null ? storeInputs() : chunkInputs;
+        break;
       }
+      spillInputs();
+      return;
+    }
+    if (chunkInputs != null) {
+      pairs.startChunk(!chunkInputs.build().hasStoredRows());
     }
     table.linkRows();
     pairs.resetBuildRows(table.getRows().getRowCount());
@@ -150,6 +189,7 @@ final class HashJoinOperator implements ColumnOperator {
   /** Adds the next entries to {@code pairs}, possibly none. Returns false at the end. */
   private boolean addEntries() {
     if (!isProbeFinished && probeRow == probeBatch.getRowCount()) {
+      pairs.skipProbeRows(probeRow);
       ColumnBatch batch = probe.nextColumns();
       isProbeFinished = batch == null;
       probeBatch = batch == null ? NO_ROWS : batch;
@@ -178,7 +218,8 @@ final class HashJoinOperator implements ColumnOperator {
       return;
     }
     boolean isNullAware = node.specification().kind() == JoinKind.NULL_AWARE_ANTI && hasBuildRow;
-    boolean outputsUnmatchedRows = node.specification().kind().outputsProbeRow(false);
+    boolean outputsUnmatchedRows =
+        chunkInputs != null || node.specification().kind().outputsProbeRow(false);
     for (; probeRow < probeBatch.getRowCount(); probeRow++) {
       if (candidates[probeRow] == JoinTable.END && !outputsUnmatchedRows) {
         continue;

@@ -11,6 +11,7 @@ import dev.muro.types.EvaluationContext;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,14 @@ final class JoinPairs {
   /** Whether the probe row whose candidates are being flushed has a match. */
   private boolean hasProbeMatch;
 
+  /** The probe rows that matched in earlier chunks of the build side, or null without chunks. */
+  private @Nullable BitSet earlierMatches;
+
+  private boolean isLastChunk;
+
+  /** The probe rows before the current batch. */
+  private long probeOffset;
+
   JoinPairs(JoinSpecification specification, EvaluationContext evaluation) {
     kind = specification.kind();
     probeWidth = specification.probeWidth();
@@ -68,6 +77,18 @@ final class JoinPairs {
 
   boolean isFull() {
     return entryCount >= ColumnBatch.TARGET_ROW_COUNT;
+  }
+
+  /** Starts a pass over the same probe rows for another chunk of the build side. */
+  void startChunk(boolean isLast) {
+    earlierMatches = earlierMatches == null ? new BitSet() : earlierMatches;
+    isLastChunk = isLast;
+    probeOffset = 0;
+  }
+
+  /** Moves past a probe batch of {@code rowCount} rows. There must be no entries. */
+  void skipProbeRows(int rowCount) {
+    probeOffset += rowCount;
   }
 
   /** Starts on a build side of {@code rowCount} unmatched rows. There must be no entries. */
@@ -215,7 +236,7 @@ final class JoinPairs {
       if (probeRows[entry] == NO_ROW) {
         isOutput = kind.outputsBuildRow(buildMatches[buildRows[entry]]);
       } else if (buildRows[entry] == NO_ROW) {
-        isOutput = kind.outputsProbeRow(hasProbeMatch);
+        isOutput = decideProbeRow(probeRows[entry]);
         hasProbeMatch = false;
       } else if (hasProbeMatch && kind == JoinKind.SINGLE) {
         throw createCardinalityError();
@@ -230,6 +251,21 @@ final class JoinPairs {
       }
     }
     return keptCount;
+  }
+
+  /** Returns whether {@code probeRow}, which has no further candidates, is output alone. */
+  private boolean decideProbeRow(int probeRow) {
+    if (earlierMatches == null) {
+      return kind.outputsProbeRow(hasProbeMatch);
+    }
+    int index = Math.toIntExact(probeOffset + probeRow);
+    if (hasProbeMatch && earlierMatches.get(index) && kind == JoinKind.SINGLE) {
+      throw createCardinalityError();
+    }
+    if (hasProbeMatch) {
+      earlierMatches.set(index);
+    }
+    return isLastChunk && kind.outputsProbeRow(earlierMatches.get(index));
   }
 
   private void gatherColumn(
