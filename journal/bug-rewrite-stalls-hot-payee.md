@@ -9,7 +9,13 @@ account's increments, and turned the writer's own into an update under an exclus
 the rewritten table itself still lock their rows, so the allocator starts no rewrite of a table with a row that gets over 10
 writes a second.
 
+An update also stays a delta during a rewrite that changes only other columns or their constraints, such as `ADD COLUMN`.
+
+**Still open.** An operator's change of the layout, or of a constraint of the incremented column, makes each update lock its row. A delta
+would have to change both forms, of which the second may not exist yet; that was not attempted.
+
 **Cost.** A table keeps its layout for as long as it has a hot row.
 
 **Test.** `TableBackfillTest.newPathDoesNotReadTheValuesOfParentRows`,
-`DesignSearchTest.rewriteWaitsUntilItsTableHasNoHotRow`.
+`DesignSearchTest.rewriteWaitsUntilItsTableHasNoHotRow`, `HiddenColumnTest.updateOfAnotherColumnStaysInPlace`.
+`HiddenColumnTest.incrementStaysDeferredWhileThePathChanges` is an expected failure.

@@ -1,7 +1,9 @@
 package dev.muro.catalog;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The form of a table that readers do not use during an online rewrite: the new one before the
@@ -57,6 +59,24 @@ public record Shadow(long rewriteId, TableDescriptor table, boolean changesPath,
                             || check.listColumns().stream()
                                 .noneMatch(column -> readForm.columns().get(column).hidden()))
                 .toList());
+  }
+
+  /** Returns the columns whose definitions or constraints differ from those of {@code readForm}. */
+  BitSet findChangedColumns(TableDescriptor readForm) {
+    BitSet changed = new BitSet();
+    for (int index = 0; index < readForm.columns().size(); index++) {
+      changed.set(index, !readForm.columns().get(index).equals(table.columns().get(index)));
+    }
+    streamDifference(table.checks(), readForm.checks())
+        .forEach(check -> check.listColumns().forEach(changed::set));
+    streamDifference(table.foreignKeys(), readForm.foreignKeys())
+        .forEach(key -> key.columns().forEach(changed::set));
+    return changed;
+  }
+
+  private static <T> Stream<T> streamDifference(List<T> left, List<T> right) {
+    return Stream.concat(left.stream(), right.stream())
+        .filter(element -> !left.contains(element) || !right.contains(element));
   }
 
   Shadow withTable(TableDescriptor newTable) {

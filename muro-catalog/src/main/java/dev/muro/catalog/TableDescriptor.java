@@ -211,10 +211,8 @@ public record TableDescriptor(
         && (shadow == null
             || shadow.mode() == Shadow.Mode.UNMAINTAINED
             || (shadow.table().id == id
-                && shadow.table().columns.equals(columns)
                 && shadow.table().layout.equals(layout)
-                && shadow.table().foreignKeys.equals(foreignKeys)
-                && shadow.table().checks.equals(checks)));
+                && !shadow.findChangedColumns(this).intersects(usedColumns)));
   }
 
   /**

@@ -5,14 +5,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ColumnDescriptor;
+import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.RewriteTarget;
 import dev.muro.catalog.Rewrites;
 import dev.muro.catalog.Shadow;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableAlteration;
 import dev.muro.catalog.TableDefinition;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.testing.ExpectedFailure;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.SqlType;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -46,6 +50,33 @@ class HiddenColumnTest {
   void updateDuringTheBackfillChecksTheColumn() {
     assertThatThrownBy(() -> updateNewRow(Shadow.Mode.FILLED))
         .hasMessageContaining("null value in column \"fee\"");
+  }
+
+  @Test
+  void updateOfAnotherColumnStaysInPlace() {
+    TableDescriptor table =
+        Rewrites.setMode(switched, begun.version(), Shadow.Mode.FILLED).getTable("items");
+
+    assertThat(table.isUpdatableInPlace(BitSet.valueOf(new long[] {0b011}))).isTrue();
+    assertThat(table.isUpdatableInPlace(BitSet.valueOf(new long[] {0b110}))).isFalse();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "rewrite-stalls-hot-payee", message = "increment needs no lock")
+  void incrementStaysDeferredWhileThePathChanges() {
+    Catalog reclustering =
+        Rewrites.begin(
+            visible,
+            RewriteTarget.of(
+                visible.applyLayoutChange(new LayoutChange.Recluster("items", null, List.of(1)))),
+            EvaluationContext.EMPTY);
+    TableDescriptor table =
+        Rewrites.setMode(reclustering, reclustering.version(), Shadow.Mode.WRITTEN)
+            .getTable("items");
+
+    assertThat(table.isUpdatableInPlace(BitSet.valueOf(new long[] {0b100})))
+        .as("increment needs no lock")
+        .isTrue();
   }
 
   private void updateNewRow(Shadow.Mode mode) {
