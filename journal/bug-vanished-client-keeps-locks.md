@@ -1,8 +1,11 @@
-# A client whose host vanishes keeps its locks (open)
+# A client whose host vanishes keeps its locks (partly fixed)
 
 - **Found by** the review of documented limits.
-- **Symptom:** the locks stay for 20 s, or until `tcp_retries2` expires if output is unacknowledged. The contract says 1 s.
-- **Cause:** only TCP keep-alive reveals a host that sends nothing.
-- **Fix:** none; considered, not built. Keep-alive timers count whole seconds, so the shortest detection takes 2 s, and one lost probe would then end a healthy session. `TCP_USER_TIMEOUT` would bound the second case, but the JDK does not expose it or the socket's descriptor. An older transaction still takes such locks, and `idle_in_transaction_session_timeout` bounds the wait of a younger one.
-- **Cost:** none.
-- **Test:** `VanishedClientTest`, an expected failure. It reads the timers, and drops no packets.
+- **Symptom:** the locks stayed for 20 s, or for the 15 minutes of `tcp_retries2` if output was unacknowledged. The contract says 1 s.
+- **Cause:** only TCP keep-alive revealed a silent host, and TCP sends no probes while it retransmits.
+- **Fix:** `SilentPeers` reads the kernel's socket tables every 7 s, and the node closes a connection with six unanswered retransmissions or
+  window probes. `TCP_USER_TIMEOUT` was rejected, since it also ends a healthy client that reads slowly.
+- **Still open:** the 1 s. Keep-alive timers count whole seconds, so the shortest detection takes 2 s, and one lost probe would then end a healthy
+  session. Window probes back off to 2 minutes, so a client that had long stopped reading takes longer. An older transaction takes such locks at once.
+- **Cost:** one thread. A network outage of over 12 s can end a session with unacknowledged output.
+- **Test:** `VanishedClientTest`, whose `silentHostIsDisconnectedWithinOneSecond` is an expected failure. It drops no packets.
