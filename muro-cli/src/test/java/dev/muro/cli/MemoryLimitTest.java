@@ -118,9 +118,8 @@ class MemoryLimitTest {
 
   @Test
   void largeMessagesWaitForMemory() throws Exception {
-    // The second statement replaces the first, whose text the session would have to keep.
-    String sql = "SELECT length('" + "x".repeat(12_000_000) + "'); SELECT 1";
-    assertThat(runConcurrently(16, _ -> sql)).containsOnly("1 rows");
+    String sql = "SELECT length('" + "x".repeat(12_000_000) + "')";
+    assertThat(runConcurrently(24, _ -> sql)).containsOnly("1 rows");
   }
 
   @Test
@@ -173,11 +172,13 @@ class MemoryLimitTest {
         IntStream.range(0, 100)
             .mapToObj(index -> "repeat('x', 8000000 + n)")
             .collect(Collectors.joining(", "));
+    Connection connection = connect();
     assertThat(
             execute(
-                connect(),
+                connection,
                 "SELECT cardinality(ARRAY[" + arguments + "]) FROM generate_series(1, 2) n"))
         .isEqualTo(OUT_OF_MEMORY);
+    assertThat(execute(connection, "SELECT repeat('y', 8000000)")).isEqualTo("1 rows");
   }
 
   @Test

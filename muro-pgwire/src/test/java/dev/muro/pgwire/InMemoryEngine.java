@@ -1,5 +1,6 @@
 package dev.muro.pgwire;
 
+import dev.muro.common.Bytes;
 import dev.muro.common.Futures;
 import dev.muro.common.InterruptibleFuture;
 import dev.muro.common.MuroException;
@@ -40,6 +41,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /**
@@ -62,6 +64,12 @@ final class InMemoryEngine implements Engine {
   final AtomicInteger prepareCount = new AtomicInteger();
   final Semaphore blockedStatements = new Semaphore(0);
   final Semaphore rollbacks = new Semaphore(0);
+
+  @Override
+  public Supplier<Bytes> trySpillBytes(Supplier<Bytes> content) {
+    Bytes stored = content.get();
+    return () -> stored;
+  }
 
   @Override
   public PreparedStatement prepare(SourceStatement source, List<SqlType> declaredParameterTypes) {

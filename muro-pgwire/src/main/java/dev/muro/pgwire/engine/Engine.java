@@ -1,9 +1,12 @@
 package dev.muro.pgwire.engine;
 
+import dev.muro.common.Bytes;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.parser.SourceStatement;
 import dev.muro.types.SqlType;
 import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What sessions need from the database. Implementations are thread-safe; all methods are called on
@@ -35,6 +38,14 @@ public interface Engine {
 
   /** Blocks until the schema has every acknowledged change, or fails with 57P03. */
   default void awaitCurrentSchema() {}
+
+  /**
+   * Stores {@code content} outside the heap while the returned reader is reachable. Returns null if
+   * there is no room.
+   */
+  default @Nullable Supplier<Bytes> trySpillBytes(Supplier<Bytes> content) {
+    return null;
+  }
 
   /** Begins a transaction. The session calls it just before the first statement executes. */
   EngineTransaction begin(TransactionOptions options);

@@ -8,6 +8,7 @@ import dev.muro.sql.parser.SourceStatement;
 import dev.muro.sql.parser.SqlParser;
 import dev.muro.types.SqlType;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,10 @@ import org.jspecify.annotations.Nullable;
 final class ParsedStatement {
   private static final int MAX_VARIANT_COUNT = 8;
 
-  private final String sql;
+  /** Empty once it is in {@link #spilledSql}. */
+  private String sql;
+
+  private @Nullable SpilledValues spilledSql;
   private final Engine engine;
   private final LongConsumer growthListener;
 
@@ -40,24 +44,34 @@ final class ParsedStatement {
 
   SourceStatement getSource() {
     if (source == null) {
-      source = SqlParser.parseWithText(sql).getFirst();
+      source =
+          SqlParser.parseWithText(
+                  spilledSql == null
+                      ? sql
+                      : (String) Objects.requireNonNull(spilledSql.readValues()[0]))
+              .getFirst();
     }
     return source;
   }
 
   /** Returns whether the text is too long for the cache, so that only one session has it. */
   boolean isLarge() {
-    return sql.length() > SessionMemory.MAX_SHARED_SQL_LENGTH;
+    return spilledSql != null || sql.length() > SessionMemory.MAX_SHARED_SQL_LENGTH;
   }
 
   /** Keeps only the text of this large statement, until it is used again. */
   void discardTree() {
     source = null;
     variants = List.of();
+    spilledSql =
+        spilledSql == null ? SpilledValues.trySpill(engine, new Object[] {sql}) : spilledSql;
+    sql = spilledSql == null ? sql : "";
   }
 
   long estimateHeapBytes() {
-    return source == null ? sql.length() : SessionMemory.estimateStatementBytes(sql);
+    return source == null
+        ? sql.length()
+        : SessionMemory.estimateStatementBytes(source.text().sql());
   }
 
   /** Returns a current bound form. The statement must not be a session statement. */

@@ -191,7 +191,7 @@ final class PortalExecutor {
       }
     }
     String commandTag = result.getCommandTag();
-    portal.replaceResult(StatementResult.ofTag(commandTag));
+    portal.finishResult(commandTag);
     portal.setMayWrite(false);
     if (commandTag.startsWith("SELECT")) {
       return "SELECT " + rowCount;

@@ -1,9 +1,8 @@
 package dev.muro.pgwire.session;
 
 import dev.muro.common.SqlState;
+import dev.muro.pgwire.engine.Engine;
 import dev.muro.types.SequenceValues;
-import dev.muro.types.Values;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -53,11 +52,10 @@ final class SessionObjects {
   }
 
   /** Compacts the statements. Returns their estimated heap, with the portals' parameters. */
-  long compactStatements() {
+  long compactStatements(Engine engine) {
     return statements.listEntries().stream().mapToLong(ClientStatement::compact).sum()
         + portals.listEntries().stream()
-            .flatMap(portal -> Arrays.stream(portal.getParameters()))
-            .mapToLong(Values::estimateHeapBytes)
+            .mapToLong(portal -> portal.compactParameters(engine))
             .sum();
   }
 

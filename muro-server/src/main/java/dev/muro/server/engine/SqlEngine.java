@@ -1,6 +1,7 @@
 package dev.muro.server.engine;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.common.Bytes;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
@@ -16,6 +17,8 @@ import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.types.SqlType;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Binds the statements of sessions and begins their transactions. */
 public final class SqlEngine implements Engine {
@@ -76,6 +79,11 @@ public final class SqlEngine implements Engine {
     } catch (MuroException withoutCatalog) {
       return !Objects.equals(withoutCatalog.getMessage(), error.getMessage());
     }
+  }
+
+  @Override
+  public @Nullable Supplier<Bytes> trySpillBytes(Supplier<Bytes> content) {
+    return SpilledBytes.tryWrite(services.queries().getTaskService().getMemoryPool(), content);
   }
 
   @Override
