@@ -123,9 +123,9 @@ class ExecutionTest {
 
   @Test
   void exceedingTheMemoryLimitFailsOnlyTheQuery() {
-    // A join without keys can't be partitioned, so it does not spill.
+    // The state of one aggregate can't be partitioned, so it does not spill.
     checkFailure(
-        "SELECT count(*) FROM generate_series(1, 9000000) a(x), generate_series(1, 9000000) b(y) WHERE x + y < 0",
+        "SELECT cardinality(array_agg(x)) FROM generate_series(1, 4000000) a(x)",
         SqlState.OUT_OF_MEMORY);
     assertThat(cluster.query(LARGE_RESULT + " ORDER BY 2 LIMIT 3")).hasSize(3);
   }
