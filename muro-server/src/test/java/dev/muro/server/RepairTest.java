@@ -66,7 +66,7 @@ class RepairTest extends ClusterTestBase {
     startNode(1);
     waitUntil(
         () ->
-            requestRecovery("GET", "")
+            requestRecovery("GET", cluster.getDataDirectory(1).readAdminToken())
                 .body()
                 .equals("group 1 waits for s2-1\ngroup 2 waits for s2-1\n"));
     waitUntil(
