@@ -106,6 +106,8 @@ public final class MessageReader {
     while (hasBufferedBytes() || refusedMessage != null) {
       handler.run();
     }
+    // An idle session reads nothing, so its next read cannot release a large buffer in time.
+    reserveSpace(HEADER_BYTES);
   }
 
   public boolean hasBufferedBytes() {
