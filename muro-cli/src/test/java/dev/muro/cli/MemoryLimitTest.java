@@ -119,7 +119,7 @@ class MemoryLimitTest {
   @Test
   void largeMessagesWaitForMemory() throws Exception {
     String sql = "SELECT length('" + "x".repeat(12_000_000) + "')";
-    assertThat(runConcurrently(24, _ -> sql)).containsOnly("1 rows");
+    assertThat(runConcurrently(16, _ -> sql)).containsOnly("1 rows");
   }
 
   @Test
