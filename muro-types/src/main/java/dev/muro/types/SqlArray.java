@@ -1,5 +1,6 @@
 package dev.muro.types;
 
+import dev.muro.common.CancellationScope;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.common.resource.HeapGuard;
@@ -61,6 +62,7 @@ public final class SqlArray implements Comparable<SqlArray> {
   /** Appends to the {@code elements} of a future array, or fails with 54000 or 53200. */
   public static <T extends @Nullable Object> void addElement(
       List<T> elements, @Nullable T element) {
+    CancellationScope.checkCancellation();
     elements.add(element);
     checkLength(elements.size());
     HeapGuard.PROCESS.checkGrowth(elements.size());

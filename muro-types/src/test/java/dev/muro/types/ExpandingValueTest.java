@@ -3,6 +3,9 @@ package dev.muro.types;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.muro.common.CancellationScope;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
 import dev.muro.types.format.BinaryFormat;
 import dev.muro.types.format.TextFormat;
 import dev.muro.types.json.Json;
@@ -42,6 +45,29 @@ class ExpandingValueTest {
     SqlArray array = SqlArray.of(Collections.nCopies(17, "x".repeat(LENGTH)));
 
     assertThat(TextFormat.format(array, ZoneOffset.UTC).length()).isEqualTo(17 * LENGTH + 18);
+  }
+
+  @Test
+  void conversionsOfManyElementsSeeTheCancellation() {
+    CancellationScope cancelled =
+        new CancellationScope(
+            () -> {
+              throw new MuroException(SqlState.QUERY_CANCELED, "cancelled by the test");
+            });
+    SqlArray array = SqlArray.of(List.of(1L, 2L));
+
+    for (Runnable conversion :
+        List.<Runnable>of(
+            () ->
+                TextFormat.parse("{1,2}", SqlType.NUMERIC.getArrayType(), EvaluationContext.EMPTY),
+            () -> array.mapElements(String::valueOf),
+            () -> TextFormat.format(array, ZoneOffset.UTC),
+            () -> BinaryFormat.encode(array, TypeKind.INT8_ARRAY),
+            () -> Json.formatValue(array, ZoneOffset.UTC),
+            () -> Json.parse("[1,2]", true))) {
+      assertThatThrownBy(() -> cancelled.runCancellable(conversion))
+          .hasMessage("cancelled by the test");
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.muro.types.format;
 
+import dev.muro.common.CancellationScope;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.SqlArray;
@@ -27,6 +28,7 @@ final class ArrayBinary {
       writeInt(output, array.getLowerBound());
     }
     for (Object element : array.getElements()) {
+      CancellationScope.checkCancellation();
       byte[] bytes = element == null ? new byte[0] : BinaryFormat.encode(element, elementKind);
       writeInt(output, element == null ? NULL_LENGTH : bytes.length);
       output.writeBytes(bytes);

@@ -1,5 +1,6 @@
 package dev.muro.types.format;
 
+import dev.muro.common.CancellationScope;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.EvaluationContext;
@@ -29,6 +30,7 @@ final class ArrayText {
     StringJoiner joiner =
         array.isVector() ? new StringJoiner(" ") : new StringJoiner(",", "{", "}");
     for (Object element : array.getElements()) {
+      CancellationScope.checkCancellation();
       joiner.add(element == null ? "NULL" : quoteElement(TextFormat.format(element, timeZone)));
     }
     return joiner.toString();

@@ -7,6 +7,7 @@ import static dev.muro.types.TypeKind.INT4;
 import static dev.muro.types.TypeKind.TEXT;
 import static dev.muro.types.TypeKind.TEXT_ARRAY;
 
+import dev.muro.common.CancellationScope;
 import dev.muro.types.SqlArray;
 import dev.muro.types.TypeKind;
 import dev.muro.types.Values;
@@ -202,6 +203,7 @@ final class ArrayFunctions {
       SqlArray array, String separator, @Nullable String nullText, ZoneId zone) {
     StringJoiner joiner = new StringJoiner(separator);
     for (Object element : array.getElements()) {
+      CancellationScope.checkCancellation();
       String text = element == null ? nullText : TextFormat.format(element, zone);
       if (text != null) {
         Values.checkTextLength(joiner.add(text).length());

@@ -3,6 +3,7 @@ package dev.muro.types.json;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
 import dev.muro.common.BytesWriter;
+import dev.muro.common.CancellationScope;
 import dev.muro.common.resource.HeapGuard;
 import dev.muro.types.KeyCodec;
 import dev.muro.types.SqlArray;
@@ -63,6 +64,7 @@ public record Json(String text, boolean isJsonb) {
 
   /** Returns the JSON text of a SQL value, as {@code to_json} does. */
   public static String formatValue(@Nullable Object value, ZoneId zone) {
+    CancellationScope.checkCancellation();
     return switch (value) {
       case null -> "null";
       case Json json -> json.text();
@@ -115,6 +117,7 @@ public record Json(String text, boolean isJsonb) {
   }
 
   private static String formatCanonical(JsonNode node) {
+    CancellationScope.checkCancellation();
     return switch (node.kind()) {
       case NULL, BOOLEAN -> node.getText();
       case STRING -> quote(node.string());
