@@ -70,6 +70,8 @@ class MigrationAgreementTest {
         "SELECT describe(id + 1, 'ab') AS other, describe(code => 'cd', amount => \"id\") FROM parts",
         "SELECT public.describe(length(describe(1, 'ab')), 'cd')",
         "SELECT * FROM describe(1, 'ab')",
+        "SELECT describe(1, 'parts'::regclass::text)",
+        "SELECT (SELECT max(id) FROM parts WHERE id = p.id) FROM parts p GROUP BY (SELECT max(id) FROM parts WHERE id = p.id)",
         "SELECT upper(\"Name\") FROM parts",
         "SELECT p.*, count(*) FROM parts p GROUP BY (id)HAVING count(*) > 0",
         "SELECT \"Name\", describe(id, 'ab') FROM parts GROUP BY id, describe(id, 'ab')",
@@ -101,6 +103,24 @@ class MigrationAgreementTest {
       assertThat(TestCluster.executeSql(muro, "TABLE report")).isEqualTo(expected);
       assertThat(TestCluster.executeSql(muro, definition.getFirst())).isEqualTo(expected);
     }
+  }
+
+  @Test
+  void viewKeepsTheZoneOfEachOccurrenceOfALiteral() throws SQLException {
+    String key = "posted_at >= '2027-01-02 00:00'";
+    assertAgreement(
+        List.of(
+            "BEGIN",
+            "SET TimeZone = 'Europe/Berlin'",
+            "CREATE TABLE entries (id int, posted_at timestamptz)",
+            "INSERT INTO entries VALUES (1, '2027-01-01 12:00'), (2, '2027-01-02 00:30')",
+            "CREATE VIEW subtotals AS SELECT %1$s, id, count(*) FROM entries GROUP BY GROUPING SETS ((%1$s, id), (%1$s))"
+                .formatted(key),
+            "CREATE VIEW first_new AS SELECT id, (SELECT %1$s) FROM entries ORDER BY (SELECT %1$s) DESC, id LIMIT 1"
+                .formatted(key),
+            "SELECT * FROM subtotals ORDER BY 1, 2",
+            "TABLE first_new",
+            "ROLLBACK"));
   }
 
   static IntStream listSeeds() {

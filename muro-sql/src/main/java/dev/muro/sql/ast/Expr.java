@@ -28,17 +28,6 @@ public sealed interface Expr {
     public StringLiteral(String value) {
       this(value, 0, 0);
     }
-
-    /** Ignores the offsets, so that two occurrences of an expression are equal. */
-    @Override
-    public boolean equals(@Nullable Object other) {
-      return other instanceof StringLiteral literal && value.equals(literal.value);
-    }
-
-    @Override
-    public int hashCode() {
-      return value.hashCode();
-    }
   }
 
   /** DEFAULT in INSERT or UPDATE. */

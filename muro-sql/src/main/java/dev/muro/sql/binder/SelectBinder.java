@@ -20,12 +20,14 @@ import org.jspecify.annotations.Nullable;
 final class SelectBinder {
   private static final int MAX_OUTPUT_COLUMN_COUNT = 1664;
 
+  private record DeferredItem(Expr syntax, Expression value, ExpressionBinder binder) {}
+
   private final BindContext context;
 
   /**
    * The select items that would get other columns if a key bound them again, as a subquery does.
    */
-  private final Map<Expr, Expression> deferredItems = new HashMap<>();
+  private final List<DeferredItem> deferredItems = new ArrayList<>();
 
   SelectBinder(BindContext context) {
     this.context = context;
@@ -123,7 +125,7 @@ final class SelectBinder {
                   : ColumnNames.deriveName(context, value.expression(), bound);
           outputs.add(new NamedValue(name, bound));
           if (context.hasDeferredValue(bound)) {
-            deferredItems.putIfAbsent(value.expression(), bound);
+            deferredItems.add(new DeferredItem(value.expression(), bound, values));
           }
         }
       }
@@ -222,7 +224,7 @@ final class SelectBinder {
       throw SqlErrors.createSyntaxError("non-integer constant in " + clauseName);
     }
     if (!(key instanceof Expr.Column column) || column.table() != null) {
-      return deferredItems.get(key);
+      return findRepeatedItem(key);
     }
     List<Expression> matches =
         outputs.stream()
@@ -235,6 +237,17 @@ final class SelectBinder {
           SqlState.AMBIGUOUS_COLUMN, clauseName + " \"" + column.name() + "\" is ambiguous");
     }
     return matches.isEmpty() ? null : matches.getFirst();
+  }
+
+  private @Nullable Expression findRepeatedItem(Expr key) {
+    for (DeferredItem item : deferredItems) {
+      if (SyntaxEquality.isSameSyntax(item.syntax(), key)) {
+        // The text of a view is adapted only where it is bound.
+        item.binder().bind(key);
+        return item.value();
+      }
+    }
+    return null;
   }
 
   private static void requireKeysInOutputs(List<OrderKey> keys, List<NamedValue> outputs) {

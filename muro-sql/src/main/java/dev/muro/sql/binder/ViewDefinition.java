@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -38,6 +39,9 @@ public final class ViewDefinition {
 
   /** By start offset. */
   private final NavigableMap<Integer, Replacement> replacements = new TreeMap<>();
+
+  /** By offset. Each precedes a replacement that starts there. */
+  private final Map<Integer, String> insertions = new TreeMap<>();
 
   private final SourceRanges ranges = new SourceRanges();
 
@@ -78,6 +82,12 @@ public final class ViewDefinition {
         .bindReference(
             view,
             ((Statement.Select) SqlParser.parseWithRanges(view.sql(), definition.ranges)).query());
+    definition.insertions.forEach(
+        (offset, inserted) ->
+            definition.replacements.merge(
+                offset,
+                new Replacement(offset, inserted),
+                (other, _) -> new Replacement(other.end(), inserted + other.text())));
     StringBuilder text = new StringBuilder(view.sql());
     definition
         .replacements
@@ -211,7 +221,7 @@ public final class ViewDefinition {
   }
 
   private void insertText(int offset, String text) {
-    replacements.put(offset, new Replacement(offset, text));
+    insertions.put(offset, text);
   }
 
   private static String formatSubqueryStart(List<String> values) {
