@@ -54,6 +54,30 @@ class SavepointLockTest extends WireTestBase {
     assertThat(readBalances()).containsExactly("1", "101", "7");
   }
 
+  @Test
+  void earlierDeltaKeepsItsRowAfterItWasRead() throws Exception {
+    runBatch("UPDATE wallets SET balance = balance + 1 WHERE id = 3", "SAVEPOINT inner_step");
+    runBatch("SELECT balance FROM wallets WHERE id = 3");
+    runUntilTimeout(ENDLESS_LOOP);
+    assertSqlState("55P03", "SET LOCAL lock_timeout = 500; " + OTHER_UPDATE);
+
+    assertThat(runBatch("ROLLBACK TO inner_step", "COMMIT")).endsWith("tag(COMMIT) ready(I)");
+  }
+
+  @Test
+  void insertChecksAParentWhoseLockWasReleased() throws Exception {
+    runBatch("ROLLBACK");
+    executeSql(
+        "CREATE TABLE owners (id int PRIMARY KEY); INSERT INTO owners VALUES (1)",
+        "CREATE TABLE cards (id int PRIMARY KEY, owner int NOT NULL REFERENCES owners)");
+    runBatch("BEGIN", "SAVEPOINT optional", "INSERT INTO cards VALUES (1, 1)");
+    runUntilTimeout(ENDLESS_LOOP);
+    runBatch("ROLLBACK TO optional");
+    executeSql("DELETE FROM owners");
+
+    assertThat(runBatch("INSERT INTO cards VALUES (1, 1)")).matches("error.(23503|40001).*");
+  }
+
   private void runUntilTimeout(String sql) throws Exception {
     assertThat(runBatch("SET LOCAL statement_timeout = 500", sql))
         .endsWith("error(57014) ready(E)");

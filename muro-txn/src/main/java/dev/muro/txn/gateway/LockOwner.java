@@ -38,6 +38,8 @@ final class LockOwner {
   /** Only the transaction's thread changes it. */
   private final AtomicLong savepointNumber = new AtomicLong();
 
+  private volatile boolean hasReleasedSavepoint;
+
   /** Null before the first request, and after the locks were released. */
   private @Nullable TransactionId id;
 
@@ -141,8 +143,14 @@ final class LockOwner {
     return savepointNumber.incrementAndGet();
   }
 
+  /** Returns whether a buffered condition may have lost its lock. Thread-safe. */
+  boolean hasReleasedSavepoint() {
+    return hasReleasedSavepoint;
+  }
+
   /** Releases the locks since the savepoint {@code firstNumber}. Thread-safe. */
   void releaseSavepoint(long firstNumber) {
+    hasReleasedSavepoint = true;
     long lastNumber = savepointNumber.getAndIncrement();
     gateway
         .node()

@@ -362,7 +362,7 @@ final class Transaction implements KvTransaction {
 
   @Override
   public CompletableFuture<Boolean> lockPresence(List<Bytes> keys) {
-    if (buffer.hasManyConditions()) {
+    if (buffer.hasManyConditions() || owner.hasReleasedSavepoint()) {
       return CompletableFuture.completedFuture(false);
     }
     Set<Condition> unchecked = new LinkedHashSet<>();

@@ -4,9 +4,11 @@ import dev.muro.common.Bytes;
 import dev.muro.txn.protocol.Contender;
 import dev.muro.txn.protocol.StagedSpan;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,9 @@ public final class LockHolder {
 
   /** That of the latest request. */
   long savepointNumber;
+
+  /** The savepoint numbers of dropped delta locks, which the locks that replace them inherit. */
+  private Map<Bytes, Long> inheritedNumbers = Map.of();
 
   /** The holders whose requests are reevaluated when this one releases or stops waiting. */
   final Set<LockHolder> dependents = new LinkedHashSet<>();
@@ -169,6 +174,19 @@ public final class LockHolder {
       chainedKeys = new HashSet<>(4);
     }
     chainedKeys.add(key);
+  }
+
+  void recordDroppedDelta(Bytes key, long deltaSavepointNumber) {
+    if (inheritedNumbers.isEmpty()) {
+      inheritedNumbers = new HashMap<>();
+    }
+    inheritedNumbers.putIfAbsent(key, deltaSavepointNumber);
+  }
+
+  /** Returns the savepoint number of a new lock on {@code key}. */
+  long takeSavepointNumber(Bytes key) {
+    Long inherited = inheritedNumbers.isEmpty() ? null : inheritedNumbers.remove(key);
+    return inherited == null ? savepointNumber : inherited;
   }
 
   void retainChainedKeys(Set<Bytes> keys) {

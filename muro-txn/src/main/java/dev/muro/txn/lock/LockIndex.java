@@ -36,7 +36,7 @@ final class LockIndex {
       this.holder = holder;
       this.lockedKey = lockedKey;
       this.mode = mode;
-      this.savepointNumber = holder.savepointNumber;
+      this.savepointNumber = holder.takeSavepointNumber(lockedKey.key);
     }
   }
 
@@ -169,6 +169,9 @@ final class LockIndex {
       KeyLock lock = held.next();
       if (lock.mode == mode && lock.lockedKey.key.equals(key)) {
         unlinkLock(lock);
+        if (mode == LockMode.DELTA) {
+          holder.recordDroppedDelta(key, lock.savepointNumber);
+        }
         held.remove();
       }
     }
