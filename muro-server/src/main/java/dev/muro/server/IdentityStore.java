@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** Stores what a running node learns about its {@link StoredIdentity}. Thread-safe. */
 final class IdentityStore {
@@ -48,10 +49,21 @@ final class IdentityStore {
     return identity.getStateUnder(authorityKeys);
   }
 
-  /** Records that the node has caught up, and runs {@code onDurable} on another thread. */
+  /**
+   * Records that the node has caught up, and runs {@code onDurable} on another thread. Earlier
+   * credentials stay valid until all nodes have, since the operator may go back to them.
+   */
   synchronized void confirmDirectory(Runnable onDurable) {
-    State state = getState() == State.ALL_CONFIRMED ? State.ALL_CONFIRMED : State.CONFIRMED;
-    updateIdentity(stored -> stored.withState(authorityKeys, state), onDurable);
+    boolean allConfirmed = getState() == State.ALL_CONFIRMED;
+    List<String> keys =
+        allConfirmed
+            ? authorityKeys
+            : Stream.concat(identity.authorityKeys().stream(), authorityKeys.stream())
+                .distinct()
+                .toList();
+    updateIdentity(
+        stored -> stored.withState(keys, allConfirmed ? State.ALL_CONFIRMED : State.CONFIRMED),
+        onDurable);
   }
 
   private synchronized void updateIdentity(

@@ -1,5 +1,6 @@
 package dev.muro.net.netty;
 
+import dev.muro.common.ClusterTopology;
 import dev.muro.common.NodeId;
 import java.util.HashSet;
 import java.util.Set;
@@ -43,9 +44,11 @@ public final class DirectoryConfirmation {
   }
 
   /** Records the state of {@code peer}, and returns whether the two nodes may connect. */
-  boolean admitPeer(NodeId peer, State peerState, int peerCount) {
+  boolean admitPeer(NodeId peer, State peerState, ClusterTopology topology) {
     if (state == State.UNCONFIRMED && peerState == State.ALL_CONFIRMED) {
-      if (refusingPeers.add(peer) && refusingPeers.size() == peerCount / 2 + 1) {
+      if (!isRefusedByMajority(topology)
+          && refusingPeers.add(peer)
+          && isRefusedByMajority(topology)) {
         onRefusedByMajority.run();
       }
       return false;
@@ -54,19 +57,27 @@ public final class DirectoryConfirmation {
       confirmedPeers.add(peer);
     }
     reportedAllConfirmed |= peerState == State.ALL_CONFIRMED;
-    updateState(peerCount);
+    updateState(topology);
     return peerState != State.UNCONFIRMED
         || (state != State.ALL_CONFIRMED && !reportedAllConfirmed);
   }
 
-  void confirmDirectory(int peerCount) {
+  void confirmDirectory(ClusterTopology topology) {
     if (state != State.ALL_CONFIRMED) {
       state = State.CONFIRMED;
-      updateState(peerCount);
+      updateState(topology);
     }
   }
 
-  private void updateState(int peerCount) {
+  /** One site can have most nodes, so a majority of the sites suffices too. */
+  private boolean isRefusedByMajority(ClusterTopology topology) {
+    long siteCount = refusingPeers.stream().map(topology::getSiteOf).distinct().count();
+    return 2 * refusingPeers.size() >= topology.getNodeIds().size()
+        || (siteCount > 1 && 2 * siteCount > topology.getSites().size());
+  }
+
+  private void updateState(ClusterTopology topology) {
+    int peerCount = topology.getNodeIds().size() - 1;
     if (state == State.CONFIRMED && (reportedAllConfirmed || confirmedPeers.size() == peerCount)) {
       state = State.ALL_CONFIRMED;
       onAllConfirmed.run();

@@ -129,7 +129,7 @@ final class PeerAdmission {
   }
 
   void confirmDirectory() {
-    confirmation.confirmDirectory(getPeerCount());
+    confirmation.confirmDirectory(grid.getTopology());
     announceClusterId();
   }
 
@@ -152,7 +152,7 @@ final class PeerAdmission {
           .formatted(
               getName(grid.getSelf()), getName(peer), identity.getClusterId(), data.clusterId());
     }
-    return confirmation.admitPeer(peer, data.directoryState(), getPeerCount())
+    return confirmation.admitPeer(peer, data.directoryState(), grid.getTopology())
         ? null
         : "the data directory of %s last served under other credentials or an earlier release"
             .formatted(
@@ -160,10 +160,6 @@ final class PeerAdmission {
                     data.directoryState() == DirectoryConfirmation.State.UNCONFIRMED
                         ? peer
                         : grid.getSelf()));
-  }
-
-  private int getPeerCount() {
-    return grid.getTopology().getNodeIds().size() - 1;
   }
 
   /** Records the processes that a peer has reported at or after {@code requestNanos}. */
