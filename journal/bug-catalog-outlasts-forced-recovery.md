@@ -7,6 +7,12 @@
 - **Fix:** A forced recovery raises the group's term by at least 10^9, and the catalog's version must be at least that multiple.
   Any node that sees such a term raises the version, skips 65,536 or more key spaces and fences all groups. Until then, other schema
   changes get 40001, which the node retries.
+
+  The next tester took only the system group back. An intact group then showed an abandoned column's values in a new column, and a
+  rewritten table was empty. So the node first asks the others for their cached catalogs, and restores the newest if any group's fence
+  rejects the stored version. Restoring it always would break the groups that went back too.
+- **Still open:** groups that end on different sides of a schema change, a later catalog that no reachable node has, and a group
+  that is unavailable at that moment. No single catalog describes such data, and nothing records an earlier one per group.
 - **Limit:** Sequences go back with the system group, so the operator must check them.
 - **Cost:** After a forced recovery of the system group, open transactions get 40001.
-- **Test:** `AbandonedCatalogTest`.
+- **Test:** `AbandonedCatalogTest`, whose `groupThatAloneWentBackBeforeARewriteServesItsRows` is an expected failure.

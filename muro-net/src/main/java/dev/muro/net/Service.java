@@ -19,5 +19,6 @@ public enum Service {
   REWRITE,
   HINTS,
   SEQUENCES,
-  SESSIONS
+  SESSIONS,
+  LOST_CATALOG
 }

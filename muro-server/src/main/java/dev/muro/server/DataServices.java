@@ -64,6 +64,7 @@ public record DataServices(
     replicas.start(transactions.getStateMachineFactory());
     CatalogStore catalogStore =
         new CatalogStore(
+            environment,
             transactions.getClient(),
             catalog,
             topology,

@@ -6,6 +6,7 @@ import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
 import dev.muro.common.BytesWriter;
 import dev.muro.common.ClusterTopology;
+import dev.muro.common.Environment;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
@@ -58,9 +59,11 @@ public final class CatalogStore {
   private final SingleFlight versionFetch = new SingleFlight();
   private final SingleFlight epochChange = new SingleFlight();
   private final GroupDirectory directory;
+  private final LostCatalogFinder lostCatalogs;
 
   /** Creates a store that applies other nodes' announcements on threads of {@code executor}. */
   public CatalogStore(
+      Environment environment,
       KvClient client,
       CatalogCache cache,
       ClusterTopology topology,
@@ -72,6 +75,7 @@ public final class CatalogStore {
     this.cache = cache;
     this.topology = topology;
     this.transport = transport;
+    lostCatalogs = new LostCatalogFinder(environment, transport, this.client, cache, executor);
 
     client.observeTimestamp(cache.getCurrent().minimumTimestamp());
     transport.register(
@@ -116,19 +120,26 @@ public final class CatalogStore {
 
   /**
    * A forced recovery can take the catalog back, while caches keep its later versions and other
-   * groups the rows of its later key spaces. So neither may be issued again.
+   * groups the rows of its later key spaces. So neither may be issued again, and a later catalog is
+   * restored if rows depend on it.
    */
   private void skipAbandonedVersions() {
     long version = getMinimumVersion();
     int skippedCount = SKIPPED_KEY_SPACE_COUNT * (1 + Fork.countLosses(version));
+    long storedVersion =
+        decodeCatalog(readFresh(SystemKeys.CATALOG).value().orElse(null)).catalog().version();
+    Optional<StoredCatalog> lost =
+        lostCatalogs.findRequiredCatalog(
+            storedVersion, topology.getNodeIds(), directory.getLayout());
     Transactions.Committed<StoredCatalog> committed =
         Transactions.runWithRetries(
             client,
             KvClient.ANY_SCHEMA_VERSION,
             transaction -> {
               StoredCatalog stored = readForUpdate(transaction);
-              Catalog catalog = stored.catalog();
-              if (catalog.version() < version) {
+              if (stored.catalog().version() < version) {
+                stored = lost.orElse(stored);
+                Catalog catalog = stored.catalog();
                 stored =
                     stored.withCatalog(
                         new Catalog(

@@ -5,8 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.NodeId;
+import dev.muro.replica.GroupAdmin;
+import dev.muro.replica.GroupDescriptor;
+import dev.muro.testing.ExpectedFailure;
 import dev.muro.txn.api.StagingLimits;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -26,6 +31,80 @@ class AbandonedCatalogTest {
     for (int index = 0; index < 8; index++) {
       cluster.runStatement(0, "CREATE TABLE drafts" + index + " (id int PRIMARY KEY)");
     }
+    forceRecoveryWithoutTwoDisks();
+
+    cluster.runStatement(0, "CREATE TABLE payments (id int PRIMARY KEY, payee text)");
+    cluster.runStatement(0, "CREATE UNIQUE INDEX ON accounts (iban)");
+
+    assertThatThrownBy(() -> cluster.runStatement(3, "INSERT INTO notes VALUES (7, 'a note')"))
+        .hasMessageContaining("does not exist");
+    assertThatThrownBy(() -> cluster.runStatement(3, "INSERT INTO accounts VALUES (3, 'NL01')"))
+        .hasMessageContaining("unique");
+    assertThat(cluster.runStatement(3, "SELECT * FROM payments").rows()).isEmpty();
+  }
+
+  @Test
+  void intactGroupKeepsTheSchemaThatItsRowsFollow() {
+    moveUserGroup(1, 2, 3);
+    changeSchemaWithoutSite(2);
+    forceRecoveryWithoutTwoDisks();
+
+    cluster.runStatement(0, "ALTER TABLE accounts ADD COLUMN overdraft int");
+
+    assertOneRowMatches("iban = 'NL01' AND overdraft IS NULL");
+    assertOneRowMatches("region = 7");
+  }
+
+  @Test
+  void groupThatWentBackTooKeepsTheEarlierSchema() {
+    changeSchemaWithoutSite(2);
+    forceRecoveryWithoutTwoDisks();
+
+    assertOneRowMatches("region = 7");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "catalog-outlasts-forced-recovery", message = "rows where region = 7")
+  void groupThatAloneWentBackBeforeARewriteServesItsRows() {
+    moveUserGroup(0, 1, 3);
+    changeSchemaWithoutSite(3);
+    forceRecoveryWithoutTwoDisks();
+
+    assertOneRowMatches("region = 7");
+  }
+
+  private void moveUserGroup(int... sites) {
+    List<NodeId> voters =
+        IntStream.of(sites).mapToObj(site -> cluster.listSiteNodes(site).getFirst()).toList();
+    cluster.await(
+        cluster
+            .getFirstNode()
+            .getData()
+            .replicas()
+            .getAdmin()
+            .changeReplicas(GroupDescriptor.INITIAL_USER_GROUP, GroupAdmin.ANY_GENERATION, voters));
+  }
+
+  private void changeSchemaWithoutSite(int site) {
+    cluster.runStatement(
+        0, "CREATE TABLE accounts (id int PRIMARY KEY, iban text, region int NOT NULL)");
+    cluster.runStatement(0, "CREATE UNIQUE INDEX by_iban ON accounts (iban)");
+    cluster.runStatement(0, "INSERT INTO accounts VALUES (1, 'NL01', 7)");
+    runForSeconds(3);
+    cluster.crashNode(cluster.listSiteNodes(site).getFirst());
+    cluster.runStatement(0, "ALTER TABLE accounts ADD COLUMN pin int");
+    cluster.runStatement(0, "UPDATE accounts SET pin = 4711");
+    cluster.runStatement(0, "DROP INDEX by_iban");
+    cluster.runStatement(0, "ALTER TABLE accounts SET (clustering_path = 'region')");
+  }
+
+  private void assertOneRowMatches(String condition) {
+    assertThat(cluster.runStatement(0, "SELECT id FROM accounts WHERE " + condition).rows())
+        .as("rows where " + condition)
+        .hasSize(1);
+  }
+
+  private void forceRecoveryWithoutTwoDisks() {
     runForSeconds(1);
     for (int site = 0; site < 2; site++) {
       NodeId node = cluster.listSiteNodes(site).getFirst();
@@ -36,15 +115,6 @@ class AbandonedCatalogTest {
     runForSeconds(20);
     cluster.listRunningNodes().forEach(node -> node.getData().replicas().forceRecovery());
     runForSeconds(10);
-
-    cluster.runStatement(0, "CREATE TABLE payments (id int PRIMARY KEY, payee text)");
-    cluster.runStatement(0, "CREATE UNIQUE INDEX ON accounts (iban)");
-
-    assertThatThrownBy(() -> cluster.runStatement(3, "INSERT INTO notes VALUES (7, 'a note')"))
-        .hasMessageContaining("does not exist");
-    assertThatThrownBy(() -> cluster.runStatement(3, "INSERT INTO accounts VALUES (3, 'NL01')"))
-        .hasMessageContaining("unique");
-    assertThat(cluster.runStatement(3, "SELECT * FROM payments").rows()).isEmpty();
   }
 
   private void runForSeconds(int seconds) {
