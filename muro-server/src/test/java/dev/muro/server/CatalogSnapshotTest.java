@@ -40,6 +40,18 @@ class CatalogSnapshotTest extends ClusterTestBase {
   }
 
   @Test
+  void staleReaderAtAnIdleNodeKeepsItsRoutine() throws Exception {
+    executeElsewhere("CREATE FUNCTION get_rate() RETURNS int LANGUAGE sql AS 'SELECT 0'");
+    executeSql("SET muro.max_staleness = '5min'");
+    // The catalog lease expires.
+    Thread.sleep(2500);
+    executeSql("BEGIN READ ONLY", "SELECT get_rate()");
+    executeElsewhere(
+        "CREATE OR REPLACE FUNCTION get_rate() RETURNS int LANGUAGE sql AS 'SELECT 1'");
+    assertThat(executeSql("SELECT get_rate()")).containsExactly("0");
+  }
+
+  @Test
   void writerFailsIfTheCatalogThatItReadHasChanged() throws SQLException {
     executeSql(
         "DROP TABLE IF EXISTS added",

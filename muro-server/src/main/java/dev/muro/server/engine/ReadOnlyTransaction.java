@@ -82,11 +82,8 @@ final class ReadOnlyTransaction extends AbstractTransaction {
     }
     boolean hasUnfencedViews = statement.hasUnfencedViews(plan);
     boolean usesSnapshot = hasUnfencedViews || (readsTables && !(isSingleStatement && isFresh));
-    // A cut-off site chooses its stale snapshot for the first tables that are read.
-    boolean fixesDefinitions =
-        !isSingleStatement
-            && plan.readsDefinitions()
-            && (isFresh || services.rewrites().getCatalogLease().isValid());
+
+    boolean fixesDefinitions = !isSingleStatement && plan.readsDefinitions();
     if (snapshot == null && (usesSnapshot || fixesDefinitions)) {
       requestTableLeases(statement);
       snapshot = openSnapshot(statement, plan.getReadSpans());
@@ -105,7 +102,13 @@ final class ReadOnlyTransaction extends AbstractTransaction {
         (snapshot != null && snapshot.isStale() && (usesSnapshot || dependsOnCatalog(statement)))
             ? OptionalLong.of(snapshot.getEpochNanos())
             : OptionalLong.empty();
-    if (snapshot != null && !plan.getCatalogTables().isEmpty()) {
+    // Without a lease, a routine that meets no fence can be older than a stale snapshot.
+    boolean needsCatalogTime =
+        !isFresh
+            && fixesDefinitions
+            && !usesSnapshot
+            && !services.rewrites().getCatalogLease().isValid();
+    if (snapshot != null && (needsCatalogTime || !plan.getCatalogTables().isEmpty())) {
       if (!isFresh) {
         staleTime =
             LongStream.concat(staleTime.stream(), findEarlierCatalogTime(snapshot).stream()).min();
