@@ -1,10 +1,14 @@
-# A dropped column's values stay stored (open)
+# A dropped column's values stay stored (partly open)
 
-**Found** by reading, and documented. They stay until the row is next written, as in PostgreSQL. No statement can read them.
+**Found** by reading. No statement can read them. The documents said that the next write erased them, but every update kept
+them, and they counted towards the size limit of the row (54000).
 
-**Cause.** `DROP COLUMN` only hides the column.
+**Cause.** `DROP COLUMN` only hides the column, and an update copied all columns that it did not assign.
 
-**Not attempted.** A pass in `retired` could write every row again, which makes each `DROP COLUMN` as slow as a backfill.
-Old versions, logs and quarantined directories would still hold the values, so erasure needs a purge of those too.
+**Fix.** An update that reads its row sets them to NULL.
 
-**Test.** `TableBackfillTest.droppedColumnIsErased` is expected to fail.
+**Open.** `DROP COLUMN` itself erases nothing, as in PostgreSQL, and neither do deferred updates and deltas. A pass over all rows was not
+attempted: it would make each `DROP COLUMN` as slow as a backfill, and fail in a transaction on a large table. Old versions,
+logs and quarantined directories would still hold the values.
+
+**Test.** `DroppedColumnTest`. `TableBackfillTest.droppedColumnIsErased` is expected to fail.

@@ -178,6 +178,19 @@ public record TableDescriptor(
         .toList();
   }
 
+  /** Returns the columns whose values no transaction needs. During a rewrite, that is unknown. */
+  public List<Integer> listDroppedColumns() {
+    List<Integer> dropped = new ArrayList<>(0);
+    for (int column = 0; shadow == null && column < columns.size(); column++) {
+      if (columns.get(column).hidden()
+          && !columns.get(column).notNull()
+          && !primaryKey.contains(column)) {
+        dropped.add(column);
+      }
+    }
+    return dropped;
+  }
+
   /** Returns whether the primary key is a hidden column that inserts must generate. */
   public boolean hasGeneratedKey() {
     return columns.get(primaryKey.getFirst()).hidden();

@@ -150,6 +150,7 @@ public final class TableWriter {
       @Nullable BitSet loadedColumns) {
     newRows.forEach(TableBackfill.createColumnFiller(table, evaluation));
     checker.checkUpdatedValues(table, newRows, loadedColumns);
+    table.listDroppedColumns().forEach(column -> newRows.forEach(row -> row[column] = null));
     assignStorageKeys(
         table, IndexKeys.selectChanged(oldRows, newRows, table.getClusteredIndex().columns()));
     replaceEntries(table, oldRows, newRows);
