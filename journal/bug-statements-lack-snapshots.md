@@ -18,7 +18,7 @@ transactions and the spill format would pay for it.
 A tester then showed that writing a parent's deletion early hid its children from a function. A seek's use of an ancestor's key no
 longer causes that write. A row has no storage key without its clustering parent, so a function that still met such
 rows was refused with 0A000; a tester showed that this guard missed a second child table. A statement that can restore a parent now stores such rows
-on the orphan paths of inferred references, and checks the foreign key at its end. During the rewrite of a clustering path it waits for the rewrite.
+on the orphan paths of inferred references, and checks at its end the references that its functions have not corrected. During the rewrite of a clustering path it waits for the rewrite.
 
 **Cost.** None without volatile routines. A statement whose function reads its target checks each row in a round of its own. The
 snapshot needs about 150 bytes per hidden key; beyond the node's memory, a further read of it fails with 53200.

@@ -25,3 +25,9 @@ INSERT INTO seats VALUES (1, NULL), (1, NULL), (NULL, 1)
 INSERT INTO seats VALUES (2, 1), (1, 1), (1, 1)
 INSERT INTO seats VALUES (2, 1), (2, 2), (1, 1)
 DROP TABLE seats, halls
+CREATE TABLE halls (id int PRIMARY KEY); INSERT INTO halls VALUES (1)
+CREATE TABLE seats (id int PRIMARY KEY, hall int NOT NULL REFERENCES halls, spare int REFERENCES halls)
+CREATE FUNCTION move_seats() RETURNS int LANGUAGE sql AS 'UPDATE seats SET id = -id, hall = 1, spare = nullif(spare, 2); SELECT 1'
+INSERT INTO seats VALUES (1, 2, 3), (2, move_seats(), 1)
+INSERT INTO seats VALUES (1, 2, 2), (2, move_seats(), 1)
+DROP TABLE seats, halls; DROP FUNCTION move_seats

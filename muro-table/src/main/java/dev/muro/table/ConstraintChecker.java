@@ -210,15 +210,52 @@ final class ConstraintChecker {
 
   private void checkUnreferenced(
       TableDescriptor source, ForeignKey key, Map<Bytes, @Nullable Object[]> removedRows) {
+    @Nullable Object[] referencedRow = findReferencedRow(source, key, removedRows);
+    if (referencedRow != null) {
+      throw violations.createReferencedKeyViolation(source, key, referencedRow);
+    }
+  }
+
+  private @Nullable Object @Nullable [] findReferencedRow(
+      TableDescriptor source, ForeignKey key, Map<Bytes, @Nullable Object[]> removedRows) {
     TableCursor cursor = openReferencingRows(source, key, List.copyOf(removedRows.values()));
     for (var rows = cursor.readNext(1024); rows != null; rows = cursor.readNext(1024)) {
       for (TableCursor.Match match : rows) {
         @Nullable Object[] removedRow = removedRows.get(encodeKey(match.getRow(), key.columns()));
         if (removedRow != null) {
-          throw violations.createReferencedKeyViolation(source, key, removedRow);
+          return removedRow;
         }
       }
     }
+    return null;
+  }
+
+  /**
+   * Returns {@code rows}, or none if {@code table} no longer has any of their dangling references.
+   */
+  List<@Nullable Object[]> selectCurrentReferences(
+      TableDescriptor table, ForeignKey key, List<@Nullable Object[]> rows) {
+    // Only a routine can change a row that its statement has written.
+    if (!reader.allowsOrphans()) {
+      return rows;
+    }
+    TableDescriptor target = catalog.getTable(key.referencedTableId());
+    List<List<Object>> keys = selectKeys(rows, key.columns());
+    List<@Nullable Bytes> suffixes = reader.findSuffixes(target, key.referencedColumns(), keys);
+    List<@Nullable Object[]> missingRows = new ArrayList<>();
+    for (int position = 0; position < keys.size(); position++) {
+      if (suffixes.get(position) == null) {
+        missingRows.add(new Object[target.columns().size()]);
+        for (int index = 0; index < key.columns().size(); index++) {
+          missingRows.getLast()[key.referencedColumns().get(index)] = keys.get(position).get(index);
+        }
+      }
+    }
+    Map<Bytes, @Nullable Object[]> missingByKey = new LinkedHashMap<>();
+    missingRows.forEach(row -> missingByKey.put(encodeKey(row, key.referencedColumns()), row));
+    return missingRows.isEmpty() || findReferencedRow(table, key, missingByKey) == null
+        ? List.of()
+        : rows;
   }
 
   /** Opens a superset of the rows of {@code source} that reference one of {@code targetRows}. */

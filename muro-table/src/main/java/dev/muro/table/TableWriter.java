@@ -241,7 +241,10 @@ public final class TableWriter {
     try {
       references.resolveReferences(table, key, rows);
     } catch (ConstraintViolationException violation) {
-      postponed.postponeCheck(violation, rows, () -> checkReferences(table, key, rows));
+      postponed.postponeCheck(
+          violation,
+          rows,
+          () -> checkReferences(table, key, checker.selectCurrentReferences(table, key, rows)));
     }
   }
 
