@@ -106,7 +106,6 @@ public final class CheckOptions {
     }
     if (faults == null) {
       return List.of(FaultKind.values()).stream()
-          .filter(kind -> kind != FaultKind.OUTAGE_RESTART)
           .filter(kind -> canInject && kind.getMinSiteCount() <= siteCount)
           .toList();
     }

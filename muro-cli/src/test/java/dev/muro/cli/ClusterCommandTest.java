@@ -76,16 +76,6 @@ class ClusterCommandTest {
   }
 
   @Test
-  void checkPassesWithARolledBackDisk() throws IOException {
-    expectSuccess("start", "--sites", "3", "--base-port", findBasePort());
-    String[] line = {
-      "check", "--dir=" + directory, "--seconds=10", "--workers=2", "--faults=rollback"
-    };
-
-    assertThat(Main.createCommandLine().execute(line)).isZero();
-  }
-
-  @Test
   void rejectsInvalidOptionsWithoutCreatingFiles(@TempDir Path otherDirectory) throws IOException {
     Path topologyFile =
         Files.writeString(
@@ -110,9 +100,16 @@ class ClusterCommandTest {
     assertThat(file).exists();
   }
 
-  /** The offset from the pid keeps concurrent builds on one machine apart. */
+  /**
+   * The offset from the pid keeps concurrent builds apart, and that from {@code
+   * MURO_TEST_BASE_PORT} concurrent modules.
+   */
   static String findBasePort() throws IOException {
-    int minBasePort = 23_000 + (int) (ProcessHandle.current().pid() % 90) * 20;
+    String basePort = System.getenv("MURO_TEST_BASE_PORT");
+    int minBasePort =
+        basePort == null
+            ? 23_000 + (int) (ProcessHandle.current().pid() % 90) * 20
+            : Integer.parseInt(basePort) + 200;
     Topology topology = Topology.generate(3, 1, LinkProfile.STANDARD, TopologyFile.EMPTY);
     return Integer.toString(PortLayout.findFree(minBasePort, topology).basePort());
   }

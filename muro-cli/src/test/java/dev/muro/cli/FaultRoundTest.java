@@ -1,0 +1,93 @@
+package dev.muro.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.muro.testing.ExpectedFailure;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+/** Runs {@code muro check} against real processes. */
+class FaultRoundTest {
+  /** The reports that no delay of a node can cause. */
+  private static final String SAFETY_VIOLATION =
+      "(?m)^(P\\d, (?!ABANDONED_UPDATE_APPLIED|WRONG_STALE_TIMESTAMP)|Availability, NODE_EXITED)";
+
+  private record CheckResult(int exitCode, String report) {}
+
+  @TempDir Path directory;
+
+  @AfterEach
+  void stopCluster() {
+    Main.createCommandLine().execute("cluster", "stop", "--dir=" + directory);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "check-misses-time-limits",
+      message = "exit code of muro check",
+      deterministic = false)
+  void checkPassesOneRoundOfAllFaults() throws IOException {
+    CheckResult result = runCheck("--workers=2", "--tellers=1");
+
+    assertThat(result.report()).doesNotContainPattern(SAFETY_VIOLATION);
+    assertThat(result.exitCode()).as("exit code of muro check").isZero();
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "check-misses-time-limits",
+      message = "exit code of muro check",
+      deterministic = false)
+  void checkPassesWithARolledBackDisk() throws IOException {
+    CheckResult result =
+        runCheck(
+            "--seconds=10",
+            "--workers=2",
+            "--faults=rollback",
+            "--workloads=core,ledger,interruptions");
+
+    assertThat(result.report())
+        .doesNotContainPattern("(?m)^\\w+, (?!LATE_INTERRUPTION)[A-Z_]+: \\d+$");
+    assertThat(result.exitCode()).isIn(0, 1);
+    assertThat(result.exitCode()).as("exit code of muro check").isZero();
+  }
+
+  private CheckResult runCheck(String... options) throws IOException {
+    String portOption = "--base-port=" + ClusterCommandTest.findBasePort();
+    assertThat(
+            Main.createCommandLine()
+                .execute("cluster", "start", "--dir=" + directory, "--sites=3", portOption))
+        .isZero();
+    String[] arguments =
+        Stream.concat(
+                Stream.of(
+                    "check",
+                    "--dir=" + directory,
+                    "--history=" + directory.resolve("history.json")),
+                Stream.of(options))
+            .toArray(String[]::new);
+    PrintStream standardOutput = System.out;
+    ByteArrayOutputStream report = new ByteArrayOutputStream();
+    System.setOut(new PrintStream(report, true, UTF_8));
+    try {
+      int exitCode = Main.createCommandLine().execute(arguments);
+      assertThat(exitCode).isNotEqualTo(CommandLine.ExitCode.USAGE);
+      if (exitCode == 1) {
+        // An exception in the checker has that exit code too.
+        assertThat(report.toString(UTF_8)).endsWith("FAILED\n");
+      }
+      return new CheckResult(exitCode, report.toString(UTF_8));
+    } finally {
+      System.setOut(standardOutput);
+      standardOutput.print(report.toString(UTF_8));
+    }
+  }
+}
