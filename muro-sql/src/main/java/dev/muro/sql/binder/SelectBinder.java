@@ -12,8 +12,10 @@ import dev.muro.types.SqlType;
 import dev.muro.types.expr.Expression;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the clauses of one SELECT block. */
@@ -91,15 +93,12 @@ final class SelectBinder {
       List<List<Expr>> sets, List<NamedValue> outputs, Scope scope) {
     Map<Expr, Expression> keys = new HashMap<>();
     List<NamedValue> namedValues = new ArrayList<>(outputs);
+    // The text of a view is adapted only where it is bound, so each occurrence of a key is.
+    IdentityHashMap<Expr, Expression> occurrences = new IdentityHashMap<>();
+    Function<Expr, Expression> binder =
+        key -> keys.merge(key, bindGroupKey(key, outputs, namedValues, scope), (first, _) -> first);
     return sets.stream()
-        .map(
-            set ->
-                set.stream()
-                    .map(
-                        key ->
-                            keys.computeIfAbsent(
-                                key, _ -> bindGroupKey(key, outputs, namedValues, scope)))
-                    .toList())
+        .map(set -> set.stream().map(key -> occurrences.computeIfAbsent(key, binder)).toList())
         .toList();
   }
 

@@ -194,6 +194,8 @@ public final class ViewDefinition {
     if (overloadedNames.contains(call.name())
         && value instanceof Expression.Call bound
         && bound.getName().equals(call.name())
+        // Such as concat, whose conversion to text is not a cast.
+        && !FunctionRegistry.getFunction(bound.signature()).variadic()
         && bound.arguments().size() == call.arguments().size()) {
       for (int index = 0; index < call.arguments().size(); index++) {
         TypeKind kind = FunctionRegistry.getFunction(bound.signature()).getParameterKind(index);
