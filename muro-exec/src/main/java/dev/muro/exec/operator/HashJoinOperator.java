@@ -130,7 +130,8 @@ final class HashJoinOperator implements ColumnOperator {
       if (memory.tryResize(bytes)) {
         continue;
       }
-      if (level == SpillPartitions.MAX_LEVEL
+      if (chunkInputs != null
+          || level == SpillPartitions.MAX_LEVEL
           || node.buildKeys().isEmpty()
           || (level > 0 && !table.hasDistinctKeys())) {
         // Partitioning can't divide the rows of one key.

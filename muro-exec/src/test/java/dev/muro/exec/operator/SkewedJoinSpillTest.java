@@ -35,6 +35,35 @@ class SkewedJoinSpillTest {
     assertThat(countMatchesOfOneKey(1)).isEqualTo(ROW_COUNT);
   }
 
+  @Test
+  void otherKeysMayFollowTheFirstChunkOfOneKey() {
+    List<Object[]> rows =
+        LongStream.range(0, 4000)
+            .mapToObj(id -> new Object[] {id < 1000 || id % 2 == 0 ? 0 : id})
+            .toList();
+    List<Expression> keys = List.of(OperatorFixture.createColumn(0));
+    OperatorFixture fixture = new OperatorFixture(64 << 20, directory);
+    fixture.pool.forceSpills();
+    try (MemoryAccount _ = fixture.context.memory()) {
+      Operator join =
+          new HashJoinOperator(
+              fixture.context,
+              new PlanNode.HashJoin(
+                  null,
+                  null,
+                  keys,
+                  keys,
+                  new JoinSpecification(
+                      JoinKind.INNER, 1, 1, Expression.Constant.TRUE, List.of(1))),
+              OperatorFixture.createInput(
+                  LongStream.range(0, 4000).mapToObj(id -> new Object[] {id}).toList(), 100),
+              OperatorFixture.createInput(rows, 100),
+              0);
+
+      assertThat(OperatorFixture.readRows(join).size()).isEqualTo(rows.size());
+    }
+  }
+
   @ParameterizedTest
   @EnumSource(JoinKind.class)
   void chunksGiveTheResultOfOneTable(JoinKind kind) {
