@@ -10,23 +10,14 @@ import dev.muro.testpg.WireClient;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class IdleSessionMemoryTest {
   private static final int LIMIT_BYTES = 8_000_000;
-  private static final String LARGE_VALUE = "x".repeat(LIMIT_BYTES * 23 / 100);
-
-  @Test
-  void idleTransactionFailsNoOtherStatement() throws Exception {
-    checkBesideIdlePortal(false);
-  }
 
   @Test
   @ExpectedFailure(bug = "idle-sessions-keep-memory", message = "beside an idle transaction.*53200")
-  void suspendedCursorFailsNoOtherStatement() throws Exception {
-    checkBesideIdlePortal(true);
-  }
-
-  private static void checkBesideIdlePortal(boolean opensCursor) throws Exception {
+  void idleTransactionFailsNoOtherStatement() throws Exception {
     ResourceControls controls =
         ResourceControls.create(Metrics.NONE, new MemoryLedger(LIMIT_BYTES), System::nanoTime);
     try (PgServer server = ServerFixture.startServer(new InMemoryEngine(), _ -> null, controls);
@@ -34,22 +25,47 @@ class IdleSessionMemoryTest {
         WireClient active = WireClient.connect(server.getAddress(), ServerFixture.PASSWORD)) {
       idle.runQuery("BEGIN");
       assertThat(bindLargeValue(idle)).isEqualTo("parsed bound ready(T)");
-      if (opensCursor) {
-        assertThat(idle.addMessage('E', "", 1).addMessage('S').readResponses(1))
-            .endsWith("suspended ready(T)");
-      }
       assertThat(bindLargeValue(active))
           .as("beside an idle transaction")
           .isEqualTo("parsed bound ready(I)");
-      assertThat(idle.addMessage('E', "", 0).addMessage('S').readResponses(1).contains(LARGE_VALUE))
-          .isEqualTo(!opensCursor);
+    }
+  }
+
+  @Test
+  @Timeout(60)
+  void spilledStatementRunsAgainAndIsDeletedWithItsOwner() throws Exception {
+    InMemoryEngine engine = new InMemoryEngine();
+    ResourceControls controls =
+        ResourceControls.create(Metrics.NONE, MemoryLedger.createForHeap(), System::nanoTime);
+    try (PgServer server = ServerFixture.startServer(engine, _ -> null, controls)) {
+      try (WireClient client = WireClient.connect(server.getAddress(), ServerFixture.PASSWORD)) {
+        for (String letter : List.of("x", "y")) {
+          String value = letter.repeat(20_000);
+          client
+              .addExtendedQuery("SELECT '" + value + "'::text")
+              .addMessage('S')
+              .addMessage('S')
+              .readResponses(2);
+          assertThat(engine.spilledTextCount).hasValue(1);
+          assertThat(
+                  client
+                      .addBind("", "", List.of())
+                      .addMessage('E', "", 0)
+                      .addMessage('S')
+                      .readResponses(1))
+              .contains(value);
+        }
+      }
+      while (engine.spilledTextCount.get() != 0) {
+        Thread.sleep(10);
+      }
     }
   }
 
   private static String bindLargeValue(WireClient client) throws IOException {
     return client
         .addMessage('P', "", "SELECT $1::text", (short) 0)
-        .addBind("", "", List.of(LARGE_VALUE))
+        .addBind("", "", List.of("x".repeat(LIMIT_BYTES * 23 / 100)))
         .addMessage('S')
         .readResponses(1);
   }

@@ -1,6 +1,5 @@
 package dev.muro.pgwire;
 
-import dev.muro.common.Bytes;
 import dev.muro.common.Futures;
 import dev.muro.common.InterruptibleFuture;
 import dev.muro.common.MuroException;
@@ -13,6 +12,7 @@ import dev.muro.pgwire.engine.PreparedStatement;
 import dev.muro.pgwire.engine.ResultColumn;
 import dev.muro.pgwire.engine.RetryTransactionException;
 import dev.muro.pgwire.engine.SessionDirectory;
+import dev.muro.pgwire.engine.SpilledText;
 import dev.muro.pgwire.engine.StatementContext;
 import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.pgwire.engine.TransactionOptions;
@@ -41,7 +41,6 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
-import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /**
@@ -65,10 +64,22 @@ final class InMemoryEngine implements Engine {
   final Semaphore blockedStatements = new Semaphore(0);
   final Semaphore rollbacks = new Semaphore(0);
 
+  final AtomicInteger spilledTextCount = new AtomicInteger();
+
   @Override
-  public Supplier<Bytes> trySpillBytes(Supplier<Bytes> content) {
-    Bytes stored = content.get();
-    return () -> stored;
+  public SpilledText trySpillText(String text) {
+    spilledTextCount.incrementAndGet();
+    return new SpilledText() {
+      @Override
+      public String readText() {
+        return text;
+      }
+
+      @Override
+      public void close() {
+        spilledTextCount.decrementAndGet();
+      }
+    };
   }
 
   @Override

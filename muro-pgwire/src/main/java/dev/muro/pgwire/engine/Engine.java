@@ -1,11 +1,9 @@
 package dev.muro.pgwire.engine;
 
-import dev.muro.common.Bytes;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.parser.SourceStatement;
 import dev.muro.types.SqlType;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,10 +38,9 @@ public interface Engine {
   default void awaitCurrentSchema() {}
 
   /**
-   * Stores {@code content} outside the heap while the returned reader is reachable. Returns null if
-   * there is no room.
+   * Stores {@code text} outside the heap. Returns null if memory is not short, or there is no room.
    */
-  default @Nullable Supplier<Bytes> trySpillBytes(Supplier<Bytes> content) {
+  default @Nullable SpilledText trySpillText(String text) {
     return null;
   }
 

@@ -110,6 +110,10 @@ final class ClientStatement {
     return parsed.estimateHeapBytes();
   }
 
+  @Nullable ParsedStatement getParsed() {
+    return parsed;
+  }
+
   List<SqlType> getParameterTypes() {
     for (SqlType type : parameterTypes) {
       if (type.enumType() != null) {

@@ -2,13 +2,13 @@ package dev.muro.pgwire.session;
 
 import dev.muro.pgwire.engine.Engine;
 import dev.muro.pgwire.engine.PreparedStatement;
+import dev.muro.pgwire.engine.SpilledText;
 import dev.muro.pgwire.protocol.SessionMemory;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.parser.SourceStatement;
 import dev.muro.sql.parser.SqlParser;
 import dev.muro.types.SqlType;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,10 +17,10 @@ import org.jspecify.annotations.Nullable;
 final class ParsedStatement {
   private static final int MAX_VARIANT_COUNT = 8;
 
-  /** Empty once it is in {@link #spilledSql}. */
+  /** Empty while it is in {@link #spilledSql}. */
   private String sql;
 
-  private @Nullable SpilledValues spilledSql;
+  private @Nullable SpilledText spilledSql;
   private final Engine engine;
   private final LongConsumer growthListener;
 
@@ -43,35 +43,47 @@ final class ParsedStatement {
   }
 
   SourceStatement getSource() {
+    if (spilledSql != null) {
+      sql = spilledSql.readText();
+      deleteSpilledText();
+    }
     if (source == null) {
-      source =
-          SqlParser.parseWithText(
-                  spilledSql == null
-                      ? sql
-                      : (String) Objects.requireNonNull(spilledSql.readValues()[0]))
-              .getFirst();
+      source = SqlParser.parseWithText(sql).getFirst();
     }
     return source;
   }
 
   /** Returns whether the text is too long for the cache, so that only one session has it. */
   boolean isLarge() {
-    return spilledSql != null || sql.length() > SessionMemory.MAX_SHARED_SQL_LENGTH;
+    return sql.length() > SessionMemory.MAX_SHARED_SQL_LENGTH;
   }
 
   /** Keeps only the text of this large statement, until it is used again. */
   void discardTree() {
     source = null;
     variants = List.of();
-    spilledSql =
-        spilledSql == null ? SpilledValues.trySpill(engine, new Object[] {sql}) : spilledSql;
-    sql = spilledSql == null ? sql : "";
+  }
+
+  /**
+   * Tries to move the text out of the heap, if the tree was discarded. The caller must later call
+   * {@link #deleteSpilledText}.
+   */
+  void spillText() {
+    if (source == null && spilledSql == null) {
+      spilledSql = engine.trySpillText(sql);
+      sql = spilledSql == null ? sql : "";
+    }
+  }
+
+  void deleteSpilledText() {
+    if (spilledSql != null) {
+      spilledSql.close();
+      spilledSql = null;
+    }
   }
 
   long estimateHeapBytes() {
-    return source == null
-        ? sql.length()
-        : SessionMemory.estimateStatementBytes(source.text().sql());
+    return source == null ? sql.length() : SessionMemory.estimateStatementBytes(sql);
   }
 
   /** Returns a current bound form. The statement must not be a session statement. */

@@ -1,6 +1,5 @@
 package dev.muro.pgwire.session;
 
-import dev.muro.pgwire.engine.Engine;
 import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.pgwire.protocol.FormatCodes;
 import dev.muro.types.SqlType;
@@ -10,11 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** A statement with its parameter values and, once it has run, its cursor. */
 final class Portal {
   private final ClientStatement statement;
-
-  /** Empty while they are in {@link #spilledParameters}. */
-  private @Nullable Object[] parameters;
-
-  private @Nullable SpilledValues spilledParameters;
+  private final @Nullable Object[] parameters;
   private final FormatCodes resultFormats;
 
   /** Ascends in the order in which the session binds its portals. */
@@ -25,8 +20,6 @@ final class Portal {
 
   /** Null before the first execution. */
   private @Nullable StatementResult result;
-
-  private boolean isFinished;
 
   /** Whether fetching a row may write, through a function. */
   private boolean mayWrite;
@@ -57,29 +50,7 @@ final class Portal {
   }
 
   @Nullable Object[] getParameters() {
-    if (spilledParameters != null && parameters.length == 0) {
-      parameters = spilledParameters.readValues();
-    }
     return parameters;
-  }
-
-  /** Moves large parameters out of the heap. Returns the estimated heap of those that remain. */
-  long compactParameters(Engine engine) {
-    // An open cursor retains the values itself.
-    if (result == null || isFinished) {
-      spilledParameters =
-          spilledParameters == null
-              ? SpilledValues.trySpill(engine, parameters)
-              : spilledParameters;
-      parameters = spilledParameters == null ? parameters : new Object[0];
-    }
-    return SpilledValues.estimateHeapBytes(parameters);
-  }
-
-  /** Replaces the cursor, which has no further rows, with {@code commandTag}. */
-  void finishResult(String commandTag) {
-    replaceResult(StatementResult.ofTag(commandTag));
-    isFinished = true;
   }
 
   void setMayWrite(boolean newMayWrite) {
@@ -102,7 +73,6 @@ final class Portal {
   void replaceResult(@Nullable StatementResult newResult) {
     StatementResult oldResult = result;
     result = newResult;
-    isFinished = false;
     if (oldResult != null) {
       oldResult.close();
     }

@@ -191,7 +191,7 @@ final class PortalExecutor {
       }
     }
     String commandTag = result.getCommandTag();
-    portal.finishResult(commandTag);
+    portal.replaceResult(StatementResult.ofTag(commandTag));
     portal.setMayWrite(false);
     if (commandTag.startsWith("SELECT")) {
       return "SELECT " + rowCount;

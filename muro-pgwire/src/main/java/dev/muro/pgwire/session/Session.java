@@ -37,7 +37,7 @@ public final class Session {
   private final MessageWriter writer;
   private final Batch batch;
   private final SessionObjects objects = new SessionObjects();
-  private final LongSupplier retainedSize;
+  private final LongSupplier retainedSize = objects::compactStatements;
   private final TransactionController transactions;
   private final PortalExecutor executor;
 
@@ -57,7 +57,6 @@ public final class Session {
       SessionServices services, MessageReader reader, MessageWriter writer, Settings settings) {
     this.statementCache = services.statementCache();
     this.engine = services.engine();
-    this.retainedSize = () -> objects.compactStatements(engine);
     this.reader = reader;
     this.writer = writer;
     this.batch = new Batch(reader);
@@ -134,6 +133,7 @@ public final class Session {
       executor.getCancellation().detachSession();
       executor.endStatement();
       transactions.abort();
+      objects.deleteSpilledText();
     }
   }
 
@@ -145,9 +145,16 @@ public final class Session {
       engine.startBatch(executor.getCancellation());
       executor.getCancellation().startBatch();
       runBatch();
+      if (!isInTransaction()) {
+        objects.spillUnnamedStatement();
+      }
       reader.getMemory().endBatch(retainedSize);
-    } while (transactions.hasEngineTransaction()
-        || transactions.getState().status() != SessionState.Status.NO_BLOCK);
+    } while (isInTransaction());
+  }
+
+  private boolean isInTransaction() {
+    return transactions.hasEngineTransaction()
+        || transactions.getState().status() != SessionState.Status.NO_BLOCK;
   }
 
   private void throwIfTerminated() {

@@ -1,9 +1,11 @@
 package dev.muro.pgwire.session;
 
 import dev.muro.common.SqlState;
-import dev.muro.pgwire.engine.Engine;
 import dev.muro.types.SequenceValues;
+import dev.muro.types.Values;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A session's prepared statements, portals and sequence values. Removing a portal closes its
@@ -30,6 +32,9 @@ final class SessionObjects {
 
   private long boundPortalCount;
 
+  /** The only statement whose text may be in a file. */
+  private @Nullable ParsedStatement spilledStatement;
+
   /** A state of the objects, which {@link #restoreVersion} accepts until {@link #clearUndoLogs}. */
   record Version(int statementChangeCount, int portalChangeCount, SequenceValues sequenceValues) {}
 
@@ -52,11 +57,37 @@ final class SessionObjects {
   }
 
   /** Compacts the statements. Returns their estimated heap, with the portals' parameters. */
-  long compactStatements(Engine engine) {
+  long compactStatements() {
     return statements.listEntries().stream().mapToLong(ClientStatement::compact).sum()
         + portals.listEntries().stream()
-            .mapToLong(portal -> portal.compactParameters(engine))
+            .flatMap(portal -> Arrays.stream(portal.getParameters()))
+            .mapToLong(Values::estimateHeapBytes)
             .sum();
+  }
+
+  /**
+   * Moves a large unnamed statement out of the heap, since drivers leave it prepared. No
+   * transaction may be open: it could restore a replaced statement, and would hold its locks during
+   * the write.
+   */
+  void spillUnnamedStatement() {
+    ClientStatement unnamed = statements.find("");
+    ParsedStatement parsed = unnamed == null ? null : unnamed.getParsed();
+    if (spilledStatement != null && !spilledStatement.equals(parsed)) {
+      deleteSpilledText();
+    }
+    if (unnamed != null && parsed != null && parsed.isLarge() && portals.getSize() == 0) {
+      unnamed.compact();
+      parsed.spillText();
+      spilledStatement = parsed;
+    }
+  }
+
+  void deleteSpilledText() {
+    if (spilledStatement != null) {
+      spilledStatement.deleteSpilledText();
+      spilledStatement = null;
+    }
   }
 
   Portal getPortal(String name) {

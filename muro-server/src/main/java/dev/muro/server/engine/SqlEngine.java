@@ -1,15 +1,17 @@
 package dev.muro.server.engine;
 
 import dev.muro.catalog.Catalog;
-import dev.muro.common.Bytes;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.common.resource.MemoryLedger;
+import dev.muro.common.resource.MemoryUse;
 import dev.muro.pgwire.engine.Cancellation;
 import dev.muro.pgwire.engine.Engine;
 import dev.muro.pgwire.engine.EngineTransaction;
 import dev.muro.pgwire.engine.PreparedStatement;
 import dev.muro.pgwire.engine.SessionDirectory;
+import dev.muro.pgwire.engine.SpilledText;
 import dev.muro.pgwire.engine.TransactionOptions;
 import dev.muro.server.schema.StoredCatalog;
 import dev.muro.sql.parser.SourceStatement;
@@ -17,7 +19,6 @@ import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.types.SqlType;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the statements of sessions and begins their transactions. */
@@ -82,8 +83,11 @@ public final class SqlEngine implements Engine {
   }
 
   @Override
-  public @Nullable Supplier<Bytes> trySpillBytes(Supplier<Bytes> content) {
-    return SpilledBytes.tryWrite(services.queries().getTaskService().getMemoryPool(), content);
+  public @Nullable SpilledText trySpillText(String text) {
+    MemoryLedger ledger = services.controls().memory();
+    return ledger.getReservedBytes(MemoryUse.SESSIONS) < ledger.getUseLimitBytes() / 4
+        ? null
+        : StatementFile.tryWrite(services.queries().getTaskService().getMemoryPool(), text);
   }
 
   @Override
