@@ -5,7 +5,8 @@
 - **Cause:** a session kept its last statement and its input buffer in the heap. A transaction keeps its portals and writes.
 - **Fix:** outside a transaction the buffer shrinks, and an unnamed statement of over 256 KiB moves to a file if memory is short.
 - **Failed attempt:** spilling all large statements and parameters after each batch, with files that the garbage collector closed. The tester of limits
-  filled a disk with them under ZGC, and a hung disk delayed a `COMMIT` by 10 s. That was undone.
+  filled a disk with them under ZGC, and a hung disk delayed a `COMMIT` by 10 s. That was undone. The same tester ended a node with sessions that
+  parsed their stored statements again, which now reserves memory as a Parse message does.
 - **Still open:** open transactions and unread results keep their memory. Ending their sessions would fail transactions that succeed today.
 - **Cost:** one unsynced write for each such statement, and up to 384 MiB of disk. A hung disk can delay the session's next statement.
 - **Test:** `MemoryLimitTest.largeMessagesWaitForMemory` and `IdleSessionMemoryTest`, whose `idleTransactionFailsNoOtherStatement` is an expected failure.

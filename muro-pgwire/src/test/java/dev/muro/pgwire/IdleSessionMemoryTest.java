@@ -62,6 +62,38 @@ class IdleSessionMemoryTest {
     }
   }
 
+  @Test
+  void statementThatIsParsedAgainIsReservedAndCompactedAgain() throws Exception {
+    InMemoryEngine engine = new InMemoryEngine();
+    try (PgServer server =
+            ServerFixture.startServer(
+                engine,
+                _ -> null,
+                ResourceControls.create(
+                    Metrics.NONE, new MemoryLedger(LIMIT_BYTES), System::nanoTime));
+        WireClient client = WireClient.connect(server.getAddress(), ServerFixture.PASSWORD)) {
+      client
+          .addExtendedQuery("SELECT '" + "x".repeat(20_000) + "'::text")
+          .addMessage('S')
+          .readResponses(1);
+      for (int runCount = 0; runCount < 2; runCount++) {
+        client
+            .addMessage('P', "begin" + runCount, "BEGIN", (short) 0)
+            .addBind("", "begin" + runCount, List.of())
+            .addMessage('E', "", 0);
+        int previousCount = engine.prepareCount.get();
+        assertThat(
+                client
+                    .addBind("", "", List.of())
+                    .addMessage('E', "", 0)
+                    .addMessage('S')
+                    .readResponses(1))
+            .endsWith("tag(SELECT 1) ready(T)");
+        assertThat(engine.prepareCount).hasValueGreaterThan(previousCount);
+      }
+    }
+  }
+
   private static String bindLargeValue(WireClient client) throws IOException {
     return client
         .addMessage('P', "", "SELECT $1::text", (short) 0)

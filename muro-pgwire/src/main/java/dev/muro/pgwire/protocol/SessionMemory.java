@@ -1,11 +1,13 @@
 package dev.muro.pgwire.protocol;
 
+import dev.muro.common.CancellationScope;
 import dev.muro.common.resource.HeapGuard;
 import dev.muro.common.resource.LedgerAccount;
 import dev.muro.common.resource.MemoryLedger;
 import dev.muro.common.resource.MemoryUse;
 import dev.muro.types.Values;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The estimated heap of a session's batch, its output, and its large statements and portals. */
@@ -75,6 +77,19 @@ public final class SessionMemory implements AutoCloseable {
 
   /** Blocks until a message whose header has arrived may be read, or fails with 53200. */
   void reserveMessage(char type, int bodyLength) {
+    // No statement runs yet, so none can be cancelled.
+    reserveMessage(type, bodyLength, () -> {});
+  }
+
+  /** Returns the text of {@code loader} once it may be parsed again, or fails with 53200. */
+  public String reloadStatement(int length, Supplier<String> loader) {
+    reserveMessage('P', length, CancellationScope::checkCancellation);
+    String sql = loader.get();
+    recordText(sql, MESSAGE_COPY_COUNT * length);
+    return sql;
+  }
+
+  private void reserveMessage(char type, int bodyLength, Runnable cancellationCheck) {
     long messageBytes = MESSAGE_COPY_COUNT * bodyLength;
     if (retainedBytes > ledger.getUseLimitBytes() && messageBytes > LedgerAccount.FREE_BYTES) {
       throw ledger.createRefusal(MemoryUse.SESSIONS);
@@ -82,8 +97,7 @@ public final class SessionMemory implements AutoCloseable {
     if ((type == 'Q' || type == 'P') && bodyLength > MAX_SHARED_SQL_LENGTH) {
       messageBytes += TOKEN_BYTES * (bodyLength / ASSUMED_TOKEN_LENGTH);
     }
-    // No statement runs yet, so none can be cancelled.
-    account.awaitGrowth(retainedBytes + batchBytes + outputBytes + messageBytes, () -> {});
+    account.awaitGrowth(retainedBytes + batchBytes + outputBytes + messageBytes, cancellationCheck);
   }
 
   /** Replaces the estimate of {@link #reserveMessage} with one from the decoded message. */

@@ -5,6 +5,7 @@ import dev.muro.pgwire.engine.ResultColumn;
 import dev.muro.pgwire.engine.RetryTransactionException;
 import dev.muro.pgwire.protocol.FormatCodes;
 import dev.muro.pgwire.protocol.ResultTypeChangedException;
+import dev.muro.pgwire.protocol.SessionMemory;
 import dev.muro.sql.ast.Statement;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.LiteralContext;
@@ -99,12 +100,12 @@ final class ClientStatement {
    * Reduces a large statement that has run to its text, since drivers leave their last statement
    * prepared. Returns the estimated heap that no other session shares.
    */
-  long compact() {
+  long compact(SessionMemory memory) {
     if (parsed == null || !parsed.isLarge()) {
       return 0;
     }
     if (hasRun) {
-      parsed.discardTree();
+      parsed.discardTree(memory);
       prepared = null;
     }
     return parsed.estimateHeapBytes();

@@ -9,6 +9,7 @@ import dev.muro.sql.parser.SourceStatement;
 import dev.muro.sql.parser.SqlParser;
 import dev.muro.types.SqlType;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,11 @@ final class ParsedStatement {
   private String sql;
 
   private @Nullable SpilledText spilledSql;
+
+  /** Set by {@link #discardTree}. */
+  private @Nullable SessionMemory ownerMemory;
+
+  private final int sqlLength;
   private final Engine engine;
   private final LongConsumer growthListener;
 
@@ -35,6 +41,7 @@ final class ParsedStatement {
     this.growthListener = growthListener;
     this.source = source;
     this.sql = source.text().sql();
+    this.sqlLength = sql.length();
     this.engine = engine;
   }
 
@@ -43,14 +50,20 @@ final class ParsedStatement {
   }
 
   SourceStatement getSource() {
+    if (source == null) {
+      String text =
+          Objects.requireNonNull(ownerMemory).reloadStatement(sqlLength, this::restoreText);
+      source = SqlParser.parseWithText(text).getFirst();
+    }
+    return source;
+  }
+
+  private String restoreText() {
     if (spilledSql != null) {
       sql = spilledSql.readText();
       deleteSpilledText();
     }
-    if (source == null) {
-      source = SqlParser.parseWithText(sql).getFirst();
-    }
-    return source;
+    return sql;
   }
 
   /** Returns whether the text is too long for the cache, so that only one session has it. */
@@ -59,7 +72,8 @@ final class ParsedStatement {
   }
 
   /** Keeps only the text of this large statement, until it is used again. */
-  void discardTree() {
+  void discardTree(SessionMemory memory) {
+    ownerMemory = memory;
     source = null;
     variants = List.of();
   }

@@ -37,7 +37,7 @@ public final class Session {
   private final MessageWriter writer;
   private final Batch batch;
   private final SessionObjects objects = new SessionObjects();
-  private final LongSupplier retainedSize = objects::compactStatements;
+  private final LongSupplier retainedSize;
   private final TransactionController transactions;
   private final PortalExecutor executor;
 
@@ -57,6 +57,7 @@ public final class Session {
       SessionServices services, MessageReader reader, MessageWriter writer, Settings settings) {
     this.statementCache = services.statementCache();
     this.engine = services.engine();
+    this.retainedSize = () -> objects.compactStatements(reader.getMemory());
     this.reader = reader;
     this.writer = writer;
     this.batch = new Batch(reader);
@@ -146,7 +147,7 @@ public final class Session {
       executor.getCancellation().startBatch();
       runBatch();
       if (!isInTransaction()) {
-        objects.spillUnnamedStatement();
+        objects.spillUnnamedStatement(reader.getMemory());
       }
       reader.getMemory().endBatch(retainedSize);
     } while (isInTransaction());

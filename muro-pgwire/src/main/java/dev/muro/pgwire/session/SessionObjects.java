@@ -1,6 +1,7 @@
 package dev.muro.pgwire.session;
 
 import dev.muro.common.SqlState;
+import dev.muro.pgwire.protocol.SessionMemory;
 import dev.muro.types.SequenceValues;
 import dev.muro.types.Values;
 import java.util.Arrays;
@@ -57,8 +58,8 @@ final class SessionObjects {
   }
 
   /** Compacts the statements. Returns their estimated heap, with the portals' parameters. */
-  long compactStatements() {
-    return statements.listEntries().stream().mapToLong(ClientStatement::compact).sum()
+  long compactStatements(SessionMemory memory) {
+    return statements.listEntries().stream().mapToLong(statement -> statement.compact(memory)).sum()
         + portals.listEntries().stream()
             .flatMap(portal -> Arrays.stream(portal.getParameters()))
             .mapToLong(Values::estimateHeapBytes)
@@ -70,14 +71,14 @@ final class SessionObjects {
    * transaction may be open: it could restore a replaced statement, and would hold its locks during
    * the write.
    */
-  void spillUnnamedStatement() {
+  void spillUnnamedStatement(SessionMemory memory) {
     ClientStatement unnamed = statements.find("");
     ParsedStatement parsed = unnamed == null ? null : unnamed.getParsed();
     if (spilledStatement != null && !spilledStatement.equals(parsed)) {
       deleteSpilledText();
     }
     if (unnamed != null && parsed != null && parsed.isLarge() && portals.getSize() == 0) {
-      unnamed.compact();
+      unnamed.compact(memory);
       parsed.spillText();
       spilledStatement = parsed;
     }
