@@ -1,5 +1,6 @@
 package dev.muro.types.expr;
 
+import dev.muro.common.CancellationScope;
 import dev.muro.types.format.TextFormat;
 import dev.muro.types.function.PlanFunctions;
 import java.math.BigDecimal;
@@ -24,6 +25,8 @@ public final class ExpressionPrinter {
 
   /** Prints {@code value} as a literal. Timestamps are in UTC. */
   public static String printLiteral(@Nullable Object value) {
+    // A padded literal can have millions of characters.
+    CancellationScope.checkCancellation();
     return switch (value) {
       case null -> "NULL";
       case Boolean flag -> flag.toString();
