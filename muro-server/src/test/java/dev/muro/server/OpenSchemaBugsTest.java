@@ -70,6 +70,7 @@ class OpenSchemaBugsTest extends ClusterTestBase {
   @ValueSource(
       strings = {
         "SELECT unnest('{2,2}'::int[]) GROUP BY (unnest('{2,2}'::int[]))",
+        "SELECT count(*) FROM (SELECT unnest(ARRAY[1, 2]) a, unnest(ARRAY[1, 2]) b GROUP BY unnest(ARRAY[1, 2])) q",
         "SELECT DISTINCT (SELECT length('ab')) ORDER BY ((SELECT length('ab')))"
       })
   void dumpedKeyMatchesItsOutput(String query) throws SQLException {

@@ -6,6 +6,7 @@ import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
+import dev.muro.common.SqlState;
 import dev.muro.exec.ResultCursor;
 import dev.muro.pgwire.engine.EngineTransaction;
 import dev.muro.pgwire.engine.PreparedStatement;
@@ -334,7 +335,9 @@ abstract sealed class AbstractTransaction implements EngineTransaction, AttemptA
     if (isSingleStatement) {
       return true;
     }
-    if (fetchMissedCatalog(snapshot, registration.getSchema().catalog().version())) {
+    long version = registration.getSchema().catalog().version();
+    if ((neededVersion > version && tryAwaitVersion(neededVersion))
+        || fetchMissedCatalog(snapshot, version)) {
       discard.run();
       unpinSchema();
       return false;
@@ -344,6 +347,19 @@ abstract sealed class AbstractTransaction implements EngineTransaction, AttemptA
       catalogSnapshot = snapshot;
     }
     return true;
+  }
+
+  /** A stale snapshot can lie above an announced fence too, but must not need the system group. */
+  private boolean tryAwaitVersion(long version) {
+    try {
+      services.catalogStore().awaitVersion(version);
+      return true;
+    } catch (MuroException e) {
+      if (e.getSqlState() != SqlState.CANNOT_CONNECT_NOW) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   /**

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /** Runs whole transactions on a node's engine and replays them, as a PostgreSQL session does. */
@@ -36,6 +37,7 @@ final class SqlSession implements StatementContext {
 
   private final SqlNode node;
   private final Engine engine;
+  private boolean allowsStaleReads;
   private final Cancellation cancellation = new Cancellation();
 
   private SqlSession(SqlNode node) {
@@ -72,6 +74,23 @@ final class SqlSession implements StatementContext {
         .forEach(id -> sink.addRow(new Object[] {id, "x".repeat(100_000)}));
     sink.finish();
     return transaction;
+  }
+
+  /** Begins a stale read-only transaction, and returns the executor of its queries. */
+  static Consumer<String> beginStaleReader(SqlNode node) {
+    SqlSession session = new SqlSession(node);
+    session.allowsStaleReads = true;
+    EngineTransaction transaction =
+        session.engine.begin(
+            new TransactionOptions(true, true, false, false, Duration.ofMinutes(2), null));
+    return sql -> {
+      try (StatementResult result =
+          transaction.execute(
+              session.engine.prepare(SqlParser.parseWithText(sql).getFirst(), List.of()),
+              session)) {
+        assertThat(result.fetchRow()).isNotNull();
+      }
+    };
   }
 
   private Result runWithReplays(boolean readOnly, boolean mayDefer, List<String> statements) {
@@ -154,6 +173,8 @@ final class SqlSession implements StatementContext {
 
   @Override
   public void reportStaleRead(Instant readTimestamp) {
-    throw new AssertionError("a default read was stale as of " + readTimestamp);
+    if (!allowsStaleReads) {
+      throw new AssertionError("a default read was stale as of " + readTimestamp);
+    }
   }
 }

@@ -57,7 +57,9 @@ final class SelectBinder {
     List<OrderKey> orderKeys = bindOrderKeys(query, outputs, values);
     List<Expression> distinctOn = bindDistinctKeys(select.distinctOn(), outputs, values);
     if (!select.groupingSets().isEmpty()) {
-      groups.addSets(bindGroupingSets(select.groupingSets(), outputs, scope));
+      List<List<Expression>> sets = bindGroupingSets(select.groupingSets(), outputs, scope);
+      groups.addSets(sets);
+      outputs = outputs.stream().map(output -> shareGroupedItem(output, sets)).toList();
     }
     QueryBlock.Grouping grouping = null;
     if (!groups.isEmpty() || select.having() != null) {
@@ -236,6 +238,23 @@ final class SelectBinder {
           SqlState.AMBIGUOUS_COLUMN, clauseName + " \"" + column.name() + "\" is ambiguous");
     }
     return matches.isEmpty() ? null : matches.getFirst();
+  }
+
+  /** Returns {@code output} with the value of the item in {@code sets} that it repeats, if any. */
+  private NamedValue shareGroupedItem(NamedValue output, List<List<Expression>> sets) {
+    if (sets.stream().anyMatch(set -> set.contains(output.value()))) {
+      return output;
+    }
+    return deferredItems.stream()
+        .filter(item -> item.value().equals(output.value()))
+        .flatMap(
+            item ->
+                deferredItems.stream()
+                    .filter(other -> SyntaxEquality.isSameSyntax(item.syntax(), other.syntax())))
+        .filter(item -> sets.stream().anyMatch(set -> set.contains(item.value())))
+        .findFirst()
+        .map(item -> new NamedValue(output.name(), item.value()))
+        .orElse(output);
   }
 
   private @Nullable Expression findRepeatedItem(Expr key) {
