@@ -15,6 +15,9 @@ relations that it read at its commit. A lock instead would let an idle client bl
 the earlier of the snapshot's and the catalog's times. The latter is stored with the machine's boot clock, so it outlasts the
 process, but [not a reboot](bug-rebooted-site-refuses-stale-reads.md).
 
+Testers of this fix found that a stale block at an idle node still saw later migrations, and then that a cut-off site refused
+such a block if one of its copies was older than the catalog. It now leaves that copy out (`StaleBlockMigrationTest`).
+
 **Cost.** One round trip to the system group per transaction that reads the catalog, and two more if it writes. A single catalog
 query without tables still uses the lease.
 

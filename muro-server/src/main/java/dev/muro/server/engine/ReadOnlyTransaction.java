@@ -209,9 +209,41 @@ final class ReadOnlyTransaction extends AbstractTransaction {
         return preferFreshSnapshot(
             candidate, services.client().beginFixedSnapshot(version, spans), readSpans);
       }
+      List<Span> localSpans = candidate.listSpansInSite(Span.USER);
       candidate.close();
+      if (readSpans.isEmpty() && !services.rewrites().getCatalogLease().isValid()) {
+        KvSnapshot younger = openSnapshotAboveCatalog(schema, localSpans);
+        if (younger != null) {
+          return younger;
+        }
+      }
     }
     return Futures.await(services.client().beginFixedSnapshot(version, spans));
+  }
+
+  /**
+   * Returns a stale snapshot of those {@code localSpans} whose copies have {@code schema}, or null.
+   */
+  private @Nullable KvSnapshot openSnapshotAboveCatalog(
+      StoredCatalog schema, List<Span> localSpans) {
+    long version = schema.catalog().version();
+    List<Span> spans = new ArrayList<>();
+    for (Span span : localSpans) {
+      try (KvSnapshot probe = openStaleSnapshot(version, List.of(span))) {
+        if (probe.isStale() && !isBelowCatalog(probe, schema)) {
+          spans.add(span);
+        }
+      }
+    }
+    KvSnapshot result = openStaleSnapshot(version, spans);
+    // Freshness or a derived time would hold only for these spans.
+    if (result.isStale()
+        && result.getEpochNanos() == result.getTimestamp()
+        && !isBelowCatalog(result, schema)) {
+      return result;
+    }
+    result.close();
+    return null;
   }
 
   private KvSnapshot openStaleSnapshot(long version, List<Span> spans) {

@@ -2,12 +2,16 @@ package dev.muro.sim.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
+import dev.muro.replica.GroupAdmin;
+import dev.muro.replica.GroupDescriptor;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class StaleBlockMigrationTest {
@@ -49,5 +53,44 @@ class StaleBlockMigrationTest {
     }
 
     assertThat(readers).isNotEmpty().allMatch(cluster::await);
+  }
+
+  @Test
+  void cutOffSiteServesARoutineAndATableBesideACopyBelowTheCatalog() {
+    cluster.runStatement(0, "CREATE TABLE accounts (id int PRIMARY KEY)");
+    cluster.runStatement(0, "CREATE TABLE loans (id int PRIMARY KEY)");
+    cluster.runStatement(0, "CREATE FUNCTION get_fee() RETURNS int LANGUAGE sql AS 'SELECT 0'");
+    cluster.runStatement(0, "CALL muro.pause_allocator()");
+    GroupAdmin admin = cluster.getFirstNode().getData().replicas().getAdmin();
+    GroupAdmin.SplitResult split =
+        cluster.await(
+            admin.split(
+                GroupDescriptor.INITIAL_USER_GROUP,
+                GroupAdmin.ANY_GENERATION,
+                cluster.getFirstNode().getCatalog().getTable("loans").listSpans()));
+    List<NodeId> voters =
+        Stream.of(2, 3, 4).map(site -> cluster.listSiteNodes(site).getFirst()).toList();
+    cluster.await(
+        admin.changeReplicas(split.newGroup().groupId(), GroupAdmin.ANY_GENERATION, voters));
+    partitionNodes(voters.subList(1, 3));
+    cluster.runStatement(0, "CREATE TABLE unrelated (id int)");
+    partitionNodes(cluster.listSiteNodes(2));
+
+    assertThat(
+            cluster.<Boolean>await(
+                cluster.submitTask(
+                    2,
+                    node -> {
+                      List.of("SELECT get_fee()", "SELECT count(*) FROM accounts WHERE id = 1")
+                          .forEach(SqlSession.beginStaleReader(node));
+                      return true;
+                    })))
+        .isTrue();
+  }
+
+  private void partitionNodes(List<NodeId> nodes) {
+    cluster.getSimulation().runFor(Duration.ofSeconds(5));
+    cluster.getSimulation().getNetwork().partition(nodes);
+    cluster.getSimulation().runFor(Duration.ofSeconds(5));
   }
 }
