@@ -82,3 +82,5 @@ SELECT o.id FROM owners o WHERE o.id > ALL (SELECT e.owner FROM entries e WHERE 
 SELECT timestamptz '2027-01-05 14:00 America/New_York', timestamptz '2027-01-05 4:00 PM ADT', timestamptz '2027-01-05 4:00 PMST', '1'::"pg_catalog"."int4"
 SELECT generate_series(1, unnest(ARRAY[2, 1])), generate_series(1, 3), unnest(ARRAY[count(*) OVER ()])
 SELECT DISTINCT ON (owner) owner, id, unnest(ARRAY[qty, 0]), count(*) OVER () FROM entries ORDER BY owner, id DESC
+SELECT count(*) FROM owners o GROUP BY DISTINCT ROLLUP (city || 'x', boss), ROLLUP (o.city || 'x', id)
+SELECT unnest(ARRAY[name, city]), upper(unnest(ARRAY[name, city])), count(*) FROM owners GROUP BY id, unnest(ARRAY[name, city])

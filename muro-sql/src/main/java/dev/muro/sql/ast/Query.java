@@ -56,6 +56,7 @@ public record Query(
       List<FromItem> from,
       @Nullable Expr where,
       List<List<Expr>> groupingSets,
+      boolean hasDistinctSets,
       @Nullable Expr having,
       Map<String, WindowSpecification> windows)
       implements Body {}

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Collects one SELECT block's group keys and aggregates, and rewrites expressions over them. */
@@ -39,6 +40,7 @@ final class GroupingBinder {
 
   private QueryBlock.@Nullable GroupingSets sets;
   private boolean sharesVolatileCalls;
+  private boolean hasSetKey;
 
   /** Keeps a select item and the sort key that names it equal after rewriting. */
   private final Map<ColumnReference, Expression> rewrittenDeferredValues = new HashMap<>();
@@ -84,15 +86,14 @@ final class GroupingBinder {
   }
 
   /** Groups by each of {@code keyLists} in turn. */
-  void addSets(List<List<Expression>> keyLists) {
+  void addSets(List<List<Expression>> keyLists, boolean isDistinct) {
     keyLists.forEach(keyList -> keyList.forEach(this::addKey));
-    if (keyLists.size() > 1 || keys.isEmpty()) {
-      sets =
-          new QueryBlock.GroupingSets(
-              keyLists.stream()
-                  .map(keyList -> keyList.stream().map(this::findKey).collect(Collectors.toSet()))
-                  .toList(),
-              context.createColumn(SqlType.INT4));
+    Stream<Set<Integer>> allSets =
+        keyLists.stream()
+            .map(keyList -> keyList.stream().map(this::findKey).collect(Collectors.toSet()));
+    List<Set<Integer>> keyIndexes = (isDistinct ? allSets.distinct() : allSets).toList();
+    if (keyIndexes.size() > 1 || keys.isEmpty()) {
+      sets = new QueryBlock.GroupingSets(keyIndexes, context.createColumn(SqlType.INT4));
     }
   }
 
@@ -135,6 +136,7 @@ final class GroupingBinder {
     SqlType type = context.getBuilder().requireComparable(key).type();
     if (Expressions.isVolatile(key) ? findIdenticalKey(key) < 0 : findKey(key) < 0) {
       keys.add(key);
+      hasSetKey |= !context.collectRowSetValues(List.of(key)).isEmpty();
       // A plain column keeps its id, so subqueries that refer to it need no rewriting.
       keyColumns.add(
           key instanceof ColumnReference column && input.columns().contains(column)
@@ -168,6 +170,9 @@ final class GroupingBinder {
   /** Rewrites an expression over the input into one over the group keys and aggregates. */
   Expression rewrite(Expression expression) {
     int keyIndex = findKey(expression);
+    if (keyIndex < 0 && hasSetKey && context.hasDeferredValue(expression)) {
+      keyIndex = keys.stream().map(this::inlineSets).toList().indexOf(inlineSets(expression));
+    }
     if (keyIndex >= 0) {
       return keyColumns.get(keyIndex);
     }
@@ -181,6 +186,16 @@ final class GroupingBinder {
       rewrittenDeferredValues.put(column, result);
     }
     return result;
+  }
+
+  /** Returns a form for comparisons, in which equal calls of a set-returning function are equal. */
+  private Expression inlineSets(Expression expression) {
+    return Expressions.replaceColumns(
+        expression,
+        column ->
+            context.findDeferredValue(column) instanceof DeferredValue.Element(Expression array)
+                ? new Expression.Cast(inlineSets(array), column.type(), false)
+                : column);
   }
 
   private Expression rewriteDeferredValue(ColumnReference column) {

@@ -58,7 +58,7 @@ final class SelectBinder {
     List<Expression> distinctOn = bindDistinctKeys(select.distinctOn(), outputs, values);
     if (!select.groupingSets().isEmpty()) {
       List<List<Expression>> sets = bindGroupingSets(select.groupingSets(), outputs, scope);
-      groups.addSets(sets);
+      groups.addSets(sets, select.hasDistinctSets());
       outputs = outputs.stream().map(output -> shareGroupedItem(output, sets)).toList();
     }
     QueryBlock.Grouping grouping = null;

@@ -3,9 +3,7 @@ package dev.muro.sql.parser;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Expr;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -26,10 +24,10 @@ final class GroupByParser {
     if (!tokens.accept("group", "by")) {
       return List.of();
     }
-    boolean distinct = !tokens.accept("all") && tokens.accept("distinct");
-    List<List<Expr>> sets = multiplySets(tokens.parseList(this::parseElement));
-    Set<Set<Expr>> seenSets = new HashSet<>();
-    return sets.stream().filter(set -> !distinct || seenSets.add(Set.copyOf(set))).toList();
+    if (!tokens.accept("all")) {
+      tokens.accept("distinct");
+    }
+    return multiplySets(tokens.parseList(this::parseElement));
   }
 
   private List<List<Expr>> parseElement() {

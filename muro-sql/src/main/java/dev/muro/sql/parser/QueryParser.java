@@ -191,6 +191,7 @@ final class QueryParser {
           List.of(table),
           null,
           List.of(),
+          false,
           null,
           Map.of());
     }
@@ -208,6 +209,7 @@ final class QueryParser {
     }
     List<FromItem> from = tokens.accept("from") ? parseFromList() : List.of();
     Expr where = parseWhere();
+    boolean hasDistinctSets = tokens.isAt("group", "by", "distinct");
     List<List<Expr>> groupingSets =
         tokens.parseWithRange(new GroupByParser(tokens, expressions)::parseGroupingSets);
     Expr having = tokens.accept("having") ? expressions.parseExpression() : null;
@@ -218,6 +220,7 @@ final class QueryParser {
         from,
         where,
         groupingSets,
+        hasDistinctSets,
         having,
         new WindowParser(tokens, expressions).parseDefinitions());
   }

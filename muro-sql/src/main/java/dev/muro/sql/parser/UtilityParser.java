@@ -96,6 +96,7 @@ final class UtilityParser {
                 List.of(new FromItem.Table(table, null)),
                 null,
                 List.of(),
+                false,
                 null,
                 Map.of()));
     return new Statement.CopyTo(new Statement.Select(query), parseCopyOptions("stdout"));
