@@ -14,6 +14,9 @@ An update also stays a delta during a rewrite that changes only other columns or
 **Still open.** An operator's change of the layout, or of a constraint of the incremented column, makes each update lock its row. A delta
 would have to change both forms, of which the second may not exist yet; that was not attempted.
 
+**Rerun.** Five sites sent 150 payments a second to Zipf 1.2 payees, after a load of 3 million postings at the head office. The allocator
+clustered the postings by itself, in about 80 s. None of 42,181 payments failed, and the slowest took 1.1 s (one run).
+
 **Cost.** A table keeps its layout for as long as it has a hot row.
 
 **Test.** `TableBackfillTest.newPathDoesNotReadTheValuesOfParentRows`,

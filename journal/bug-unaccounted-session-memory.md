@@ -18,3 +18,6 @@
 | `split_part` of 8 million fields; `upper` or `translate` of a long text | They keep no object or integer for each field or character. |
 | Thousands of savepoints, each with an update of a wide row | The transaction reserves the writes that `UndoLog` retains. |
 | Hundreds of distinct queries of a large view | The binder estimates each plan, and the statement and routine caches bound the sum. |
+
+With a heap of 1,638 MiB and ZGC, no node ended in these cases, with savepoint rows and views four times as large. Nor did one
+with 12 sessions at once in 13 kinds of large value or lookup. A cancellation came late there while the planner printed padded literals, so that now checks for one.
