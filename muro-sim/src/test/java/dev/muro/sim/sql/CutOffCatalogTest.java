@@ -12,6 +12,7 @@ import dev.muro.net.Service;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.host.ReplicaManager;
+import dev.muro.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
@@ -165,5 +166,22 @@ class CutOffCatalogTest {
             e ->
                 assertThat(e.getSqlState())
                     .isIn(SqlState.CANNOT_CONNECT_NOW, SqlState.STATEMENT_COMPLETION_UNKNOWN));
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "type-lookup-at-cut-off-site",
+      message = "cannot reach a majority.*the catalog")
+  void cutOffSiteAnswersADriversLookupOfABuiltInType() {
+    cluster.runStatement(0, "CREATE TABLE items (id int PRIMARY KEY)");
+    cluster.getSimulation().getNetwork().partition(cluster.listSiteNodes(4));
+    cluster.getSimulation().runFor(Duration.ofSeconds(5));
+
+    assertThat(
+            cluster
+                .runStatement(4, "SELECT oid FROM pg_type WHERE typname = 'int4'")
+                .rows()
+                .getFirst())
+        .containsExactly(23L);
   }
 }
