@@ -7,4 +7,5 @@
   A refusal in place of a skip was rejected: the other groups' late answers could move the timestamp of an adaptive snapshot.
   `RETURNING` and statements on self-referencing tables do reserve their rows, and [cannot spill](bug-statements-cannot-spill.md).
 - **Cost:** One more field in each point read, hence protocol 5. One round trip for each 2 MiB of rows.
-- **Test:** `WideRowLookupTest`, `WideRowQueryTest`.
+- **Test:** `WideRowLookupTest`, `WideRowQueryTest`. The first demanded no unreserved bytes as an expected failure, and now allows one round's 2 MiB,
+  which is reserved only once it has arrived.

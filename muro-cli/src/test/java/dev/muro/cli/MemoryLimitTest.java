@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.muro.cli.cluster.ClusterDescription;
 import dev.muro.cli.cluster.ClusterDirectory;
 import dev.muro.cli.cluster.LocalCluster;
+import dev.muro.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -114,6 +115,16 @@ class MemoryLimitTest {
     assertThat(results).containsOnly("1000 rows");
     assertThat(execute(connect(), "SELECT id FROM loaded"))
         .isEqualTo(1000 * results.size() + " rows");
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "large-messages-exceed-memory-timeout",
+      message = "SQLSTATE 53200",
+      deterministic = false)
+  void manyLargeMessagesWaitForMemory() throws Exception {
+    String sql = "SELECT length('" + "x".repeat(12_000_000) + "')";
+    assertThat(runConcurrently(24, _ -> sql)).containsOnly("1 rows");
   }
 
   @Test
