@@ -122,10 +122,16 @@ public final class SessionMemory implements AutoCloseable {
 
   /** Counts two tokens for each operator or punctuation mark. */
   private static long estimateTreeBytes(String sql) {
-    long symbolCount =
-        sql.chars()
-            .filter(character -> character > ' ' && !Character.isLetterOrDigit(character))
-            .count();
+    long symbolCount = 0;
+    for (int index = 0; index < sql.length(); index++) {
+      char character = sql.charAt(index);
+      // Other large messages wait for this scan, so common letters skip the Unicode tables.
+      if (character > ' '
+          && (character < 'a' || character > 'z')
+          && !Character.isLetterOrDigit(character)) {
+        symbolCount++;
+      }
+    }
     return TOKEN_BYTES * Math.min(2 * symbolCount, sql.length() / ASSUMED_TOKEN_LENGTH);
   }
 }
