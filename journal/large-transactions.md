@@ -57,6 +57,7 @@ four round trips, and the open loop starts more than that. The first replacement
 That wait would also have ended with an operation still pending, and would have accepted a stall of up to 30 s. Counted
 each second on seeds 1 to 6, 36, 78 and 100, the backlog started at 125 to 663 operations and reached zero after 14 to
 88 s, and never stood still for two seconds in a row. The scenario now requires it to shrink every 5 s and to reach zero.
+On 30 traces of seeds 1 and 2 it shrank by 6 to 10 operations a second, so the scenario also requires 5 a second, plus the 15 s of settling.
 
 ## Small entries that supersede large values
 

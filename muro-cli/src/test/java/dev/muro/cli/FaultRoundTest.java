@@ -16,9 +16,8 @@ import picocli.CommandLine;
 
 /** Runs {@code muro check} against real processes. */
 class FaultRoundTest {
-  /** The reports that no delay of a node can cause. */
-  private static final String SAFETY_VIOLATION =
-      "(?m)^(P\\d, (?!ABANDONED_UPDATE_APPLIED|WRONG_STALE_TIMESTAMP)|Availability, NODE_EXITED)";
+  /** The reports that the expected failure does not cover. */
+  private static final String SAFETY_VIOLATION = "(?m)^(P\\d, |Availability, NODE_EXITED)|XX000";
 
   private record CheckResult(int exitCode, String report) {}
 
