@@ -52,7 +52,7 @@ public final class SqlClient implements AutoCloseable {
   }
 
   /** Returns the columns, rows, command tags, notices and error of {@code request}. */
-  String runRequest(String request) {
+  public String runRequest(String request) {
     AnswerCollector answer = new AnswerCollector(request.contains(ORDERED));
     lastErrorMessage = "";
     try {
