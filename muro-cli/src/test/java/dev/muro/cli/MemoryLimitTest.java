@@ -134,6 +134,22 @@ class MemoryLimitTest {
   }
 
   @Test
+  void duplicateKeysRetainNoStoredRows() throws Exception {
+    createTable("wide", 230);
+    Connection connection = connect();
+    for (int id = 231; id <= 340; id++) {
+      assertThat(execute(connection, "INSERT INTO wide VALUES (" + id + ", repeat('x', 3900000))"))
+          .isEqualTo("1 rows");
+    }
+    String insert = "INSERT INTO wide SELECT n, '' FROM generate_series(-159, 340) n";
+    assertThat(execute(connection, insert)).isEqualTo("SQLSTATE 23505");
+    connection.setAutoCommit(false);
+    assertThat(execute(connection, insert)).isEqualTo("SQLSTATE 23505");
+    connection.rollback();
+    assertThat(execute(connect(), "DROP TABLE wide")).isEqualTo("0 rows");
+  }
+
+  @Test
   void idleSessionsRetainNoLargeSyntaxTrees() throws Exception {
     String sql = "SELECT random() IN (" + "1, ".repeat(100_000) + "2)";
     assertThat(runConcurrently(16, _ -> sql)).containsOnly("1 rows");

@@ -32,10 +32,9 @@ record RowViolation(int rowIndex, MuroException error) {
     List<List<Bytes>> keysByRow =
         listUniqueKeys(
             table, invalidValue == null ? rows : rows.subList(0, invalidValue.rowIndex()), checker);
-    Set<Bytes> usedKeys = new HashSet<>();
-    reader
-        .lockEntries(keysByRow.stream().flatMap(List::stream).distinct().toList())
-        .forEach(entry -> usedKeys.add(entry.key()));
+    Set<Bytes> usedKeys =
+        new HashSet<>(
+            reader.lockStoredKeys(keysByRow.stream().flatMap(List::stream).distinct().toList()));
     for (int index = 0; index < keysByRow.size(); index++) {
       for (Bytes key : keysByRow.get(index)) {
         if (!usedKeys.add(key)) {

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -291,8 +292,30 @@ public final class TableReader {
 
   /** Locks {@code keys} exclusively, and returns the entries that exist. */
   List<KeyValue> lockEntries(Collection<Bytes> keys) {
-    List<ReadRequest> requests = keys.stream().<ReadRequest>map(ReadRequest.Get::new).toList();
-    return read(requests, true).stream().flatMap(result -> result.rows().stream()).toList();
+    List<KeyValue> entries = new ArrayList<>();
+    visitLockedEntries(keys, (key, value) -> entries.add(new KeyValue(key, value)));
+    return entries;
+  }
+
+  /** As {@link #lockEntries}, without retaining the values. */
+  List<Bytes> lockStoredKeys(Collection<Bytes> keys) {
+    List<Bytes> storedKeys = new ArrayList<>();
+    visitLockedEntries(keys, (key, _) -> storedKeys.add(key));
+    return storedKeys;
+  }
+
+  /** As {@link #lockEntries}, but holds the values of only one round at a time. */
+  void visitLockedEntries(Collection<Bytes> keys, BiConsumer<Bytes, Bytes> visitor) {
+    List<Bytes> orderedKeys = List.copyOf(keys);
+    List<ReadRequest> requests =
+        orderedKeys.stream().<ReadRequest>map(ReadRequest.Get::new).toList();
+    int index = 0;
+    while (index < requests.size()) {
+      for (ReadResult result : readFirst(requests.subList(index, requests.size()), true, 1)) {
+        Bytes key = orderedKeys.get(index++);
+        result.rows().forEach(entry -> visitor.accept(key, entry.value()));
+      }
+    }
   }
 
   List<ReadResult> read(List<ReadRequest> requests, boolean forUpdate) {

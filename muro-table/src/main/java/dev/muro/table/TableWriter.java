@@ -172,7 +172,7 @@ public final class TableWriter {
     Set<Bytes> keys = new LinkedHashSet<>();
     RowViolation.listUniqueKeys(table, newRows, checker).forEach(keys::addAll);
     RowViolation.listUniqueKeys(table, oldRows, checker).forEach(own -> own.forEach(keys::remove));
-    return !reader.lockEntries(keys).isEmpty();
+    return !reader.lockStoredKeys(keys).isEmpty();
   }
 
   /** Deletes {@code rows}. */
@@ -400,7 +400,7 @@ public final class TableWriter {
   public void relocateRows(TableDescriptor table, List<@Nullable Object[]> rows) {
     assignStorageKeys(table, selectMovableRows(table, rows));
     if (postponed.mayHaveMovedRows()
-        && reader.lockEntries(rows.stream().map(IndexKeys::getStorageKey).toList()).size()
+        && reader.lockStoredKeys(rows.stream().map(IndexKeys::getStorageKey).toList()).size()
             < rows.size()) {
       throw new MuroException(
           SqlState.FEATURE_NOT_SUPPORTED,
@@ -479,13 +479,15 @@ public final class TableWriter {
       putUniqueEntries(newUniqueEntries);
       return;
     }
-    for (KeyValue stored : reader.lockEntries(newUniqueEntries.keySet())) {
-      // An index entry can already name its row if the update replaces an empty row.
-      if (StorageKeys.getKeySpaceId(stored.key()) == table.id()
-          || !stored.value().equals(newUniqueEntries.get(stored.key()))) {
-        throw createUniqueViolation(stored.key());
-      }
-    }
+    reader.visitLockedEntries(
+        newUniqueEntries.keySet(),
+        (key, value) -> {
+          // An index entry can already name its row if the update replaces an empty row.
+          if (StorageKeys.getKeySpaceId(key) == table.id()
+              || !value.equals(newUniqueEntries.get(key))) {
+            throw createUniqueViolation(key);
+          }
+        });
     newUniqueEntries.forEach(transaction::put);
   }
 
@@ -517,9 +519,9 @@ public final class TableWriter {
 
   /** Locks {@code keys}, and fails if one is stored. */
   private void checkAbsent(Collection<Bytes> keys) {
-    List<KeyValue> stored = reader.lockEntries(keys);
+    List<Bytes> stored = reader.lockStoredKeys(keys);
     if (!stored.isEmpty()) {
-      throw createUniqueViolation(stored.getFirst().key());
+      throw createUniqueViolation(stored.getFirst());
     }
   }
 
