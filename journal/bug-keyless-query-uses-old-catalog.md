@@ -9,7 +9,6 @@ a replaced view was answered without a notice. `pg_type` and `nextval` of a comp
 Requiring the first alone would stop all reads while the system group is unavailable. `TableLeases` gets the second from any one
 group of the table, while the statement runs. Tracking which tables were read would have needed reports from remote tasks.
 
-**Cost.** None with a valid catalog lease. `pg_type` now needs that lease too. A driver's lookup of a type when it connects is the same
-statement as a user's, so at a cut-off site such a driver must allow stale reads in its startup options.
+**Cost.** None with a valid catalog lease. `pg_type` now needs that lease too, except for [the lookups of drivers](bug-type-lookup-at-cut-off-site.md).
 
 **Test.** `CutOffCatalogTest`.

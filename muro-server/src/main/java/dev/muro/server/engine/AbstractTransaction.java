@@ -104,6 +104,35 @@ abstract sealed class AbstractTransaction implements EngineTransaction, AttemptA
     return !isRolledBack;
   }
 
+  /**
+   * Answers {@code prepared} from the cached catalog if {@link ConnectionQueries} allows that, or
+   * returns null.
+   */
+  final @Nullable StatementResult tryExecuteTypeLookup(
+      PreparedStatement prepared, StatementContext context) {
+    CompiledStatement statement = (CompiledStatement) prepared;
+    boolean usesCache =
+        statement.readsOnlyTypes()
+            && (ConnectionQueries.hasConstantResult(statement, context)
+                || (schema == null
+                    && ConnectionQueries.tryReportStaleTypeList(services, statement, context)));
+    if (!usesCache) {
+      return null;
+    }
+    return createResult(
+        statement, services.clock().getMonotonicNanos(), executeAlone(statement, context));
+  }
+
+  /** Runs a query that reads no table. */
+  final ResultCursor executeAlone(CompiledStatement statement, StatementContext context) {
+    return services
+        .queries()
+        .executeAlone(
+            statement.getPlan(false, context.getEvaluationContext()),
+            createEvaluation(context),
+            context.getCancellation()::throwIfCancelled);
+  }
+
   /** Returns {@code prepared}, bound to this transaction's catalog. */
   final CompiledStatement pinSchema(PreparedStatement prepared) {
     CompiledStatement statement = (CompiledStatement) prepared;

@@ -2,6 +2,7 @@ package dev.muro.server.engine;
 
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.Views;
+import dev.muro.catalog.postgres.BaseTable;
 import dev.muro.common.MuroException;
 import dev.muro.common.resource.Timing;
 import dev.muro.pgwire.engine.PreparedStatement;
@@ -20,6 +21,7 @@ import dev.muro.types.SqlType;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -159,6 +161,19 @@ final class CompiledStatement implements PreparedStatement {
 
   Collection<String> getRelationNames() {
     return bound.relationNames();
+  }
+
+  Statement getSyntax() {
+    return source.syntax();
+  }
+
+  /** Returns whether it reads {@code pg_type}, and no other relation that changes or routine. */
+  boolean readsOnlyTypes() {
+    Set<BaseTable> tables = bound.effects().catalogTables();
+    return tables.size() == 1
+        && tables.contains(BaseTable.TYPES)
+        && bound.relationNames().isEmpty()
+        && !bound.effects().callsRoutines();
   }
 
   StoredCatalog getSchema() {

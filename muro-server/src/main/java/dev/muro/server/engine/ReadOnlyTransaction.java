@@ -52,6 +52,10 @@ final class ReadOnlyTransaction extends AbstractTransaction {
   public StatementResult execute(PreparedStatement prepared, StatementContext context) {
     isSnapshotInUse = snapshot != null;
     try {
+      StatementResult lookup = tryExecuteTypeLookup(prepared, context);
+      if (lookup != null) {
+        return lookup;
+      }
       CompiledStatement statement = pinSchema(prepared);
       return createResult(
           statement, services.clock().getMonotonicNanos(), openCursor(statement, context));

@@ -117,6 +117,10 @@ final class ReadWriteTransaction extends AbstractTransaction implements OwnCatal
   public StatementResult execute(PreparedStatement prepared, StatementContext context) {
     int retainedReadCount = -1;
     try {
+      StatementResult lookup = tryExecuteTypeLookup(prepared, context);
+      if (lookup != null) {
+        return lookup;
+      }
       CompiledStatement statement = pinSchema(prepared);
       isLocking |= !statement.isReadOnly();
       if (statement.getAction() instanceof BoundStatement.SchemaChange change) {
@@ -214,12 +218,7 @@ final class ReadWriteTransaction extends AbstractTransaction implements OwnCatal
         statement,
         () -> {
           unpinSchema();
-          return services
-              .queries()
-              .executeAlone(
-                  statement.getPlan(false, context.getEvaluationContext()),
-                  createEvaluation(context),
-                  context.getCancellation()::throwIfCancelled);
+          return executeAlone(statement, context);
         });
   }
 

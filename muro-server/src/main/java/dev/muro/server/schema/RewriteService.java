@@ -103,6 +103,14 @@ public final class RewriteService implements LayoutRewriter {
     return lease;
   }
 
+  /** Returns whether the catalog lease is valid within {@code timeout}. Blocks. */
+  public boolean tryAwaitCatalogLease(Duration timeout) {
+    CompletableFuture<Boolean> outcome =
+        lease.findRequiredVersion().handle((_, failure) -> failure == null);
+    context.environment().loop().schedule(timeout.toNanos(), () -> outcome.complete(false));
+    return Futures.await(outcome);
+  }
+
   public TableLeases getTableLeases() {
     return tableLeases;
   }

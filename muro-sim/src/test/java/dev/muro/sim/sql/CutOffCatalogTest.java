@@ -12,7 +12,6 @@ import dev.muro.net.Service;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.host.ReplicaManager;
-import dev.muro.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
@@ -43,6 +42,13 @@ class CutOffCatalogTest {
         "SELECT id FROM items LIMIT 0",
         "SELECT id FROM items WHERE id = NULL",
         "DELETE FROM items WHERE false",
+        "SELECT oid FROM pg_type WHERE typname = 'int4' OR typname = 'size'",
+        "SELECT oid FROM pg_type WHERE typname IN ('int4', 'size')",
+        "SELECT oid FROM pg_type WHERE oid = to_regtype('size')",
+        "SELECT to_regtype('size') FROM pg_type WHERE typname = 'int4'",
+        "SELECT (SELECT count(*) FROM pg_type) FROM pg_type WHERE typname = 'int4'",
+        "SELECT a.oid FROM pg_type a, pg_type b WHERE b.typname = 'int4'",
+        "SELECT t.oid FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace WHERE n.oid = 2200",
         "SELECT count(*) FROM pg_type WHERE typname = 'size'"
       })
   void cutOffSiteRefusesAQueryThatReadsNoKey(String query) {
@@ -169,9 +175,6 @@ class CutOffCatalogTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "type-lookup-at-cut-off-site",
-      message = "cannot reach a majority.*the catalog")
   void cutOffSiteAnswersADriversLookupOfABuiltInType() {
     cluster.runStatement(0, "CREATE TABLE items (id int PRIMARY KEY)");
     cluster.getSimulation().getNetwork().partition(cluster.listSiteNodes(4));

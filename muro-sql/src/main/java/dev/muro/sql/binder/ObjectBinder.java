@@ -42,6 +42,9 @@ record ObjectBinder(BindContext context) {
     if (SqlType.isBuiltInName(name)) {
       throw SqlErrors.createUnsupported("an enum with the name of the built-in type " + name);
     }
+    if (TypeLookup.EXTENSION_TYPE_NAMES.contains(name)) {
+      throw SqlErrors.createUnsupported("an enum with the name of the extension type " + name);
+    }
     create.labels().forEach(label -> checkLabel(label, create.labels().size()));
     return createChange(
         "CREATE TYPE", (catalog, _) -> EnumTypes.createEnum(catalog, name, create.labels()));

@@ -55,20 +55,22 @@ record SystemCatalogBinder(BindContext context) {
   private static final Map<String, RoutineSpecification> FUNCTIONS = new HashMap<>();
 
   static {
-    try (InputStream input =
-        requireNonNull(SystemCatalogBinder.class.getResourceAsStream("system-catalog.sql"))) {
-      for (Statement statement :
-          SqlParser.parse(new String(input.readAllBytes(), StandardCharsets.UTF_8))) {
-        if (statement instanceof Statement.CreateView view) {
-          VIEWS.put(
-              view.name().toString(),
-              new ViewDescriptor(
-                  view.name().name(), view.sql(), view.columns(), List.of(), List.of(), List.of()));
-        } else {
-          RoutineSpecification function = ((Statement.CreateRoutine) statement).routine();
-          FUNCTIONS.put(function.name().name(), function);
-        }
+    for (Statement statement : parseResource("system-catalog.sql")) {
+      if (statement instanceof Statement.CreateView view) {
+        VIEWS.put(
+            view.name().toString(),
+            new ViewDescriptor(
+                view.name().name(), view.sql(), view.columns(), List.of(), List.of(), List.of()));
+      } else {
+        RoutineSpecification function = ((Statement.CreateRoutine) statement).routine();
+        FUNCTIONS.put(function.name().name(), function);
       }
+    }
+  }
+
+  static List<Statement> parseResource(String name) {
+    try (InputStream input = requireNonNull(SystemCatalogBinder.class.getResourceAsStream(name))) {
+      return SqlParser.parse(new String(input.readAllBytes(), StandardCharsets.UTF_8));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -79,7 +81,8 @@ record SystemCatalogBinder(BindContext context) {
     return VIEWS.containsKey("pg_catalog." + word)
         || FUNCTIONS.containsKey(word)
         || word.equals("information_schema")
-        || word.equals("to_regclass");
+        || word.equals("to_regclass")
+        || word.equals("to_regtype");
   }
 
   /** Returns the query of the relation {@code name}, or null if the system catalog has none. */
@@ -116,6 +119,8 @@ record SystemCatalogBinder(BindContext context) {
   @Nullable NamedValue bindCall(Expr.Call call, ExpressionBinder binder) {
     if (call.name().equals("to_regclass")) {
       context.getRoutineUsage().recordCatalogRead(BaseTable.RELATIONS);
+    } else if (call.name().equals("to_regtype")) {
+      context.getRoutineUsage().recordCatalogRead(BaseTable.TYPES);
     } else if (call.name().equals("pg_get_serial_sequence")) {
       context.getRoutineUsage().recordCatalogRead();
     }

@@ -101,6 +101,7 @@ CREATE VIEW pg_catalog.pg_policy AS
 CREATE VIEW pg_catalog.pg_publication AS SELECT 0::oid oid, ''::name pubname, false puballtables WHERE false;
 CREATE VIEW pg_catalog.pg_publication_namespace AS SELECT 0::oid pnpubid, 0::oid pnnspid WHERE false;
 CREATE VIEW pg_catalog.pg_publication_rel AS SELECT 0::oid prpubid, 0::oid prrelid, '' prqual, NULL::int2[] prattrs WHERE false;
+CREATE VIEW pg_catalog.pg_range AS SELECT 0::oid rngtypid, 0::oid rngsubtype, 0::oid rngmultitypid WHERE false;
 CREATE VIEW pg_catalog.pg_statistic_ext AS
   SELECT 0::oid oid, 0::oid stxrelid, ''::name stxname, 0::oid stxnamespace, 0 stxstattarget, NULL::"char"[] stxkind WHERE false;
 CREATE VIEW pg_catalog.pg_trigger AS

@@ -19,6 +19,7 @@ import dev.muro.types.expr.Expression;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The functions that read a {@link CatalogAccess}. */
 public final class CatalogFunctions {
@@ -36,6 +37,11 @@ public final class CatalogFunctions {
         List.of(TEXT),
         REGCLASS,
         (values, context) -> getCatalog(context).findObject(REGCLASS, (String) values[0]));
+    functions.addStable(
+        "to_regtype",
+        List.of(TEXT),
+        TypeKind.REGTYPE,
+        (values, context) -> findType((String) values[0], context));
     functions.addStable(
         "$catalog_object",
         List.of(TEXT, TEXT),
@@ -77,6 +83,19 @@ public final class CatalogFunctions {
         IntStream.range(0, array.size())
             .mapToObj(index -> SqlArray.of(Arrays.asList(array.get(index), index + 1L)))
             .toList());
+  }
+
+  private static @Nullable NamedOid findType(String name, EvaluationContext context) {
+    try {
+      return getCatalog(context).findObject(TypeKind.REGTYPE, name);
+    } catch (MuroException e) {
+      // A type of PostgreSQL that Muro lacks has no row in pg_type either.
+      if (e.getSqlState() != SqlState.UNDEFINED_OBJECT
+          && e.getSqlState() != SqlState.FEATURE_NOT_SUPPORTED) {
+        throw e;
+      }
+      return null;
+    }
   }
 
   private static NamedOid getObject(TypeKind kind, String text, EvaluationContext context) {

@@ -1,0 +1,69 @@
+package dev.muro.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ConnectionQueriesTest {
+  private static final String TYPE_LIST =
+      """
+      select oid::int, typelem::int as element, typdelim as delimiter, typbasetype::int as base, typtype as kind
+      from pg_catalog.pg_type where typtype = 'd' or (typcategory = 'A' and oid >= 16384)
+      """;
+
+  @Test
+  void nodeWithoutPeersAnswersTheLookupsOfDrivers(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3)) {
+      try (Connection connection = cluster.connect(2)) {
+        TestCluster.executeSql(connection, "CREATE TYPE size AS ENUM ('small')");
+        assertThat(TestCluster.executeSql(connection, TYPE_LIST)).hasSize(1);
+        assertThat(TestCluster.executeSql(connection, "SHOW muro.read_timestamp"))
+            .containsExactly("");
+        assertThatThrownBy(
+                () -> TestCluster.executeSql(connection, "CREATE TYPE hstore AS ENUM ('a')"))
+            .hasFieldOrPropertyWithValue("SQLState", "0A000");
+      }
+      cluster.close();
+      cluster.startNode(2, () -> {});
+      try (Connection connection = cluster.connect(2)) {
+        for (String begin : List.of("SELECT 1", "BEGIN", "BEGIN READ ONLY")) {
+          TestCluster.executeSql(connection, begin);
+          assertThat(
+                  TestCluster.executeSql(
+                      connection,
+                      "SELECT t.oid, typarray FROM pg_type t JOIN pg_namespace ns ON typnamespace = ns.oid WHERE typname = 'hstore'"))
+              .isEmpty();
+          assertThat(
+                  TestCluster.executeSql(
+                      connection, "SELECT typname FROM pg_type WHERE oid IN (20, 23) ORDER BY 1"))
+              .containsExactly("int4", "int8");
+          assertThat(hasType(connection, "hstore")).isFalse();
+          assertThat(hasType(connection, "jsonb")).isTrue();
+          assertThat(TestCluster.executeSql(connection, "SHOW muro.read_timestamp"))
+              .containsExactly("");
+          TestCluster.executeSql(connection, "COMMIT");
+        }
+        assertThat(TestCluster.executeSql(connection, TYPE_LIST)).hasSize(1);
+        assertThat(TestCluster.executeSql(connection, "SHOW muro.read_timestamp").getFirst())
+            .isNotEmpty();
+        assertThatThrownBy(() -> hasType(connection, "size"))
+            .hasFieldOrPropertyWithValue("SQLState", "57P03");
+      }
+    }
+  }
+
+  private static boolean hasType(Connection connection, String name) throws Exception {
+    try (PreparedStatement statement =
+        connection.prepareStatement(
+            "SELECT typname, oid, oid::regtype::text FROM pg_type t WHERE t.oid = to_regtype(?) ORDER BY t.oid")) {
+      statement.setString(1, name);
+      return statement.executeQuery().next();
+    }
+  }
+}

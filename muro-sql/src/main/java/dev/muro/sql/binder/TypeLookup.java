@@ -1,0 +1,170 @@
+package dev.muro.sql.binder;
+
+import dev.muro.sql.ast.Expr;
+import dev.muro.sql.ast.FromItem;
+import dev.muro.sql.ast.Query;
+import dev.muro.sql.ast.SelectItem;
+import dev.muro.sql.ast.Statement;
+import dev.muro.types.EnumType;
+import dev.muro.types.EvaluationContext;
+import dev.muro.types.NamedOid;
+import dev.muro.types.SqlType;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Recognizes the queries of {@code pg_type} that drivers send while they connect, which must need
+ * no other site. Callers pass only bound statements that use no relation or routine of a user.
+ */
+public final class TypeLookup {
+  /** Drivers test whether these extensions' types exist, so no new enum may have their names. */
+  public static final Set<String> EXTENSION_TYPE_NAMES = Set.of("citext", "hstore", "lo");
+
+  private static final List<Statement> DRIVER_TYPE_LISTS =
+      SystemCatalogBinder.parseResource("driver-type-lists.sql");
+
+  private final EvaluationContext evaluation;
+  private int typeTableCount;
+
+  /** The name that qualifies the columns of {@code pg_type}. */
+  private String typeTableAlias = "";
+
+  private TypeLookup(EvaluationContext evaluation) {
+    this.evaluation = evaluation;
+  }
+
+  /**
+   * Returns whether {@code statement} is a known driver's list of types, which can include enums.
+   */
+  public static boolean isDriverTypeList(Statement statement) {
+    return DRIVER_TYPE_LISTS.stream()
+        .anyMatch(known -> SyntaxEquality.isSameSyntax(known, statement));
+  }
+
+  /**
+   * Returns whether no new enum can change the result of {@code statement} for the parameters of
+   * {@code evaluation}. False for every form that this class does not analyze.
+   */
+  public static boolean excludesEnums(Statement statement, EvaluationContext evaluation) {
+    return statement instanceof Statement.Select(Query query)
+        && new TypeLookup(evaluation).isConstantQuery(query);
+  }
+
+  private boolean isConstantQuery(Query query) {
+    return query.body() instanceof Query.SelectBlock block
+        && query.with().isEmpty()
+        && block.distinctOn().isEmpty()
+        && block.groupingSets().isEmpty()
+        && block.windows().isEmpty()
+        && block.from().stream().allMatch(this::addFromItem)
+        && typeTableCount == 1
+        && block.items().stream()
+            .allMatch(
+                item ->
+                    !(item instanceof SelectItem.Value value)
+                        || dependsOnlyOnRow(value.expression()))
+        && query.orderBy().stream()
+            .map(Query.OrderItem::expression)
+            .allMatch(this::dependsOnlyOnRow)
+        && Stream.of(block.where(), block.having(), query.limit(), query.offset())
+            .allMatch(this::dependsOnlyOnRow)
+        && rejectsEnumRows(block.where());
+  }
+
+  /**
+   * Returns false if {@code item} reads anything but {@code pg_type} and the constant {@code
+   * pg_namespace}.
+   */
+  private boolean addFromItem(FromItem item) {
+    if (item instanceof FromItem.Join join) {
+      return join.kind() == FromItem.JoinKind.INNER
+          && dependsOnlyOnRow(join.on())
+          && addFromItem(join.left())
+          && addFromItem(join.right());
+    }
+    if (!(item instanceof FromItem.Table(var name, var alias, _))
+        || (alias != null && !alias.columns().isEmpty())) {
+      return false;
+    }
+    if (!name.name().equals("pg_type")) {
+      return name.name().equals("pg_namespace");
+    }
+    typeTableCount++;
+    typeTableAlias = alias == null ? name.name() : alias.name();
+    return true;
+  }
+
+  private boolean dependsOnlyOnRow(@Nullable Expr expression) {
+    return switch (expression) {
+      case null -> true;
+      case Expr.Column _, Expr.StringLiteral _, Expr.NumberLiteral _, Expr.Parameter _ -> true;
+      case Expr.And(var operands) -> operands.stream().allMatch(this::dependsOnlyOnRow);
+      case Expr.Or(var operands) -> operands.stream().allMatch(this::dependsOnlyOnRow);
+      case Expr.Operator(_, var operands) -> operands.stream().allMatch(this::dependsOnlyOnRow);
+      case Expr.InList(var operand, var values) ->
+          dependsOnlyOnRow(operand) && values.stream().allMatch(this::dependsOnlyOnRow);
+      case Expr.Call call when call.star() -> call.window() == null && !call.hasAggregateClause();
+      case Expr.Cast(var operand, var type)
+          when Set.of("text", "int", "int4", "integer", "oid").contains(type.name()) ->
+          dependsOnlyOnRow(operand);
+      case Expr.Cast(var operand, var type)
+          when type.name().equals("regtype") && isTypeColumn(operand, "oid") ->
+          true;
+      default -> isReservedOid(expression);
+    };
+  }
+
+  private boolean rejectsEnumRows(@Nullable Expr condition) {
+    return switch (condition) {
+      case Expr.And(var operands) -> operands.stream().anyMatch(this::rejectsEnumRows);
+      case Expr.Or(var operands) -> operands.stream().allMatch(this::rejectsEnumRows);
+      case Expr.Operator(var symbol, var operands) ->
+          symbol.equals("=")
+              && (isReservedValue(operands.getFirst(), operands.getLast())
+                  || isReservedValue(operands.getLast(), operands.getFirst()));
+      case Expr.InList(var operand, var values) ->
+          values.stream().allMatch(value -> isReservedValue(operand, value));
+      case null, default -> false;
+    };
+  }
+
+  /** Returns whether no enum's row can have {@code value} in {@code column}. */
+  private boolean isReservedValue(Expr column, Expr value) {
+    return (isTypeColumn(column, "typname") && isReservedName(value))
+        || (isTypeColumn(column, "oid") && isReservedOid(value));
+  }
+
+  private boolean isTypeColumn(Expr expression, String name) {
+    return expression.equals(new Expr.Column(null, name))
+        || expression.equals(new Expr.Column(typeTableAlias, name));
+  }
+
+  private boolean isReservedName(Expr expression) {
+    return findValue(expression) instanceof String name
+        && (SqlType.isBuiltInName(name) || EXTENSION_TYPE_NAMES.contains(name));
+  }
+
+  private boolean isReservedOid(Expr expression) {
+    return switch (expression) {
+      case Expr.Cast(var operand, var type) ->
+          type.name().equals("regtype") && (isReservedName(operand) || isReservedOid(operand));
+      case Expr.Call call ->
+          call.name().equals("to_regtype") && isReservedName(call.arguments().getFirst());
+      default -> findValue(expression) instanceof Long oid && oid >= 0 && oid < EnumType.FIRST_OID;
+    };
+  }
+
+  private @Nullable Object findValue(Expr expression) {
+    return switch (expression) {
+      case Expr.StringLiteral literal -> literal.value();
+      case Expr.NumberLiteral(String text) when text.matches("[0-9]{1,18}") -> Long.valueOf(text);
+      case Expr.Parameter(int number) -> {
+        Object value = evaluation.getParameter(number - 1);
+        yield value instanceof NamedOid type ? (Object) type.oid() : value;
+      }
+      default -> null;
+    };
+  }
+}
