@@ -1,5 +1,6 @@
 package dev.muro.common.resource;
 
+import dev.muro.common.CancellationScope;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -26,11 +27,19 @@ public final class LedgerAccount implements AutoCloseable {
     this.use = use;
   }
 
-  /** Grows to at least {@code sizeBytes}, or fails with 53200. */
+  /**
+   * Grows to at least {@code sizeBytes}, or fails with 53200. A statement's thread first waits for
+   * other work to release memory.
+   */
   public void growTo(long sizeBytes) {
-    if (!tryGrowToHardLimit(sizeBytes)) {
+    if (tryGrowToHardLimit(sizeBytes)) {
+      return;
+    }
+    if (!CancellationScope.isActive() || sizeBytes > ledger.getTaskShareBytes()) {
       throw ledger.createRefusal(use);
     }
+    ledger.awaitOverdraft(
+        use, Math.max(0, sizeBytes - reservedBytes.get()), () -> tryGrowToHardLimit(sizeBytes));
   }
 
   /** As {@link #growTo}, but returns false instead of failing. */

@@ -2,6 +2,7 @@ package dev.muro.common.resource;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.muro.common.CancellationScope;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import java.time.Duration;
@@ -41,6 +42,7 @@ public final class MemoryLedger {
   private final long useLimitBytes;
   private final Duration stallTimeout;
   private final AtomicLong totalBytes = new AtomicLong();
+  private final AtomicLong overdraftBytes = new AtomicLong();
   private final Map<MemoryUse, Balance> balances = new EnumMap<>(MemoryUse.class);
 
   /** Creates a ledger in which each use may reserve {@code useLimitBytes}. */
@@ -68,6 +70,11 @@ public final class MemoryLedger {
   /** Returns the limit for work that can spill or wait, and so leaves room for work that can't. */
   public long getSoftLimitBytes() {
     return useLimitBytes / 4 * 3;
+  }
+
+  /** Returns the size from which one task spills, or fails instead of waiting for memory. */
+  public long getTaskShareBytes() {
+    return useLimitBytes / 3;
   }
 
   public long getReservedBytes(MemoryUse use) {
@@ -102,7 +109,7 @@ public final class MemoryLedger {
   }
 
   /** Reserves {@code bytes} if {@code use} then stays within {@code limitBytes}. */
-  boolean tryReserve(MemoryUse use, long bytes, long limitBytes) {
+  public boolean tryReserve(MemoryUse use, long bytes, long limitBytes) {
     AtomicLong reservedBytes = getBalance(use).reservedBytes;
     if (!tryAdd(reservedBytes, bytes, limitBytes)) {
       return false;
@@ -117,6 +124,22 @@ public final class MemoryLedger {
     }
     reservedBytes.addAndGet(-bytes);
     return false;
+  }
+
+  /**
+   * Repeats {@code attempt}, which reserves {@code bytes} that running work may already occupy.
+   * Fails with 53200 at once if such waiters together occupy too much.
+   */
+  public void awaitOverdraft(MemoryUse use, long bytes, BooleanSupplier attempt) {
+    if (!tryAdd(overdraftBytes, bytes, useLimitBytes / 2)) {
+      throw createRefusal(use);
+    }
+    try {
+      HeapGuard.PROCESS.checkRoomFor(bytes);
+      awaitReservation(use, true, attempt, CancellationScope::checkCancellation);
+    } finally {
+      overdraftBytes.addAndGet(-bytes);
+    }
   }
 
   /**

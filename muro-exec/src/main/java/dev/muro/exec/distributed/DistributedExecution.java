@@ -67,13 +67,15 @@ public final class DistributedExecution implements Operator, AutoCloseable {
   private final OutputLog output;
   private final Runnable cancellationCheck;
   private final Set<NodeId> excludedNodes = new HashSet<>();
-  private final MemoryAccount memory;
   private final LedgerAccount startMemory;
   private final CompletableFuture<ExecutionActuals> actuals = new CompletableFuture<>();
 
   private AtomicReference<Phase> phase = new AtomicReference<>(Phase.RESTARTABLE);
   private TaskService.@Nullable Attempt attempt;
   private @Nullable Operator rootOperator;
+
+  /** The account of the root stage of the latest attempt. */
+  private MemoryAccount memory;
 
   /** The last loss of a node after a row was output. */
   private @Nullable NodeLostException lossAfterOutput;
@@ -237,6 +239,7 @@ public final class DistributedExecution implements Operator, AutoCloseable {
               cancellationCheck.run();
               query.checkFailure();
             });
+    memory = query.createTaskMemory(thread);
     return new OperatorRun(query, Stage.ROOT_ID, thread)
         .createOperator(this::createRootOperator, memory);
   }

@@ -58,7 +58,6 @@ final class LocalQuery {
   private final Set<Integer> incompleteChannelIds = new TreeSet<>();
 
   private final MemoryAccount bufferMemory;
-  private long bufferedBytes;
   private long reportedCpuNanos;
 
   LocalQuery(TaskService service, QueryId id, QueryGraph graph, KvSnapshot snapshot) {
@@ -178,9 +177,7 @@ final class LocalQuery {
   private void accountBufferedPages() {
     long bytes =
         sender.getUnsentBytes() + inboxes.values().stream().mapToLong(Inbox::getMemoryBytes).sum();
-    bufferMemory.free(Math.max(0, bufferedBytes - bytes));
-    bufferMemory.allocate(Math.max(0, bytes - bufferedBytes));
-    bufferedBytes = bytes;
+    bufferMemory.recordReceivedBytes(bytes);
   }
 
   /** Accounts for buffered pages and reports any progress. Confined to the control thread. */
@@ -262,6 +259,10 @@ final class LocalQuery {
         columns,
         snapshot.getTimestamp(),
         (span, key) -> Futures.await(thread.permit().awaitRead(snapshot.openLocalView(span, key))));
+  }
+
+  MemoryAccount createTaskMemory(TaskThread thread) {
+    return bufferMemory.createForTask(thread::runBlocking);
   }
 
   TaskContext createTaskContext(

@@ -88,7 +88,7 @@ final class OperatorRun implements TaskHost {
 
   /** Sends all rows of {@code factory} as the output of {@code stage}. */
   void runToEnd(Stage stage, OperatorFactory factory) {
-    try (MemoryAccount memory = new MemoryAccount(query.getService().getMemoryPool())) {
+    try (MemoryAccount memory = query.createTaskMemory(thread)) {
       new ExchangeWriter(query, stage, this).writeAll(createOperator(factory, memory));
     }
     // A filter of only some of the keys would drop rows that have a match.

@@ -21,14 +21,19 @@ record TaskThread(CpuPermit permit, WorkClock clock, Runnable cancellationCheck)
     if (checkCondition(monitor, condition, 0)) {
       return;
     }
+    runBlocking(
+        () -> {
+          while (!checkCondition(monitor, condition, CANCELLATION_POLL_MILLIS)) {
+            cancellationCheck.run();
+          }
+        });
+  }
+
+  /** Runs {@code wait} without the permit, and does not count its time as work. */
+  void runBlocking(Runnable wait) {
     clock.stopWork();
     try {
-      permit.runReleased(
-          () -> {
-            while (!checkCondition(monitor, condition, CANCELLATION_POLL_MILLIS)) {
-              cancellationCheck.run();
-            }
-          });
+      permit.runReleased(wait);
     } finally {
       clock.startWork();
     }

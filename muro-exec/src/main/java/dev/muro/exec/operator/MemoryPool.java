@@ -6,13 +6,23 @@ import dev.muro.common.resource.LedgerAccount;
 import dev.muro.common.resource.MemoryLedger;
 import dev.muro.common.resource.MemoryUse;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The budgets of heap and of spill files that all queries of a node share. Thread-safe. */
 public final class MemoryPool {
   /** Spill files may take this many times the heap budget. */
   private static final long SPILL_FACTOR = 64;
 
+  /** The next query may use the headroom after this time, since the last may be idle or blocked. */
+  private static final long HEADROOM_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private record HeadroomGrant(MemoryAccount query, long grantedAtNanos) {}
+
+  private final AtomicReference<@Nullable HeadroomGrant> lastGrant = new AtomicReference<>();
   private final long capacityBytes;
   private final MemoryLedger ledger;
 
@@ -37,6 +47,31 @@ public final class MemoryPool {
   /** Reserves {@code bytes}, or fails with 53200 and reserves nothing. */
   public void reserve(long bytes) {
     ledger.reserve(MemoryUse.QUERIES, bytes);
+  }
+
+  /**
+   * Reserves {@code bytes}, or returns false. The last eighth of the pool is headroom. Queries get
+   * it one at a time, so that one can finish while the others hold memory and wait for more.
+   */
+  boolean tryReserve(long bytes, boolean mayUseHeadroom) {
+    return ledger.tryReserve(
+        MemoryUse.QUERIES, bytes, mayUseHeadroom ? capacityBytes : capacityBytes / 8 * 7);
+  }
+
+  boolean tryGrantHeadroom(MemoryAccount query) {
+    HeadroomGrant last = lastGrant.get();
+    long nowNanos = System.nanoTime();
+    return (last == null || nowNanos - last.grantedAtNanos() > HEADROOM_INTERVAL_NANOS)
+        && lastGrant.compareAndSet(last, new HeadroomGrant(query, nowNanos));
+  }
+
+  void releaseHeadroom(MemoryAccount query) {
+    lastGrant.updateAndGet(last -> last != null && last.query().equals(query) ? null : last);
+  }
+
+  /** See {@link MemoryLedger#awaitOverdraft}. */
+  void awaitOverdraft(long bytes, BooleanSupplier attempt) {
+    ledger.awaitOverdraft(MemoryUse.QUERIES, bytes, attempt);
   }
 
   /** Returns {@code bytes} of an earlier reservation. */
@@ -69,8 +104,12 @@ public final class MemoryPool {
    * growing arrays.
    */
   boolean hasRoomFor(long usedBytes, long bytes) {
-    return usedBytes + bytes <= capacityBytes / 3
+    return usedBytes + bytes <= getTaskShareBytes()
         && getReservedBytes() + bytes <= capacityBytes / 3 * 2;
+  }
+
+  long getTaskShareBytes() {
+    return ledger.getTaskShareBytes();
   }
 
   /** Makes every operator spill that can, however few its rows. For tests. */

@@ -160,7 +160,10 @@ final class Lexer {
 
   private String readString(boolean backslashEscapes) {
     int start = offset++;
-    StringBuilder value = new StringBuilder();
+    // Large messages wait for each other, so the part without escapes is copied at once.
+    int plainEnd = backslashEscapes ? offset : Math.max(offset, sql.indexOf('\'', offset));
+    StringBuilder value = new StringBuilder(sql.substring(offset, plainEnd));
+    offset = plainEnd;
     while (true) {
       if (offset >= sql.length()) {
         throw createError("unterminated quoted string", start);
